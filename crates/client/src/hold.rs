@@ -22,6 +22,7 @@ use crate::{
     Store,
     errands::Errands,
     local::{Kept, NodeError},
+    memory::{ViewMemory, Window},
     store::private_pool,
     turns::Turns,
 };
@@ -130,14 +131,14 @@ impl Held {
     pub async fn read(
         &self,
         shards: &[Shard],
-        destinations: &mut Destinations<'_>,
+        destinations: &mut dyn ViewMemory,
         timeout: Duration,
     ) -> Result<()> {
         let what = || format!("reading version {} of model {:?}", self.version.number, self.model);
         self.store.session().within(timeout, what, self.read_into(shards, destinations)).await
     }
 
-    async fn read_into(&self, shards: &[Shard], destinations: &mut Destinations<'_>) -> Result<()> {
+    async fn read_into(&self, shards: &[Shard], destinations: &mut dyn ViewMemory) -> Result<()> {
         self.store.session().environment.check_running()?;
         let (view, demand) = (View::bind(&self.layout, shards)?, Demand::of(shards)?);
         // The stores may still have a deleted version's bytes, below a later one's deltas.
@@ -148,7 +149,7 @@ impl Held {
             self.store.stages_in(&self.model, if small { self.pool.clone() } else { private_pool() });
         let plan_for = |staging: &Loan| {
             let apply = ApplyPlan::new(&self.layout, staging.plan(), &view)?;
-            apply.check(destinations).map(|()| apply)
+            destinations.fits(&view).map(|()| apply)
         };
         let (apply, staging) = match self.pulls.resume(environment, &key) {
             Some(earlier) => earlier.await.and_then(|staging| Ok((plan_for(&staging)?, staging)))?,
@@ -158,11 +159,12 @@ impl Held {
             }
         };
         if destinations.may_be_mapped_twice() {
-            reshard_memory::refuse_mapped_twice(destinations.spans())?;
+            reshard_memory::refuse_mapped_twice(&destinations.spans())?;
         }
         let turns = Turns::of(&self.store.session().environment);
         let _turn = turns.to_write(destinations);
-        apply.run(staging.buffer(), destinations)
+        let window = Window::all(&self.layout, (staging.plan(), staging.buffer()), (&view, &apply));
+        destinations.copy(&window).map_err(|failed| failed.error)
     }
 
     fn fill(&self, staging: Loan) -> impl Future<Output = Result<Loan>> + use<> {

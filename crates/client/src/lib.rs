@@ -29,6 +29,7 @@ mod errands;
 mod fleet;
 mod hold;
 mod local;
+mod memory;
 mod moving_on;
 mod reader;
 mod revert;
@@ -38,10 +39,12 @@ mod writer;
 
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
+pub use memory::{PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
 pub use reader::{Checked, LastRead, Reader, Staged, Writing};
 pub use reshard_base::{Error, ErrorCode, ErrorKind, NodeId, Result};
+pub use reshard_memory::Sharing;
 pub use reshard_net::{Address, Traffic, Url};
-pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources, TensorInfo};
+pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources, Sum, TensorInfo, View};
 pub use reshard_proto::launch::LaunchId;
 pub use reshard_proto::{
     Among, ClusterStatus, Durability, Fleet, Footprint, GroupPhase, GroupStatus, HoldStatus, Manifest,

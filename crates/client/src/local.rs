@@ -47,7 +47,7 @@ impl From<Error> for NodeError {
 }
 
 pub(crate) struct LocalNode {
-    session: Arc<Session>,
+    pub session: Arc<Session>,
     pub address: Address,
     /// Set while the node is known to answer nothing, so that calls go round it at once.
     is_silent: Arc<AtomicBool>,

@@ -435,8 +435,8 @@ impl Store {
     }
 
     /// A handle on the same cluster and node, whose tasks run on the caller's runtime.
-    pub(crate) fn twin(&self) -> Self {
-        let session = self.session.twin();
+    pub(crate) fn reconnect(&self) -> Self {
+        let session = self.session.reconnect();
         let node = self.node().map(|node| Arc::new(LocalNode::new(session.clone(), node.address.clone())));
         Self { session, node }
     }

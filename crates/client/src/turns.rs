@@ -11,8 +11,9 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 use reshard_base::Owner;
-use reshard_plan::Destinations;
 use reshard_session::Environment;
+
+use crate::memory::ViewMemory;
 
 /// Addresses that are sorted, and apart from each other.
 type Spans = Arc<[Range<usize>]>;
@@ -49,8 +50,8 @@ impl Turns {
     }
 
     /// Blocks until no other turn reaches into these arrays. The caller won't write them.
-    pub fn to_read(&self, destinations: &Destinations<'_>) -> Turn<'_> {
-        let (spans, mut ledger) = (destinations.spans().clone(), self.ledger.lock());
+    pub fn to_read(&self, memory: &dyn ViewMemory) -> Turn<'_> {
+        let (spans, mut ledger) = (memory.spans(), self.ledger.lock());
         ledger.taken.retain(|(owner, _)| owner.is_current());
         while ledger.taken.iter().any(|(_, other)| meet(other, &spans)) {
             self.turn_ended.wait(&mut ledger);
@@ -60,8 +61,8 @@ impl Turns {
     }
 
     /// The same for a caller that may write them.
-    pub fn to_write(&self, destinations: &Destinations<'_>) -> Turn<'_> {
-        let turn = self.to_read(destinations);
+    pub fn to_write(&self, memory: &dyn ViewMemory) -> Turn<'_> {
+        let turn = self.to_read(memory);
         turn.begin_writing();
         turn
     }

@@ -21,7 +21,7 @@ use crate::{
     changes::{Decoded, SectionCodec},
     cut,
     kernel::{
-        Forms, Summer,
+        Buffer, Forms, Summer,
         vectors::{Level, Vectors, with_vectors},
     },
     sums::{DigitKeys, Key},
@@ -147,6 +147,16 @@ impl PatchPlan {
             }
         };
         PieceWriter { plan: self, piece, home }.sum()
+    }
+
+    /// [`PatchPlan::sum`] in a mirror that is only borrowed to be read.
+    ///
+    /// # Panics
+    /// If the plan is for arrays, or the mirror is too short.
+    pub fn sum_in_mirror(&self, piece: usize, mirror: &[u8]) -> Sum {
+        assert!(self.forms.is_none() && mirror.len() as u64 >= self.bytes, "the mirror must fit the plan");
+        let piece = &self.pieces[piece];
+        PieceWriter { plan: self, piece, home: Home::Packed(Buffer::of(mirror), piece.staged.start) }.sum()
     }
 
     /// Checks that a cut's changes, at the places where a patch would put them, add up to the store's value.

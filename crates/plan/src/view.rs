@@ -5,7 +5,8 @@ use std::sync::Arc;
 use reshard_base::{Error, Hash, Result};
 
 use crate::{
-    DType, Layout, Shard, class::Class, codec::Interner, kernel::Forms, layout::Slot, region::Region, shard,
+    DType, Destinations, Layout, Shard, class::Class, codec::Interner, kernel::Forms, layout::Slot,
+    region::Region, shard,
 };
 
 /// The boxes that one reader wants, known to exist in one layout.
@@ -27,6 +28,11 @@ pub(crate) struct Want {
 }
 
 impl View {
+    /// Checks that these are arrays for its shards.
+    pub fn check(&self, destinations: &Destinations<'_>) -> Result<()> {
+        self.forms.check(&destinations.0)
+    }
+
     /// Refuses an unknown tensor, a box out of range, and a shape or dtype that differs from the stored one.
     pub fn bind(layout: &Layout, shards: &[Shard]) -> Result<Self> {
         shard::check_count(shards)?;

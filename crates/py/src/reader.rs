@@ -156,7 +156,7 @@ impl Staged {
                 let (staged, (mut destinations, left)) =
                     (staging.staged().await?, locked.destinations(timeout).await?);
                 let writing = part.map_or(Writing::View, |part| Writing::Part(&part.shards));
-                staged.write(writing, &mut destinations, left, || note(None)).await?;
+                staged.write(writing, &mut *destinations, left, || note(None)).await?;
                 note(Some(staged.version().number));
                 Ok(())
             })?;
@@ -176,7 +176,7 @@ impl Staged {
             let (locked, _owners) = own.get().lock(py)?;
             self.0.call(py, async |staging| {
                 let (destinations, left) = locked.destinations(timeout).await?;
-                staging.staged().await?.check(&destinations, left).await
+                staging.staged().await?.check(&*destinations, left).await
             })?
         };
         let (may_fail, staging) = (checked.may_fail(), self.0.get()?);
@@ -236,7 +236,7 @@ impl Checked {
                     self.wrote.store(true, Relaxed);
                     own.note_filled(version);
                 };
-                staged.write(Writing::Checked(checked), &mut destinations, left, || note(None)).await?;
+                staged.write(Writing::Checked(checked), &mut *destinations, left, || note(None)).await?;
                 note(Some(staged.version().number));
                 Ok(())
             })?;
@@ -265,7 +265,7 @@ impl Held {
         let (locked, owners) = arrays.lock(py)?;
         self.0.call_moving(py, arrays.bytes, async |held| {
             let (mut destinations, left) = locked.destinations(timeout).await?;
-            held.read(&arrays.shards, &mut destinations, left).await
+            held.read(&arrays.shards, &mut *destinations, left).await
         })?;
         arrays.check_unmoved(&owners)
     }

@@ -120,7 +120,7 @@ impl Session {
     }
 
     /// A session on the caller's runtime that shares this one's connections and what it knows of the catalog.
-    pub fn twin(&self) -> Arc<Self> {
+    pub fn reconnect(&self) -> Arc<Self> {
         let (endpoint, own) = (self.endpoint.clone(), self.own.clone());
         Self::with_bearings(Environment::real(), endpoint, self.delta, own, self.bearings.shared())
     }

@@ -63,12 +63,17 @@ def poll(store, model: str) -> None:
         for version in range(1, VERSIONS + 1):
             if dist.get_rank() == version:
                 target["w"].zero_()
-            while subscriber.version != version:
+            if dist.get_rank() == 0:
+                store.configure(model, retain=2 * VERSIONS)
+                assert store.revert(model, version) == VERSIONS + version
+            while subscriber.version != VERSIONS + version:
                 assert time.monotonic() < deadline
                 dist.barrier()
                 try:
                     # One rank never has the time to stage in one call, and each of the others soon has.
-                    subscriber.fetch(version, timeout=0 if dist.get_rank() == version else 1)
+                    subscriber.fetch(
+                        after=VERSIONS + version - 1, timeout=0 if dist.get_rank() == version else 1
+                    )
                 except reshard.Timeout:
                     continue
             assert torch.equal(target["w"], weights(version))

@@ -8,10 +8,11 @@ use reshard_stager::{LoneReader, Need, Stagings};
 use tokio::time::Instant;
 
 use super::{
-    base::{Contents, State},
+    hold::Hold,
     patches::Received,
     plans::{Bound, Wanted},
-    supply::{Arrival, Hold, Request, verify},
+    state::{Contents, State},
+    supply::{Arrival, Request, verify},
     whole::Buffer,
 };
 use crate::{Store, hold::Keeper};

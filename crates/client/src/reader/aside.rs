@@ -10,7 +10,7 @@ use super::source::Source;
 /// How long the catalog and the node get to hear that the work's holds are released. Leases cover the rest.
 const GOODBYES_WITHIN: Duration = Duration::from_secs(1);
 
-/// A twin of a source, with a runtime of its own that goes on pulling between calls.
+/// A second source, with a runtime of its own that goes on pulling between calls.
 ///
 /// The caller may be blocking the only thread of the store's runtime, whose connections then stand still.
 pub(super) struct Aside {
@@ -24,11 +24,11 @@ impl Aside {
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("reshard-apply").enable_all().build();
         let runtime = runtime.context(|| "cannot start a runtime")?;
-        let twin = {
+        let store = {
             let _context = runtime.enter();
-            source.store.twin()
+            source.store.reconnect()
         };
-        Ok(Self { source: Arc::new(Source::new(twin, source.wanted.clone())), runtime: Some(runtime) })
+        Ok(Self { source: Arc::new(Source::new(store, source.wanted.clone())), runtime: Some(runtime) })
     }
 
     /// Runs `work` on a thread of its own, since the caller's may belong to a runtime.

@@ -20,10 +20,11 @@ use tokio::time::Instant;
 
 use super::{
     base::Standing,
+    hold::Hold,
     registration::Registration,
     source::Source,
     stage::Stage,
-    supply::{Hold, Request, Supply},
+    supply::{Request, Supply},
 };
 use crate::{
     Held,

@@ -6,46 +6,25 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::Hash;
 use reshard_memory::Sharing;
-use reshard_plan::{Destinations, Sum};
-use reshard_proto::{PublishId, VersionInfo, message::Basis};
+use reshard_proto::PublishId;
 use reshard_session::Session;
 
 use super::{
     last_read::Meter,
     mirror::Mirror,
     plans::Bound,
+    state::{Contents, State},
     supply::Supply,
     whole::{Missing, Whole},
 };
-use crate::{BeingWritten, Listing, turns::Turns};
+use crate::{BeingWritten, Listing, memory::ViewMemory, turns::Turns};
 
 /// A reader whose arrays are overwritten again within this many versions gets a mirror.
 const OVERWRITES_REMEMBERED_FOR: u32 = 8;
 /// After this many dense versions in a row, a reader stops paying for a base that nothing is patched from. The next
 /// sparse version then comes whole too.
 const DENSE_VERSIONS_TO_GIVE_UP: u32 = 4;
-
-/// Names a version by what it holds, and never by its number.
-#[derive(Clone, PartialEq, Eq)]
-pub(super) struct Contents {
-    pub basis: Basis,
-    /// The committed digest of each extent.
-    pub digests: Arc<[Hash]>,
-}
-
-impl Contents {
-    pub fn new(version: &VersionInfo, digests: Vec<Hash>) -> Self {
-        Self { basis: Basis { publish: version.publish, layout: version.layout }, digests: digests.into() }
-    }
-}
-
-/// One version of the view, with the sum of each piece.
-pub(super) struct State {
-    pub contents: Contents,
-    pub sums: Vec<Sum>,
-}
 
 /// Where the base is.
 #[derive(Default)]
@@ -115,12 +94,8 @@ impl Standing {
         self.begin_write().inspect(|write| write.leaves(version));
     }
 
-    pub fn sharing_of(&self, destinations: &Destinations<'_>) -> Sharing {
-        if self.has_private_arrays.load(Relaxed) {
-            Sharing::Private
-        } else {
-            Sharing::of(destinations.spans())
-        }
+    pub fn sharing_of(&self, memory: &dyn ViewMemory) -> Sharing {
+        if self.has_private_arrays.load(Relaxed) { Sharing::Private } else { memory.sharing() }
     }
 
     /// Whether a whole version becomes the base.

@@ -14,11 +14,12 @@ use reshard_stager::{Spilled, check_order};
 use tokio::time::Instant;
 
 use super::{
-    base::{Contents, State},
+    hold::Hold,
     patches::Received,
     plans::{Bound, Wanted},
     registration::Mappings,
-    supply::{Arrival, Hold, Request, verify},
+    state::{Contents, State},
+    supply::{Arrival, Request, verify},
     whole::Buffer,
 };
 use crate::{

@@ -4,21 +4,22 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use reshard_base::Result;
 use reshard_memory::Sharing;
-use reshard_plan::{ApplyPlan, Demand, Destinations, PatchPlan, Plan, Shard, View};
+use reshard_plan::{ApplyPlan, Demand, Plan, Shard, View};
 use reshard_proto::Relapse;
 
 use super::{
-    base::{Base, Standing, State},
+    base::{Base, Standing},
     checked::{Checked, Found, Work},
     mirror::Mirror,
     patches::Patches,
     plans::Bound,
-    shared,
     source::Source,
     stage::{Lack, Progress, Runner, Stage},
+    state::State,
     supply::Supply,
     whole::Whole,
 };
+use crate::memory::{Pieces, ViewMemory, settle};
 
 /// The arrays count as overwritten if more than one in this many of the view's bytes are in changed pieces.
 const OVERWRITTEN_FROM_ONE_IN: u64 = 16;
@@ -26,7 +27,7 @@ const OVERWRITTEN_FROM_ONE_IN: u64 = 16;
 /// What is to be filled.
 pub(super) enum Goal<'a> {
     /// These arrays, with all of the view.
-    Arrays(&'a Destinations<'a>, Sharing),
+    Arrays(&'a dyn ViewMemory, Sharing),
     /// Any arrays, with a part of it.
     Part { view: Arc<View>, shards: &'a [Shard] },
 }
@@ -69,6 +70,7 @@ impl<'a> Check<'a> {
             stage: self.stage.clone(),
             work,
             sharing: if let Goal::Arrays(_, sharing) = self.goal { Some(sharing) } else { None },
+            memory_may_fail: matches!(self.goal, Goal::Arrays(memory, _) if memory.may_fail()),
             was_overwritten: self.progress.was_overwritten,
             is_empty: self.goal.is_empty_part(),
         }))
@@ -91,9 +93,9 @@ impl<'a> Check<'a> {
     }
 
     /// It is `None` if the goal can't be patched in place.
-    fn in_place(&self) -> Option<&'a PatchPlan> {
+    fn in_place(&self) -> Option<Pieces<'a>> {
         let is_one_to_one = matches!(self.goal, Goal::Arrays(_, Sharing::Private | Sharing::Shared));
-        is_one_to_one.then(|| self.bound().in_arrays()).flatten()
+        is_one_to_one.then(|| self.bound().array_pieces()).flatten()
     }
 
     fn assess_whole(&self, whole: Arc<Whole>) -> Result<Result<Work, Lack>> {
@@ -115,11 +117,14 @@ impl<'a> Check<'a> {
         if !missing.is_empty() {
             return Ok(Err(Lack::Damaged(whole, missing)));
         }
-        let view = match &self.goal {
+        Ok(Ok(Work::FromWhole { whole, view: self.view(), pieces, apply }))
+    }
+
+    fn view(&self) -> Arc<View> {
+        match &self.goal {
             Goal::Arrays(..) => self.bound().view.clone(),
             Goal::Part { view, .. } => view.clone(),
-        };
-        Ok(Ok(Work::FromWhole { whole, view, pieces, apply }))
+        }
     }
 
     /// The pieces that the goal takes of.
@@ -137,16 +142,13 @@ impl<'a> Check<'a> {
 
     fn copy_from(&self, mirror: Arc<Mirror>) -> Result<Work> {
         let apply = self.way_from(self.bound().own_plan(), || self.bound().mirror_to_arrays().clone())?;
-        Ok(Work::FromMirror(mirror, apply))
+        Ok(Work::FromMirror { mirror, view: self.view(), apply })
     }
 
     /// The way to the goal from a buffer with this plan. `to_arrays` gives the one for all of the view.
     fn way_from(&self, plan: &Plan, to_arrays: impl FnOnce() -> Arc<ApplyPlan>) -> Result<Arc<ApplyPlan>> {
         match &self.goal {
-            Goal::Arrays(destinations, _) => {
-                let apply = to_arrays();
-                apply.check(destinations).map(|()| apply)
-            }
+            Goal::Arrays(memory, _) => memory.fits(&self.bound().view).map(|()| to_arrays()),
             Goal::Part { view, .. } => ApplyPlan::new(&self.bound().layout, plan, view).map(Arc::new),
         }
     }
@@ -171,19 +173,22 @@ impl<'a> Check<'a> {
         let (bound, turns) = (self.bound(), &self.standing.turns);
         match (&self.goal, self.in_place()) {
             (Goal::Part { view, .. }, _) if self.goal.is_empty_part() => {
-                Ok(Ok(Work::Nothing(ApplyPlan::new(&bound.layout, bound.own_plan(), view)?)))
+                ApplyPlan::new(&bound.layout, bound.own_plan(), view).map(|_| Ok(Work::Nothing(view.clone())))
             }
-            (&Goal::Arrays(destinations, sharing), Some(plan)) if !self.standing.has_mirror() => {
-                plan.check(destinations)?;
-                let found = self.found.get_or_insert_with(|| {
-                    let turn = turns.to_read(destinations);
-                    let sums = match sharing {
-                        Sharing::Private => bound.sums(plan, destinations),
-                        _ => shared::sums(&patches, bound, plan, destinations),
-                    };
-                    Found { sums: sums.into(), watch: turn.watch() }
-                });
-                let found = found.clone();
+            (&Goal::Arrays(memory, sharing), Some(pieces)) if !self.standing.has_mirror() => {
+                memory.fits(&bound.view)?;
+                memory.preload(pieces, &patches.set)?;
+                let found = match self.found.clone() {
+                    Some(found) => found,
+                    None => {
+                        let turn = turns.to_read(memory);
+                        let sums = match sharing {
+                            Sharing::Private => memory.sum(pieces, None)?,
+                            _ => settle(&patches.set, |only| memory.sum(pieces, only))?,
+                        };
+                        self.found.insert(Found { sums: sums.into(), watch: turn.watch() }).clone()
+                    }
+                };
                 Ok(self.assess_arrays(patches, found))
             }
             _ => self.assess_mirror(patches),
@@ -191,9 +196,9 @@ impl<'a> Check<'a> {
     }
 
     fn assess_arrays(&mut self, patches: Arc<Patches>, found: Found) -> Result<Work, Lack> {
-        let lacking = patches.lacking(&found.sums);
+        let lacking = patches.set.lacking(&found.sums);
         if lacking.is_empty() {
-            return Ok(Work::Patch(patches, found));
+            return Ok(Work::Patch(patches, Some(found)));
         }
         let Some(left_as) = self.standing.base().filter(|state| self.has_layout_of(state)) else {
             return Err(Lack::Pieces(patches, lacking, Relapse::MovedOn));
@@ -219,13 +224,13 @@ impl<'a> Check<'a> {
             _ => return Ok(Err(Lack::Everything(Relapse::NeedsMirror))),
         };
         if !mirror.holds(&patches.target.contents) {
-            let lacking = patches.lacking(&mirror.state.sums);
+            let lacking = patches.set.lacking(&mirror.state.sums);
             if !lacking.is_empty() {
                 return Ok(Err(self.rebase_or_mend(mirror.state.clone(), patches, lacking)));
             }
             Mirror::patch(mirror, bound, &patches)?;
         }
-        Ok(Ok(Work::FromMirror(mirror.clone(), apply)))
+        Ok(Ok(Work::FromMirror { mirror: mirror.clone(), view: self.view(), apply }))
     }
 
     fn has_layout_of(&self, state: &State) -> bool {

@@ -1,22 +1,25 @@
 //! The last step of a read, which needs no network.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::Arc;
 
 use reshard_base::{Error, Result};
 use reshard_memory::{Sharing, refuse_mapped_twice};
-use reshard_plan::{ApplyPlan, Destinations, Sum, View};
+use reshard_plan::{ApplyPlan, Sum, View};
 
 use super::{
-    base::{Base, Standing, State},
+    base::{Base, Standing},
     mirror::Mirror,
     patches::Patches,
     plans::Bound,
     rest::Rest,
-    shared,
     stage::Stage,
+    state::State,
     whole::Whole,
 };
-use crate::turns::Watch;
+use crate::{
+    memory::{Patched, Prior, ViewMemory, Window, WriteError},
+    turns::Watch,
+};
 
 /// The sums that arrays had when they were checked.
 #[derive(Clone)]
@@ -28,9 +31,9 @@ pub(super) struct Found {
 /// How the destinations are filled.
 pub(super) enum Work {
     /// They have no element.
-    Nothing(ApplyPlan),
-    /// They are patched in place.
-    Patch(Arc<Patches>, Found),
+    Nothing(Arc<View>),
+    /// They are patched in place. Private memory needs no check before that.
+    Patch(Arc<Patches>, Option<Found>),
     /// `pieces` are those that the view takes of, if the version is in a spill file.
     FromWhole {
         whole: Arc<Whole>,
@@ -38,7 +41,11 @@ pub(super) enum Work {
         pieces: Vec<usize>,
         apply: Arc<ApplyPlan>,
     },
-    FromMirror(Arc<Mirror>, Arc<ApplyPlan>),
+    FromMirror {
+        mirror: Arc<Mirror>,
+        view: Arc<View>,
+        apply: Arc<ApplyPlan>,
+    },
     /// They get some more of what a spill file has failed to give.
     Rest(Rest),
 }
@@ -52,8 +59,8 @@ pub(super) enum Written {
     },
     /// A spill file has failed in mid-write.
     Unfinished(Box<Unfinished>),
-    /// The arrays can't hold this version, and now hold none.
-    Contradictory,
+    /// The arrays now hold no version.
+    Failed(Error),
 }
 
 /// A write that has left the arrays with part of the version, and what it takes to go on.
@@ -69,17 +76,27 @@ impl Unfinished {
     pub fn resume(&self, standing: &Arc<Standing>, stage: &Arc<Stage>) -> Checked {
         let (Self { rest, sharing, was_overwritten }, standing, stage) =
             (self.clone(), standing.clone(), stage.clone());
-        Checked { standing, stage, work: Work::Rest(rest), sharing, was_overwritten, is_empty: false }
+        Checked {
+            standing,
+            stage,
+            work: Work::Rest(rest),
+            sharing,
+            memory_may_fail: false,
+            was_overwritten,
+            is_empty: false,
+        }
     }
 }
 
 const CHANGED: &str = "something else has written the arrays since they were checked";
+const CONTRADICTORY: &str =
+    "some arrays are one memory that is mapped twice, but the version gives them different values";
 const SPILL_FAILED: &str = "the node's spill file failed in mid-write";
 
 impl Written {
     /// Whether the arrays were left with part of the version.
     pub fn is_torn(&self) -> bool {
-        matches!(self, Self::Lacking { is_torn: true } | Self::Unfinished(_) | Self::Contradictory)
+        matches!(self, Self::Lacking { is_torn: true } | Self::Unfinished(_) | Self::Failed(_))
     }
 
     pub fn into_result(self) -> Result<()> {
@@ -89,9 +106,7 @@ impl Written {
             Self::Unfinished(_) => {
                 Err(Error::unavailable(format!("{SPILL_FAILED}; apply the version again")))
             }
-            Self::Contradictory => Err(Error::invalid(
-                "some arrays are one memory that is mapped twice, but the version gives them different values",
-            )),
+            Self::Failed(error) => Err(error),
         }
     }
 }
@@ -104,12 +119,26 @@ pub struct Checked {
     pub(super) work: Work,
     /// Who else can reach the destinations, if they are all of the view.
     pub(super) sharing: Option<Sharing>,
+    pub(super) memory_may_fail: bool,
     pub(super) was_overwritten: bool,
     /// Whether the destinations are a part with no element.
     pub(super) is_empty: bool,
 }
 
 impl Checked {
+    /// For private memory that is checked as it is patched.
+    pub(super) fn unneeded(standing: &Arc<Standing>, stage: &Arc<Stage>, patches: Arc<Patches>) -> Self {
+        Self {
+            standing: standing.clone(),
+            stage: stage.clone(),
+            work: Work::Patch(patches, None),
+            sharing: Some(Sharing::Private),
+            memory_may_fail: false,
+            was_overwritten: false,
+            is_empty: false,
+        }
+    }
+
     /// Writes, and blocks meanwhile. The destinations must be those that were checked, and only reads may have
     /// written them since.
     ///
@@ -117,40 +146,55 @@ impl Checked {
     /// patches don't fit. If it [fails later](Self::may_fail), they hold part of the version and
     /// [`Reader::version`](crate::Reader::version) is `None`. [`Staged::write`](crate::Staged::write) instead pulls
     /// what is lacking, and finishes.
-    pub fn write(self, destinations: &mut Destinations<'_>) -> Result<()> {
+    pub fn write(self, destinations: &mut dyn ViewMemory) -> Result<()> {
         let _pause = self.stage.meter.pause();
         self.try_write(destinations)?.into_result()
     }
 
-    /// Whether [`Self::write`] may fail in mid-write, because it reads a spill file or writes shared memory.
+    /// Whether [`Self::write`] may fail in mid-write, because it reads a spill file, writes shared memory, or
+    /// writes memory that [says so](ViewMemory::may_fail).
     pub fn may_fail(&self) -> bool {
-        matches!(&self.work, Work::FromWhole { whole, .. } if whole.is_spilled())
+        self.memory_may_fail
+            || matches!(&self.work, Work::FromWhole { whole, .. } if whole.is_spilled())
             || matches!(self.sharing, Some(Sharing::Shared | Sharing::Aliased))
     }
 
     /// An error means that nothing was written.
-    pub(super) fn try_write(self, destinations: &mut Destinations<'_>) -> Result<Written> {
-        if self.sharing.map_or(destinations.may_be_mapped_twice(), |it| it == Sharing::Aliased) {
-            refuse_mapped_twice(destinations.spans())?;
+    pub(super) fn try_write(self, memory: &mut dyn ViewMemory) -> Result<Written> {
+        if self.sharing.map_or(memory.may_be_mapped_twice(), |it| it == Sharing::Aliased) {
+            refuse_mapped_twice(&memory.spans())?;
         }
-        let turn = self.standing.turns.to_read(destinations);
-        let is_as_found = matches!(&self.work, Work::Patch(_, found) if turn.finds_unwritten(&found.watch));
+        let turn = self.standing.turns.to_read(memory);
+        let is_as_found =
+            matches!(&self.work, Work::Patch(_, Some(found)) if turn.finds_unwritten(&found.watch));
         turn.begin_writing();
         let _write = self.sharing.and_then(|_| self.standing.begin_write());
-        let written = match &self.work {
-            Work::Nothing(apply) => apply.check(destinations).map(|()| Written::All)?,
-            Work::Patch(patches, found) => self.patch(patches, is_as_found.then_some(found), destinations)?,
-            Work::FromWhole { whole, view, pieces, apply } => {
-                self.copy(whole, (view, pieces), apply, destinations)?
-            }
-            Work::FromMirror(mirror, apply) => {
-                apply.run(mirror.bytes(), destinations)?;
-                self.compare_aliases(&mirror.state.sums, destinations)
-            }
-            Work::Rest(rest) => self.settle(rest.write(destinations)?, destinations),
+        let written = match self.fill(memory, is_as_found) {
+            Ok(written) => written,
+            Err(WriteError { error, is_torn: true }) => Written::Failed(error),
+            Err(WriteError { error, is_torn: false }) => return Err(error),
         };
         self.note(&written);
         Ok(written)
+    }
+
+    /// The memory `is_as_found` if no read of this process has written it since the check.
+    fn fill(&self, memory: &mut dyn ViewMemory, is_as_found: bool) -> Result<Written, WriteError> {
+        match &self.work {
+            Work::Nothing(view) => Ok(memory.fits(view).map(|()| Written::All)?),
+            Work::Patch(patches, found) => self.patch(patches, found.as_ref(), is_as_found, memory),
+            Work::FromWhole { whole, view, pieces, apply } => self.copy(whole, (view, pieces), apply, memory),
+            Work::FromMirror { mirror, view, apply } => {
+                let bound = self.bound();
+                memory.copy(&Window::all(
+                    &bound.layout,
+                    (bound.own_plan(), mirror.bytes()),
+                    (view, apply),
+                ))?;
+                Ok(self.compare_aliases(&mirror.state.sums, memory))
+            }
+            Work::Rest(rest) => Ok(self.settle(rest.write(memory)?, memory)),
+        }
     }
 
     fn bound(&self) -> &Bound {
@@ -166,7 +210,7 @@ impl Checked {
                 self.standing.set_version(Some(self.stage.hold.version.number));
                 self.stage.forget_progress();
             }
-            (Written::All, None, Work::FromMirror(mirror, _)) => {
+            (Written::All, None, Work::FromMirror { mirror, .. }) => {
                 *self.stage.mirror.lock() = Some(mirror.clone());
                 self.stage.forget_progress();
             }
@@ -175,24 +219,23 @@ impl Checked {
         }
     }
 
-    /// `found` is given if no read of this process has written the arrays since the check.
     fn patch(
         &self,
         patches: &Patches,
         found: Option<&Found>,
-        arrays: &mut Destinations<'_>,
-    ) -> Result<Written> {
-        let (bound, wrote) = (self.bound(), AtomicBool::new(false));
-        let plan = bound.in_arrays().expect("the arrays were checked by this plan");
+        is_as_found: bool,
+        memory: &mut dyn ViewMemory,
+    ) -> Result<Written, WriteError> {
+        let pieces = self.bound().array_pieces().expect("the arrays were checked by this plan");
         // Other arrays than those that were checked may be mapped in another way.
-        let sharing = found.and(self.sharing).unwrap_or_else(|| self.standing.sharing_of(arrays));
-        let is_patched = match (sharing, found) {
-            (Sharing::Private, Some(found)) => patches.write(bound, plan, &found.sums, arrays).map(|()| true),
-            (Sharing::Private, None) => patches.try_write(bound, plan, arrays),
-            _ => shared::write(patches, (bound, plan), arrays, &wrote),
+        let sharing = self.sharing.filter(|_| is_as_found || found.is_none());
+        let prior = match (sharing.unwrap_or_else(|| self.standing.sharing_of(memory)), found) {
+            (Sharing::Private, Some(found)) if is_as_found => Prior::Summed(&found.sums),
+            (Sharing::Private, _) => Prior::Unknown,
+            _ => Prior::Shared,
         };
-        if !is_patched? {
-            return Ok(Written::Lacking { is_torn: wrote.into_inner() });
+        if let Patched::Lacking { is_torn } = memory.patch(pieces, &patches.set, prior)? {
+            return Ok(Written::Lacking { is_torn });
         }
         self.standing.note_written(patches.target.clone(), self.was_overwritten);
         Ok(Written::All)
@@ -204,26 +247,26 @@ impl Checked {
         whole: &Arc<Whole>,
         (view, pieces): (&Arc<View>, &[usize]),
         apply: &ApplyPlan,
-        arrays: &mut Destinations<'_>,
-    ) -> Result<Written> {
+        arrays: &mut dyn ViewMemory,
+    ) -> Result<Written, WriteError> {
         let is_summed = self.sharing.is_some_and(|sharing| self.is_base() || sharing == Sharing::Aliased);
-        let plan = is_summed.then(|| self.bound().in_arrays()).flatten();
+        let summed = is_summed.then(|| self.bound().array_pieces()).flatten();
         // Another process may write the next version to shared memory at any time, and its sums would pass for this
         // one's. So those are taken from the staged bytes.
-        let mut staged_sums = plan
+        let mut staged_sums = summed
             .filter(|_| self.sharing != Some(Sharing::Private))
-            .map(|plan| vec![Sum::default(); plan.extents().len()]);
+            .map(|pieces| vec![Sum::default(); pieces.plan.extents().len()]);
         let missing = whole.copy((view, pieces), apply, arrays, staged_sums.as_deref_mut())?;
         if !missing.is_empty() {
             return Ok(self.settle(Rest::new(whole.clone(), view.clone(), missing, staged_sums), arrays));
         }
-        let Some(plan) = plan else { return Ok(Written::All) };
-        let sums = staged_sums.unwrap_or_else(|| self.bound().sums(plan, arrays));
+        let Some(summed) = summed else { return Ok(Written::All) };
+        let sums = staged_sums.map_or_else(|| arrays.sum(summed, None), Ok).map_err(WriteError::torn)?;
         Ok(self.conclude_copy(whole, sums, arrays))
     }
 
     /// Tells how a write stands that has this much left.
-    fn settle(&self, rest: Rest, arrays: &Destinations<'_>) -> Written {
+    fn settle(&self, rest: Rest, arrays: &dyn ViewMemory) -> Written {
         if !rest.is_empty() {
             let (sharing, was_overwritten) = (self.sharing, self.was_overwritten);
             return Written::Unfinished(Box::new(Unfinished { rest, sharing, was_overwritten }));
@@ -244,10 +287,10 @@ impl Checked {
         self.standing.keeps_base() && !self.standing.has_mirror()
     }
 
-    fn conclude_copy(&self, whole: &Whole, sums: Vec<Sum>, arrays: &Destinations<'_>) -> Written {
+    fn conclude_copy(&self, whole: &Whole, sums: Vec<Sum>, arrays: &dyn ViewMemory) -> Written {
         let written = self.compare_aliases(&sums, arrays);
         if self.is_base() {
-            let state = State { contents: whole.contents.clone(), sums };
+            let state = State { contents: whole.contents.clone(), sums: sums.into() };
             self.standing.note_written(Arc::new(state), self.was_overwritten);
         }
         written
@@ -255,11 +298,12 @@ impl Checked {
 
     /// Where two arrays are one memory, the later write has replaced the earlier, so they must have been equal. This finds
     /// what [`refuse_mapped_twice`] can't be sure of, such as a device that is mapped twice.
-    fn compare_aliases(&self, expected: &[Sum], arrays: &Destinations<'_>) -> Written {
-        let plan = (self.sharing == Some(Sharing::Aliased)).then(|| self.bound().in_arrays()).flatten();
-        match plan.is_some_and(|plan| self.bound().sums(plan, arrays) != expected) {
-            true => Written::Contradictory,
-            false => Written::All,
+    fn compare_aliases(&self, expected: &[Sum], arrays: &dyn ViewMemory) -> Written {
+        let pieces = (self.sharing == Some(Sharing::Aliased)).then(|| self.bound().array_pieces()).flatten();
+        match pieces.map(|pieces| arrays.sum(pieces, None)) {
+            Some(Ok(found)) if found != expected => Written::Failed(Error::invalid(CONTRADICTORY)),
+            Some(Err(error)) => Written::Failed(error),
+            _ => Written::All,
         }
     }
 }

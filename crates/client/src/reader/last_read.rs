@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use reshard_proto::{Relapse, message::Patch};
 use tokio::time::Instant;
 
-use super::supply::{Hold, Supply};
+use super::{hold::Hold, supply::Supply};
 
 /// A piece of up to this many bytes is about as short as any patch, so it isn't worth a reason.
 const TINY_PIECE_BYTES: u64 = 256;
@@ -81,8 +81,8 @@ fn cost_of(hold: &Hold, supply: &Supply) -> (u64, Option<String>) {
         Supply::Patches(patches) => {
             let is_whole =
                 |patch: &Patch| matches!(patch, Patch::Whole(_)) && patch.bytes() > TINY_PIECE_BYTES;
-            let reason = patches.pieces.iter().any(is_whole).then(|| SOME_PIECES_DENSE.to_owned());
-            (patches.pieces.iter().map(Patch::bytes).sum(), reason)
+            let reason = patches.set.pieces.iter().any(is_whole).then(|| SOME_PIECES_DENSE.to_owned());
+            (patches.set.pieces.iter().map(Patch::bytes).sum(), reason)
         }
     }
 }

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_memory::Memory;
-use reshard_plan::Destinations;
 
 use super::{
-    base::{Contents, State},
     patches::Patches,
     plans::Bound,
+    state::{Contents, State},
     whole::{Missing, Whole},
 };
+use crate::memory::{Packed, Prior, ViewMemory};
 
 /// The view's bytes in the order of its own plan. Nothing else writes them, so their sums are trusted.
 ///
@@ -27,11 +27,17 @@ impl Mirror {
         let len = bound.own_plan().bytes() as usize;
         let reused = old.and_then(Arc::into_inner).map(|old| old.memory).filter(|memory| memory.len() == len);
         let mut memory = reused.map_or_else(|| Memory::private(len), Ok)?;
-        let missing = whole.repack(&mut memory)?;
+        let mut packed = Packed::new(bound.own_plan(), &mut memory);
+        let missing = whole
+            .copy_windows((&bound.view, &bound.all_pieces()), &mut packed, None)
+            .map_err(|failed| failed.error)?;
         if !missing.is_empty() {
             return Ok(Err(missing));
         }
-        let sums = bound.sums(bound.in_mirror(), &Destinations::contiguous([&mut memory[..]]));
+        if !packed.is_filled() {
+            return Err(Error::invalid("the view is not all staged"));
+        }
+        let sums = packed.sum(bound.mirror_pieces(), None)?.into();
         Ok(Ok(Self { state: Arc::new(State { contents: whole.contents.clone(), sums }), memory }))
     }
 
@@ -43,12 +49,10 @@ impl Mirror {
             *mirror = Arc::new(Self { state: mirror.state.clone(), memory });
         }
         let Self { state, memory } = Arc::get_mut(mirror).expect("it has one owner");
-        patches.write(
-            bound,
-            bound.in_mirror(),
-            &state.sums,
-            &mut Destinations::contiguous([&mut memory[..]]),
-        )?;
+        let mut packed = Packed::new(bound.own_plan(), memory);
+        packed
+            .patch(bound.mirror_pieces(), &patches.set, Prior::Summed(&state.sums))
+            .map_err(|failed| failed.error)?;
         *state = patches.target.clone();
         Ok(())
     }

@@ -3,6 +3,8 @@
 //! The first version comes whole. From then on the reader has a *base*: its own arrays, or a private mirror where
 //! those can't be patched. Staging brings the patches from that base and verifies them. Applying checks the arrays
 //! and pulls what they lack, and leaves them as they were if it can't. See `journal/patching-in-place.md`.
+//!
+//! Its modules reach arrays only through [`ViewMemory`].
 
 mod alone;
 mod aside;
@@ -11,18 +13,18 @@ mod base;
 mod by_node;
 mod check;
 mod checked;
+mod hold;
 mod last_read;
 mod mirror;
 mod patches;
 mod plans;
 mod registration;
 mod rest;
-mod shared;
 mod source;
 mod stage;
 mod staged;
+mod state;
 mod supply;
-mod threads;
 mod whole;
 
 use std::{
@@ -34,7 +36,7 @@ use std::{
 };
 
 use reshard_base::Result;
-use reshard_plan::{Destinations, Layout, Shard};
+use reshard_plan::{Layout, Shard};
 use reshard_proto::{Selector, VersionInfo, limits::check_name};
 
 use self::{attempts::Attempts, base::Standing, plans::Wanted, registration::Registration, source::Source};
@@ -43,7 +45,7 @@ pub use self::{
     last_read::LastRead,
     staged::{Staged, Writing},
 };
-use crate::{Listing, Store, local::NodeError};
+use crate::{Listing, Store, local::NodeError, memory::ViewMemory};
 
 const UNCONFIRMED: &str = ", while checking that an earlier call's work is still the answer; if that keeps happening, give \
                            a longer timeout, or poll with after=";
@@ -64,7 +66,7 @@ impl Reader {
         let (source, registration) = (Source::new(store.clone(), Arc::new(wanted)), Registration::default());
         if let Some(node) = store.node()
             && let Err(NodeError::Refused(error)) =
-                registration.ensure(&source, node).await.map_err(NodeError::from)
+                registration.ensure(node, &source.wanted, &source.mappings).await.map_err(NodeError::from)
         {
             return Err(error);
         }
@@ -148,7 +150,7 @@ impl Reader {
     pub async fn fetch(
         &self,
         selector: Selector,
-        destinations: &mut Destinations<'_>,
+        destinations: &mut dyn ViewMemory,
         timeout: Duration,
     ) -> Result<u64> {
         let began = tokio::time::Instant::now();

@@ -1,25 +1,23 @@
 //! The changes that lead from one state of the view to another.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
-use reshard_plan::{Destinations, PatchPlan, Sum};
+use reshard_plan::{PatchPlan, Sum};
 use reshard_proto::message::Patch;
 
 use super::{
-    base::{Contents, State},
     plans::Bound,
+    state::{Contents, State},
 };
+use crate::memory::PatchSet;
 
-/// One verified patch for each piece.
+/// Verified patches, and the states that they lead from and to.
 pub(super) struct Patches {
     pub base: Arc<State>,
     pub target: Arc<State>,
-    pub pieces: Vec<Patch>,
+    pub set: Arc<PatchSet>,
 }
 
 /// Patches as they arrived, perhaps before the commit. Each has the digest that it is said to lead to, and the sum that
@@ -99,7 +97,8 @@ impl Draft {
     pub fn finish(self) -> Option<Patches> {
         let sums = self.sums.into_iter().collect::<Option<_>>()?;
         let target = Arc::new(State { contents: self.contents, sums });
-        Some(Patches { base: self.base, target, pieces: self.pieces })
+        let set = PatchSet { base: self.base.sums.clone(), target: target.sums.clone(), pieces: self.pieces };
+        Some(Patches { base: self.base, target, set: Arc::new(set) })
     }
 }
 
@@ -109,79 +108,13 @@ fn sum_of(plan: &PatchPlan, piece: usize, bytes: &[u8]) -> Option<Sum> {
 }
 
 impl Patches {
-    /// The pieces that can't be brought to the target from memory that has these sums.
-    pub fn lacking(&self, found: &[Sum]) -> Vec<usize> {
-        let is_lacking = |&piece: &usize| {
-            let is_known = found[piece] == self.base.sums[piece] || found[piece] == self.target.sums[piece];
-            !is_known && matches!(self.pieces[piece], Patch::Cuts(_))
-        };
-        (0..self.pieces.len()).filter(is_lacking).collect()
-    }
-
     /// A draft of the same patches, in which some can be replaced.
     pub fn reopen(&self) -> Draft {
         Draft {
             base: self.base.clone(),
             contents: self.target.contents.clone(),
-            pieces: self.pieces.clone(),
+            pieces: self.set.pieces.clone(),
             sums: self.target.sums.iter().copied().map(Some).collect(),
         }
-    }
-
-    /// Brings private memory to the target in one pass, which patches each piece while its sum has it in cache. If a piece
-    /// is lacking, it undoes what it has done and gives `false`. It fails only before it writes.
-    pub fn try_write(
-        &self,
-        bound: &Bound,
-        plan: &PatchPlan,
-        destinations: &mut Destinations<'_>,
-    ) -> Result<bool> {
-        let mut writers: Vec<_> =
-            plan.writers(destinations)?.into_iter().map(|writer| (writer, false)).collect();
-        let is_lacking = AtomicBool::new(false);
-        bound.threads.for_each_piece(plan, &mut writers, |piece, (writer, is_patched)| {
-            let Patch::Cuts(cuts) = &self.pieces[piece] else { return };
-            if is_lacking.load(Relaxed) {
-                return;
-            }
-            match writer.sum() {
-                sum if sum == self.target.sums[piece] => {}
-                sum if sum == self.base.sums[piece] => {
-                    cuts.iter().for_each(|cut| writer.patch(cut));
-                    *is_patched = true;
-                }
-                _ => is_lacking.store(true, Relaxed),
-            }
-        });
-        // Whole pieces can't be undone, so they have waited.
-        let is_lacking = is_lacking.into_inner();
-        bound.threads.for_each(writers.into_iter().zip(&self.pieces), |((mut writer, is_patched), patch)| {
-            match patch {
-                Patch::Cuts(cuts) if is_lacking && is_patched => {
-                    cuts.iter().rev().for_each(|cut| writer.unpatch(cut))
-                }
-                Patch::Whole(bytes) if !is_lacking => writer.write(bytes),
-                _ => {}
-            }
-        });
-        Ok(!is_lacking)
-    }
-
-    /// Brings private memory that has the sums `found`, and lacks no piece, to the target. It fails only before it writes.
-    pub fn write(
-        &self,
-        bound: &Bound,
-        plan: &PatchPlan,
-        found: &[Sum],
-        destinations: &mut Destinations<'_>,
-    ) -> Result<()> {
-        bound.threads.for_each_piece(plan, &mut plan.writers(destinations)?, |piece, writer| {
-            match &self.pieces[piece] {
-                _ if found[piece] == self.target.sums[piece] => {}
-                Patch::Cuts(cuts) => cuts.iter().for_each(|cut| writer.patch(cut)),
-                Patch::Whole(bytes) => writer.write(bytes),
-            }
-        });
-        Ok(())
     }
 }

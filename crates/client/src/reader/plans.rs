@@ -4,11 +4,13 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
-use reshard_plan::{ApplyPlan, Demand, Destinations, Layout, PatchPlan, Plan, Shard, Sum, View};
+use reshard_plan::{ApplyPlan, Demand, Layout, PatchPlan, Plan, Shard, View};
 use reshard_proto::VersionInfo;
 
-use super::threads::Threads;
-use crate::Store;
+use crate::{
+    Store,
+    memory::{Pieces, Threads},
+};
 
 /// A reader's view, whatever the layout.
 pub(super) struct Wanted {
@@ -122,14 +124,13 @@ impl Bound {
         self.own_plan.get_or_init(|| Plan::new(&self.layout, &self.demand))
     }
 
-    /// It is `None` if the arrays can't be patched.
-    pub fn in_arrays(&self) -> Option<&PatchPlan> {
+    fn in_arrays(&self) -> Option<&PatchPlan> {
         self.in_arrays
             .get_or_init(|| PatchPlan::in_arrays(&self.layout, self.own_plan(), &self.view))
             .as_ref()
     }
 
-    pub fn in_mirror(&self) -> &PatchPlan {
+    fn in_mirror(&self) -> &PatchPlan {
         self.in_mirror.get_or_init(|| PatchPlan::in_mirror(&self.layout, self.own_plan()))
     }
 
@@ -159,10 +160,12 @@ impl Bound {
             .sum()
     }
 
-    /// The sum of each piece. The destinations must fit the plan.
-    pub fn sums(&self, plan: &PatchPlan, destinations: &Destinations<'_>) -> Vec<Sum> {
-        let mut sums = vec![Sum::default(); plan.extents().len()];
-        self.threads.for_each_piece(plan, &mut sums, |piece, sum| *sum = plan.sum(piece, destinations));
-        sums
+    /// The pieces as they lie in the arrays. It is `None` if those can't be patched.
+    pub fn array_pieces(&self) -> Option<Pieces<'_>> {
+        self.in_arrays().map(|plan| Pieces { plan, threads: self.threads })
+    }
+
+    pub fn mirror_pieces(&self) -> Pieces<'_> {
+        Pieces { plan: self.in_mirror(), threads: self.threads }
     }
 }

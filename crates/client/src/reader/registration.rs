@@ -8,7 +8,7 @@ use reshard_memory::Mapping;
 use reshard_proto::message::{DataRequest, DataResponse};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::source::Source;
+use super::plans::Wanted;
 use crate::local::LocalNode;
 
 /// The node's buffers, by id. Mapping one again would cost a page fault for every few pages.
@@ -36,15 +36,15 @@ pub(super) struct Registration(tokio::sync::Mutex<Option<AbortOnDropHandle<()>>>
 
 impl Registration {
     /// Registers the view, unless the node that it was registered with is still there.
-    pub async fn ensure(&self, source: &Source, node: &LocalNode) -> Result<()> {
+    pub async fn ensure(&self, node: &LocalNode, wanted: &Wanted, mappings: &Arc<Mappings>) -> Result<()> {
         let mut task = self.0.lock().await;
         if task.as_ref().is_some_and(|task| !task.is_finished()) {
             return Ok(());
         }
-        let mut connection = node.connect().await?.trusted_with(Some(&source.wanted.model))?;
-        let (model, view) = (source.wanted.model.clone(), source.wanted.demand.clone());
+        let mut connection = node.connect().await?.trusted_with(Some(&wanted.model))?;
+        let (model, view) = (wanted.model.clone(), wanted.demand.clone());
         node.exchange(&mut connection, &DataRequest::Register { model, view }).await?;
-        let mappings = source.mappings.clone();
+        let mappings = mappings.clone();
         // A buffer that the node has freed stays in memory until every reader has unmapped it.
         let unmap_freed = async move {
             while let Ok(Some(Ok(DataResponse::Buffers(live)))) =
@@ -54,7 +54,7 @@ impl Registration {
             }
             mappings.keep_only(&[]);
         };
-        *task = Some(AbortOnDropHandle::new(source.session().environment.spawn(unmap_freed)));
+        *task = Some(AbortOnDropHandle::new(node.session.environment.spawn(unmap_freed)));
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use reshard_base::Result;
-use reshard_plan::{Destinations, Sum, View};
+use reshard_plan::{Sum, View};
 use reshard_proto::{Relapse, Selector};
 
 use super::{
@@ -15,6 +15,7 @@ use super::{
     source::Source,
     whole::{Missing, WINDOW_BYTES, Whole},
 };
+use crate::memory::{ViewMemory, WriteError};
 
 #[derive(Clone)]
 pub(super) struct Rest {
@@ -53,10 +54,10 @@ impl Rest {
     }
 
     /// Writes the batch that was pulled, and gives what is left then.
-    pub fn write(&self, destinations: &mut Destinations<'_>) -> Result<Self> {
+    pub fn write(&self, memory: &mut dyn ViewMemory) -> Result<Self, WriteError> {
         let mut left = self.clone();
         for (piece, bytes) in left.missing.drain(..self.pulled.len()).zip(left.pulled.drain(..)) {
-            self.whole.copy_pulled(&self.view, (piece, &bytes), destinations, left.sums.as_deref_mut())?;
+            self.whole.copy_pulled(&self.view, (piece, &bytes), memory, left.sums.as_deref_mut())?;
         }
         Ok(left)
     }

@@ -17,12 +17,13 @@ use reshard_stager::{Stagings, pull_pieces};
 
 use super::{
     alone::Alone,
-    base::State,
     by_node::ByNode,
+    hold::Hold,
     patches::Draft,
     plans::Wanted,
     registration::{Mappings, Registration},
-    supply::{Arrival, Hold, Request, Supply},
+    state::State,
+    supply::{Arrival, Request, Supply},
     whole::Whole,
 };
 use crate::{Store, hold::Keeper, local::NodeError};
@@ -226,7 +227,7 @@ impl Source {
         loop {
             if let Some(node) = store.node() {
                 let by_node = async {
-                    registration.ensure(self, node).await?;
+                    registration.ensure(node, &self.wanted, &self.mappings).await?;
                     ByNode { store, node, wanted, mappings, request, under: None }.arrive().await
                 };
                 match by_node.await.map_err(NodeError::from) {

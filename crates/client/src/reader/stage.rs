@@ -13,12 +13,13 @@ use reshard_base::Result;
 use reshard_proto::{Relapse, Selector};
 
 use super::{
-    base::State,
+    hold::Hold,
     last_read::Meter,
     mirror::Mirror,
     patches::Patches,
     source::{Read, Source},
-    supply::{Hold, Supply},
+    state::State,
+    supply::Supply,
     whole::{Buffer, Whole},
 };
 use crate::{errands::Errands, moving_on::may_move_on};

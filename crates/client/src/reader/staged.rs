@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_memory::Sharing;
-use reshard_plan::{Destinations, Layout, Shard};
+use reshard_plan::{Layout, Shard};
 use reshard_proto::{HoldId, VersionInfo};
 
 use super::{
@@ -21,7 +21,10 @@ use super::{
     stage::{Runner, Stage},
     supply::Supply,
 };
-use crate::Held;
+use crate::{
+    Held,
+    memory::{Pieces, ViewMemory},
+};
 
 /// The least time that a blocking call gets for pulling. A `stage` that polls for a version has a far shorter one.
 const MIN_PULL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -129,40 +132,58 @@ impl Staged {
 
     /// Brings the caller's arrays to this version, and blocks meanwhile. It has the effect of [`Self::write`]. It works
     /// on any runtime, and outside of one.
-    pub fn apply(&self, destinations: &mut Destinations<'_>) -> Result<()> {
+    pub fn apply(&self, destinations: &mut dyn ViewMemory) -> Result<()> {
         if self.try_patch(destinations)? { Ok(()) } else { self.write_blocking(None, destinations) }
     }
 
     /// Applies this version if that takes only its patches, and tells whether it has. Otherwise the arrays are as they
     /// were when it returns. It needs no network, and passes over the arrays once where a check and a write do twice.
-    pub fn try_patch(&self, destinations: &mut Destinations<'_>) -> Result<bool> {
-        let (Supply::Patches(patches), bound) = (&self.stage.supply, &self.stage.hold.bound) else {
-            return Ok(false);
+    pub fn try_patch(&self, destinations: &mut dyn ViewMemory) -> Result<bool> {
+        self.patch_unchecked(destinations, &|| {})
+    }
+
+    /// Hands the patches to memory that can [take them ahead](ViewMemory::preload), so that the pause has less to do.
+    /// It changes no element, and nothing needs it.
+    pub fn preload(&self, destinations: &dyn ViewMemory) -> Result<()> {
+        let (Supply::Patches(patches), Some(pieces)) = (self.stage.progress().supply, self.in_place()) else {
+            return Ok(());
         };
+        destinations.fits(&self.stage.hold.bound.view)?;
+        destinations.preload(pieces, &patches.set)
+    }
+
+    /// The pieces, if the reader patches its arrays and no mirror.
+    fn in_place(&self) -> Option<Pieces<'_>> {
+        self.stage.hold.bound.array_pieces().filter(|_| !self.standing.has_mirror())
+    }
+
+    fn patch_unchecked(&self, destinations: &mut dyn ViewMemory, on_torn: &dyn Fn()) -> Result<bool> {
+        let Supply::Patches(patches) = &self.stage.supply else { return Ok(false) };
         let _pause = self.stage.meter.pause();
-        let Some(plan) = bound.in_arrays().filter(|_| !self.standing.has_mirror()) else { return Ok(false) };
-        if self.stage.is_pulling() || self.standing.sharing_of(destinations) != Sharing::Private {
+        if self.in_place().is_none()
+            || self.stage.is_pulling()
+            || self.standing.sharing_of(destinations) != Sharing::Private
+        {
             return Ok(false);
         }
-        let _turn = self.standing.turns.to_write(destinations);
-        let _write = self.standing.begin_write();
-        let is_applied = patches.try_write(bound, plan, destinations)?;
-        if is_applied {
-            self.standing.note_written(patches.target.clone(), false);
-            self.standing.set_version(Some(self.version().number));
-            *self.standing.last_read.lock() = Some(self.stage.meter.clone());
+        match Checked::unneeded(&self.standing, &self.stage, patches.clone()).try_write(destinations)? {
+            Written::Lacking { is_torn: false } => Ok(false),
+            Written::All => Ok(true),
+            torn => {
+                on_torn();
+                torn.into_result().map(|()| true)
+            }
         }
-        Ok(is_applied)
     }
 
     /// Copies any part of the view. It blocks like [`Self::apply`].
-    pub fn copy(&self, part: &[Shard], destinations: &mut Destinations<'_>) -> Result<()> {
+    pub fn copy(&self, part: &[Shard], destinations: &mut dyn ViewMemory) -> Result<()> {
         self.write_blocking(Some(part), destinations)
     }
 
     /// The first step of [`Self::apply`], after which the ranks of a replica can vote. It reads the arrays, on the
     /// calling thread, and leaves them as they are. If they aren't as the reader left them, it pulls what they lack.
-    pub async fn check(&self, destinations: &Destinations<'_>, timeout: Duration) -> Result<Checked> {
+    pub async fn check(&self, destinations: &dyn ViewMemory, timeout: Duration) -> Result<Checked> {
         let _pause = self.stage.meter.pause();
         let check = self.begin(None, destinations)?;
         self.within(&self.source, timeout, check.finish(&self.source, Runner::Callers)).await
@@ -184,12 +205,12 @@ impl Staged {
     pub async fn write(
         &self,
         writing: Writing<'_>,
-        destinations: &mut Destinations<'_>,
+        destinations: &mut dyn ViewMemory,
         timeout: Duration,
         on_torn: impl Fn() + Sync,
     ) -> Result<()> {
         let (part, checked) = match writing {
-            Writing::View if self.try_patch(destinations)? => return Ok(()),
+            Writing::View if self.patch_unchecked(destinations, &on_torn)? => return Ok(()),
             Writing::View => (None, None),
             Writing::Checked(checked) => (None, Some(checked)),
             Writing::Part(part) => (Some(part), None),
@@ -201,11 +222,7 @@ impl Staged {
         self.finish(route, part, unfinished, destinations).await
     }
 
-    fn begin<'a>(
-        &'a self,
-        part: Option<&'a [Shard]>,
-        destinations: &'a Destinations<'_>,
-    ) -> Result<Check<'a>> {
+    fn begin<'a>(&'a self, part: Option<&'a [Shard]>, destinations: &'a dyn ViewMemory) -> Result<Check<'a>> {
         let goal = match part {
             Some(part) => Goal::part(&self.stage.hold.bound, part)?,
             None => Goal::Arrays(destinations, self.standing.sharing_of(destinations)),
@@ -230,7 +247,7 @@ impl Staged {
         (source, runner): (&Arc<Source>, Runner),
         part: Option<&[Shard]>,
         mut checked: Option<Checked>,
-        destinations: &mut Destinations<'_>,
+        destinations: &mut dyn ViewMemory,
         on_torn: &(dyn Fn() + Sync),
     ) -> Result<Option<Box<Unfinished>>> {
         loop {
@@ -259,7 +276,7 @@ impl Staged {
         route: (&Arc<Source>, Runner),
         part: Option<&[Shard]>,
         mut unfinished: Option<Box<Unfinished>>,
-        destinations: &mut Destinations<'_>,
+        destinations: &mut dyn ViewMemory,
     ) -> Result<()> {
         let (mut patience, mut has_warned) = (PIECES_PATIENCE, false);
         while let Some(left) = &mut unfinished {
@@ -290,7 +307,7 @@ impl Staged {
         Ok(())
     }
 
-    fn write_blocking(&self, part: Option<&[Shard]>, destinations: &mut Destinations<'_>) -> Result<()> {
+    fn write_blocking(&self, part: Option<&[Shard]>, destinations: &mut dyn ViewMemory) -> Result<()> {
         let _pause = self.stage.meter.pause();
         let mut unfinished = None;
         if let Ok(checked) = self.begin(part, destinations)?.assess()? {

@@ -1,30 +1,18 @@
-//! A held version, and the forms in which it comes to this process.
+//! The forms in which a version comes to this process.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
-use reshard_proto::{HoldId, Relapse, Selector, VersionInfo, message::Patch};
+use reshard_proto::{Relapse, Selector, message::Patch};
 use reshard_session::Session;
-use tokio::time::Instant;
 
 use super::{
-    base::{Contents, State},
     patches::{Draft, Patches, Received},
     plans::{Bound, Planned},
+    state::{Contents, State},
     whole::{Buffer, Whole},
 };
-use crate::hold::Keeper;
-
-/// A version that is held, with the view bound to its layout.
-pub(super) struct Hold {
-    pub id: HoldId,
-    pub version: VersionInfo,
-    pub bound: Arc<Bound>,
-    pub keeper: Keeper,
-    /// When the wait for the version ended, and staging began.
-    pub since: Instant,
-}
 
 /// A version as it is on this host, verified.
 #[derive(Clone)]

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use reshard_memory::Mapping;
-use reshard_plan::{ApplyPlan, Destinations, Plan, Sum, View};
+use reshard_plan::{ApplyPlan, Sum, View};
 use reshard_stager::{Loan, Spilled};
 
-use super::{base::Contents, plans::Planned, supply::Hold};
+use super::{hold::Hold, plans::Planned, state::Contents};
+use crate::memory::{ViewMemory, Window, WriteError};
 
 /// A window takes extents of the buffer until it has this many bytes.
 pub(super) const WINDOW_BYTES: u64 = 32 << 20;
@@ -48,14 +49,6 @@ pub(super) struct Whole {
     pub hold: Arc<Hold>,
 }
 
-/// The bytes at `range` in the order of `plan`, which have all of some pieces.
-struct Window<'a> {
-    plan: &'a Plan,
-    range: Range<u64>,
-    bytes: &'a [u8],
-    pieces: &'a [usize],
-}
-
 /// The pieces that a spill file couldn't give, and that haven't been pulled again. It is empty if all went well.
 pub(super) type Missing = Vec<usize>;
 
@@ -66,32 +59,46 @@ impl Whole {
 
     /// Those of these pieces that a spill file lacks. It reads them all, so that damage is found before any array is written.
     pub fn missing(&self, pieces: &[usize]) -> Result<Missing> {
-        if self.is_spilled() { self.for_windows(pieces, |_| Ok(())) } else { Ok(Missing::new()) }
+        let pieces = if self.is_spilled() { pieces } else { return Ok(Missing::new()) };
+        self.for_windows((&self.hold.bound.view, pieces), |_, _| Ok::<_, Error>(()))
     }
 
-    /// Fills the destinations of `view`, for which `apply` was planned. From a spill file it reads only `pieces`, and
+    /// Fills the memory of `view`, for which `apply` was planned. From a spill file it reads only `pieces`, and
     /// each once. If `sums` has a place for each of the reader's pieces, it gets their sums.
     pub fn copy(
         &self,
         (view, pieces): (&View, &[usize]),
         apply: &ApplyPlan,
-        destinations: &mut Destinations<'_>,
-        mut sums: Option<&mut [Sum]>,
-    ) -> Result<Missing> {
-        let (bound, mut packed, is_summed) = (&self.hold.bound, Vec::new(), sums.is_some());
-        let mut sum =
-            |window: &Window<'_>| sums.as_mut().map_or(Ok(()), |sums| self.sum(window, &mut packed, sums));
-        if let Some(bytes) = self.in_memory() {
-            if is_summed {
-                self.for_windows(&bound.all_pieces(), |window| sum(&window))?;
-            }
-            return apply.run(bytes, destinations).map(|()| Missing::new());
+        memory: &mut dyn ViewMemory,
+        sums: Option<&mut [Sum]>,
+    ) -> Result<Missing, WriteError> {
+        let (bound, mut packed) = (&self.hold.bound, Vec::new());
+        let Some(bytes) = self.in_memory() else {
+            memory.fits(view)?;
+            return self.copy_windows((view, pieces), memory, sums);
+        };
+        if let Some(sums) = sums {
+            self.for_windows((view, &bound.all_pieces()), |window, pieces| {
+                self.sum(window, pieces, &mut packed, sums)
+            })?;
         }
-        apply.check(destinations)?;
-        self.for_windows(pieces, |window| {
-            sum(&window)?;
-            self.copy_window(window, view, destinations)
-        })
+        memory.copy(&Window::all(&bound.layout, (&self.planned.plan, bytes), (view, apply)))?;
+        Ok(Missing::new())
+    }
+
+    /// [`Self::copy`], one window at a time.
+    pub fn copy_windows(
+        &self,
+        wanted: (&View, &[usize]),
+        memory: &mut dyn ViewMemory,
+        mut sums: Option<&mut [Sum]>,
+    ) -> Result<Missing, WriteError> {
+        let (mut packed, mut has_written) = (Vec::new(), false);
+        let copied = self.for_windows(wanted, |window, pieces| {
+            sums.as_mut().map_or(Ok(()), |sums| self.sum(window, pieces, &mut packed, sums))?;
+            memory.copy(window).inspect(|()| has_written = true)
+        });
+        copied.map_err(|failed| WriteError { is_torn: failed.is_torn || has_written, ..failed })
     }
 
     /// [`Self::copy`] for one piece that was pulled in the place of the spill file's.
@@ -99,42 +106,37 @@ impl Whole {
         &self,
         view: &View,
         (piece, bytes): (usize, &[u8]),
-        destinations: &mut Destinations<'_>,
+        memory: &mut dyn ViewMemory,
         sums: Option<&mut [Sum]>,
-    ) -> Result<()> {
-        let pieces = &[piece];
-        let window =
-            Window { plan: self.hold.bound.own_plan(), range: self.own_range(pieces), bytes, pieces };
-        sums.map_or(Ok(()), |sums| self.sum(&window, &mut Vec::new(), sums))?;
-        self.copy_window(window, view, destinations)
+    ) -> Result<(), WriteError> {
+        let window = self.pulled_window(view, piece, bytes);
+        sums.map_or(Ok(()), |sums| self.sum(&window, &[piece], &mut Vec::new(), sums))?;
+        memory.copy(&window)
     }
 
-    fn copy_window(
-        &self,
-        window: Window<'_>,
-        view: &View,
-        destinations: &mut Destinations<'_>,
-    ) -> Result<()> {
-        ApplyPlan::of_window(&self.hold.bound.layout, window.plan, view, window.range)?
-            .run(window.bytes, destinations)
-    }
-
-    /// Copies the view into a mirror's memory.
-    pub fn repack(&self, mirror: &mut [u8]) -> Result<Missing> {
-        let bound = &self.hold.bound;
-        self.for_windows(&bound.all_pieces(), |window| {
-            let wanted = self.own_range(window.pieces);
-            self.repack_window(&window, &mut mirror[wanted.start as usize..wanted.end as usize])
-        })
+    fn pulled_window<'a>(&'a self, view: &'a View, piece: usize, bytes: &'a [u8]) -> Window<'a> {
+        let (layout, plan) = (&self.hold.bound.layout, self.hold.bound.own_plan());
+        Window { layout, plan, range: self.own_range(&[piece]), bytes, view, apply: None }
     }
 
     /// Sets the sums of a window's pieces. `packed` is scratch memory.
-    fn sum(&self, window: &Window<'_>, packed: &mut Vec<u8>, sums: &mut [Sum]) -> Result<()> {
-        let (plan, wanted) = (self.hold.bound.pieces(), self.own_range(window.pieces));
+    fn sum(
+        &self,
+        window: &Window<'_>,
+        pieces: &[usize],
+        packed: &mut Vec<u8>,
+        sums: &mut [Sum],
+    ) -> Result<()> {
+        let (bound, wanted) = (&self.hold.bound, self.own_range(pieces));
         packed.resize((wanted.end - wanted.start) as usize, 0);
-        self.repack_window(window, packed)?;
-        for &piece in window.pieces {
-            sums[piece] = plan.stencil(piece).sum(&packed[within(&wanted, &plan.staged(piece))]);
+        let (from, to) = ((window.range.clone(), window.bytes), (wanted.clone(), &mut packed[..]));
+        if bound.own_plan().repack_window(&bound.layout, window.plan, from, to)? != wanted.end - wanted.start
+        {
+            return Err(Error::invalid("the view is not all staged"));
+        }
+        for &piece in pieces {
+            sums[piece] =
+                bound.pieces().stencil(piece).sum(&packed[within(&wanted, &bound.pieces().staged(piece))]);
         }
         Ok(())
     }
@@ -165,13 +167,6 @@ impl Whole {
         plan.staged(pieces[0]).start..plan.staged(pieces[pieces.len() - 1]).end
     }
 
-    fn repack_window(&self, window: &Window<'_>, out: &mut [u8]) -> Result<()> {
-        let (bound, len) = (&self.hold.bound, out.len() as u64);
-        let (from, to) = ((window.range.clone(), window.bytes), (self.own_range(window.pieces), out));
-        let copied = bound.own_plan().repack_window(&bound.layout, window.plan, from, to)?;
-        if copied == len { Ok(()) } else { Err(Error::invalid("the view is not all staged")) }
-    }
-
     /// Where the buffer has the extent of each piece.
     fn places(&self, pieces: &[usize]) -> Result<Vec<Range<u64>>> {
         let staged: BTreeMap<_, _> = self.planned.plan.extents().collect();
@@ -183,13 +178,14 @@ impl Whole {
             .ok_or_else(|| Error::invalid("the view is not all staged"))
     }
 
-    /// Visits sound bytes for all of `pieces` that aren't missing. They must be sorted.
-    fn for_windows(
+    /// Visits sound bytes for all of `pieces` that aren't missing, each window with its pieces. They must be sorted.
+    fn for_windows<E: From<Error>>(
         &self,
-        pieces: &[usize],
-        mut visit: impl FnMut(Window<'_>) -> Result<()>,
-    ) -> Result<Missing> {
+        (view, pieces): (&View, &[usize]),
+        mut visit: impl FnMut(&Window<'_>, &[usize]) -> Result<(), E>,
+    ) -> Result<Missing, E> {
         let (bound, plan) = (&self.hold.bound, &*self.planned.plan);
+        let layout = &*bound.layout;
         let extent_of = |piece: usize| bound.pieces().extents()[piece];
         let places = self.places(pieces)?;
         let (mut buffer, mut missing, mut first) = (Vec::new(), Missing::new(), 0);
@@ -199,7 +195,10 @@ impl Whole {
             let range = start..places[first + count - 1].end;
             let Buffer::Spilled(spill) = &self.buffer else {
                 let bytes = &self.in_memory().expect("it isn't spilled")[start as usize..];
-                visit(Window { plan, range, bytes, pieces: &pieces[first..first + count] })?;
+                visit(
+                    &Window { layout, plan, range, bytes, view, apply: None },
+                    &pieces[first..first + count],
+                )?;
                 first += count;
                 continue;
             };
@@ -210,16 +209,17 @@ impl Whole {
             let sound = (first..first + count).take_while(is_read).count();
             if sound > 0 {
                 let range = start..places[first + sound - 1].end;
-                visit(Window { plan, range, bytes: &buffer, pieces: &pieces[first..first + sound] })?;
+                visit(
+                    &Window { layout, plan, range, bytes: &buffer, view, apply: None },
+                    &pieces[first..first + sound],
+                )?;
                 first += sound;
                 continue;
             }
             let pieces = &pieces[first..=first];
             let pulled = spill.damaged.lock().get(&pieces[0]).cloned().flatten();
             match &pulled {
-                Some(bytes) => {
-                    visit(Window { plan: bound.own_plan(), range: self.own_range(pieces), bytes, pieces })?
-                }
+                Some(bytes) => visit(&self.pulled_window(view, pieces[0], bytes), pieces)?,
                 None => missing.push(pieces[0]),
             }
             first += 1;

@@ -3,6 +3,7 @@
 mod bases;
 mod failures;
 mod job;
+mod memories;
 mod miscuts;
 mod polling;
 mod random;

@@ -16,7 +16,7 @@ const MAX_THREADS: usize = 4;
 
 /// How many threads work on one view, the caller's included.
 #[derive(Clone, Copy)]
-pub(super) struct Threads(usize);
+pub(crate) struct Threads(usize);
 
 impl Threads {
     pub fn for_view(bytes: u64, available: usize) -> Self {
