@@ -1,5 +1,7 @@
 # Holds that lapse, and reads that are cancelled
 
+The hour for every silent hold is superseded by [holds and leases](holds-and-leases.md).
+
 Both faults had one shape: the caller was told one thing, and the system had done another.
 
 ## A lapsed hold

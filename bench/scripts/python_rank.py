@@ -158,7 +158,7 @@ class Rank:
         self.failed, called = True, time.monotonic_ns()
         which = {"after": version - 1} if wait else {"version": version}
         try:
-            with self.reader.stage(**which, timeout=self.timeout) as staged:
+            with self.reader.stage(**which, lease=True, timeout=self.timeout) as staged:
                 arrived = time.monotonic_ns()
                 got = staged.apply()
                 applied = time.monotonic_ns()

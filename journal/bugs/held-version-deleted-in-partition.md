@@ -29,3 +29,6 @@ host is then destroyed, and in the other it is cut off. From then on every other
 If the version is ever deleted in the first run, say after a time *T*, it is deleted after *T* in the second too, and there the partition may last longer than *T*.
 A clock on the reader's side only lets it learn of the loss. So the choice is between some *T* and none. With none, each lost host would keep a version until
 an operator released it, and a cluster that nobody watches would fill up and refuse every publish. The hour is that *T*, and a pin is the way to have none.
+
+**How it ended.** The choice between some *T* and none is now made [for each kind of hold](../holds-and-leases.md). `store.hold` has none, and
+`a_reader_that_is_cut_off_for_over_an_hour_keeps_its_hold_and_the_status_says_so` asserts that.

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _native
-from ._arguments import TRANSFER_TIMEOUT, Deadline, Selector, read_timeout, seconds, selector, text
+from ._arguments import TRANSFER_TIMEOUT, Deadline, Selector, flag, read_timeout, seconds, selector, text
 from ._closing import Closing
 from ._dtypes import numpy_dtype
 from ._errors import Full, InvalidArgument, NotFound
@@ -90,7 +90,7 @@ class Reader(Closing):
         which = selector(version, after, changed_from)
         deadline = Deadline(limit := read_timeout(timeout, which), 0)
         while True:
-            with self._stage(which, limit) as staged:
+            with self._stage(which, limit, lease=True) as staged:
                 try:
                     staged._native.give_way(True)
                     return staged.apply(None if timeout is None else deadline.left())
@@ -110,15 +110,24 @@ class Reader(Closing):
         after: int | None = None,
         changed_from: int | None = None,
         wait: bool = True,
+        lease: bool = False,
         timeout: float | None = None,
     ) -> "Staged":
         """Bring a version to this host and verify it, without touching the arrays.
 
         It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
+
+        The version stays held through an hour of this host's silence. A caller that can stage again gives
+        `lease=True`, so that it yields after 30 s to a publish that needs its room.
         """
         which = selector(version, after, changed_from)
         limit = read_timeout(timeout, which)
-        return self._stage(which, limit) if wait else Staged(self, self._native.stage(which, limit))
+        lease = flag("lease", lease)
+        return (
+            self._stage(which, limit, lease)
+            if wait
+            else Staged(self, self._native.stage(which, limit, lease))
+        )
 
     def rebind(self, shards: Iterable[Shard]) -> None:
         """Use other arrays with the same boxes from now on, also for versions that are already staged."""
@@ -133,9 +142,9 @@ class Reader(Closing):
         """Release the reader's staged versions, and end its waits in other threads."""
         self._native.close()
 
-    def _stage(self, which: Selector, timeout: float, preferred: int | None = None) -> "Staged":
+    def _stage(self, which: Selector, timeout: float, lease: bool, preferred: int | None = None) -> "Staged":
         """Stage and wait. A rank that catches up with another gives that one's version as `preferred`."""
-        staged = Staged(self, self._native.stage(which, timeout, preferred))
+        staged = Staged(self, self._native.stage(which, timeout, lease, preferred))
         try:
             staged.wait()
         except BaseException:

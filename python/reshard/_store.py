@@ -11,6 +11,7 @@ from ._arguments import (
     ASK_TIMEOUT,
     TRANSFER_TIMEOUT,
     Deadline,
+    Selector,
     flag,
     natural,
     read_timeout,
@@ -204,9 +205,36 @@ class Store(ClosingAfterCommits):
         changed_from: int | None = None,
         timeout: float | None = None,
     ) -> Held:
-        """Keep a version from being deleted. It takes the arguments of `Reader.fetch`."""
-        which = selector(version, after, changed_from)
-        native, held = self._native.hold(_model(model), which, read_timeout(timeout, which))
+        """Keep a version from being deleted. It takes the arguments of `Reader.fetch`.
+
+        The hold never expires. If this host is lost, the version stays until `reshard release`.
+        """
+        return self._hold(model, selector(version, after, changed_from), "until closed", timeout)
+
+    def lease(
+        self,
+        model: str,
+        version: int | str | None = None,
+        *,
+        after: int | None = None,
+        changed_from: int | None = None,
+        timeout: float | None = None,
+    ) -> Held:
+        """Like `hold`, for a caller that can read another version instead.
+
+        Once this host has been silent for 30 s, the lease yields to a publish that needs its room, and it
+        goes after an hour. Reads may then raise `NotFound`.
+        """
+        return self._hold(model, selector(version, after, changed_from), "lease", timeout)
+
+    def _hold(
+        self,
+        model: str,
+        which: Selector,
+        tenure: Literal["lease", "hour", "until closed"],
+        timeout: float | None,
+    ) -> Held:
+        native, held = self._native.hold(_model(model), which, tenure, read_timeout(timeout, which))
         return Held(self, model, native, describe(held))
 
     def get(
@@ -222,7 +250,7 @@ class Store(ClosingAfterCommits):
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
         unread = None
         while True:
-            with self.hold(model, version, timeout=deadline.left()) as held:
+            with self.lease(model, version, timeout=deadline.left()) as held:
                 try:
                     held._native.give_way()
                     return held.get(name, index=... if index is None else index, timeout=deadline.left())

@@ -232,7 +232,7 @@ impl Rank {
         let selector =
             if wait { Selector::After(version.saturating_sub(1)) } else { Selector::Number(version) };
         let called_ns = now_ns();
-        let staged = reader.stage(selector, self.timeout).await?;
+        let staged = reader.stage_leased(selector, self.timeout).await?;
         let staged_ns = now_ns();
         staged.apply(&mut destinations)?;
         let applied_ns = now_ns();

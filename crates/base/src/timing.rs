@@ -107,7 +107,7 @@ const _: () = {
 
 /// How long any hold lasts without being renewed. After that it is silent.
 pub const HOLD_LEASE: Duration = Duration::from_secs(30);
-/// How long a silent hold lasts, unless its holder is known to be gone.
+/// How long a silent hold lasts if it expires at all, unless its holder is known to be gone.
 pub const SILENT_HOLD_LASTS: Duration = Duration::from_secs(3600);
 /// How long a reader has to take over a hold, once the leader has learnt that its node no longer keeps it.
 pub const HOLD_TAKEN_OVER_WITHIN: Duration = Duration::from_secs(20);

@@ -56,7 +56,7 @@ enum Command {
     Unpin(manage::UnpinArgs),
     /// Commit an earlier version again, under a new number
     Revert(manage::RevertArgs),
-    /// End the holds of readers that have fallen silent, and stop waiting for them
+    /// End the holds of readers that have fallen silent
     Release(manage::ReleaseArgs),
     /// Show or change a model's retention and durability
     Configure(manage::ConfigureArgs),

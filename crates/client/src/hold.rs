@@ -10,18 +10,18 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, ErrorKind, Hash, Result};
 use reshard_memory::Pool;
 use reshard_plan::{ApplyPlan, DType, Demand, Destinations, Layout, Shard, View};
-use reshard_proto::{HoldId, Selector, VersionInfo, message::Resolved};
-use reshard_session::Lease;
+use reshard_proto::{HoldId, Selector, Tenure, VersionInfo, message::Resolved};
 use reshard_stager::{Loan, Need};
 use tokio::sync::OnceCell;
 
 use crate::{
     Store,
     errands::Errands,
-    local::{Kept, NodeError},
+    keeper::Keeper,
+    local::NodeError,
     memory::{ViewMemory, Window},
     store::private_pool,
     turns::Turns,
@@ -29,13 +29,6 @@ use crate::{
 
 /// A larger read gives its buffer back at once, and not only when the hold ends.
 const MAX_REUSED_BYTES: u64 = 64 << 20;
-
-/// Whatever keeps a version from being deleted.
-#[allow(dead_code, reason = "the fields do their work when they are dropped")]
-pub(crate) enum Keeper {
-    Node(Kept),
-    Own(Box<Lease>),
-}
 
 /// A copy of a tensor, or of a box of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,16 +58,44 @@ pub struct Held {
     pulls: Errands<Hash, Result<Loan>>,
     /// Reads of one size, such as a checkpoint's batches, reuse each other's buffers.
     pool: Arc<Pool>,
-    _keeper: Keeper,
+    keeper: Keeper,
 }
 
 impl Held {
-    /// `by_node` has the host's node renew the hold, so that it outlasts a pause of this process.
+    /// Holds a version with this tenure, which the catalog has granted by the time that it returns.
+    pub(crate) async fn take_for(
+        store: &Store,
+        model: &str,
+        selector: Selector,
+        tenure: Tenure,
+    ) -> Result<Self> {
+        loop {
+            let held =
+                Self::lease(store, model, selector.clone(), true, tenure == Tenure::UntilClosed).await?;
+            match held.keeper.keep(tenure).await {
+                Err(error)
+                    if error.kind == ErrorKind::NotFound && !matches!(selector, Selector::Number(_)) => {}
+                kept => return kept.map(|()| held),
+            }
+        }
+    }
+
+    /// Takes a lease. `by_node` has the host's node renew it, so that it outlasts a pause of this process.
     pub(crate) async fn take(store: &Store, model: &str, selector: Selector, by_node: bool) -> Result<Self> {
+        Self::lease(store, model, selector, by_node, false).await
+    }
+
+    async fn lease(
+        store: &Store,
+        model: &str,
+        selector: Selector,
+        by_node: bool,
+        is_own: bool,
+    ) -> Result<Self> {
         store.session().environment.check_running()?;
         let (id, version, resolved, keeper) = loop {
             if let Some(node) = store.node().filter(|_| by_node) {
-                match node.hold(model, &selector).await.map_err(NodeError::from) {
+                match node.hold(model, &selector, is_own).await.map_err(NodeError::from) {
                     Ok(hold) => {
                         break (
                             hold.id,
@@ -106,7 +127,7 @@ impl Held {
             resolved: Arc::new(resolved),
             pulls: Errands::default(),
             pool: private_pool(),
-            _keeper: keeper,
+            keeper,
         })
     }
 

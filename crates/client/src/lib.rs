@@ -28,6 +28,7 @@
 mod errands;
 mod fleet;
 mod hold;
+mod keeper;
 mod local;
 mod memory;
 mod moving_on;
@@ -49,7 +50,7 @@ pub use reshard_proto::launch::LaunchId;
 pub use reshard_proto::{
     Among, ClusterStatus, Durability, Fleet, Footprint, GroupPhase, GroupStatus, HoldStatus, Manifest,
     ModelSummary, NodeStats, NodeStatus, PublishOptions, ReaderState, ReaderStatus, Selector, Settings,
-    SyncReport, Usage, VersionInfo, VersionState, VoterStatus,
+    SyncReport, Tenure, Usage, VersionInfo, VersionState, VoterStatus,
 };
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{Commit, LaunchState, Writer, WriterOptions};

@@ -11,24 +11,21 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{
-    Error, Hash, Result, checksum,
-    timing::{HOLD_RENEWAL, NODE_PATIENCE},
-};
+use reshard_base::{Error, Hash, Result, checksum, timing::NODE_PATIENCE};
 use reshard_net::{Address, Connection, Lane, SocketFd};
 use reshard_proto::{
-    HoldId, NodeStats, Selector, VersionInfo,
+    HoldId, NodeStats, Selector, Tenure, VersionInfo,
     message::{DataRequest, DataResponse, Patch, Shapes, Waiter},
 };
 use reshard_session::expect;
-use reshard_session::{Lease, Mark, Renewal, Session, exchange};
-use tokio::{sync::oneshot, time::Instant};
+use reshard_session::{Mark, Session};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Store;
 
 /// How often a client whose node has failed looks whether it is back.
-const LOOK_FOR_NODE_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const LOOK_FOR_NODE_EVERY: Duration = Duration::from_secs(1);
 /// How long a client that does without its node may hear nothing from the network. Any wait there has keepalives.
 const NETWORK_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -175,9 +172,9 @@ impl LocalNode {
         expect!(stats, DataResponse::Stats(stats) => stats).ok()
     }
 
-    /// Has the node resolve and hold a version.
-    pub async fn hold(&self, model: &str, selector: &Selector) -> Result<NodeHold> {
-        let (asked, response) = self.ask_for_hold(model, selector, None, None).await?;
+    /// Has the node resolve and hold a version. Other readers may share the hold, unless it `is_own`.
+    pub async fn hold(&self, model: &str, selector: &Selector, is_own: bool) -> Result<NodeHold> {
+        let (asked, response) = self.ask(model, selector, (None, is_own), None).await?;
         asked.into_hold(response).await
     }
 
@@ -190,13 +187,24 @@ impl LocalNode {
         waiter: Option<Waiter>,
         under: Option<HoldId>,
     ) -> Result<(AskedHold<'a>, DataResponse)> {
+        self.ask(model, selector, (waiter, false), under).await
+    }
+
+    async fn ask<'a>(
+        &'a self,
+        model: &'a str,
+        selector: &Selector,
+        (waiter, is_own): (Option<Waiter>, bool),
+        under: Option<HoldId>,
+    ) -> Result<(AskedHold<'a>, DataResponse)> {
         let mark = (*selector == Selector::Latest).then(|| self.session.marks.lock().of(model));
         let mut connection = self.connect().await?.trusted_with(Some(model))?;
         if let (Some(hold), &Selector::Number(number)) = (under, selector) {
-            self.exchange(&mut connection, &DataRequest::Adopt { model: model.to_owned(), number, hold })
-                .await?;
+            let adopt = DataRequest::Adopt { model: model.to_owned(), number, hold, tenure: Tenure::Lease };
+            self.exchange(&mut connection, &adopt).await?;
         }
-        let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), waiter };
+        let request =
+            DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), waiter, is_own };
         let response = self.exchange(&mut connection, &request).await?;
         Ok((AskedHold { node: self, model, mark, connection }, response))
     }
@@ -257,69 +265,7 @@ pub(crate) struct NodeHold {
     pub connection: Connection,
     pub id: HoldId,
     pub version: VersionInfo,
-    socket: Address,
+    pub socket: Address,
     /// While these are open the hold outlives the node, even if this process is paused. A forked child gets none of them.
-    claim: Vec<Arc<SocketFd>>,
-}
-
-/// Releases a [`NodeHold`], and the buffer staged under it, when dropped.
-pub(crate) struct Kept {
-    _release: oneshot::Sender<()>,
-}
-
-impl NodeHold {
-    /// Watches the node in the background, and takes the hold over if the node fails or can't renew it.
-    pub fn keep(self, session: &Arc<Session>, model: &str) -> Kept {
-        let (sender, mut released) = oneshot::channel();
-        let (mut connection, id, number) = (self.connection, self.id, self.version.number);
-        let (spawner, session, model) = (session, session.clone(), model.to_owned());
-        spawner.spawn_goodbye(async move {
-            let _claim = self.claim;
-            loop {
-                let request = tokio::select! {
-                    biased;
-                    _ = &mut released => DataRequest::Release,
-                    () = connection.closed() => break,
-                    () = tokio::time::sleep(HOLD_RENEWAL) => DataRequest::Ping,
-                };
-                match (exchange(&mut connection, &request).await, request) {
-                    (Ok(_), DataRequest::Release) => return connection.recycle(),
-                    (Err(_), DataRequest::Release) => return,
-                    (Ok(_), _) => {}
-                    (Err(_), _) => break,
-                }
-            }
-            // A version that a user has removed takes no new hold, so the node's is kept alive too.
-            let renewal = Renewal::adopt(&session, id);
-            let by_itself = async {
-                let lease = Lease::take(&session, &model, Selector::Number(number)).await;
-                if lease.is_err() {
-                    renewal.set_version(&model, number);
-                }
-                std::future::pending().await
-            };
-            let adopt = DataRequest::Adopt { model: model.clone(), number, hold: id };
-            // The connection stays open meanwhile: a node that wakes up takes its end as a release.
-            tokio::select! {
-                biased;
-                _ = released => {}
-                () = by_itself => {}
-                () = keep_adopted(&session, &self.socket, &model, &adopt) => {}
-            }
-        });
-        Kept { _release: sender }
-    }
-}
-
-/// Has each new process of the node renew a hold, for as long as this runs. A reader with no network can't do so itself.
-async fn keep_adopted(session: &Session, socket: &Address, model: &str, adopt: &DataRequest) {
-    loop {
-        tokio::time::sleep(LOOK_FOR_NODE_EVERY).await;
-        if let Ok(connection) = session.endpoint.connect(socket, Lane::Data, NODE_PATIENCE).await
-            && let Ok(mut connection) = connection.trusted_with(Some(model))
-            && exchange(&mut connection, adopt).await.is_ok()
-        {
-            connection.closed().await;
-        }
-    }
+    pub claim: Vec<Arc<SocketFd>>,
 }

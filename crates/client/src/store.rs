@@ -12,7 +12,7 @@ use reshard_memory::{Budget, Pool};
 use reshard_net::{Address, Connection, Endpoint, Lane, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{
-    ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport,
+    ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport, Tenure,
     VersionInfo,
     catalog::Change,
     launch::LaunchId,
@@ -198,10 +198,22 @@ impl Store {
         Ok(reader.listed_by(listing))
     }
 
-    /// Keeps a version from being deleted.
+    /// Keeps a version from being deleted, however long this process is paused or cut off. If its host is lost, the
+    /// version stays until an operator releases it.
     pub async fn hold(&self, model: &str, selector: Selector, timeout: Duration) -> Result<Held> {
+        self.hold_for(model, selector, Tenure::UntilClosed, timeout).await
+    }
+
+    /// [`Self::hold`] with any tenure. A caller that can read another version instead needs only [`Tenure::Lease`].
+    pub async fn hold_for(
+        &self,
+        model: &str,
+        selector: Selector,
+        tenure: Tenure,
+        timeout: Duration,
+    ) -> Result<Held> {
         let what = || format!("waiting for a version of model {model:?} to hold");
-        let held = self.session.within(timeout, what, Held::take(self, model, selector, true)).await?;
+        let held = self.session.within(timeout, what, Held::take_for(self, model, selector, tenure)).await?;
         self.session.marks.lock().note_returned(model, held.version().number);
         Ok(held)
     }

@@ -104,12 +104,16 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             reply(connection, DataResponse::Done, &[]).await
         }
         Register { model, view } => Box::pin(node.stager.register(connection, &model, view)).await,
-        Hold { model, selector, waiter } => {
-            Box::pin(node.stager.hold(connection, &model, selector, waiter)).await
+        Hold { model, selector, waiter, is_own } => {
+            Box::pin(node.stager.hold(connection, &model, selector, waiter, is_own)).await
         }
-        Adopt { model, number, hold } => Box::pin(node.stager.adopt(connection, &model, number, hold)).await,
+        Adopt { model, number, hold, tenure } => {
+            Box::pin(node.stager.adopt(connection, &model, number, (hold, tenure))).await
+        }
         Report(report) => Box::pin(readers::serve(node, connection, report)).await,
-        Stage { .. } | Ping | Release => Err(Error::invalid("this connection holds no version").into()),
+        Stage { .. } | Keep(_) | Ping | Release => {
+            Err(Error::invalid("this connection holds no version").into())
+        }
     }
 }
 

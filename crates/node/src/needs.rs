@@ -46,13 +46,17 @@ impl Needs {
                 needs(Reader, [named(model)])
             }
             Latest { model } | Versions { model } | NextNumber { model } => needs(Reader, [named(model)]),
-            Resolve { model, hold, .. } => needs(Reader, [named(model), Subject::Hold(*hold)]),
+            Resolve { model, hold, .. } | Keep { model, hold, .. } => {
+                needs(Reader, [named(model), Subject::Hold(*hold)])
+            }
             Release(hold) => needs(Reader, [Subject::Hold(*hold)]),
             Layout(hash) => needs(Reader, [Subject::Layout(*hash)]),
             Answer(hash) => needs(Reader, [Subject::Answer(*hash)]),
             IsLost(extent) => needs(Reader, [Subject::Group(extent.publish.group)]),
             Open(opening) => needs(Writer, [named(&opening.model)]),
-            Attend { group, .. } | Leave { group, .. } => needs(Writer, [Subject::Group(*group)]),
+            MakeRoom { group } | Attend { group, .. } | Leave { group, .. } => {
+                needs(Writer, [Subject::Group(*group)])
+            }
             Align { publish, .. } => needs(Writer, [Subject::Group(publish.group)]),
             Receipt(receipt) => needs(Writer, [Subject::Group(receipt.publish.group)]),
             Awaited { model, .. } | Revert { model, .. } => needs(Writer, [named(model)]),
@@ -123,7 +127,7 @@ impl Needs {
             // A caller with a limited scope is told no counters.
             Stats | Voters => needs(Reader, []),
             // These follow a `Hold` on its connection, and concern the version that it holds.
-            Stage { .. } | Ping | Release => needs(Reader, []),
+            Stage { .. } | Keep(_) | Ping | Release => needs(Reader, []),
             Register { model, .. } | Hold { model, .. } => needs(Reader, [named(model)]),
             Adopt { model, hold, .. } => needs(Reader, [named(model), Subject::Hold(*hold)]),
             Report(report) => needs(Reader, [named(&report.model)]),

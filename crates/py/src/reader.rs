@@ -45,18 +45,20 @@ impl Reader {
 #[pymethods]
 impl Reader {
     /// Starts staging in the background, where it goes on whoever has the GIL.
-    #[pyo3(signature = (which, timeout, preferred=None))]
+    #[pyo3(signature = (which, timeout, lease, preferred=None))]
     fn stage(
         &self,
         py: Python<'_>,
         which: Option<Which>,
         timeout: f64,
+        lease: bool,
         preferred: Option<u64>,
     ) -> PyResult<Staged> {
         let (reader, outcome) = (self.handle.get()?, Arc::new(SetOnce::new()));
         let result = outcome.clone();
         let stage = async move {
-            let stage = reader.stage_preferring(selector(which), preferred, seconds(timeout));
+            let tenure = if lease { client::Tenure::Lease } else { client::Tenure::Hour };
+            let stage = reader.stage_preferring(selector(which), preferred, tenure, seconds(timeout));
             _ = result.set(without_panics(stage).await.flatten());
         };
         let task = AbortOnDropHandle::new(self.handle.process.runtime_for(py, self.bytes)?.spawn(stage));

@@ -190,10 +190,17 @@ impl Store {
         py: Python<'_>,
         model: &str,
         which: Option<Which>,
+        tenure: &str,
         timeout: f64,
     ) -> PyResult<(Held, Version)> {
-        let held =
-            self.handle.call(py, async |store| store.hold(model, selector(which), seconds(timeout)).await)?;
+        let tenure = match tenure {
+            "lease" => client::Tenure::Lease,
+            "hour" => client::Tenure::Hour,
+            _ => client::Tenure::UntilClosed,
+        };
+        let held = self
+            .handle
+            .call(py, async |store| store.hold_for(model, selector(which), tenure, seconds(timeout)).await)?;
         let version = Version::new(held.version(), held.layout());
         Ok((Held(self.handle.child("hold", held)), version))
     }

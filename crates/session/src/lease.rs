@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use reshard_base::{
     Error, ErrorKind, Hash, Result, checksum, encode,
@@ -21,7 +21,7 @@ use reshard_base::{
 };
 use reshard_net::Connection;
 use reshard_proto::{
-    HoldId, HolderId, Selector, VersionInfo,
+    HoldId, HolderId, Selector, Tenure, VersionInfo,
     message::{CatalogRequest, CatalogResponse, Resolved},
 };
 use tokio::{
@@ -109,6 +109,12 @@ struct Hold {
     loss: OnceLock<Error>,
     /// When the catalog last had it.
     confirmed: Mutex<Instant>,
+    /// What the catalog has granted, and what the hold is taken again with after a lapse.
+    tenure: Mutex<Tenure>,
+    /// Has the readers that share the hold raise its tenure with one entry.
+    raising: tokio::sync::Mutex<()>,
+    /// Whether this process took it.
+    is_taken_here: bool,
 }
 
 /// Renews a hold until it is dropped.
@@ -126,8 +132,15 @@ impl Renewal {
     }
 
     fn new(session: &Arc<Session>, id: HoldId, own: bool) -> Self {
-        let confirmed = Mutex::new(Instant::now());
-        let hold = Arc::new(Hold { id, version: OnceLock::new(), loss: OnceLock::new(), confirmed });
+        let hold = Arc::new(Hold {
+            id,
+            version: OnceLock::new(),
+            loss: OnceLock::new(),
+            confirmed: Mutex::new(Instant::now()),
+            tenure: Mutex::new(Tenure::Lease),
+            raising: Default::default(),
+            is_taken_here: own,
+        });
         session.leases.lock().held.push(hold.clone());
         session.keep_renewing();
         Self { session: session.clone(), hold, own }
@@ -136,6 +149,23 @@ impl Renewal {
     /// Says which version to hold again if the hold lapses.
     pub fn set_version(&self, model: &str, number: u64) {
         self.hold.version.get_or_init(|| (model.to_owned(), number));
+    }
+
+    /// Has the hold released when this is dropped, since no other reader shares it.
+    pub fn into_own(mut self) -> Self {
+        self.own = true;
+        self
+    }
+
+    /// Raises the hold's tenure to at least this. It needs [`Self::set_version`], and gives `NotFound` if the hold has
+    /// lapsed and its version is gone.
+    pub async fn keep(&self, tenure: Tenure) -> Result<()> {
+        let _turn = self.hold.raising.lock().await;
+        if *self.hold.tenure.lock() < tenure {
+            Box::pin(self.session.keep(&self.hold, tenure)).await?;
+            *self.hold.tenure.lock() = tenure;
+        }
+        Ok(())
     }
 }
 
@@ -165,7 +195,7 @@ async fn renew_for_ever(session: Weak<Session>, has_renewed: watch::Sender<bool>
     }
 }
 
-/// A resolved version, held until this is dropped.
+/// A resolved version, held until this is dropped. Its tenure is a lease's, until [`Self::keep`] raises that.
 pub struct Lease {
     /// The version and its manifest, as they were when it was resolved.
     pub resolved: Resolved,
@@ -203,6 +233,16 @@ impl Lease {
         Ok(Self { resolved, renewal })
     }
 
+    /// [`Renewal::keep`].
+    pub async fn keep(&self, tenure: Tenure) -> Result<()> {
+        self.renewal.keep(tenure).await
+    }
+
+    /// The tenure that the catalog has granted.
+    pub fn tenure(&self) -> Tenure {
+        *self.renewal.hold.tenure.lock()
+    }
+
     /// The hold.
     pub fn id(&self) -> HoldId {
         self.renewal.hold.id
@@ -226,7 +266,14 @@ pub struct Claim {
     /// For the reader.
     pub descriptors: Vec<OwnedFd>,
     /// Present where the socket's disk is full or hangs, so that there are no descriptors.
-    _stand_in: Option<Lease>,
+    stand_in: Option<Lease>,
+}
+
+impl Claim {
+    /// [`Renewal::keep`], for a hold that stands in for the descriptors.
+    pub async fn keep(&self, tenure: Tenure) -> Result<()> {
+        OptionFuture::from(self.stand_in.as_ref().map(|lease| lease.keep(tenure))).await.unwrap_or(Ok(()))
+    }
 }
 
 impl Session {
@@ -272,14 +319,26 @@ impl Session {
 
     /// [`Self::resolve_same`], for a caller that knows only the number.
     async fn resolve_again(&self, model: &str, number: u64, hold: HoldId) -> Result<Resolved> {
-        self.resolve(model, Selector::Number(number), hold).await.map_err(|error| match error.kind {
-            ErrorKind::NotFound => Error::not_found(format!(
-                "version {number} of model {model:?} is gone: either it was deleted while its hold had \
-                 lapsed, or a forced majority lost the version or its hold; hold another version. A hold \
-                 lapses if no renewal reaches the catalog for an hour, or when an operator releases it"
-            )),
-            _ => error,
-        })
+        self.resolve(model, Selector::Number(number), hold)
+            .await
+            .map_err(|error| explain(error, model, number))
+    }
+
+    /// Has the catalog hold the version with at least this tenure.
+    async fn keep(&self, hold: &Hold, tenure: Tenure) -> Result<()> {
+        let (model, version) = hold.version.get().expect("a hold is kept once its version is known").clone();
+        let by_node = self.own.is_some();
+        // A node's readers outlast its credential, and so do those that share the hold with a revoked one.
+        let credential = (hold.is_taken_here && !by_node).then(|| self.endpoint.url().credential_id());
+        let request = CatalogRequest::Keep {
+            hold: hold.id,
+            model: model.clone(),
+            version,
+            by_node,
+            tenure,
+            credential,
+        };
+        self.call(&request).await.map(drop).map_err(|error| explain(error, &model, version))
     }
 
     /// Fails if a renewal has found that this version was deleted while its hold had lapsed.
@@ -293,8 +352,8 @@ impl Session {
     /// Lets a node's reader keep a hold, whatever becomes of the node.
     pub async fn claim(self: &Arc<Self>, lease: &Lease, shares_network: bool) -> Result<Claim> {
         Ok(match self.claim_descriptors(lease.id(), shares_network).await? {
-            Some(descriptors) => Claim { descriptors, _stand_in: None },
-            None => Claim { descriptors: Vec::new(), _stand_in: self.hold_unowned(lease).await? },
+            Some(descriptors) => Claim { descriptors, stand_in: None },
+            None => Claim { descriptors: Vec::new(), stand_in: self.hold_unowned(lease).await? },
         })
     }
 
@@ -312,7 +371,7 @@ impl Session {
         let made = timeout(CLAIM_WITHIN, made).await.unwrap_or_else(|_| Err(claims.failure("it hangs")));
         let has_failed_before = std::mem::replace(&mut self.leases.lock().claims_fail, made.is_err());
         if let (Err(error), false) = (&made, has_failed_before) {
-            tracing::warn!("{error}; if the node dies, such holds last an hour");
+            tracing::warn!("{error}; if the node dies, such holds count as silent");
         }
         Ok(made.ok())
     }
@@ -342,7 +401,7 @@ impl Session {
                 return all_have_lifeline;
             }
             Err(error) if leases.claimed.is_none() && leases.alias.is_none() => {
-                tracing::warn!(%error, "the node cannot list the holds beside its socket; earlier ones last an hour");
+                tracing::warn!(%error, "the node cannot list the holds beside its socket; earlier ones count as silent");
                 leases.alias = Some(HolderId(self.environment.random_u64() as u32));
             }
             Err(_) => {}
@@ -386,7 +445,9 @@ impl Session {
         held.retain(|hold| hold.loss.get().is_none());
         holds.extend(held.iter().map(|hold| hold.id));
         let holds = holds.into_iter().collect();
-        let response = self.call(&CatalogRequest::Renew { holder, name, holds, lifeline }).await?;
+        let tenures = held.iter().map(|hold| (hold.id, *hold.tenure.lock()));
+        let tenures = tenures.filter(|(_, tenure)| *tenure > Tenure::Lease).collect();
+        let response = self.call(&CatalogRequest::Renew { holder, name, holds, lifeline, tenures }).await?;
         let (lapsed, has_lifeline) =
             expect!(response, CatalogResponse::Renewed { lapsed, has_lifeline } => (lapsed, has_lifeline))?;
         let lapsed = BTreeSet::from_iter(lapsed);
@@ -403,8 +464,9 @@ impl Session {
     async fn hold_again(&self, hold: &Hold) {
         // A hold without a version is still on its way to the catalog.
         let Some((model, number)) = hold.version.get() else { return };
-        match self.resolve_again(model, *number, hold.id).await {
-            Ok(_) => {
+        let tenure = *hold.tenure.lock();
+        match self.keep(hold, tenure).await {
+            Ok(()) => {
                 tracing::info!("the hold on version {number} of model {model:?} had lapsed, and is back")
             }
             Err(error) if error.kind == ErrorKind::NotFound => {
@@ -413,5 +475,18 @@ impl Session {
             }
             Err(error) => self.note(&error),
         }
+    }
+}
+
+/// Says how a version that was held can have gone.
+fn explain(error: Error, model: &str, number: u64) -> Error {
+    match error.kind {
+        ErrorKind::NotFound => Error::not_found(format!(
+            "version {number} of model {model:?} is gone: either it was deleted while its hold had lapsed, or a forced \
+             majority lost the version or its hold; read or hold another version. Once no renewal has reached the catalog \
+             for 30 s, an operator may release any hold, and a read's lease yields to a publish that needs its room. After \
+             an hour, only what `hold` returned is still held"
+        )),
+        _ => error,
     }
 }

@@ -150,7 +150,7 @@ class Subscriber(Closing):
         """
         choice = Choice(version=version, after=after, changed_from=changed_from)
         with self._call("fetch", version, timeout) as (call, left):
-            attempt, may_fail = self._stage(call, choice, left, applies=True)
+            attempt, may_fail = self._stage(call, choice, left, applies=True, lease=True)
             with attempt.staged:
                 return self._apply(call, attempt, may_fail)
 
@@ -160,12 +160,17 @@ class Subscriber(Closing):
         *,
         after: int | None = None,
         changed_from: int | None = None,
+        lease: bool = False,
         timeout: float | None = None,
     ) -> StagedWeights:
-        """Bring a version to this host without touching the target. It takes the arguments of `fetch`."""
+        """Bring a version to this host without touching the target. It takes the arguments of `fetch`.
+
+        An engine that can stage again gives `lease=True`, as to `reshard.Reader.stage`.
+        """
+        lease = flag("lease", lease)
         choice = Choice(version=version, after=after, changed_from=changed_from)
         with self._call("stage", version, timeout) as (call, left):
-            return StagedWeights(self, self._stage(call, choice, left, applies=False)[0].staged)
+            return StagedWeights(self, self._stage(call, choice, left, applies=False, lease=lease)[0].staged)
 
     def close(self) -> None:
         """Release the staged versions, and end a wait in another thread."""
@@ -192,7 +197,7 @@ class Subscriber(Closing):
                 self._target.let_go()
 
     def _stage(
-        self, call: Call, choice: Choice, timeout: float | None, *, applies: bool
+        self, call: Call, choice: Choice, timeout: float | None, *, applies: bool, lease: bool
     ) -> tuple[_Attempt, bool]:
         attempts: list[_Attempt] = []
         asked = choice["version"]
@@ -201,7 +206,7 @@ class Subscriber(Closing):
             def attempt(look: Look, preferred: int | None = None) -> _Vote:
                 deadline = Deadline(read_timeout(timeout, selector(**choice)), 0)
                 while True:
-                    staged = self._target.stage(look, choice, deadline, preferred)
+                    staged = self._target.stage(look, choice, deadline, lease, preferred)
                     unless_returned.push(partial(_give_up, staged))
                     if found := self._prepare(look, staged, deadline, applies=applies):
                         attempts.append(found)

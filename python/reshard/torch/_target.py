@@ -137,12 +137,14 @@ class Target:
         if self._open is not None:
             self._open[1].let_go()
 
-    def stage(self, look: Look, choice: Choice, deadline: Deadline, preferred: int | None = None) -> Staged:
+    def stage(
+        self, look: Look, choice: Choice, deadline: Deadline, lease: bool, preferred: int | None = None
+    ) -> Staged:
         """Stage the target's boxes of those tensors that the version has."""
         while True:
             reader = self._opened()[0]
             try:
-                staged = reader._stage(selector(**choice), deadline.left(), preferred)
+                staged = reader._stage(selector(**choice), deadline.left(), lease, preferred)
             except (NotFound, InvalidArgument):
                 # The reader may have to be opened in another way for this version's tensors.
                 if (info := reader._misfit()) is None or self._is_matched(info):

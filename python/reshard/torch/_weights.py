@@ -7,11 +7,12 @@ import os
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from typing import Literal
 
 import torch
 
-from reshard import Held, Shard, Store, TensorInfo, _native
-from reshard._arguments import natural, refuse
+from reshard import Held, NotFound, Shard, Store, TensorInfo, _native
+from reshard._arguments import natural, refuse, selector
 
 from ._dtypes import dtype_of
 from ._spool import Spool
@@ -56,17 +57,29 @@ def iter_weights(
     limit = natural("batch_bytes", batch_bytes)
     if not isinstance(spool, bool | str | os.PathLike):
         raise refuse("spool", "True, False or a folder", spool)
-    with store.hold(model, version, timeout=timeout) as held:
-        listings, key = _listings.setdefault(store, {}), (model, store._reader_name(name))
-        listing = listings.get(key) or listings.setdefault(key, store._listing(*key, timeout=timeout))
+    listings, key = _listings.setdefault(store, {}), (model, store._reader_name(name))
+    # Without a spool the engine is partly loaded while the reads go on, so the version must not yield.
+    tenure: Literal["hour", "lease"] = "hour" if spool is False else "lease"
+    has_begun = False
 
-        def handed_over(item: tuple[str, torch.Tensor]) -> tuple[str, torch.Tensor]:
-            listing.set(None)
-            return item
+    def handed_over(item: tuple[str, torch.Tensor]) -> tuple[str, torch.Tensor]:
+        nonlocal has_begun
+        has_begun = True
+        listing.set(None)
+        return item
 
-        # A loop's variable would keep each tensor alive after the caller has dropped it.
-        yield from map(handed_over, whole_tensors(held, keep, limit, timeout, spool))
-        listing.set(held.version)
+    while True:
+        with store._hold(model, selector(version), tenure, timeout) as held:
+            listing = listings.get(key) or listings.setdefault(key, store._listing(*key, timeout=timeout))
+            try:
+                # A loop's variable would keep each tensor alive after the caller has dropped it.
+                yield from map(handed_over, whole_tensors(held, keep, limit, timeout, spool))
+            except NotFound:
+                if has_begun or store.info(model, version, timeout=timeout).version == held.version:
+                    raise
+                continue
+            listing.set(held.version)
+            return
 
 
 def whole_tensors(

@@ -87,7 +87,9 @@ class Follower:
     def _take_next(self) -> None:
         with self._changed:
             self._changed.wait_for(lambda: self._frozen_at is None or self._closed)
-            self._staging = staging = self._reader.stage(after=self._reader.version or 0, wait=False)
+            self._staging = staging = self._reader.stage(
+                after=self._reader.version or 0, wait=False, lease=True
+            )
         try:
             info = staging.info
             with self._changed:

@@ -181,7 +181,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._pending = version, None
             return
         deadline = Deadline(init.timeout, TRANSFER_TIMEOUT)
-        held = store.hold(init.model, version, timeout=deadline.left())
+        held = store.lease(init.model, version, timeout=deadline.left())
         with contextlib.ExitStack() as unless_kept:
             unless_kept.enter_context(held)
             if stamp not in (None, stamp_of(held.info)):

@@ -1,4 +1,4 @@
-"""What the leader takes for a holder's death."""
+"""What the leader takes for a holder's death. These cases need a kernel, so they share one wait."""
 
 import signal
 import subprocess
@@ -10,119 +10,107 @@ from .clock import Clock
 from .rig import HERE, PATIENCE, Remote, publish, shell, until
 
 
-def test_a_holder_whose_connections_are_reset_keeps_its_version_and_a_dead_one_does_not(make_cluster):
-    cluster = make_cluster(["voter", "store", "bare", "bare"]).up()
-    store, holders = cluster.connect(), [Remote(it) for it in cluster.of("bare")]
-    for version, holder in enumerate(holders, 1):
-        publish(store, "m", version)
-        assert holder("held = reshard.connect(node=False).hold('m')\nheld.version") == str(version)
-    # A busy machine may need a second round of renewals for the lifelines.
-    time.sleep(7)
-    reset = "meta l4proto tcp reject with tcp reset;"
-    rule = f"table ip wall {{ chain i {{ type filter hook input priority 0; {reset} }}; }}"
-    cluster.hosts[2].run("nft -f -", rule)
+class Holders:
+    """Processes that hold one version each, by the name of their case."""
 
-    def held():
-        return {it["version"]: it["silent"] for it in until(cluster.status, "a status")["holds"]}
+    def __init__(self, cluster) -> None:
+        self.cluster, self.store, self.cases = cluster, cluster.connect(), {}
 
-    # The leader has probed the idle lifeline by then, and the second hold ends later than the first would.
-    until(lambda: held().get(1, 1), "the first hold to fall silent")
-    holders[1].process.kill()
-    until(lambda: held().keys() <= {1}, "the dead holder's hold to end")
-    assert held() == {1: 1}
+    def add(self, case: str, holder: Remote, node: bool = True) -> Remote:
+        version = publish(self.store, "m", len(self.cases))
+        assert holder(f"held = reshard.connect(node={node}).hold('m')\nheld.version") == str(version)
+        self.cases[version] = case
+        return holder
+
+    def silent(self) -> dict[str, bool]:
+        """The cases that still have their holds."""
+        holds = until(self.cluster.status, "a status")["holds"]
+        return {self.cases[it["version"]]: it["silent"] > 0 for it in holds}
 
 
-def check_first_hold_outlasts(cluster, second_holder):
-    def held():
-        return {it["version"] for it in until(cluster.status, "a status")["holds"]}
-
-    # The second holder has its lifeline by then, and its hold ends later than the first would.
-    time.sleep(7)
-    second_holder.process.kill()
-    until(lambda: 2 not in held(), "the dead holder's hold to end")
-    assert 1 in held()
-
-
-def check_a_cut_ends_no_hold(cluster, cut_off, bare):
-    store, holders = cluster.connect(), [Remote(cut_off), Remote(bare)]
-    for version, holder in enumerate(holders, 1):
-        publish(store, "m", version)
-        assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
-    cluster.cut([cut_off])
-    check_first_hold_outlasts(cluster, holders[1])
-
-
-def test_a_stager_does_not_end_the_holds_of_another_that_has_its_address(make_cluster):
-    cluster = make_cluster(["voter", "store", "stager", "stager", "bare"])
-    cut_off, twin, bare = cluster.hosts[2:]
-    cut_off.address = twin.address = "127.0.0.1:7400"
-    cluster.up()
-    until(lambda: all("has started" in it.log.read_text() for it in (cut_off, twin)), "both stagers")
-    check_a_cut_ends_no_hold(cluster, cut_off, bare)
-
-
-def test_a_stager_does_not_end_the_holds_of_its_clone_on_the_same_machine(make_cluster):
-    cluster = make_cluster(["voter", "store", "stager", "stager", "bare"])
-    cut_off, twin, bare = cluster.hosts[2:]
-    cut_off.name = twin.name = "machine"
-    cut_off.socket, twin.socket = cluster.folder / "a/node.sock", cluster.folder / "b/node.sock"
-    cut_off.socket.parent.mkdir()
-    cluster.up(cluster.hosts[:3])
-    # Machines of one image give their own folders the same inode. Here the twin takes that folder over.
+def start_hosts(cluster, same_address, clones, small_disk) -> None:
+    for it in same_address:
+        it.address = "127.0.0.1:7400"
+    original, clone = clones
+    original.name = clone.name = "machine"
+    original.socket, clone.socket = cluster.folder / "a/node.sock", cluster.folder / "b/node.sock"
+    original.socket.parent.mkdir()
+    small_disk.socket = cluster.folder / "small/node.sock"
+    shell(f"cd {cluster.folder}; mkdir small; mount -t tmpfs -o nr_inodes=16,mode=700 none small")
+    cluster.up([it for it in cluster.hosts if it is not clone and it.role != "bare"])
+    until(lambda: all("has started" in it.log.read_text() for it in same_address), "both stagers")
+    # Machines of one image give their own folders the same inode. Here the clone takes that folder over.
     shell(f"cd {cluster.folder}; mv a b; mkdir a; mv b/* a")
-    cluster.up([twin])
-    check_a_cut_ends_no_hold(cluster, cut_off, bare)
+    cluster.up([clone])
 
 
-def test_a_node_whose_sockets_disk_is_full_serves_holds_and_they_outlast_its_restart(make_cluster):
-    cluster = make_cluster(["voter", "store", "stager", "bare"])
-    host, bare = cluster.hosts[2:]
-    disk = cluster.folder / "small"
-    shell(f"mkdir {disk}; mount -t tmpfs -o nr_inodes=16,mode=700 none {disk}")
-    host.socket = disk / "node.sock"
+def hold_beside_a_full_disk_and_restart_the_node(holders, host) -> None:
     # With no network, this holder can't go round its node.
     apart = SimpleNamespace(popen=lambda command, **how: host.popen(["unshare", "--net", *command], **how))
-    store, holders = cluster.up().connect(), [Remote(apart), Remote(bare)]
-    shell(f"cd {disk}; touch $(seq 16) || true")
-    for version, holder in enumerate(holders, 1):
-        publish(store, "m", version)
-        assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
-    holders[0].process.send_signal(signal.SIGSTOP)
+    holder = Remote(apart)
+    shell(f"cd {host.socket.parent}; touch $(seq 16) || true")
+    holders.add("its node's socket had a full disk", holder).process.send_signal(signal.SIGSTOP)
     host.stop()
-    shell(f"cd {disk}; rm [0-9]*")
-    cluster.up([host])
-    check_first_hold_outlasts(cluster, holders[1])
+    shell(f"cd {host.socket.parent}; rm [0-9]*")
+    host.start()
+    until(lambda: host.log.read_text().count("has started") == 2, "the new node")
 
 
-def test_the_death_of_a_tunnel_is_not_that_of_its_reader(make_cluster):
-    cluster = make_cluster(["catalog", "store", "store", "bare", "bare"]).up()
-    store, voter, (far, near) = cluster.connect(), cluster.hosts[0], cluster.of("bare")
+def names(store) -> list[str]:
+    return [it.name for it in store.readers("m", timeout=PATIENCE)]
+
+
+def hold_and_read_through_a_tunnel(holders, voter, far) -> subprocess.Popen:
     far.run(f"ip addr add {voter.ip}/32 dev lo")
     tunnel = far.popen([sys.executable, HERE / "tunnel.py", voter.address], stdout=subprocess.PIPE)
     assert tunnel.stdout.readline()
-    holders = [Remote(far), Remote(near)]
-    clock = Clock(far)
-    holders.append(Remote(far))
-    for version, holder in enumerate(holders[:2], 1):
-        publish(store, "m", version)
-        assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
+    lives = holders.add("its tunnel has died", Remote(far))
+    clock, exits = Clock(far), Remote(far)
     opening = (
         "reader = reshard.connect().reader('m', [reshard.Shard('w', np.zeros(1024, np.int32))], name={!r})\n0"
     )
     # An exit waits only 2.5 s for the leader. One that didn't wait would come in the pause after a report.
     clock.slow_down_at(time.monotonic())
-    assert [holders[0](opening.format("lives")), holders[2](opening.format("exits"))] == ["0", "0"]
+    assert [lives(opening.format("lives")), exits(opening.format("exits"))] == ["0", "0"]
+    until(lambda: names(holders.store) == ["exits", "lives"], "both readers")
+    # With no lifeline, it must say itself that it has ended. Silence would take longer.
+    exits.process.stdin.close()
+    exits.process.wait()
+    assert names(holders.store) == ["lives"]
+    return tunnel
 
-    def names():
-        return [it.name for it in store.readers("m", timeout=PATIENCE)]
 
-    until(lambda: names() == ["exits", "lives"], "both readers")
-    # With no lifeline, it must say itself that it has ended.
-    holders[2].process.stdin.close()
-    until(lambda: names() == ["lives"], "the reader that has exited to leave")
+def test_only_a_holders_own_death_ends_its_hold(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"] + ["stager"] * 6 + ["bare"] * 3)
+    stagers, (reset, far, bare) = cluster.of("stager"), cluster.of("bare")
+    same_address, clones, (small_disk, dying) = stagers[:2], stagers[2:4], stagers[4:]
+    start_hosts(cluster, same_address, clones, small_disk)
+    holders = Holders(cluster)
+    holders.store.configure("m", retain=1, timeout=PATIENCE)
+    dead = holders.add("dead", Remote(bare), node=False)
+    holders.add("its connections are reset", Remote(reset), node=False)
+    had_lifelines = time.monotonic()
+    holders.add("cut off, and another stager has its node's address", Remote(same_address[0]))
+    holders.add("cut off, and its node has a clone", Remote(clones[0]))
+    holders.add("paused, and its node has died", Remote(dying)).process.send_signal(signal.SIGSTOP)
+    tunnel = hold_and_read_through_a_tunnel(holders, cluster.hosts[0], far)
+    hold_beside_a_full_disk_and_restart_the_node(holders, small_disk)
+
+    # A busy machine may need a second round of renewals for the lifelines.
+    time.sleep(max(0, had_lifelines + 7 - time.monotonic()))
+    rule = "type filter hook input priority 0; meta l4proto tcp reject with tcp reset;"
+    reset.run("nft -f -", f"table ip wall {{ chain i {{ {rule} }}; }}")
+    cluster.cut([same_address[0], clones[0]])
+    dying.stop()
     tunnel.kill()
-    check_first_hold_outlasts(cluster, holders[1])
-    assert names() == ["lives"]
+    tunnel.wait()
+    assert names(holders.store) == ["lives"]
+
+    # The leader has probed the idle lifelines by then, and this hold ends after the others' would.
+    until(lambda: holders.silent().get("its connections are reset", True), "a hold to fall silent")
+    dead.process.kill()
+    until(lambda: "dead" not in holders.silent(), "the dead holder's hold to end")
+    assert holders.silent() == {case: True for case in holders.cases.values() if case != "dead"}
 
 
 def test_400_holds_fit_in_1024_descriptors(make_cluster):

@@ -75,6 +75,8 @@ pub enum Event {
     /// A majority was forced. The survivor had every change that was made before this entry began. From then
     /// until its end, the catalog may have forgotten any.
     Forced,
+    /// An operator was releasing silent holds.
+    Releasing,
     /// The intact extents on one node's disk.
     Listing {
         survey: String,
@@ -145,6 +147,8 @@ pub enum Call {
         version: u64,
         result: Result<()>,
     },
+    /// The client had a hold or a staged version for the whole time, but may have been cut off. Only a release can end that.
+    HeldInSilence(u64),
     /// The client held this version for the whole time, and was never cut off for long.
     Held(u64),
     Pinned {

@@ -42,7 +42,12 @@ fn requests() -> [DataRequest; 5] {
         }),
         DataRequest::Answer(hash),
         DataRequest::Register { model: "m".into(), view: demand() },
-        DataRequest::Hold { model: "m".into(), selector: Selector::Pin("p".into()), waiter: None },
+        DataRequest::Hold {
+            model: "m".into(),
+            selector: Selector::Pin("p".into()),
+            waiter: None,
+            is_own: false,
+        },
     ]
 }
 

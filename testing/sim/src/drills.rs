@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
-use reshard_base::{
-    NodeId,
-    timing::{HOLD_LEASE, HOLD_RENEWAL},
-};
+use reshard_base::NodeId;
 use reshard_proto::{
     ExtentId,
     catalog::{Catalog, Change},
@@ -18,13 +15,13 @@ use tokio::time::sleep;
 use crate::{
     Promise, faults,
     judge::{
-        broken, copies, order,
+        broken, copies,
         progress::{copies_return, eventually, launch_succeeds},
         saving,
     },
     node, operator,
     process::Process,
-    reader,
+    silences,
     tensor::{COLUMNS, MODELS, ROWS},
     trainer::Launch,
     voter::EXTENT_BYTES,
@@ -42,9 +39,10 @@ pub async fn run_one() {
     // A store that is gone for good has come back empty, under a new id.
     (0..world().store_count()).for_each(node::start);
     until_healthy(&session).await;
-    outwait_a_holder(&session).await;
+    silences::outwait_a_holder(&session).await;
     split_a_chain(&session).await;
-    match below(3) {
+    match below(4) {
+        3 => silences::publish_past_silent_readers(&session).await,
         0 => publish_on_small_disks(&session).await,
         1 => restart_in_turn(&session).await,
         _ => restore_a_fresh_backup(&session).await,
@@ -63,7 +61,7 @@ async fn remove_models(session: &Session) {
     until_empty().await;
 }
 
-async fn until_empty() {
+pub async fn until_empty() {
     let is_empty = |machine| copies::inventory(machine).is_none_or(|has| has.publishes().is_empty());
     until(500, || (0..world().store_count()).all(is_empty)).await;
 }
@@ -85,32 +83,6 @@ async fn until_healthy(session: &Session) {
         }
         sleep(Duration::from_millis(100)).await;
     }
-}
-
-/// A holder is paused for longer than its lease, and its version is removed. That must stay unless the operator
-/// releases the hold too. Among the random faults, an election nearly always renews the lease first.
-async fn outwait_a_holder(session: &Session) {
-    if !chance(0.4) {
-        return;
-    }
-    launch_succeeds(Launch::sparse(MODEL, 1, 1)).await;
-    let (version, holder) = (order::newest_seen(MODEL), Process::new(world().store_count()));
-    holder.spawn(reader::hold_through_a_pause(holder.clone(), MODEL, version));
-    until(100, || !holder.is_running()).await;
-    sleep(HOLD_LEASE + HOLD_RENEWAL).await;
-    if chance(0.5) {
-        operator::release_silent(session, MODEL).await;
-    }
-    _ = operator::change(session, Change::Remove { model: MODEL.into(), version: Some(version) }).await;
-    holder.set_paused(false);
-    eventually(Promise::Progress, async || (!holder.has_ended()).then(|| "a holder hangs".into())).await;
-    // It may have died before its release was on the way.
-    eventually(Promise::Deletion, async || {
-        operator::release_silent(session, MODEL).await;
-        world().log.borrow().catalog.holds.keys().next().map(|hold| format!("{hold:?} never ends"))
-    })
-    .await;
-    until_empty().await;
 }
 
 /// One holder of a chain loses deltas, and the other its base, whose own version is gone. Random faults seldom hit
@@ -145,17 +117,22 @@ async fn split_a_chain(session: &Session) {
 /// The disks have the planned size, which the deltas of deleted versions fill again and again.
 async fn publish_on_small_disks(session: &Session) {
     note("small disks", ());
+    shrink_disks(session, 0.04, 1).await;
+    launch_succeeds(Launch::sparse(MODEL, 1, 40)).await;
+}
+
+/// Gives the stores the planned size for so many `versions`, of which the model retains one.
+pub async fn shrink_disks(session: &Session, changed_share: f64, versions: u32) {
     let model_bytes = ROWS * COLUMNS * size_of::<u16>() as u64;
     let extents = model_bytes.div_ceil(EXTENT_BYTES as u64) as u32;
-    let job = Job { model_bytes, extents, changed_share: 0.04, retain: 1 };
+    let job = Job { model_bytes, extents, changed_share, retain: versions };
     for store in 0..world().store_count() {
         world().machines[store].disk_limit_bytes.set(job.disk_bytes(world().store_count()));
         faults::crash(store, false);
         node::start(store);
     }
-    let retention = Change::Configure { model: MODEL.into(), retain: Some(job.retain), durability: None };
+    let retention = Change::Configure { model: MODEL.into(), retain: Some(1), durability: None };
     _ = operator::change(session, retention).await;
-    launch_succeeds(Launch::sparse(MODEL, 1, 40)).await;
 }
 
 /// Each store is away for a few versions, and so loses its chains.

@@ -29,6 +29,7 @@ mod process;
 mod rank;
 mod reader;
 mod scheduler;
+mod silences;
 mod tap;
 mod tensor;
 mod trainer;
@@ -38,6 +39,7 @@ mod world;
 use std::{collections::BTreeMap, panic::resume_unwind, thread, time::Duration};
 
 pub use judge::{Promise, Violation};
+pub use silences::Case;
 use tokio::{runtime::Builder, time::timeout};
 use world::{World, world};
 
@@ -59,19 +61,28 @@ pub struct Report {
 
 /// Simulates one cluster. With `trace`, prints what happens.
 pub fn run(seed: u64, trace: bool) -> Report {
-    let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(seed, trace));
+    run_on_a_thread(seed, trace, None)
+}
+
+/// Plays one scripted case, with no random faults.
+pub fn run_case(case: Case, seed: u64, trace: bool) -> Report {
+    run_on_a_thread(seed, trace, Some(case))
+}
+
+fn run_on_a_thread(seed: u64, trace: bool, case: Option<Case>) -> Report {
+    let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(seed, trace, case));
     thread.expect("a thread can be started").join().unwrap_or_else(|panic| resume_unwind(panic))
 }
 
-fn run_here(seed: u64, trace: bool) -> Report {
+fn run_here(seed: u64, trace: bool, case: Option<Case>) -> Report {
     let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without threads or sockets can be built");
     let report = runtime.block_on(async {
         World::create(seed, trace);
         let world = world();
         tokio::spawn(world.scheduler.clone().dispatch());
-        world.background.spawn(async {
-            story().await;
+        world.background.spawn(async move {
+            story(case).await;
             self::world().finished.notify_one();
         });
         world.finished.notified().await;
@@ -85,11 +96,15 @@ fn run_here(seed: u64, trace: bool) -> Report {
     report
 }
 
-async fn story() {
+async fn story(case: Option<Case>) {
     let world = world();
+    world.calm.set(case.is_some());
     (0..world.machines.len()).for_each(node::start);
     world.background.spawn(log::hold_elections());
     world.background.spawn(judge::patrol());
+    if let Some(case) = case {
+        return case.play().await;
+    }
     for model in tensor::MODELS {
         world.background.spawn(trainer::keep_launching(model));
         world.background.spawn(operator::manage(model));

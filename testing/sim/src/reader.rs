@@ -2,8 +2,8 @@
 
 use std::{rc::Rc, time::Duration};
 
-use reshard_client::{Destinations, Error, ErrorKind, Reader, Result, Selector, Store, VersionInfo};
-use reshard_proto::HoldId;
+use reshard_client::{Destinations, Error, ErrorKind, FOREVER, Reader, Result, Selector, Store, VersionInfo};
+use reshard_proto::{HoldId, Tenure};
 
 use crate::{
     faults,
@@ -36,14 +36,16 @@ struct Worker {
     /// What the array held before the last read.
     earlier: Vec<u8>,
     watch: Watch,
+    /// What it asks for in its next call.
+    tenure: Tenure,
 }
 
 /// Tells the judge when a worker lets go of a version, or dies.
-struct Holding(HoldId);
+struct Holding(HoldId, Tenure);
 
 impl Drop for Holding {
     fn drop(&mut self) {
-        judge::deletion::hold_dropped(self.0);
+        judge::deletion::hold_dropped(self.0, self.1);
     }
 }
 
@@ -67,21 +69,40 @@ pub fn start(machine: usize) {
     }
 }
 
-/// Holds a version without a node, pauses its own process, and reads the version once that is let go on.
-pub async fn hold_through_a_pause(process: Rc<Process>, model: &'static str, version: u64) {
-    let mut worker = Worker::open(process.clone(), model, Part { rows: 0..ROWS, columns: 0..8 }, false).await;
-    let pause = async |worker: &Worker, _: &VersionInfo| {
-        worker.process.set_paused(true);
-        sleep_ms(1..2).await;
+/// How a process has a version while it waits.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Parked {
+    Holding(Tenure),
+    Staged(Tenure),
+    /// In a read of the latest, in which the caller must pause it.
+    Reading,
+}
+
+/// Takes the version, and reads it after the `delay`. It gives the version that it has read.
+pub async fn read_after(
+    process: Rc<Process>,
+    (model, version): (&'static str, u64),
+    (parked, by_node): (Parked, bool),
+    delay: impl Future<Output = ()>,
+) -> Option<u64> {
+    let mut worker = Worker::open(process, model, Part { rows: 0..ROWS, columns: 0..8 }, by_node).await;
+    let delay = async |_: &Worker, _: &VersionInfo| delay.await;
+    worker.tenure =
+        if let Parked::Holding(tenure) | Parked::Staged(tenure) = parked { tenure } else { Tenure::Lease };
+    let read = match parked {
+        Parked::Holding(_) => worker.hold_and_read(Selector::Number(version), delay).await,
+        Parked::Staged(_) => worker.stage_and_apply(Selector::Number(version), DEADLINE, delay).await,
+        Parked::Reading => worker.stage_and_apply(Selector::Latest, FOREVER, async |_, _| {}).await,
     };
-    worker.hold_and_read(Selector::Number(version), pause).await;
-    process.kill();
+    worker.store.close(DEADLINE).await;
+    read
 }
 
 async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part) {
     let mut worker = Worker::open(process, model, view, true).await;
     let mut last = 0;
     while !world().closing.get() {
+        worker.tenure = [Tenure::Lease, Tenure::Hour, Tenure::UntilClosed][below(3)];
         if habit == Habit::Follows {
             let read = match chance(0.2) {
                 true => worker.poll(Selector::After(last)).await,
@@ -129,7 +150,17 @@ impl Worker {
             }
         };
         let array = vec![0xA5; view.shards()[0].bytes() as usize];
-        Self { process, model, view, store, reader, earlier: array.clone(), array, watch: Watch::default() }
+        Self {
+            process,
+            model,
+            view,
+            store,
+            reader,
+            earlier: array.clone(),
+            array,
+            watch: Watch::default(),
+            tenure: Tenure::UntilClosed,
+        }
     }
 
     /// Makes a few short calls, between which versions may overtake the work.
@@ -152,11 +183,23 @@ impl Worker {
 
     /// Gives the version, if it was read.
     async fn read(&mut self, selector: Selector, timeout: Duration) -> Option<u64> {
+        self.stage_and_apply(selector, timeout, Self::lag).await
+    }
+
+    async fn stage_and_apply(
+        &mut self,
+        selector: Selector,
+        timeout: Duration,
+        delay: impl AsyncFnOnce(&Self, &VersionInfo),
+    ) -> Option<u64> {
         let mut question = self.begin();
         if let Selector::After(after) = selector {
             self.watch.called(after, question);
         }
-        let staged = self.reader.stage(selector.clone(), timeout).await;
+        let staged = match self.tenure {
+            Tenure::Lease => self.reader.stage_leased(selector.clone(), timeout).await,
+            _ => self.reader.stage(selector.clone(), timeout).await,
+        };
         if let (Selector::After(_), Ok(staged)) = (&selector, &staged) {
             // An earlier call may have taken the hold.
             self.process.tap.hold.set(Some(staged.hold_id()));
@@ -164,7 +207,7 @@ impl Worker {
         }
         let holding = self.held(question, &selector, staged.as_ref().map(|staged| staged.version()))?;
         let staged = staged.ok()?;
-        self.lag(staged.version()).await;
+        delay(self, staged.version()).await;
         self.disturb_array();
         let before = self.array.clone();
         let mut destinations = Destinations::contiguous([&mut self.array[..]]);
@@ -181,7 +224,7 @@ impl Worker {
         delay: impl AsyncFnOnce(&Self, &VersionInfo),
     ) -> Option<u64> {
         let question = self.begin();
-        let held = self.store.hold(self.model, selector.clone(), DEADLINE).await;
+        let held = self.store.hold_for(self.model, selector.clone(), self.tenure, DEADLINE).await;
         let holding = self.held(question, &selector, held.as_ref().map(|held| held.version()))?;
         let held = held.ok()?;
         delay(self, held.version()).await;
@@ -208,11 +251,13 @@ impl Worker {
             (Ok(version), _) => {
                 let hold = hold.expect("a version comes with a hold");
                 question.resolved(selector, Ok(version.number));
-                judge::deletion::hold_taken(hold, version);
-                return Some(Holding(hold));
+                judge::deletion::hold_taken(hold, self.tenure, version);
+                return Some(Holding(hold, self.tenure));
             }
             (Err(error), _) if error.kind == ErrorKind::Timeout => {}
-            (Err(error), Some((hold, version))) => judge::refusals::read_failed(hold, &version, error),
+            (Err(error), Some((hold, version))) => {
+                judge::refusals::read_failed(hold, Tenure::Lease, &version, error)
+            }
             (Err(error), None) => question.resolved(selector, Err(error)),
         }
         None
@@ -256,7 +301,7 @@ impl Worker {
         if let Err(error) = read {
             judge::reading::failed(&before, &self.array, &error);
             if error.kind != ErrorKind::Timeout {
-                judge::refusals::read_failed(holding.0, version, &error);
+                judge::refusals::read_failed(holding.0, holding.1, version, &error);
             }
             return None;
         }

@@ -68,7 +68,8 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     let timeout = args.client.bulk_timeout();
     let store = args.client.connect().await?;
     let selector = args.version.unwrap_or(Selector::Latest);
-    let held = store.hold(&args.model, selector, args.client.timeout()).await?;
+    let held =
+        store.hold_for(&args.model, selector, reshard_client::Tenure::Hour, args.client.timeout()).await?;
     let (version, held) = (held.version().number, Arc::new(held));
 
     // PEFT reads no index, so an adapter is one file whatever its size.

@@ -1,6 +1,6 @@
-//! Holders that can't renew their holds for longer than a lease.
+//! Holders that fall silent, on real time. `testing/sim/tests/holds.rs` has more cases of each rule.
 
-use reshard_client::{Durability, ErrorKind, Held, Result, Selector};
+use reshard_client::{Durability, ErrorKind, Held, Result, Selector, Tenure};
 use reshard_net::{Endpoint, Url};
 use reshard_session::{Lease, Session};
 use tokio::{runtime::Runtime, sync::oneshot};
@@ -50,7 +50,7 @@ async fn hold_with_a_lifeline(url: &Url) -> Lease {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_silent_holder_keeps_its_version_and_a_dead_one_does_not() {
-    let rig = Rig::launch(&[BOTH, STORE, STAGER, STAGER], &[]).await;
+    let rig = Rig::launch(&[BOTH, STORE, STAGER, STAGER, STAGER], &[]).await;
     rig.configure(1, Durability::Disk).await;
     let mut holders = Vec::new();
     for (version, host) in [(1, None), (2, Some(2))] {
@@ -65,13 +65,19 @@ async fn a_silent_holder_keeps_its_version_and_a_dead_one_does_not() {
     rig.publish(&weights(4)).await.unwrap();
     let by_node = rig.frozen_after(Some(3), hold_latest).await;
     rig.publish(&weights(5)).await.unwrap();
-    rig.store.remove(MODEL, Some(2), WAIT).await.unwrap();
+    // This one runs on, and takes its hold over from a node that stops.
+    let running = hold_latest(rig.client_on(4).await).await;
+    rig.publish(&weights(6)).await.unwrap();
+    for version in [2, 5] {
+        rig.store.remove(MODEL, Some(version), WAIT).await.unwrap();
+    }
+    rig.stop(4, WAIT).await.unwrap();
     // The holders of 3 and 4 die without a release, and so does the node of 4.
     rig.kill(3);
     alone.0.shutdown_background();
     by_node.0.shutdown_background();
     drop((alone.1, by_node.1));
-    until("the dead holders' versions go", async || held_versions(&rig).await == [1, 2]).await;
+    until("the dead holders' versions go", async || held_versions(&rig).await == [1, 2, 5]).await;
     assert_eq!(silent_versions(&rig).await, [1, 2]);
 
     rig.resume(2);
@@ -79,24 +85,40 @@ async fn a_silent_holder_keeps_its_version_and_a_dead_one_does_not() {
         let _running = thaw(runtime);
         read(&held).await.unwrap();
     }
+    read(&running).await.unwrap();
+    drop(running);
+    until("the closed holds end", async || !held_versions(&rig).await.contains(&5)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_silent_hold_outlasts_a_publish_that_needs_its_room() {
-    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "5MiB"]).await;
+async fn a_silent_lease_yields_to_a_publish_that_needs_its_room_and_a_hold_does_not() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "7MiB"]).await;
     rig.configure(1, Durability::Disk).await;
     rig.publish(&sized(1, 2 * MIB)).await.unwrap();
     let (runtime, _held) = rig.frozen_after(None, hold_latest).await;
     rig.publish(&sized(2, 2 * MIB)).await.unwrap();
-    until("the hold falls silent", async || silent_versions(&rig).await == [1]).await;
-    let mut rank = Rank::open(&rig.store, &sized(3, 2 * MIB), 0, 1).await;
-    let error = rank.publish(&sized(3, 2 * MIB), None).await.wait(WAIT).await.unwrap_err();
+    let lease = async |store: reshard_client::Store| {
+        store.hold_for(MODEL, Selector::Latest, Tenure::Lease, WAIT).await.unwrap()
+    };
+    let (reading, _leased) = rig.frozen_after(None, lease).await;
+    rig.publish(&sized(3, 2 * MIB)).await.unwrap();
+    // The lease isn't even silent yet.
+    rig.publish(&sized(4, 2 * MIB)).await.unwrap();
+    assert_eq!(rig.versions().await, [1, 4]);
+    reading.shutdown_background();
+
+    let _live = hold_latest(rig.store.clone()).await;
+    rig.publish(&sized(5, 2 * MIB)).await.unwrap();
+    assert_eq!(silent_versions(&rig).await, [1]);
+    assert!(rig.status().await.problems().iter().any(|it| it.contains("version 1 of model")));
+    let mut rank = Rank::open(&rig.store, &sized(6, 2 * MIB), 0, 1).await;
+    let error = rank.publish(&sized(6, 2 * MIB), None).await.wait(WAIT).await.unwrap_err();
     let words = ["Version 1", &format!(":{})", std::process::id()), "`reshard release policy`"];
     assert!(error.kind == ErrorKind::Full && words.iter().all(|it| error.message.contains(it)), "{error}");
     rig.check(1, &sized(1, 2 * MIB)).await;
 
     assert_eq!(rig.store.release_silent(MODEL, WAIT).await.unwrap(), [1]);
-    until("there is room", async || rig.publish(&sized(3, 2 * MIB)).await.is_ok()).await;
+    until("there is room", async || rig.publish(&sized(6, 2 * MIB)).await.is_ok()).await;
     runtime.shutdown_background();
 }
 
@@ -144,27 +166,4 @@ async fn a_lapsed_hold_is_taken_again_or_says_that_its_version_is_gone() {
     }
     drop(holds);
     until("the released versions go", async || rig.versions().await == [5, 6]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lapsed_hold_says_that_its_version_is_gone_although_a_chain_still_has_the_bytes() {
-    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
-    rig.configure(1, Durability::Disk).await;
-    let mut model = weights(1);
-    let mut ranks = Rank::open_two([&rig.store; 2], &model).await;
-    commit(&mut ranks, &model).await;
-    let hold = async |store| {
-        let held = hold_latest(store).await;
-        read(&held).await.unwrap();
-        held
-    };
-    let (runtime, held) = rig.frozen_after(None, hold).await;
-    crate::worker::step(&mut model, 2);
-    commit(&mut ranks, &model).await;
-    until("the hold falls silent", async || silent_versions(&rig).await == [1]).await;
-    rig.store.release_silent(MODEL, WAIT).await.unwrap();
-    let _running = thaw(runtime);
-    until("the read is refused", async || read(&held).await.is_err_and(|it| it.kind == ErrorKind::NotFound))
-        .await;
-    assert!(rig.is_on_two_disks(&weights(1)));
 }

@@ -1,6 +1,6 @@
 //! Readers that pause, or lose their node.
 
-use reshard_base::timing::{HOLD_LEASE, HOLD_RENEWAL};
+use reshard_base::timing::HOLD_RENEWAL;
 use reshard_client::{Durability, Held, Selector, Staged, Store};
 use tokio::runtime::Runtime;
 
@@ -56,52 +56,6 @@ async fn a_reader_pauses_in_mid_apply_while_ten_versions_go_by() {
     assert!(rig.is_on_two_disks(&weights(11)));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_reader_keeps_its_version_when_its_node_dies() {
-    let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
-    rig.configure(1, Durability::Disk).await;
-    rig.publish(&weights(1)).await.unwrap();
-    let (store, view) = (rig.client_on(2).await, shards(&cut(&weights(1), &[])));
-    let reader = store.reader(MODEL, view.clone(), WAIT).await.unwrap();
-    let staged = reader.stage(Selector::Latest, WAIT).await.unwrap();
-    assert_eq!(rig.counters(2).await.staged_bytes, view[0].bytes());
-    rig.kill(2);
-    rig.publish(&weights(2)).await.unwrap();
-
-    // Past the end of the node's own lease.
-    tokio::time::sleep(HOLD_LEASE + HOLD_RENEWAL).await;
-    assert_eq!(rig.versions().await, [1, 2]);
-    rig.check(1, &weights(1)).await;
-    check_copy(&staged, &cut(&weights(1), &[]));
-    check_copy(&reader.stage(Selector::After(1), WAIT).await.unwrap(), &cut(&weights(2), &[]));
-    drop(staged);
-    until("the released version goes", async || rig.versions().await == [2]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_removed_version_stays_held_when_its_holders_node_dies_or_stops() {
-    let (rig, mut holds) = (Rig::launch(&[BOTH, STORE, STAGER, STAGER], &[]).await, Vec::new());
-    for (host, version) in [(2, 1), (3, 2)] {
-        rig.publish(&weights(version)).await.unwrap();
-        holds.push(rig.client_on(host).await.hold(MODEL, Selector::Latest, WAIT).await.unwrap());
-    }
-    rig.store.remove(MODEL, None, WAIT).await.unwrap();
-    rig.kill(2);
-    rig.stop(3, WAIT).await.unwrap();
-
-    // Past the end of the nodes' own leases.
-    tokio::time::sleep(HOLD_LEASE + HOLD_RENEWAL).await;
-    assert!(rig.versions().await.is_empty());
-    for (held, version) in holds.into_iter().zip(1..) {
-        let expected = cut(&weights(version), &[]);
-        let mut arrays = poisoned(&shards(&expected));
-        held.read(&shards(&expected), &mut destinations(&mut arrays), WAIT).await.unwrap();
-        assert_filled(&arrays, &expected);
-    }
-    let is_freed = |version| rig.disks_with(&weights(version), 0).is_empty();
-    until("the released versions go", async || (1..=2).all(is_freed)).await;
-}
-
 /// Publishes a version for each of these hosts, which a paused reader there holds, and one more that nobody holds.
 async fn paused_holders(rig: &Rig, hosts: &[usize]) -> Vec<(Runtime, Held)> {
     rig.configure(1, Durability::Disk).await;
@@ -135,17 +89,4 @@ async fn a_paused_reader_keeps_its_version_when_its_node_dies_or_stops() {
     assert_eq!(rig.versions().await, [1, 2, 4]);
     kill(holders);
     until("the other versions go with their readers", async || rig.versions().await == [4]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_paused_reader_keeps_its_version_when_its_node_restarts_under_a_new_leader() {
-    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
-    let mut holders = paused_holders(&rig, &[0, 0]).await;
-    rig.kill(0);
-    kill(holders.split_off(1));
-    rig.start(0).unwrap();
-    until("the dead reader's version goes", async || !rig.versions().await.contains(&2)).await;
-    assert_eq!(rig.versions().await, [1, 3]);
-    until("the node renews the hold", async || rig.status().await.holds[0].silent == 0).await;
-    kill(holders);
 }

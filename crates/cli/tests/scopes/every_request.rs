@@ -11,7 +11,7 @@ use reshard_client::{Durability, ErrorKind::*, Selector, WriterOptions};
 use reshard_net::{Address, Endpoint, Lane, Url};
 use reshard_plan::{Demand, Gather};
 use reshard_proto::{
-    ExtentId, HoldId, HolderId, Located, NodeStats, PublishId, Seal, Usage, WholeRead,
+    ExtentId, HoldId, HolderId, Located, NodeStats, PublishId, Seal, Tenure, Usage, WholeRead,
     catalog::Change,
     chain::{Link, State},
     message::{
@@ -70,7 +70,13 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
         Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => Gets::Refusal,
-        Resolve { .. } | Release(_) | ReleaseSilent { .. } | Change { .. } | Revert { .. } => Gets::Refusal,
+        Keep { .. }
+        | MakeRoom { .. }
+        | Resolve { .. }
+        | Release(_)
+        | ReleaseSilent { .. }
+        | Change { .. }
+        | Revert { .. } => Gets::Refusal,
         Watch { .. } | WatchPin { .. } | Upcoming { .. } | Latest { .. } | Versions { .. } => Gets::Refusal,
         NextNumber { .. } | Info { .. } | IsLost(_) | Heartbeat(_) | Vet { .. } => Gets::Refusal,
     }
@@ -80,7 +86,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
 fn from_node(request: &DataRequest) -> Gets {
     use DataRequest::*;
     match request {
-        Stats | Voters | Stage { .. } | Ping | Release => Gets::Answer,
+        Stats | Voters | Keep(_) | Stage { .. } | Ping | Release => Gets::Answer,
         Layout(_) | Answer(_) => Gets::Absence,
         Put { .. } | Confirm { .. } | Repair { .. } | Lineage(_) | ReadDelta(_) | ReadScraps { .. } => {
             Gets::Refusal
@@ -99,7 +105,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
     use CatalogRequest::*;
     let Known { publish, layout, hold, answer, store, .. } = *known;
     let (model, group, selector) = (|| OTHER.to_owned(), publish.group, || Selector::Latest);
-    let next = PublishId { sequence: publish.sequence + 1, ..publish };
+    let (next, tenure) = (PublishId { sequence: publish.sequence + 1, ..publish }, Tenure::UntilClosed);
     let mut requests = vec![
         opening(model(), 1),
         Attend { group, rank: 0, stores: Hash::default(), own_store: None },
@@ -109,7 +115,16 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Awaited { model: model(), launch: reshard_client::LaunchId::draw(|| 1) },
         Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false },
         Resolve { model: OWN.into(), selector: selector(), hold, by_node: false },
-        Renew { holder: HolderId(1), name: "reader".into(), holds: vec![hold], lifeline: None },
+        Renew {
+            holder: HolderId(1),
+            name: "reader".into(),
+            holds: vec![hold],
+            lifeline: None,
+            tenures: vec![(hold, tenure)],
+        },
+        Keep { hold, model: OWN.into(), version: 1, by_node: false, tenure, credential: None },
+        Keep { hold: HoldId(1), model: model(), version: 1, by_node: false, tenure, credential: None },
+        MakeRoom { group },
         SilentHolds,
         Lifeline(1 << 16),
         ReleaseSilent { model: model() },
@@ -229,9 +244,10 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         CountHops { base: own, states: vec![State { id: ExtentId { publish: own, ..id }, digest }, state] },
         Expect(Notice { model: OTHER.into(), layout, asker: 1, stencils: vec![] }),
         Register { model: OTHER.into(), view: known.view.clone() },
-        Hold { model: OTHER.into(), selector: Selector::Latest, waiter: None },
-        Adopt { model: OTHER.into(), number: 1, hold: HoldId(1) },
-        Adopt { model: OWN.into(), number: 1, hold: known.hold },
+        Hold { model: OTHER.into(), selector: Selector::Latest, waiter: None, is_own: false },
+        Adopt { model: OTHER.into(), number: 1, hold: HoldId(1), tenure: Tenure::Lease },
+        Adopt { model: OWN.into(), number: 1, hold: known.hold, tenure: Tenure::Lease },
+        Keep(Tenure::Hour),
         Stage {
             view: known.view.hash(),
             known: None,
@@ -443,6 +459,7 @@ async fn one_teams_credentials_get_nothing_of_anothers_with_any_request_at_any_d
     assert_eq!(commit(&versions[1]).await, 2, "the writer wasn't fenced");
     assert_eq!(check_fetch(&team_b, OTHER, Selector::Latest, &versions[1]).await, 2);
     let renewal = CatalogRequest::Renew {
+        tenures: vec![],
         holder: HolderId(0),
         name: "reader".into(),
         holds: vec![known.hold],

@@ -149,7 +149,8 @@ async fn a_teams_own_stagers_relay_its_versions_and_take_no_part_in_anothers() {
     check_fetch(&theirs.client(&reader).await, OWN, Selector::Latest, &pieces).await;
     let door = Address::Unix(theirs.socket.clone());
     assert_eq!(admin.node_stats(&door, WAIT).await.unwrap().staged_bytes, 0);
-    let hold = DataRequest::Hold { model: OWN.into(), selector: Selector::Latest, waiter: None };
+    let hold =
+        DataRequest::Hold { model: OWN.into(), selector: Selector::Latest, waiter: None, is_own: false };
     assert_error(ask_data(&reader, &door, &hold).await, Unavailable, &["other models"]);
 
     eventually("the team sees its own hosts", || {

@@ -15,7 +15,7 @@ use super::{
     supply::{Arrival, Request, verify},
     whole::Buffer,
 };
-use crate::{Store, hold::Keeper};
+use crate::{Store, keeper::Keeper};
 
 /// One read without a node.
 pub(super) struct Alone<'a> {

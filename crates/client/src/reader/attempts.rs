@@ -15,7 +15,7 @@ use std::{
 
 use parking_lot::{Mutex, Once};
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{PublishId, Relapse, Selector};
+use reshard_proto::{PublishId, Relapse, Selector, Tenure};
 use tokio::time::Instant;
 
 use super::{
@@ -47,6 +47,22 @@ enum Outcome {
     Failed(Error, Option<PublishId>),
     /// It took this long. The node has the version whole, and may use its room if another read needs it.
     LeftWithNode(Duration),
+}
+
+impl Outcome {
+    fn has_less_than(&self, tenure: Tenure) -> bool {
+        matches!(self, Self::Staged { stage, .. } if stage.hold.keeper.tenure() < tenure)
+    }
+
+    /// Raises a staged version's tenure. If its lease has yielded and the version is gone, the call begins again.
+    async fn kept(self, tenure: Tenure) -> Self {
+        let Self::Staged { stage, .. } = &self else { return self };
+        match stage.hold.keeper.keep(tenure).await {
+            Ok(()) => self,
+            Err(error) if error.kind == ErrorKind::NotFound => Self::LeftWithNode(Duration::ZERO),
+            Err(error) => Self::Failed(error, None),
+        }
+    }
 }
 
 /// Makes an outcome fit to wait for the next call.
@@ -118,11 +134,11 @@ impl Attempts {
     pub async fn stage(
         &self,
         selector: &Selector,
-        preferred: Option<u64>,
+        (preferred, tenure): (Option<u64>, Tenure),
         is_confirming: &AtomicBool,
     ) -> Result<(Arc<Stage>, Option<Held>)> {
         let (call, told) = (self.calls.fetch_add(1, Relaxed) + 1, self.stager.told());
-        let begin = |spent| self.begin(call, selector, preferred, spent);
+        let begin = |spent| self.begin(call, selector, (preferred, tenure), spent);
         let mut errand = match self.errands.resume(&self.source.session().environment, selector) {
             Some(earlier) if preferred.is_none() => {
                 self.stager.is_polled.fetch_or(is_watch(selector), Relaxed);
@@ -145,6 +161,7 @@ impl Attempts {
                 Outcome::Staged { stage, .. } if stage.hold.version.number < told && stage.told < told => {
                     begin(Duration::ZERO)
                 }
+                outcome if outcome.has_less_than(tenure) => self.errand(call, selector, outcome.kept(tenure)),
                 Outcome::Staged { stage, confirmation, .. } => {
                     break Ok((stage, confirmation.map(|held| *held)));
                 }
@@ -177,7 +194,7 @@ impl Attempts {
         &self,
         call: u64,
         selector: &Selector,
-        preferred: Option<u64>,
+        (preferred, tenure): (Option<u64>, Tenure),
         spent: Duration,
     ) -> Errand<Selector, Finished> {
         {
@@ -189,7 +206,7 @@ impl Attempts {
         let (stager, key, selector) = (self.stager.clone(), selector, selector.clone());
         let attempt = async move {
             let staged = stager.attempt(&selector, preferred).await;
-            stager.outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), None)
+            stager.outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), None).kept(tenure).await
         };
         self.errand(call, key, attempt)
     }

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Store,
-    hold::Keeper,
+    keeper::Keeper,
     local::{LocalNode, NodeHold},
 };
 

@@ -6,7 +6,7 @@ use reshard_proto::{HoldId, VersionInfo};
 use tokio::time::Instant;
 
 use super::plans::Bound;
-use crate::hold::Keeper;
+use crate::keeper::Keeper;
 
 /// A version that is held, with the view bound to its layout.
 pub(super) struct Hold {

@@ -37,7 +37,7 @@ use std::{
 
 use reshard_base::Result;
 use reshard_plan::{Layout, Shard};
-use reshard_proto::{Selector, VersionInfo, limits::check_name};
+use reshard_proto::{Selector, Tenure, VersionInfo, limits::check_name};
 
 use self::{attempts::Attempts, base::Standing, plans::Wanted, registration::Registration, source::Source};
 pub use self::{
@@ -119,8 +119,14 @@ impl Reader {
     /// client has been told of that. With any other selector it asks the catalog again, within its timeout.
     ///
     /// Unless the selector is a number, it leaves a version that can't be read for the one that the selector means by then.
+    /// The version that it returns stays held through an hour of this host's silence.
     pub async fn stage(&self, selector: Selector, timeout: Duration) -> Result<Staged> {
-        self.stage_preferring(selector, None, timeout).await
+        self.stage_preferring(selector, None, Tenure::Hour, timeout).await
+    }
+
+    /// [`Self::stage`] for a caller that can stage again. The version keeps only its [`Tenure::Lease`].
+    pub async fn stage_leased(&self, selector: Selector, timeout: Duration) -> Result<Staged> {
+        self.stage_preferring(selector, None, Tenure::Lease, timeout).await
     }
 
     /// [`Self::stage`], with the `preferred` version as the answer if that can be read. It is for a replica's rank that
@@ -129,12 +135,13 @@ impl Reader {
         &self,
         selector: Selector,
         preferred: Option<u64>,
+        tenure: Tenure,
         timeout: Duration,
     ) -> Result<Staged> {
         let (session, model) = (self.attempts.source.session(), &self.attempts.source.wanted.model);
         session.environment.check_running()?;
         let is_confirming = AtomicBool::new(false);
-        let stage = self.attempts.stage(&selector, preferred, &is_confirming);
+        let stage = self.attempts.stage(&selector, (preferred, tenure.min(Tenure::Hour)), &is_confirming);
         let what = || self.describe(&selector) + if is_confirming.load(Relaxed) { UNCONFIRMED } else { "" };
         let staged = Staged::new(&self.attempts, session.within(timeout, what, stage).await?, timeout);
         session.marks.lock().note_returned(model, staged.version().number);
@@ -155,14 +162,14 @@ impl Reader {
     ) -> Result<u64> {
         let began = tokio::time::Instant::now();
         let left = || timeout.saturating_sub(began.elapsed());
-        let mut staged = self.stage(selector.clone(), timeout).await?;
+        let mut staged = self.stage_leased(selector.clone(), timeout).await?;
         loop {
             staged.give_way(true);
             match staged.write(Writing::View, destinations, left(), || {}).await {
                 Err(error) if staged.moves_on(&error) => drop(staged),
                 written => return written.map(|()| staged.version().number),
             }
-            staged = self.stage(selector.clone(), left()).await?;
+            staged = self.stage_leased(selector.clone(), left()).await?;
         }
     }
 

@@ -26,7 +26,7 @@ use super::{
     supply::{Arrival, Request, Supply},
     whole::Whole,
 };
-use crate::{Store, hold::Keeper, local::NodeError};
+use crate::{Store, keeper::Keeper, local::NodeError};
 
 /// Pieces that are pulled by themselves are on the heap. They may have this many bytes together, or a sixteenth of
 /// the view if that is more. Past that the view is staged whole, within the budget for that.

@@ -117,7 +117,10 @@ impl Extent {
             let patience = PATIENCE * (1 + round.min(MAX_PATIENT_ROUNDS));
             let Err(shortfall) = self.try_all_stores(&mut holders, durability, patience).await else { break };
             let error = shortfall.error();
-            if !waiting.goes_on(&shortfall, began.elapsed()) {
+            let elapsed = began.elapsed();
+            if !waiting.goes_on(&shortfall, elapsed)
+                && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, self.rank.make_room())).await
+            {
                 return Err(error);
             }
             self.rank.session.note(&error);

@@ -118,6 +118,12 @@ impl Rank {
         _ = self.failure.set(Error { message: format!("failed to publish ({error})"), ..*error });
     }
 
+    /// Has silent leases yield to this rank's publish, and tells whether room may still come.
+    pub async fn make_room(&self) -> bool {
+        let response = self.session.call(&CatalogRequest::MakeRoom { group: self.group }).await;
+        response == Ok(CatalogResponse::RoomMayCome(true))
+    }
+
     /// Adds to `Full` who keeps old versions in silence. Only an operator can tell whether they are gone.
     pub async fn explain(&self, mut error: Error) -> Error {
         if error.kind == ErrorKind::Full

@@ -22,6 +22,11 @@ impl Shortfall {
         recovered.chain(&self.holder).collect::<BTreeSet<_>>().len() >= 2
     }
 
+    /// Whether there would be two copies if the full stores had room, and the silent ones were back.
+    fn lacks_room(&self) -> bool {
+        self.is_mended_by(|error| error.is_transient() || error.kind == ErrorKind::Full)
+    }
+
     /// One failure of each kind. A lasting one leads, since an operator can act on it.
     pub fn error(&self) -> Error {
         let find = |transient| {
@@ -43,6 +48,8 @@ impl Shortfall {
 pub(super) struct Waiting {
     /// Since when only a full store has been able to help.
     full_since: Option<Duration>,
+    /// Whether the leader said last that room may come.
+    awaits_room: bool,
 }
 
 impl Waiting {
@@ -55,8 +62,24 @@ impl Waiting {
             return elapsed < STORES_UNREACHABLE_FOR;
         }
         let full_since = *self.full_since.get_or_insert(elapsed);
-        let may_pass = |error: &Error| error.is_transient() || error.kind == ErrorKind::Full;
-        shortfall.is_mended_by(may_pass) && elapsed < STORES_UNREACHABLE_FOR.min(full_since + FULL_FOR)
+        shortfall.lacks_room() && elapsed < STORES_UNREACHABLE_FOR.min(full_since + FULL_FOR)
+    }
+
+    /// Whether to wait once more where [`Self::goes_on`] has said no. `make_room` has silent leases yield, and tells whether
+    /// room may still come. The stores get one more wait after that has ended, to free what the last lease kept.
+    pub async fn goes_on_for_leases(
+        &mut self,
+        shortfall: &Shortfall,
+        elapsed: Duration,
+        make_room: impl Future<Output = bool>,
+    ) -> bool {
+        if !shortfall.lacks_room() || elapsed >= STORES_UNREACHABLE_FOR {
+            return false;
+        }
+        let may_come =
+            tokio::time::timeout(STORES_UNREACHABLE_FOR - elapsed, make_room).await.unwrap_or(false);
+        self.full_since = None;
+        std::mem::replace(&mut self.awaits_room, may_come) || may_come
     }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RequestId;
 use crate::{
-    Durability, ExtentId, HoldId, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
+    Durability, ExtentId, HoldId, Peer, Placed, PublishId, PublishOptions, Selector, Settings, Tenure,
     launch::{Footing, LaunchId, Members},
 };
 
@@ -31,10 +31,21 @@ pub enum Command {
     EndGroup { group: u64, reason: Error },
     /// Makes a publish a version.
     Commit(Commit),
-    /// Resolves a version and holds it.
-    Hold { id: HoldId, model: String, selector: Selector, by_node: bool },
+    /// Resolves a version and holds it, or raises the tenure of a hold that exists. Revoking `credential` ends the hold.
+    Hold {
+        id: HoldId,
+        model: String,
+        selector: Selector,
+        by_node: bool,
+        #[serde(default)]
+        tenure: Tenure,
+        #[serde(default)]
+        credential: Option<u64>,
+    },
     /// Ends holds.
     Release(Vec<HoldId>),
+    /// Ends those of the holds that are still only leases.
+    Yield(Vec<HoldId>),
     /// Replaces one holder of an extent with a store that has made a copy.
     Move { extent: ExtentId, from: NodeId, to: NodeId },
     /// A user's change, applied once for each `request` number.

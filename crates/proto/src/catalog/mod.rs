@@ -5,6 +5,7 @@
 //! fields, so the rules of [`reshard_base::wire`] apply to them. `stored` reads the formats of earlier releases.
 
 mod command;
+mod holds;
 mod model;
 mod numbering;
 mod pins;
@@ -21,6 +22,7 @@ use std::{
 
 use bytes::Bytes;
 pub use command::{Change, Command, Commit, NewGroup, Outcome};
+pub use holds::Hold;
 pub use model::{Model, Version};
 pub use numbering::BAND;
 use numbering::Numbering;
@@ -71,17 +73,6 @@ pub struct Group {
     pub last_version: u64,
     /// Why it has ended.
     pub ended: Option<Error>,
-}
-
-/// A hold.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
-    /// The model.
-    pub model: String,
-    /// The version.
-    pub version: u64,
-    /// Whether a node took it for its readers.
-    pub by_node: bool,
 }
 
 /// The replicated state.
@@ -137,8 +128,10 @@ impl Catalog {
             Command::RaiseLevel { to } => self.feature_level = self.feature_level.max(to),
             Command::EndGroup { group, reason } => self.end_group(group, reason),
             Command::Commit(commit) => return self.commit(commit).map(Outcome::Version),
-            Command::Hold { id, model, selector, by_node } => {
-                return self.hold(id, model, &selector, by_node).map(Outcome::Version);
+            Command::Yield(ids) => self.yield_leases(&ids),
+            Command::Hold { id, model, selector, by_node, tenure, credential } => {
+                let wish = Hold { model, version: 0, by_node, tenure, credential };
+                return self.hold(id, &selector, wish).map(Outcome::Version);
             }
             Command::NoteLoss => self.numbering.note_loss(),
             Command::Release(ids) => self.release(&ids),
@@ -151,7 +144,7 @@ impl Catalog {
             }
             Command::Refuse { request, reason } => return self.once(request, |_| Err(reason)),
             Command::Revoke { credential, warrant } => {
-                self.revoked.insert(credential);
+                self.revoke(credential);
                 self.warrants.insert(credential, warrant);
             }
         }
@@ -475,23 +468,6 @@ impl Catalog {
         })
     }
 
-    fn hold(&mut self, id: HoldId, name: String, selector: &Selector, by_node: bool) -> Result<u64> {
-        if let Some(hold) = self.holds.get(&id) {
-            return Ok(hold.version);
-        }
-        let model = self.models.get_mut(&name).ok_or_else(|| no_model(&name))?;
-        let version = model.hold(selector)?;
-        self.holds.insert(id, Hold { model: name, version, by_node });
-        Ok(version)
-    }
-
-    fn release(&mut self, ids: &[HoldId]) {
-        for hold in ids.iter().filter_map(|id| self.holds.remove(id)).collect::<Vec<_>>() {
-            self.models.get_mut(&hold.model).expect("models stay").release(hold.version);
-            self.collect(&hold.model, [hold.version]);
-        }
-    }
-
     fn move_copy(&mut self, extent: ExtentId, from: NodeId, to: NodeId) -> Result<()> {
         let stale = || Error::conflict(format!("{extent} has changed since its repair began"));
         let placed =
@@ -555,7 +531,7 @@ impl Catalog {
                 self.displaced.remove(&node);
                 self.stores.remove(&node).ok_or_else(|| no_store(node))?;
             }
-            Change::Revoke(credential) => _ = self.revoked.insert(credential),
+            Change::Revoke(credential) => self.revoke(credential),
         }
         Ok(Outcome::Done)
     }

@@ -1,18 +1,18 @@
-//! The leases of holds. `journal/lapsed-holds.md` has the reasons.
+//! Renewing and ending holds. `journal/holds-and-leases.md` has the reasons.
 //!
-//! A hold that isn't renewed for a whole lease is *silent*. Its holder may only be paused or cut off, so silence alone
-//! doesn't end it. One of these does:
+//! A hold that isn't renewed for 30 s is *silent*. Its holder may only be paused or cut off, so silence alone doesn't end
+//! it. One of these does:
 //!
 //! | What the leader sees | What it shows |
 //! |---|---|
 //! | The holder's lifeline is closed from the other end, and not reset. | The kernel has closed it, since the process has ended. A node's is closed only once its readers that claim a hold have ended too. |
 //! | The holder renews other holds, and leaves this one out. | Its release was lost, or a node has restarted and no reader claims it. |
-//! | An hour has passed, or an operator says so. | |
+//! | An operator says so. | |
+//! | An hour has passed, and its [`Tenure`] is no more than that. | |
+//! | A publish needs its room, and it is only a lease. | |
 //!
 //! The first two must hold both for the holder that took the hold and for the last that renewed it. Several readers may share
 //! a node's hold, and one that has taken it over knows nothing of another that is paused.
-//!
-//! A lack of room is no such reason. A publish that doesn't fit fails, and names the silent holders.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,26 +27,29 @@ use reshard_base::{
 
 use super::{Call, Pending, Step};
 use crate::{
-    HoldId, HoldStatus, HolderId, Time,
+    HoldId, HoldStatus, HolderId, Selector, Tenure, Time,
     catalog::{Command, Outcome},
-    message::CatalogResponse,
+    limits::check_name,
+    message::{CatalogRequest, CatalogResponse},
 };
 
 /// While this many holds remain, releases wait for each other, so that a crowd shares a few log entries.
 const CROWD: usize = 8;
 /// How long releases gather into one entry.
 const RELEASES_GATHER_FOR: Duration = Duration::from_millis(200);
-/// How often the leases are looked through.
+/// How often the holds are looked through.
 const SCAN_EVERY: Duration = Duration::from_millis(250);
 /// The most holds that one tick looks at, so that no number of them keeps the leader from its calls.
 const HOLDS_PER_TICK: usize = 1024;
+/// How long the stores may take to free a version whose leases have yielded.
+const FREED_WITHIN: Duration = Duration::from_secs(5);
 /// The most silent holders of one version that are named.
 const MAX_NAMED_HOLDERS: usize = 8;
 /// The most of a holder's name that is kept. No name is a reason to refuse a renewal.
 const MAX_NAME_CHARS: usize = 200;
 
 #[derive(Debug)]
-struct Lease {
+struct Renewals {
     renewed: Time,
     /// Who renewed it last. A reader takes its node's holds over when that fails.
     keeper: HolderId,
@@ -54,7 +57,7 @@ struct Lease {
     disowned: Option<Time>,
 }
 
-impl Lease {
+impl Renewals {
     fn new(keeper: HolderId, now: Time) -> Self {
         Self { renewed: now, keeper, disowned: None }
     }
@@ -95,16 +98,89 @@ pub(super) struct Holds {
     scanned: Option<HoldId>,
     /// The holders that have renewed, or been found to keep a hold, since the last scan ended.
     keepers: BTreeSet<HolderId>,
-    /// A hold that this leader hasn't seen yet gets a full lease.
-    leases: BTreeMap<HoldId, Lease>,
+    /// A hold that this leader hasn't seen yet counts as just renewed.
+    renewals: BTreeMap<HoldId, Renewals>,
     /// A node's id as a holder is no secret, so what is said under it counts only for the speaker's own models.
     holders: BTreeMap<HolderId, BTreeMap<Scope, Holder>>,
     /// The open lifelines, by name. A request that the network has doubled opens one twice.
     lifelines: BTreeMap<u64, BTreeSet<Call>>,
     lifeline_names: BTreeMap<Call, u64>,
+    /// Until then the room of the leases that yielded last is on its way.
+    freeing_until: Time,
 }
 
 impl Holds {
+    pub fn request(
+        &mut self,
+        step: &mut Step,
+        call: Call,
+        request: CatalogRequest,
+        scope: Scope,
+    ) -> Result<()> {
+        use CatalogRequest::*;
+        match request {
+            Resolve { model, selector, hold: id, by_node } => {
+                check_name("model", &model)?;
+                let pending = Pending::Hold(call, id, model.clone());
+                let (tenure, credential) = (Tenure::Lease, None);
+                step.propose(pending, Command::Hold { id, model, selector, by_node, tenure, credential });
+            }
+            Keep { hold: id, model, version, by_node, tenure, credential } => {
+                check_name("model", &model)?;
+                // Before the entry is applied, so that no scan ends the hold under its old tenure.
+                self.note_heard(step, id);
+                let selector = Selector::Number(version);
+                let command = Command::Hold { id, model, selector, by_node, tenure, credential };
+                step.propose(Pending::Keep(call, version), command);
+            }
+            Renew { holder, name, holds, lifeline, tenures } => {
+                let renewed = self.renew(step, (holder, name), scope, (&holds, &tenures), lifeline);
+                step.reply(call, Ok(renewed));
+            }
+            Lifeline(name) => {
+                self.open_lifeline(call, name);
+                step.reply(call, Ok(CatalogResponse::Done));
+            }
+            MakeRoom { .. } => {
+                let may_come = self.make_room(step);
+                step.reply(call, Ok(CatalogResponse::RoomMayCome(may_come)));
+            }
+            SilentHolds => step.reply(call, Ok(CatalogResponse::Holds(self.in_the_way(step, &scope)))),
+            ReleaseSilent { model } => {
+                step.catalog.model(&model)?;
+                self.release_silent(step, call, &model);
+            }
+            Release(hold) => self.release(step, call, hold),
+            _ => unreachable!("not about holds"),
+        }
+        Ok(())
+    }
+
+    fn note_heard(&mut self, step: &Step, id: HoldId) {
+        let keeper = self.renewals.get(&id).map_or(id.holder(), |it| it.keeper);
+        self.renewals.insert(id, Renewals::new(keeper, step.now));
+    }
+
+    /// Ends the leases of each version that only silent leases keep. It tells whether a publish should go on waiting: any
+    /// other lease will soon end or fall silent too.
+    fn make_room(&mut self, step: &mut Step) -> bool {
+        let mut versions = BTreeMap::<_, Vec<_>>::new();
+        for (id, hold) in &step.catalog.holds {
+            versions.entry((&hold.model, hold.version)).or_default().push((*id, hold.tenure));
+        }
+        versions.retain(|(model, version), holds| {
+            holds.iter().all(|(_, tenure)| *tenure == Tenure::Lease)
+                && !step.catalog.models[*model].keeps(*version)
+        });
+        let silent = versions.values().filter(|holds| holds.iter().all(|(id, _)| self.is_silent(step, *id)));
+        let yielding: Vec<_> = silent.flatten().map(|(id, _)| *id).collect();
+        if !yielding.is_empty() {
+            self.freeing_until = step.now + FREED_WITHIN;
+            step.propose(Pending::Nothing, Command::Yield(yielding));
+        }
+        !versions.is_empty() || step.now < self.freeing_until
+    }
+
     pub fn held(&mut self, step: &mut Step, call: Call, id: HoldId, model: &str, outcome: Result<Outcome>) {
         let resolved = outcome.and_then(|_| {
             let hold =
@@ -112,24 +188,27 @@ impl Holds {
             if hold.model != model {
                 return Err(Error::conflict("the hold's id is taken, for another model"));
             }
-            let keeper = self.leases.get(&id).map_or(id.holder(), |lease| lease.keeper);
-            self.leases.insert(id, Lease::new(keeper, step.now));
+            self.note_heard(step, id);
             step.catalog.describe(&hold.model, hold.version)
         });
         step.reply(call, resolved.map(CatalogResponse::Resolved));
     }
 
-    pub fn renew(
+    fn renew(
         &mut self,
         step: &Step,
         (holder, name): (HolderId, String),
         scope: Scope,
-        holds: &[HoldId],
+        (holds, tenures): (&[HoldId], &[(HoldId, Tenure)]),
         lifeline: Option<u64>,
     ) -> CatalogResponse {
         let is_known = |id: &&HoldId| step.catalog.holds.get(id).is_some_and(|hold| scope.has(&hold.model));
-        let (known, lapsed): (Vec<HoldId>, Vec<HoldId>) = holds.iter().partition(is_known);
-        self.leases.extend(known.into_iter().map(|hold| (hold, Lease::new(holder, step.now))));
+        let (known, mut lapsed): (Vec<HoldId>, Vec<HoldId>) = holds.iter().partition(is_known);
+        self.renewals.extend(known.into_iter().map(|hold| (hold, Renewals::new(holder, step.now))));
+        // A read that resolved its version again after a lapse has brought the hold back as a lease.
+        let is_weaker =
+            |(id, tenure): &&(HoldId, Tenure)| is_known(&id) && step.catalog.holds[id].tenure < *tenure;
+        lapsed.extend(tenures.iter().filter(is_weaker).map(|(id, _)| id));
         self.keepers.insert(holder);
         // A process's last renewal may come after the end of its lifeline, and must not hide that.
         let last = self.holders.get(&holder).and_then(|by_scope| by_scope.get(&scope));
@@ -142,7 +221,7 @@ impl Holds {
     }
 
     /// A lifeline counts only once a renewal names it. Until then its holder may give up on it, and close it.
-    pub fn open_lifeline(&mut self, call: Call, name: u64) {
+    fn open_lifeline(&mut self, call: Call, name: u64) {
         self.lifelines.entry(name).or_default().insert(call);
         self.lifeline_names.insert(call, name);
     }
@@ -167,11 +246,11 @@ impl Holds {
         }
     }
 
-    pub fn is_silent(&self, step: &Step, hold: HoldId) -> bool {
-        self.leases.get(&hold).is_some_and(|lease| lease.is_silent(step.now))
+    fn is_silent(&self, step: &Step, hold: HoldId) -> bool {
+        self.renewals.get(&hold).is_some_and(|it| it.is_silent(step.now))
     }
 
-    pub fn release(&mut self, step: &mut Step, call: Call, hold: HoldId) {
+    fn release(&mut self, step: &mut Step, call: Call, hold: HoldId) {
         if self.releasing.is_empty() {
             self.gathering_since = step.now;
         }
@@ -179,7 +258,7 @@ impl Holds {
         self.propose_releases(step);
     }
 
-    pub fn release_silent(&mut self, step: &mut Step, call: Call, model: &str) {
+    fn release_silent(&mut self, step: &mut Step, call: Call, model: &str) {
         let of_model = step.catalog.holds.iter().filter(|(_, hold)| hold.model == model);
         let silent = of_model.filter(|(id, _)| self.is_silent(step, **id));
         let (ids, versions): (Vec<_>, BTreeSet<_>) = silent.map(|(id, hold)| (*id, hold.version)).unzip();
@@ -221,17 +300,18 @@ impl Holds {
         let (holds, start) = (&step.catalog.holds, self.scanned.map_or(Bound::Unbounded, Bound::Excluded));
         self.scanned = holds.range((start, Bound::Unbounded)).nth(HOLDS_PER_TICK).map(|(id, _)| *id);
         let range = (start, self.scanned.map_or(Bound::Unbounded, Bound::Included));
-        self.leases.extract_if(range, |id, _| !holds.contains_key(id)).for_each(drop);
+        self.renewals.extract_if(range, |id, _| !holds.contains_key(id)).for_each(drop);
         let mut ended = Vec::new();
         for (&id, hold) in holds.range(range) {
-            let lease = self.leases.entry(id).or_insert(Lease::new(id.holder(), step.now));
-            self.keepers.extend([id.holder(), lease.keeper]);
+            let renewals = self.renewals.entry(id).or_insert(Renewals::new(id.holder(), step.now));
+            self.keepers.extend([id.holder(), renewals.keeper]);
             let [taker, keeper] =
-                [id.holder(), lease.keeper].map(|holder| speaker(&self.holders, holder, &hold.model));
-            let is_abandoned = taker.zip(keeper).is_some_and(|both| lease.is_abandoned(both, step.now));
-            if lease.is_silent(step.now) && (is_abandoned || step.now > lease.renewed + SILENT_HOLD_LASTS) {
-                // A fresh lease keeps it from being proposed again on every scan.
-                *lease = Lease::new(lease.keeper, step.now);
+                [id.holder(), renewals.keeper].map(|holder| speaker(&self.holders, holder, &hold.model));
+            let is_abandoned = taker.zip(keeper).is_some_and(|both| renewals.is_abandoned(both, step.now));
+            let has_expired = hold.tenure <= Tenure::Hour && step.now > renewals.renewed + SILENT_HOLD_LASTS;
+            if renewals.is_silent(step.now) && (is_abandoned || has_expired) {
+                // A fresh start keeps it from being proposed again on every scan.
+                *renewals = Renewals::new(renewals.keeper, step.now);
                 ended.push(id);
             }
         }
@@ -249,8 +329,9 @@ impl Holds {
             status.without_node += u64::from(!hold.by_node);
             if self.is_silent(step, *id) {
                 status.silent += 1;
+                status.silent_for_ever += u64::from(hold.tenure == Tenure::UntilClosed);
                 let (named, keeper) =
-                    (&mut status.silent_holders, speaker(&self.holders, self.leases[id].keeper, model));
+                    (&mut status.silent_holders, speaker(&self.holders, self.renewals[id].keeper, model));
                 let is_new =
                     |keeper: &&Holder| named.len() < MAX_NAMED_HOLDERS && !named.contains(&keeper.name);
                 let name = keeper.filter(is_new).map(|keeper| keeper.name.clone());
@@ -261,12 +342,20 @@ impl Holds {
     }
 
     /// The scope's versions that would be deleted but for holds, of which some are silent.
-    pub fn in_the_way(&self, step: &Step, scope: &Scope) -> Vec<HoldStatus> {
+    fn in_the_way(&self, step: &Step, scope: &Scope) -> Vec<HoldStatus> {
         let mut versions = self.status(step);
         versions.retain(|it| {
             it.silent > 0 && scope.has(&it.model) && !step.catalog.models[&it.model].keeps(it.version)
         });
         versions
+    }
+}
+
+/// The answer to `Keep`. After a force, the hold's id may stand for another number.
+pub(super) fn kept(version: u64, outcome: Outcome) -> Result<CatalogResponse> {
+    match outcome {
+        Outcome::Version(held) if held == version => Ok(CatalogResponse::Done),
+        _ => Err(Error::not_found(format!("the hold is no longer on version {version}"))),
     }
 }
 

@@ -122,6 +122,7 @@ enum Pending {
     Drain(Call),
     Numbers(Call, Vec<u64>),
     Hold(Call, HoldId, String),
+    Keep(Call, u64),
     Register(NodeId),
     RemoveNode(NodeId, Option<Call>),
     Group(opening::Forming),
@@ -279,28 +280,15 @@ impl State {
                 self.publishes.receive(step, call, receipt)?;
                 self.watchers.answer(step, &self.publishes);
             }
-            Resolve { model, selector, hold, by_node } => {
-                check_name("model", &model)?;
-                step.propose(
-                    Pending::Hold(call, hold, model.clone()),
-                    Command::Hold { id: hold, model, selector, by_node },
-                );
-            }
-            Renew { holder, name, holds, lifeline } => {
-                let renewed = self.holds.renew(step, (holder, name), scope, &holds, lifeline);
-                step.reply(call, Ok(renewed));
-            }
-            Lifeline(name) => {
-                self.holds.open_lifeline(call, name);
-                step.reply(call, Ok(CatalogResponse::Done));
-            }
-            ReleaseSilent { model } => {
-                step.catalog.model(&model)?;
-                self.holds.release_silent(step, call, &model);
-            }
-            SilentHolds => step.reply(call, Ok(CatalogResponse::Holds(self.holds.in_the_way(step, &scope)))),
+            Resolve { .. }
+            | Keep { .. }
+            | Renew { .. }
+            | Lifeline(_)
+            | MakeRoom { .. }
+            | SilentHolds
+            | ReleaseSilent { .. }
+            | Release(_) => self.holds.request(step, call, request, scope)?,
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
-            Release(hold) => self.holds.release(step, call, hold),
             Watch { model, after, seen } => {
                 check_name("model", &model)?;
                 self.watchers.watch(call, model, after, seen);
@@ -435,6 +423,9 @@ impl State {
             (Pending::Numbers(call, numbers), _) => step.reply(call, Ok(CatalogResponse::Numbers(numbers))),
             (Pending::Hold(call, hold, model), Event::Applied(_, outcome)) => {
                 self.holds.held(step, call, hold, &model, outcome)
+            }
+            (Pending::Keep(call, version), Event::Applied(_, outcome)) => {
+                step.reply(call, outcome.and_then(|outcome| holds::kept(version, outcome)))
             }
             (Pending::RemoveNode(node, call), Event::Applied(_, outcome)) => {
                 // Otherwise its last heartbeat would keep it in the status, as a stager that is down.

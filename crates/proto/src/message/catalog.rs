@@ -11,7 +11,7 @@ use super::{Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
 use crate::{
     Among, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus, HolderId,
     Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings, Standing,
-    SyncReport, Usage, VersionInfo,
+    SyncReport, Tenure, Usage, VersionInfo,
     catalog::{Change, RequestId, Warrants},
     launch::{Footing, LaunchId},
     placement::{Shift, Stores},
@@ -36,19 +36,29 @@ pub enum CatalogRequest {
     Receipt(Receipt),
     /// Which ranks of a launch the others are waiting for. Answered with `Numbers`.
     Awaited { model: String, launch: LaunchId },
-    /// Resolves a version and holds it, in one step. Answered with `Resolved`. Asking again with the
+    /// Resolves a version and takes a lease on it, in one step. Answered with `Resolved`. Asking again with the
     /// same hold gives the same version, with its current manifest.
     Resolve { model: String, selector: Selector, hold: HoldId, by_node: bool },
+    /// Raises a hold's tenure, and takes the hold again if it has lapsed. Answered with `Done`. A client that has the hold
+    /// to itself names its `credential`, whose revocation then ends the hold.
+    Keep { hold: HoldId, model: String, version: u64, by_node: bool, tenure: Tenure, credential: Option<u64> },
     /// Extends all the holds that a holder has. Answered with `Renewed`. `name` is for people, and `lifeline` is the one
-    /// that it keeps open.
-    Renew { holder: HolderId, name: String, holds: Vec<HoldId>, lifeline: Option<u64> },
+    /// that it keeps open. A hold that has less than its entry in `tenures` counts as lapsed.
+    Renew {
+        holder: HolderId,
+        name: String,
+        holds: Vec<HoldId>,
+        lifeline: Option<u64>,
+        tenures: Vec<(HoldId, Tenure)>,
+    },
+    /// Says that the stores have no room for this group's publish, so that silent leases yield. Answered with `RoomMayCome`.
+    MakeRoom { group: u64 },
     /// Makes this connection a lifeline with this random name. It carries nothing more, and its holder never closes
     /// it, so its end shows that the holder has died. Answered with `Done`.
     ///
     /// The name's lowest 16 bits are the holder's port, or 0 if it has none. From any other port it is refused.
     Lifeline(u64),
-    /// Ends a model's holds that haven't been renewed for a whole lease, and forgets its readers whose reporters are silent.
-    /// Answered with `Numbers`: the versions of those holds.
+    /// Ends a model's silent holds. Answered with `Numbers`: their versions.
     ReleaseSilent { model: String },
     /// Answered with `Holds`: the versions that only holds keep, if some of those are silent.
     SilentHolds,
@@ -162,6 +172,8 @@ pub enum CatalogResponse {
         has_lifeline: bool,
     },
     Holds(Vec<HoldStatus>),
+    /// Whether some version is kept by leases alone, or was until just now.
+    RoomMayCome(bool),
     Announced(Announcement),
     Upcoming(Hash),
     Layout(Bytes),

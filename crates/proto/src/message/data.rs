@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ask, Basis, Descent, Head, Notice, ReaderReport, Roll, Shapes};
 use crate::{
-    Durability, ExtentId, HoldId, NodeStats, PublishId, Seal, Selector, VersionInfo,
+    Durability, ExtentId, HoldId, NodeStats, PublishId, Seal, Selector, Tenure, VersionInfo,
     chain::{Ancestor, Link, State},
     salvage::{Remains, RepairOrder},
 };
@@ -87,11 +87,15 @@ pub enum DataRequest {
     /// `Buffers` whenever the node has freed one.
     Register { model: String, view: Demand },
     /// Resolves and holds a version for a local reader, until `Release` or the connection's end.
-    /// Answered with `Held`. While it waits, the node pulls ahead for `waiter`.
-    Hold { model: String, selector: Selector, waiter: Option<Waiter> },
+    /// Answered with `Held`. While it waits, the node pulls ahead for `waiter`. Readers that ask together share a hold,
+    /// unless it `is_own`.
+    Hold { model: String, selector: Selector, waiter: Option<Waiter>, is_own: bool },
+    /// Raises the tenure of this connection's hold. Answered with `Done` once the catalog has that.
+    Keep(Tenure),
     /// Renews a hold that an earlier process of this node took for a local reader, until the connection closes.
-    /// Answered with `Done`. A `Hold` of that number may follow, and then uses this hold, so the version may be a removed one.
-    Adopt { model: String, number: u64, hold: HoldId },
+    /// Answered with `Done`, once the hold has `tenure`. A `Hold` of that number may follow, and then uses this hold, so the
+    /// version may be a removed one.
+    Adopt { model: String, number: u64, hold: HoldId, tenure: Tenure },
     /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
     /// descriptor. `known` is a demand that the reader has, and needn't be sent. With a `basis` it may be
     /// answered with `Patching` and any number of `Patches` first. `Done` in the place of `Staged` then says that

@@ -3,13 +3,13 @@
 use reshard_base::timing::REPAIR_OVERDUE_AFTER;
 
 use crate::{
-    ClusterStatus, DiskTrouble, GroupPhase, NodeStatus, SourceKey, StagingReport, StagingState,
+    ClusterStatus, DiskTrouble, GroupPhase, HoldStatus, NodeStatus, SourceKey, StagingReport, StagingState,
     catalog::check_size,
 };
 
 /// A voter this many entries behind has stopped following, whereas a few are always on their way.
 const MAX_LAG_ENTRIES: u64 = 100;
-/// The most unreadable versions that are named as problems.
+/// The most versions that are named as problems.
 const MAX_NAMED_VERSIONS: usize = 16;
 
 impl ClusterStatus {
@@ -70,6 +70,14 @@ impl ClusterStatus {
             let cause = voter.trouble.as_deref().filter(|_| node.is_some_and(|it| it.alive && !it.awaited));
             let trouble = cause.or(trouble).or(lags.then_some("catching up"));
             problems.extend(trouble.map(|what| format!("voter {} at {} is {what}", voter.id, voter.address)));
+        }
+        for HoldStatus { model, version, .. } in
+            self.holds.iter().filter(|holds| holds.silent_for_ever > 0).take(MAX_NAMED_VERSIONS)
+        {
+            problems.push(format!(
+                "version {version} of model {model:?} has a hold that never expires, and its holder is silent; if that \
+                 is gone for good, `reshard release` ends the hold"
+            ));
         }
         problems
     }

@@ -169,6 +169,19 @@ pub struct Usage {
     pub disk_bytes: u64,
 }
 
+/// How long a hold outlasts its holder's silence. Each ends when its holder closes it or is proven dead, and when an
+/// operator releases it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Tenure {
+    /// For an hour, unless a publish needs its room after 30 s. Every hold begins so, and a read needs no more.
+    Lease,
+    /// For an hour, like a staged version that a call has returned, and any hold that an earlier release has stored.
+    #[default]
+    Hour,
+    /// For ever.
+    UntilClosed,
+}
+
 /// The holds on one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HoldStatus {
@@ -185,6 +198,9 @@ pub struct HoldStatus {
     /// The first few of those holders, as far as this leader has heard from them: a node's address, or a client's host and
     /// process id.
     pub silent_holders: Vec<String>,
+    /// How many of the silent ones never expire, so that an operator must release them if their holders are gone.
+    #[serde(default)]
+    pub silent_for_ever: u64,
 }
 
 /// A writer group.

@@ -36,7 +36,16 @@ fn a_release_takes_no_longer_with_many_pins() {
         let options = PublishOptions { pin: Some(format!("step-{sequence}")), ..Default::default() };
         catalog.apply(Command::Commit(Commit { options, ..commit(1, sequence) })).unwrap();
         let (id, selector) = (HoldId(sequence), Selector::Number(1));
-        catalog.apply(Command::Hold { id, model: MODEL.into(), selector, by_node: true }).unwrap();
+        catalog
+            .apply(Command::Hold {
+                id,
+                model: MODEL.into(),
+                selector,
+                by_node: true,
+                tenure: Default::default(),
+                credential: None,
+            })
+            .unwrap();
         catalog.apply(Command::Release(vec![id])).unwrap();
     }
     assert_eq!((catalog.models[MODEL].versions.len(), catalog.holds.len()), (20_000, 0));

@@ -80,7 +80,14 @@ impl Subject {
     }
 
     fn hold(&mut self, id: u64, selector: Selector) -> Result<Outcome> {
-        self.catalog.apply(Command::Hold { id: HoldId(id), model: MODEL.into(), selector, by_node: false })
+        self.catalog.apply(Command::Hold {
+            id: HoldId(id),
+            model: MODEL.into(),
+            selector,
+            by_node: false,
+            tenure: Default::default(),
+            credential: None,
+        })
     }
 
     fn release(&mut self, id: u64) {

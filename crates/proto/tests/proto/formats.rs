@@ -30,7 +30,14 @@ fn history() -> Vec<Command> {
     };
     let selectors =
         [Selector::Latest, Selector::Number(41), Selector::Pin("first".into()), Selector::After(3)];
-    let hold = |(id, selector)| Command::Hold { id: HoldId(id), model: model(), selector, by_node: id == 1 };
+    let hold = |(id, selector)| Command::Hold {
+        id: HoldId(id),
+        model: model(),
+        selector,
+        by_node: id == 1,
+        tenure: reshard_proto::Tenure::Hour,
+        credential: None,
+    };
     let changes = [
         Change::Configure { model: model(), retain: Some(9), durability: Some(Durability::Memory) },
         Change::Pin { model: model(), version: 42, name: "second".into() },

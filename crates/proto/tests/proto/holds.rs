@@ -2,33 +2,63 @@
 
 use std::time::Duration;
 
-use reshard_base::timing::LEADER_TICK;
+use reshard_base::{ErrorKind, timing::LEADER_TICK};
 use reshard_proto::{
-    HoldId, HolderId, Selector, Standing,
+    HoldId, HolderId, Selector, Standing, Tenure,
     catalog::{Change, Command},
     leader::{Call, Event},
     message::{CatalogRequest, CatalogResponse},
 };
 
-use crate::rig::{MODEL, Rig, heartbeat_with};
+use crate::rig::{MODEL, Rig, assert_refused, heartbeat_with};
 
 const HOLDER: HolderId = HolderId(7);
 const LIFELINE: u64 = 1;
 
 fn renewal(holder: HolderId, holds: &[HoldId]) -> CatalogRequest {
-    CatalogRequest::Renew { holder, name: "worker".into(), holds: holds.to_vec(), lifeline: Some(LIFELINE) }
+    CatalogRequest::Renew {
+        holder,
+        name: "worker".into(),
+        holds: holds.to_vec(),
+        lifeline: Some(LIFELINE),
+        tenures: vec![],
+    }
+}
+
+fn resolve(hold: HoldId) -> CatalogRequest {
+    CatalogRequest::Resolve { model: MODEL.into(), selector: Selector::Latest, hold, by_node: true }
+}
+
+fn keep(hold: HoldId, tenure: Tenure, credential: Option<u64>) -> CatalogRequest {
+    CatalogRequest::Keep { hold, model: MODEL.into(), version: 1, by_node: true, tenure, credential }
+}
+
+fn change(rig: &mut Rig, change: Change) {
+    rig.ask(CatalogRequest::Change { request: 1.into(), change }).unwrap();
+}
+
+/// After this only holds keep version 1.
+fn remove_version(rig: &mut Rig) {
+    change(rig, Change::Remove { model: MODEL.into(), version: Some(1) });
+}
+
+/// Asks as a publish that doesn't fit, and tells whether that should wait.
+fn make_room(rig: &mut Rig) -> bool {
+    rig.ask(CatalogRequest::MakeRoom { group: 1 }) == Ok(CatalogResponse::RoomMayCome(true))
+}
+
+fn with_hold() -> (Rig, HoldId, Call) {
+    with_hold_for(Tenure::Hour)
 }
 
 /// With a hold on version 1, and the call that is its holder's lifeline.
-fn with_hold() -> (Rig, HoldId, Call) {
+fn with_hold_for(tenure: Tenure) -> (Rig, HoldId, Call) {
     let (mut rig, hold) = (Rig::with_version(), HoldId::new(HOLDER, 1));
     let lifeline = rig.send(CatalogRequest::Lifeline(LIFELINE));
-    rig.send(CatalogRequest::Resolve {
-        model: MODEL.into(),
-        selector: Selector::Latest,
-        hold,
-        by_node: true,
-    });
+    rig.send(resolve(hold));
+    if tenure > Tenure::Lease {
+        assert_eq!(rig.ask(keep(hold, tenure, None)), Ok(CatalogResponse::Done));
+    }
     let renewed = rig.ask(renewal(HOLDER, &[hold]));
     assert_eq!(renewed, Ok(CatalogResponse::Renewed { lapsed: vec![], has_lifeline: true }));
     (rig, hold, lifeline)
@@ -56,9 +86,11 @@ fn a_silent_hold_lasts_an_hour_from_its_last_renewal_or_a_new_leader() {
 
 #[test]
 fn a_dead_holders_hold_lasts_one_lease() {
-    let (mut rig, _, lifeline) = with_hold();
-    rig.handle(Event::Hangup(lifeline));
-    assert_eq!(lasts(&mut rig, &[]), Some(31));
+    for tenure in [Tenure::Lease, Tenure::Hour, Tenure::UntilClosed] {
+        let (mut rig, _, lifeline) = with_hold_for(tenure);
+        rig.handle(Event::Hangup(lifeline));
+        assert_eq!(lasts(&mut rig, &[]), Some(31));
+    }
 }
 
 #[test]
@@ -91,7 +123,7 @@ fn a_new_leader_asks_for_a_lifeline() {
 
 #[test]
 fn a_hold_that_its_holder_leaves_out_lasts_one_lease_under_any_leader() {
-    let (mut rig, _, _) = with_hold();
+    let (mut rig, _, _) = with_hold_for(Tenure::UntilClosed);
     rig.change_leader();
     assert_eq!(lasts(&mut rig, &[renewal(HOLDER, &[])]), Some(31));
 }
@@ -116,8 +148,7 @@ fn a_silent_hold_stays_on_a_store_that_is_short_of_room_and_its_holder_is_named(
         Ok(CatalogResponse::Holds(vec![])),
         "it is retained anyway"
     );
-    let change = Change::Remove { model: MODEL.into(), version: Some(1) };
-    rig.send(CatalogRequest::Change { request: 1.into(), change });
+    remove_version(&mut rig);
     let holds = rig.status().holds;
     assert_eq!(holds[0].silent_holders, ["worker"]);
     assert_eq!(rig.ask(CatalogRequest::SilentHolds), Ok(CatalogResponse::Holds(holds)));
@@ -129,7 +160,10 @@ fn a_tick_looks_at_only_some_of_very_many_holds_and_all_have_their_turn() {
     let (mut rig, _, lifeline) = with_hold();
     for serial in 2..5000 {
         let (id, model) = (HoldId::new(HOLDER, serial), MODEL.into());
-        rig.catalog.apply(Command::Hold { id, model, selector: Selector::Latest, by_node: true }).unwrap();
+        let (selector, tenure) = (Selector::Latest, Tenure::UntilClosed);
+        rig.catalog
+            .apply(Command::Hold { id, model, selector, by_node: true, tenure, credential: None })
+            .unwrap();
     }
     let holds = Vec::from_iter(rig.catalog.holds.keys().copied());
     rig.send(renewal(HOLDER, &holds));
@@ -154,7 +188,7 @@ fn nothing_is_read_for_a_caller_that_has_hung_up() {
 
 #[test]
 fn an_operator_ends_silent_holds_only() {
-    let (mut rig, _, _) = with_hold();
+    let (mut rig, _, _) = with_hold_for(Tenure::UntilClosed);
     let release = CatalogRequest::ReleaseSilent { model: MODEL.into() };
     assert_eq!(rig.ask(release.clone()), Ok(CatalogResponse::Numbers(vec![])));
     rig.pass(31, &[]);
@@ -170,6 +204,7 @@ fn a_reader_that_has_taken_a_hold_over_does_not_end_it_for_the_others_that_share
         name: "reader".into(),
         holds: holds.to_vec(),
         lifeline: None,
+        tenures: vec![],
     };
     rig.send(reader(&[hold]));
     rig.pass(100, &[reader(&[])]);
@@ -178,12 +213,105 @@ fn a_reader_that_has_taken_a_hold_over_does_not_end_it_for_the_others_that_share
     assert_eq!(lasts(&mut rig, &[reader(&[])]), Some(22));
 }
 
-/// An open bug, which `journal/bugs/held-version-deleted-in-partition.md` describes.
 #[test]
-#[should_panic(expected = "a live reader lost its hold")]
-fn a_reader_that_is_cut_off_for_over_an_hour_keeps_its_hold() {
-    let (mut rig, hold, _) = with_hold();
-    rig.pass(3700, &[]);
-    let kept = Ok(CatalogResponse::Renewed { lapsed: vec![], has_lifeline: true });
+fn a_reader_that_is_cut_off_for_over_an_hour_keeps_its_hold_and_the_status_says_so() {
+    let (mut rig, hold, _) = with_hold_for(Tenure::UntilClosed);
+    let is_named = |rig: &mut Rig| rig.status().problems().iter().any(|it| it.contains("reshard release"));
+    assert!(!is_named(&mut rig));
+    assert_eq!(lasts(&mut rig, &[]), None);
+    rig.change_leader();
+    assert_eq!(lasts(&mut rig, &[]), None);
+    assert!(is_named(&mut rig));
+    let kept = Ok(CatalogResponse::Renewed { lapsed: vec![], has_lifeline: false });
     assert_eq!(rig.ask(renewal(HOLDER, &[hold])), kept, "a live reader lost its hold");
+    assert!(!is_named(&mut rig));
+}
+
+#[test]
+fn a_silent_lease_is_no_problem_and_lasts_an_hour_if_no_publish_needs_its_room() {
+    let (mut rig, _, _) = with_hold_for(Tenure::Lease);
+    remove_version(&mut rig);
+    rig.pass(100, &[]);
+    assert!(rig.status().problems().iter().all(|it| !it.contains("reshard release")));
+    assert_eq!(lasts(&mut rig, &[]), Some(3501));
+}
+
+#[test]
+fn a_publish_waits_until_a_lease_is_silent_and_then_for_its_room() {
+    let (mut rig, hold, _) = with_hold_for(Tenure::Lease);
+    remove_version(&mut rig);
+    let full = CatalogRequest::MakeRoom { group: 1 };
+    rig.pass(100, &[full.clone(), renewal(HOLDER, &[hold])]);
+    rig.pass(28, &[]);
+    assert!(make_room(&mut rig) && rig.catalog.holds.len() == 1);
+    // A new leader doesn't know for how long the holder has been silent.
+    rig.change_leader();
+    assert_eq!(lasts(&mut rig, &[full]), Some(32));
+    assert!(rig.catalog.models[MODEL].versions.is_empty() && make_room(&mut rig));
+    rig.pass(5, &[]);
+    assert!(!make_room(&mut rig));
+    assert_refused(rig.ask(keep(hold, Tenure::Hour, None)), ErrorKind::NotFound, "");
+}
+
+#[test]
+fn only_a_lease_yields_under_any_leader() {
+    for tenure in [Tenure::Hour, Tenure::UntilClosed] {
+        let (mut rig, hold, _) = with_hold_for(tenure);
+        // Neither a repeated step nor a weaker wish lowers it.
+        rig.send(resolve(hold));
+        rig.send(keep(hold, Tenure::Lease, None));
+        remove_version(&mut rig);
+        rig.change_leader();
+        rig.pass(100, &[]);
+        assert!(!make_room(&mut rig) && rig.catalog.holds.len() == 1);
+    }
+}
+
+#[test]
+fn a_lease_does_not_yield_where_that_frees_nothing() {
+    let (mut rig, _, _) = with_hold_for(Tenure::Lease);
+    rig.pass(100, &[]);
+    assert!(!make_room(&mut rig), "its version is retained");
+    let other = HoldId::new(HolderId(8), 1);
+    rig.send(resolve(other));
+    remove_version(&mut rig);
+    assert!(make_room(&mut rig), "a live read has the version too, and will end");
+    rig.send(keep(other, Tenure::Hour, None));
+    rig.pass(100, &[]);
+    assert!(!make_room(&mut rig) && rig.catalog.holds.len() == 2);
+}
+
+#[test]
+fn a_lease_that_is_raised_just_before_it_yields_stays() {
+    let (mut rig, hold, _) = with_hold_for(Tenure::Lease);
+    remove_version(&mut rig);
+    rig.pass(100, &[]);
+    rig.stalled = true;
+    rig.send(CatalogRequest::MakeRoom { group: 1 });
+    let raising = rig.send(keep(hold, Tenure::Hour, None));
+    rig.proposals.swap(0, 1);
+    rig.resume();
+    assert_eq!((rig.reply(raising), rig.catalog.holds.len()), (Some(Ok(CatalogResponse::Done)), 1));
+}
+
+#[test]
+fn a_hold_that_a_read_has_brought_back_as_a_lease_counts_as_lapsed() {
+    let (mut rig, hold, _) = with_hold_for(Tenure::Lease);
+    let (holder, name, tenures) = (HOLDER, "worker".into(), vec![(hold, Tenure::UntilClosed)]);
+    let renewal = CatalogRequest::Renew { holder, name, holds: vec![hold], lifeline: None, tenures };
+    let renewed = |lapsed| Ok(CatalogResponse::Renewed { lapsed, has_lifeline: false });
+    assert_eq!(rig.ask(renewal.clone()), renewed(vec![hold]));
+    rig.send(keep(hold, Tenure::UntilClosed, None));
+    assert_eq!(rig.ask(renewal), renewed(vec![]));
+}
+
+#[test]
+fn a_revocation_ends_the_holds_that_only_that_credential_could_close() {
+    let (mut rig, of_a_node, _) = with_hold_for(Tenure::UntilClosed);
+    let [revoked, other] = [8, 9].map(|holder| HoldId::new(HolderId(holder), 1));
+    rig.send(keep(revoked, Tenure::UntilClosed, Some(8)));
+    rig.send(keep(other, Tenure::UntilClosed, Some(9)));
+    rig.catalog.apply(Command::Revoke { credential: 8, warrant: Default::default() }).unwrap();
+    assert_refused(rig.ask(keep(revoked, Tenure::UntilClosed, Some(8))), ErrorKind::Denied, "revoked");
+    assert_eq!(Vec::from_iter(rig.catalog.holds.keys().copied()), [of_a_node, other]);
 }

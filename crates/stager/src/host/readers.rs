@@ -7,12 +7,15 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, ErrorKind, Hash, Result, timing::PEER_PATIENCE};
+use reshard_base::{
+    Error, ErrorKind, Hash, Result,
+    timing::{NODE_PATIENCE, PEER_PATIENCE},
+};
 use reshard_memory::Budget;
 use reshard_net::Connection;
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{
-    HoldId, PublishId, Relapse, Selector,
+    HoldId, PublishId, Relapse, Selector, Tenure,
     message::{Basis, DataRequest, DataResponse, Waiter},
 };
 use reshard_session::{
@@ -144,19 +147,27 @@ impl Stager {
         model: &str,
         selector: Selector,
         waiter: Option<Waiter>,
+        is_own: bool,
     ) -> Served {
         let model = self.model(model)?;
         patiently(connection, async |connection| {
-            let (step, handover) = model.step_for(connection, selector, waiter).await?;
+            let (step, handover) = model.step_for(connection, selector, waiter, is_own).await?;
             self.converse(connection, &model, step, handover).await
         })
         .await
     }
 
     /// Renews a hold that a reader has already, and serves the version under it if asked, until the reader hangs up.
-    pub async fn adopt(&self, connection: &mut Connection, model: &str, number: u64, hold: HoldId) -> Served {
+    pub async fn adopt(
+        &self,
+        connection: &mut Connection,
+        model: &str,
+        number: u64,
+        (hold, tenure): (HoldId, Tenure),
+    ) -> Served {
         let renewal = Renewal::adopt(&self.session, hold);
         renewal.set_version(model, number);
+        working(connection, renewal.keep(tenure)).await?;
         reply(connection, DataResponse::Done, &[]).await?;
         match connection.next_known_request(Err::<DataResponse, _>).await.map_err(Failure::Broken)? {
             None => return Ok(()),
@@ -197,7 +208,7 @@ impl Stager {
         step: Arc<Step>,
         mut handover: Option<Handover>,
     ) -> Served {
-        let _claim = self.grant(connection, &step.lease).await?;
+        let claim = self.grant(connection, &step.lease).await?;
         let mut lent = Lent(None);
         while let Some(request) =
             connection.next_known_request(Err::<DataResponse, _>).await.map_err(Failure::Broken)?
@@ -208,6 +219,15 @@ impl Stager {
                     step.stop_pulling_ahead();
                     // A refusal has the reader renew the hold too. This conversation goes on, and keeps its buffer.
                     let response = step.lease.check().map(|()| DataResponse::Done);
+                    connection.send(&response).await.map_err(Failure::Broken)?;
+                }
+                DataRequest::Keep(tenure) => {
+                    let keep = futures::future::try_join(step.lease.keep(tenure), claim.keep(tenure));
+                    // The reader may have a way to the catalog that this node lacks.
+                    let kept = connection.working(tokio::time::timeout(NODE_PATIENCE, Box::pin(keep))).await;
+                    let late = |_| Err(Error::unavailable("the node doesn't reach the catalog"));
+                    let response =
+                        kept.map_err(Failure::Broken)?.unwrap_or_else(late).map(|_| DataResponse::Done);
                     connection.send(&response).await.map_err(Failure::Broken)?;
                 }
                 DataRequest::Release => {

@@ -55,12 +55,15 @@ impl Caller {
     }
 }
 
-/// For each selector with a task running, the callers that wait for its next step.
+/// What callers must agree in to share a step: the selector, and a random number if they want a hold of their own.
+type Wish = (Selector, Option<u64>);
+
+/// For each wish with a task running, the callers that wait for its next step.
 #[derive(Default)]
-pub(super) struct Steps(Mutex<BTreeMap<Selector, Vec<Caller>>>);
+pub(super) struct Steps(Mutex<BTreeMap<Wish, Vec<Caller>>>);
 
 /// The host's readers, of which some wait with this selector. The version that they wait for will be the newest.
-struct Waiting<'a>(&'a Model, &'a Selector);
+struct Waiting<'a>(&'a Model, &'a Wish);
 
 impl Audience for Waiting<'_> {
     fn waiters(&self) -> Option<Vec<Waiter>> {
@@ -95,9 +98,11 @@ impl Model {
         connection: &mut Connection,
         selector: Selector,
         waiter: Option<Waiter>,
+        is_own: bool,
     ) -> Result<(Arc<Step>, Option<Handover>), Failure> {
         let (sender, mut ahead) = watch::channel(None);
-        let (mut step, mut handover) = (pin!(self.step(selector, waiter, sender)), None::<Handover>);
+        let wish = (selector, is_own.then(|| self.stages.session.environment.random_u64()));
+        let (mut step, mut handover) = (pin!(self.step(wish, waiter, sender)), None::<Handover>);
         loop {
             let next = async {
                 loop {
@@ -125,44 +130,43 @@ impl Model {
 
     async fn step(
         self: &Arc<Self>,
-        selector: Selector,
+        wish: Wish,
         waiter: Option<Waiter>,
         ahead: watch::Sender<Option<PublishId>>,
     ) -> Result<Arc<Step>> {
-        if let (Selector::After(_), Some(waiter)) = (&selector, waiter) {
+        if let (Selector::After(_), Some(waiter)) = (&wish.0, waiter) {
             self.views.lock().note_asking(waiter, 0);
         }
         let (answer, step) = oneshot::channel();
         let caller = Caller { waiter, ahead, answer };
-        let start = |selector: &Selector| {
-            self.stages.session.environment.spawn(self.clone().run_steps(selector.clone()));
+        let start = |wish: &Wish| {
+            self.stages.session.environment.spawn(self.clone().run_steps(wish.clone()));
             Vec::new()
         };
-        self.steps.0.lock().entry(selector).or_insert_with_key(start).push(caller);
+        self.steps.0.lock().entry(wish).or_insert_with_key(start).push(caller);
         step.await.unwrap_or_else(|_| Err(Error::unavailable("the node is stopping")))
     }
 
-    async fn run_steps(self: Arc<Self>, selector: Selector) {
+    async fn run_steps(self: Arc<Self>, wish: Wish) {
         loop {
             let callers = Mutex::new(Vec::new());
-            let admit = || {
-                callers.lock().append(self.steps.0.lock().get_mut(&selector).expect("this task removes it"))
-            };
+            let admit =
+                || callers.lock().append(self.steps.0.lock().get_mut(&wish).expect("this task removes it"));
             let abandoned = async {
                 loop {
                     tokio::time::sleep(ABANDON_CHECK).await;
                     let mut steps = self.steps.0.lock();
-                    let queued = steps.get_mut(&selector).expect("this task removes it");
+                    let queued = steps.get_mut(&wish).expect("this task removes it");
                     queued.retain(|caller| !caller.is_closed());
                     if queued.is_empty() && callers.lock().iter().all(Caller::is_closed) {
                         return;
                     }
                 }
             };
-            let audience = Waiting(&self, &selector);
+            let audience = Waiting(&self, &wish);
             let resolved = tokio::select! {
                 biased;
-                resolved = self.stages.resolve(&selector, &audience, admit) => Some(resolved),
+                resolved = self.stages.resolve(&wish.0, &audience, admit) => Some(resolved),
                 () = abandoned => None,
             };
             if let Some(resolved) = resolved {
@@ -174,8 +178,8 @@ impl Model {
                 callers.into_inner().into_iter().for_each(|caller| drop(caller.answer.send(step.clone())));
             }
             let mut steps = self.steps.0.lock();
-            if steps[&selector].is_empty() {
-                steps.remove(&selector);
+            if steps[&wish].is_empty() {
+                steps.remove(&wish);
                 return;
             }
         }

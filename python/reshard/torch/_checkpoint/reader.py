@@ -19,7 +19,7 @@ from torch.distributed.checkpoint.storage import StorageReader
 from torch.futures import Future
 
 from reshard import Conflict, Held, Info, InvalidArgument, NotFound, Shard, Staged, Store, Unavailable
-from reshard._arguments import ASK_TIMEOUT, seconds
+from reshard._arguments import ASK_TIMEOUT, seconds, selector
 
 from .._dtypes import dtype_of
 from .._values import assign, is_direct
@@ -170,7 +170,7 @@ class CheckpointReader(StorageReader):
         with (
             held,
             self._known_to_exist(version),
-            store.hold(self._name, version, timeout=self._timeout) as chosen,
+            store._hold(self._name, selector(version), "hour", self._timeout) as chosen,
         ):
             if version != held.version:
                 self._check_same_items(held, chosen)
@@ -191,12 +191,12 @@ class CheckpointReader(StorageReader):
     def _hold(self) -> Held:
         store = self._link.store()
         try:
-            return store.hold(self._name, self._wanted, timeout=self._timeout)
+            return store._hold(self._name, selector(self._wanted), "hour", self._timeout)
         except NotFound:
             if self._wanted is not None or not store.versions(self._name, timeout=self._timeout):
                 raise
         # The latest was removed, and a run should resume from the one before it.
-        return store.hold(self._name, after=0, timeout=seconds(self._timeout, ASK_TIMEOUT))
+        return store._hold(self._name, selector(None, after=0), "hour", seconds(self._timeout, ASK_TIMEOUT))
 
     @contextmanager
     def _known_to_exist(self, version: int) -> Iterator[None]:

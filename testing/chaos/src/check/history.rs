@@ -59,6 +59,8 @@ pub struct History<'a> {
     pub model: Model,
     pub skew: Time,
     pub lapses: Vec<Lapse>,
+    /// When operators released silent holds.
+    pub releases: Vec<&'a Entry>,
     pub calls: Vec<(&'a Entry, &'a Call)>,
     pub launches: BTreeMap<u64, Launch<'a>>,
     pub publishes: BTreeMap<Stamp, Publish<'a>>,
@@ -79,6 +81,7 @@ impl<'a> History<'a> {
             model,
             skew,
             lapses: lapses(entries),
+            releases: entries.iter().filter(|entry| matches!(entry.event, Event::Releasing)).collect(),
             calls: calls.clone().collect(),
             launches,
             publishes,

@@ -50,6 +50,14 @@ impl<'a> Keeping<'a> {
                 Call::Unpinning(name) => _ = unpins.entry(name.as_str()).or_insert(entry.from),
                 Call::Removing(version) => _ = removals.entry(*version).or_insert(entry.from),
                 Call::Held(version) => _ = holds.insert((*version, entry.from), entry.to),
+                Call::HeldInSilence(version) => {
+                    let releases = history.releases.iter().filter(|release| release.to >= entry.from);
+                    let until = releases.map(|release| release.from).fold(entry.to, Time::min);
+                    holds
+                        .entry((*version, entry.from))
+                        .and_modify(|to| *to = until.max(*to))
+                        .or_insert(until);
+                }
                 _ => {}
             }
         }

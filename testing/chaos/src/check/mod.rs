@@ -67,6 +67,7 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
             | Event::Transferring
             | Event::Repaired
             | Event::Forced
+            | Event::Releasing
             | Event::Listing { .. } => {}
         }
     }

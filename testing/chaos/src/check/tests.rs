@@ -233,6 +233,21 @@ fn only_a_version_that_nothing_keeps_may_be_missing() {
 }
 
 #[test]
+fn only_a_release_excuses_the_loss_of_a_silent_hold() {
+    let broken = |released: Option<Time>| {
+        let mut record = Record::good().missing(300, Selector::Number(1));
+        let mut add = |from, to, event| record.0.push(Entry { who: "holder".into(), from, to, event });
+        add(130, 400, Event::Call(MODEL, Call::HeldInSilence(1)));
+        released.into_iter().for_each(|at| add(at, at + 5, Event::Releasing));
+        record.broken()
+    };
+    assert_eq!(broken(Some(200)), []);
+    for released in [None, Some(100), Some(350)] {
+        assert_eq!(broken(released), [Rule::Kept]);
+    }
+}
+
+#[test]
 fn a_pin_keeps_its_version_until_it_is_removed() {
     let pinned = || Record::good().call(130, Call::Pinned { name: "p".into(), version: 1 });
     let by_pin = || Selector::Pin("p".into());

@@ -1,10 +1,10 @@
-//! A client that keeps two holds until it is cut off, and then sees what has become of them.
+//! A client that keeps holds until it is cut off, and then sees what has become of them.
 //!
-//! A pin keeps the version of one hold, so that hold must be taken again after the heal. Nothing else keeps the
-//! other's, so it is deleted if its lease ends, and the hold must then say so.
+//! A pin keeps the version of the first, so that hold must be taken again after the heal. Nothing else keeps the others',
+//! which have one tenure each. Only the lease may yield, and a hold whose version is deleted must say so.
 
 use reshard_base::Result;
-use reshard_client::{Held, Selector};
+use reshard_client::{Held, Selector, Tenure};
 
 use super::{Client, MAX_SILENCE};
 use crate::{
@@ -19,21 +19,24 @@ const MAX_GAP_IN_REACH: Time = 2 * SECOND;
 /// How long the holds are watched once no pin helps them.
 const WATCHED_FOR: Time = 4 * SECOND;
 const MEAN_PAUSE_MS: u64 = 300;
+const TENURES: [Tenure; 4] = [Tenure::UntilClosed, Tenure::UntilClosed, Tenure::Hour, Tenure::Lease];
 
 impl Client {
     pub(super) async fn keep_through_cuts(&mut self, model: Model, parity: u64) -> Result<()> {
         loop {
             self.pause(MEAN_PAUSE_MS).await;
             let heard = self.now();
-            let Some(pinned) = self.hold_next(model, 0, parity).await? else { continue };
-            let number = pinned.version().number;
-            let Some(unpinned) = self.hold_next(model, number, parity).await? else { continue };
-            let Some(pin) = self.pin(model, number).await? else { continue };
-            self.watch_holds(model, &[&pinned, &unpinned], heard, Time::MAX).await?;
+            let Some(holds) = self.hold_each(model, parity).await? else { continue };
+            let (holds, since) = (Vec::from_iter(&holds), self.now());
+            let Some(pin) = self.pin(model, holds[0].version().number).await? else { continue };
+            self.watch_holds(model, &holds, heard, Time::MAX).await?;
 
-            let (heard, listed) = self.await_reach(model, &[&pinned, &unpinned]).await?;
+            let (heard, listed) = self.await_reach(model, &holds).await?;
+            for (held, _) in holds.iter().zip(TENURES).filter(|(_, tenure)| *tenure > Tenure::Lease) {
+                self.record(model, since, Call::HeldInSilence(held.version().number))?;
+            }
             let (alive, gone): (Vec<_>, Vec<_>) =
-                [&pinned, &unpinned].into_iter().partition(|held| listed.contains(&held.version().number));
+                holds.into_iter().partition(|held| listed.contains(&held.version().number));
             for held in gone {
                 let (from, result) = (self.now(), self.read_held(model, held).await?);
                 self.record(model, from, Call::ReadLapsed { version: held.version().number, result })?;
@@ -43,14 +46,17 @@ impl Client {
         }
     }
 
-    /// Holds a version that is newer than `after`, and has this parity. Gives up if a call fails.
-    async fn hold_next(&self, model: Model, mut after: u64, parity: u64) -> Result<Option<Held>> {
-        loop {
-            match self.hold(model, Selector::After(after)).await? {
-                Some(held) if held.version().number % 2 != parity => after = held.version().number,
-                held => return Ok(held),
-            }
+    /// Holds a version with this parity for each of [`TENURES`]. Gives up if a call fails.
+    async fn hold_each(&self, model: Model, parity: u64) -> Result<Option<Vec<Held>>> {
+        let (mut holds, mut after) = (Vec::new(), 0);
+        while let Some(tenure) = TENURES.get(holds.len()) {
+            let Some(held) = self.hold_for(model, Selector::After(after), *tenure).await? else {
+                return Ok(None);
+            };
+            after = held.version().number;
+            holds.extend(Some(held).filter(|_| after % 2 == parity));
         }
+        Ok(Some(holds))
     }
 
     /// Reads and claims the holds until `until`, or until their leases may have ended. `heard` is when the

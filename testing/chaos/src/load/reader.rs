@@ -117,8 +117,9 @@ impl Client {
         if habit == Habit::Slow {
             self.pause(700).await;
         }
-        if matches!(habit, Habit::Slow | Habit::Juggling) && self.now() - ready.asked < MAX_SILENCE {
-            self.record(model, ready.since, Call::Held(version))?;
+        if matches!(habit, Habit::Slow | Habit::Juggling) {
+            let held = if self.now() - ready.asked < MAX_SILENCE { Call::Held } else { Call::HeldInSilence };
+            self.record(model, ready.since, held(version))?;
         }
         if habit == Habit::Juggling && self.one_in(60) {
             let part = [self.random.choice(&arrays.regions).expect("a view has regions").clone()];

@@ -1,7 +1,7 @@
 //! The clients that neither train nor serve: they hold, pin, remove and ask.
 
 use reshard_base::{Result, checksum};
-use reshard_client::{Durability, Held, Selector};
+use reshard_client::{Durability, Held, Selector, Tenure};
 
 use super::{Client, MAX_SILENCE, MOVING_PIN, TIMEOUT};
 use crate::{
@@ -28,7 +28,7 @@ impl Client {
                 let answered = self.versions(model).await?.is_some();
                 _ = self.read_held(model, &held).await?;
                 if self.now() - heard > MAX_SILENCE {
-                    // The lease may have run out. The last read still had to be right or an error.
+                    self.record(model, since, Call::HeldInSilence(version))?;
                     break;
                 }
                 self.record(model, since, Call::Held(version))?;
@@ -38,7 +38,16 @@ impl Client {
     }
 
     pub(super) async fn hold(&self, model: Model, selector: Selector) -> Result<Option<Held>> {
-        let hold = async |selector| self.store.hold(model.name(), selector, TIMEOUT).await;
+        self.hold_for(model, selector, Tenure::UntilClosed).await
+    }
+
+    pub(super) async fn hold_for(
+        &self,
+        model: Model,
+        selector: Selector,
+        tenure: Tenure,
+    ) -> Result<Option<Held>> {
+        let hold = async |selector| self.store.hold_for(model.name(), selector, tenure, TIMEOUT).await;
         self.resolve(model, selector, hold, Held::version).await
     }
 

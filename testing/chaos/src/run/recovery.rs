@@ -54,6 +54,17 @@ impl Run<'_> {
         Ok(recovered)
     }
 
+    /// A client that dies before a new leader has its lifeline leaves its holds, which rightly fail `status --check`.
+    pub(super) fn release_holds_of_the_dead(&mut self) -> Result<()> {
+        let is_left: fn(&HoldStatus) -> bool = |holds| holds.silent_for_ever > 0 && holds.without_node > 0;
+        let since = self.recorder.now();
+        if !self.bed.admin(|store| async move { store.status(ASK_WITHIN).await })?.holds.iter().any(is_left) {
+            return Ok(());
+        }
+        let released = self.bed.admin(|store| release_silent_holds(store, is_left));
+        self.recorder.write(since, Event::Releasing).and(released)
+    }
+
     /// Waits until `check` passes, and gives whether it did in time. Otherwise it records a `failure`.
     pub(super) fn wait_for(
         &mut self,
@@ -208,7 +219,7 @@ impl Run<'_> {
     /// Waits until retention has deleted what the clients held, and moved copies are gone. Then removes every model, and waits until the
     /// nodes have given back all that they took.
     pub(super) fn delete_everything(&mut self) -> Result<()> {
-        // A client that dies before a new leader has its lifeline leaves its holds for an hour. A node never does.
+        // A client that dies before a new leader has its lifeline leaves its holds. A node never does.
         let release = |store| release_silent_holds(store, |holds| holds.without_node > 0);
         self.wait_for(Event::Leak, |run| {
             run.bed.admin(release).and_then(|()| run.bed.admin(check_retention))
@@ -282,7 +293,7 @@ pub(super) async fn release_silent_holds(store: Store, chosen: fn(&HoldStatus) -
     Ok(())
 }
 
-/// A version in memory may be lost with both its holders, and a client that died with them holds it for an hour. The
+/// A version in memory may be lost with both its holders, and a client that died with them still holds it. The
 /// status is right to name it meanwhile, so this does what the guide asks of an operator. No other model is touched.
 async fn release_lost_memory(store: Store) -> Result<()> {
     let (status, name) = (store.status(ASK_WITHIN).await?, Model::Scratch.name());

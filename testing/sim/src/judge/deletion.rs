@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Result, timing::HOLD_LEASE};
 use reshard_proto::{
-    ExtentId, HoldId, PublishId, Time, VersionInfo,
+    ExtentId, HoldId, PublishId, Tenure, Time, VersionInfo,
     catalog::{Catalog, Change, Command, Outcome},
     message::CatalogRequest,
 };
@@ -29,9 +29,11 @@ pub(super) struct Record {
     /// What a leader has given for each hold.
     granted: BTreeMap<HoldId, VersionInfo>,
     /// The publish and the number that readers were told that they hold.
-    held: BTreeMap<HoldId, (PublishId, u64)>,
+    held: BTreeMap<(HoldId, Tenure), (PublishId, u64)>,
     /// The last time at which an operator ended silent holds.
     silence_ended_holds: Option<Time>,
+    /// The last time at which a publish asked for room.
+    room_wanted: Option<Time>,
     /// The changes that have been made, so that a retry is passed over.
     requests: BTreeSet<u64>,
     freed: BTreeSet<PublishId>,
@@ -39,10 +41,16 @@ pub(super) struct Record {
 
 pub fn leader_hears(request: &CatalogRequest) {
     let (holder, holds) = match request {
-        CatalogRequest::Resolve { hold, .. } => (hold.holder(), std::slice::from_ref(hold)),
+        CatalogRequest::Resolve { hold, .. } | CatalogRequest::Keep { hold, .. } => {
+            (hold.holder(), std::slice::from_ref(hold))
+        }
         CatalogRequest::Renew { holder, holds, .. } => (*holder, &holds[..]),
         CatalogRequest::ReleaseSilent { .. } => {
             world().judge.deletion.borrow_mut().silence_ended_holds = Some(now());
+            return;
+        }
+        CatalogRequest::MakeRoom { .. } => {
+            world().judge.deletion.borrow_mut().room_wanted = Some(now());
             return;
         }
         _ => return,
@@ -61,15 +69,18 @@ pub fn leader_hears(request: &CatalogRequest) {
     }
 }
 
-/// Whether a live reader may lose a hold. Neither silence nor its node's death is enough, since no run lasts an hour.
-fn may_end(hold: HoldId) -> bool {
+/// Whether a live reader may lose a hold that it was promised with this tenure. Neither silence nor its node's death is
+/// enough, since no run lasts an hour.
+pub(super) fn may_end(hold: HoldId, tenure: Tenure) -> bool {
     let world = world();
     let record = world.judge.deletion.borrow();
-    has_lapsed(hold) && record.silence_ended_holds.is_some_and(|when| when >= record.leases[&hold].taken)
+    let has_come = |last: Option<Time>| last.is_some_and(|when| when >= record.leases[&hold].taken);
+    has_lapsed(hold)
+        && (has_come(record.silence_ended_holds) || tenure == Tenure::Lease && has_come(record.room_wanted))
 }
 
 /// A hold that a node has taken and kept. Those end by themselves, since every node comes back. A client that dies
-/// before it has a lifeline to the leader leaves its holds for an hour.
+/// before it has a lifeline to the leader leaves its holds to the operator.
 pub(super) fn hold_of_a_node(catalog: &Catalog) -> Option<String> {
     let world = world();
     let leases = &world.judge.deletion.borrow().leases;
@@ -77,7 +88,7 @@ pub(super) fn hold_of_a_node(catalog: &Catalog) -> Option<String> {
     of_nodes.next().map(|(hold, _)| format!("{hold:?} of a node never ends"))
 }
 
-pub(super) fn has_lapsed(hold: HoldId) -> bool {
+fn has_lapsed(hold: HoldId) -> bool {
     let world = world();
     let lease = &world.judge.deletion.borrow().leases[&hold];
     lease.lapsed || now() > lease.heard + HOLD_LEASE
@@ -91,16 +102,21 @@ pub fn granted(hold: HoldId) -> Option<VersionInfo> {
     world().judge.deletion.borrow().granted.get(&hold).cloned()
 }
 
-pub fn hold_taken(hold: HoldId, version: &VersionInfo) {
+pub fn hold_taken(hold: HoldId, tenure: Tenure, version: &VersionInfo) {
     let name = (version.publish, version.number);
     let exists = super::versions(&world().log.borrow().catalog)
         .any(|(_, it)| (it.info.publish, it.info.number) == name);
-    require!(Deletion, exists || has_lapsed(hold), "version {} went as it was being held", version.number);
-    world().judge.deletion.borrow_mut().held.insert(hold, name);
+    require!(
+        Deletion,
+        exists || may_end(hold, tenure),
+        "version {} went as it was being held",
+        version.number
+    );
+    world().judge.deletion.borrow_mut().held.insert((hold, tenure), name);
 }
 
-pub fn hold_dropped(hold: HoldId) {
-    world().judge.deletion.borrow_mut().held.remove(&hold);
+pub fn hold_dropped(hold: HoldId, tenure: Tenure) {
+    world().judge.deletion.borrow_mut().held.remove(&(hold, tenure));
 }
 
 pub(super) fn applied(command: &Command, outcome: &Result<Outcome>) {
@@ -117,6 +133,7 @@ pub(super) fn applied(command: &Command, outcome: &Result<Outcome>) {
                 _ => {}
             }
         }
+        (Command::Yield(leases), _) => note("leases yield", leases),
         _ => {}
     }
 }
@@ -133,9 +150,13 @@ pub(super) fn committed(model: &str, version: &VersionInfo, command: &Command) {
 pub(super) fn deleted(model: &str, version: &VersionInfo, catalog: &Catalog) {
     let (world, number) = (world(), version.number);
     let record = world.judge.deletion.borrow();
-    for (hold, _) in record.held.iter().filter(|(_, name)| **name == (version.publish, number)) {
+    for ((hold, tenure), _) in record.held.iter().filter(|(_, name)| **name == (version.publish, number)) {
         note("hold lapsed", hold);
-        require!(Deletion, may_end(*hold), "version {number} of {model:?} was deleted under {hold:?}");
+        require!(
+            Deletion,
+            may_end(*hold, *tenure),
+            "version {number} of {model:?} was deleted under {hold:?}"
+        );
     }
     let pin = pins::on(model, number);
     require!(Deletion, pin.is_none(), "version {number} was deleted under the pin {pin:?}");

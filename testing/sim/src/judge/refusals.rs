@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reshard_base::{Error, ErrorKind};
-use reshard_proto::{ExtentId, HoldId, PublishId, Selector, VersionInfo, catalog::Version};
+use reshard_proto::{ExtentId, HoldId, PublishId, Selector, Tenure, VersionInfo, catalog::Version};
 
 use super::{Committed, Question, deletion, pins, saving};
 use crate::world::{note, world};
@@ -82,11 +82,16 @@ pub(super) fn deleted(version: &Version) {
     }
 }
 
-/// A held version can only fail to be read if the hold lapsed, or both copies of an extent are gone.
-pub fn read_failed(hold: HoldId, version: &VersionInfo, error: &Error) {
+/// A held version can only fail to be read if the hold may have ended, or both copies of an extent are gone.
+pub fn read_failed(hold: HoldId, tenure: Tenure, version: &VersionInfo, error: &Error) {
     note("read refused", (version.number, error));
     let world = world();
     let lost = world.log.borrow().catalog.version_of(version.publish).is_some_and(is_lost)
         || world.judge.refusals.borrow().died_lost.contains(&version.publish);
-    require!(Refusals, lost || deletion::has_lapsed(hold), "reading version {}: {error}", version.number);
+    require!(
+        Refusals,
+        lost || deletion::may_end(hold, tenure),
+        "reading version {}: {error}",
+        version.number
+    );
 }

@@ -107,6 +107,9 @@ impl Run<'_> {
     /// Runs a `reshard` command as an operator would: again and again, until it succeeds.
     fn operate(&mut self, args: &[&str]) -> Step {
         self.require(Event::Stall, "a step of a recipe", |run| {
+            if args.contains(&"--check") {
+                run.release_holds_of_the_dead()?;
+            }
             let mut command = run.bed.cluster.command_on(BARE_HOST, run.program, Role::Admin)?;
             command.args(args).stdin(Stdio::null()).stdout(Stdio::null());
             let name = format!("`reshard {}`", args.join(" "));
