@@ -1,7 +1,5 @@
 # An import fenced a trainer and then failed
 
-One case of this bug is open.
-
 ## Found by
 
 The documents admitted it.
@@ -37,3 +35,10 @@ Refusing those too would bring that other bug back. No version is lost or wrong.
 
 One more kind of entry in format 3. The trainer goes on taking numbers while the import uploads, so `--version` must leave it some. Readers pull nothing of
 a standby group ahead of its commit.
+
+## How it ended
+
+An import no longer fences before it commits. No estimate of the room that a fence would free can be exact, and the import can always die after the fence.
+So `Full` names the model's open publish and the ranks that it waits for, and an operator who knows that it is stuck runs `reshard fence`. That needs only
+a writer's credential, since opening a writer fences too. It is a change like a pin, applied once for each request, so a late copy can't end a newer group.
+The last three tests of `python/tests/faults/test_imports.py` cover it.

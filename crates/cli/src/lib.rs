@@ -58,6 +58,8 @@ enum Command {
     Revert(manage::RevertArgs),
     /// End the holds of readers that have fallen silent
     Release(manage::ReleaseArgs),
+    /// End a model's writer groups, and free the room of a publish that is stuck
+    Fence(manage::FenceArgs),
     /// Show or change a model's retention and durability
     Configure(manage::ConfigureArgs),
     /// Publish safetensors files as a version
@@ -142,6 +144,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Pin(args) => runtime::run(manage::pin(args)),
         Command::Unpin(args) => runtime::run(manage::unpin(args)),
         Command::Revert(args) => runtime::run(manage::revert(args)),
+        Command::Fence(args) => runtime::run(manage::fence(args)),
         Command::Release(args) => runtime::run(manage::release(args)),
         Command::Configure(args) => runtime::run(manage::configure(args)),
         Command::Import(args) => runtime::run(safetensors::import(args)),

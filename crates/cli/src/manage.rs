@@ -1,4 +1,4 @@
-//! The commands that change models: `rm`, `pin`, `unpin`, `revert`, `release` and `configure`.
+//! The commands that change models: `rm`, `pin`, `unpin`, `revert`, `release`, `fence` and `configure`.
 
 use reshard_base::Result;
 use reshard_client::{Selector, Store};
@@ -119,6 +119,19 @@ pub async fn release(ReleaseArgs { model, client }: ReleaseArgs) -> Result<()> {
             format!("Ended the silent holds on these versions of {model:?}: {}.", output::list(&versions))
         }
     })
+}
+
+#[derive(clap::Args)]
+pub struct FenceArgs {
+    /// The model
+    model: String,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn fence(FenceArgs { model, client }: FenceArgs) -> Result<()> {
+    client.connect().await?.fence(&model, client.timeout()).await?;
+    client.format.announce(json!({ "model": model }), || format!("{model:?} has no open writer group now."))
 }
 
 #[derive(clap::Args)]

@@ -378,12 +378,9 @@ impl Store {
         self.change(Change::Remove { model: model.to_owned(), version }, timeout).await.map(drop)
     }
 
-    /// The size of a version of the model's open writer group. It waits until there is one.
-    pub async fn upcoming_bytes(&self, model: &str, timeout: Duration) -> Result<u64> {
-        let response = self.ask(CatalogRequest::Upcoming { model: model.to_owned() }, timeout).await?;
-        let layout = self.layout(expect!(response, CatalogResponse::Upcoming(layout) => layout)?);
-        let what = || format!("reading the layout of model {model:?}");
-        Ok(self.session.within(timeout, what, layout).await?.bytes())
+    /// Ends the model's writer groups, which frees the room of a publish that is stuck. Their ranks get `Conflict`.
+    pub async fn fence(&self, model: &str, timeout: Duration) -> Result<()> {
+        self.change(Change::Fence { model: model.to_owned() }, timeout).await.map(drop)
     }
 
     /// Ends a model's holds whose holders have been silent for a whole lease, and returns their versions. Its silent

@@ -77,7 +77,7 @@ impl Needs {
     fn of_change(change: &Change, access: &Access) -> Self {
         use Change::*;
         match change {
-            Pin { model, .. } | MovePin { model, .. } | Unpin { model, .. } => {
+            Pin { model, .. } | MovePin { model, .. } | Unpin { model, .. } | Fence { model } => {
                 needs(Role::Writer, [named(model)])
             }
             // A lower `retain` deletes versions, so a writer may set it only for models that it was given as its own.

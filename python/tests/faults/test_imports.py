@@ -2,7 +2,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from known import known_bug
 from safetensors.numpy import save_file
 
 import reshard
@@ -34,7 +33,7 @@ def test_an_import_fences_the_trainer_when_it_commits(make_cluster):
 
 def stuck_in_mid_publish(make_cluster):
     """A cluster with room for one version, its weights, and two ranks, of which one has published them."""
-    cluster = make_cluster(["voter"] * 2, ["--disk", "30MiB"]).up()
+    cluster = make_cluster(["voter"] * 2, ["--disk", "30MiB", "--store-memory", "8MiB"]).up()
     store = cluster.connect()
     launch = store.launch()
     weights = np.random.default_rng(0).integers(0, 256, 20 << 20, dtype=np.uint8)
@@ -58,28 +57,37 @@ def stuck_in_mid_publish(make_cluster):
     return cluster, weights, ranks
 
 
-def test_an_import_that_does_not_fit_even_without_the_open_publish_fences_nobody(make_cluster):
+@pytest.mark.parametrize("mebibytes", [20, 31, 40])
+def test_an_import_that_lacks_room_names_the_open_publish_and_fences_nobody(make_cluster, mebibytes):
+    """The first size would fit without that publish, and the second only just wouldn't."""
     cluster, weights, ranks = stuck_in_mid_publish(make_cluster)
     path = cluster.folder / "large.safetensors"
-    save_file({"w": np.tile(weights, 2)}, path)
-    assert cluster.cli("import", "m", path, timeout=PATIENCE).returncode != 0
+    save_file({"w": np.resize(weights, mebibytes << 20)}, path)
+    ran = cluster.cli("import", "m", path, timeout=PATIENCE)
+    assert ran.returncode != 0
+    assert all(it in ran.stderr for it in ('run "stuck"', "waiting for rank 1", "`reshard fence m`")), ran
     assert ranks[1].publish(step=1).wait(timeout=PATIENCE) == 1
 
 
-@known_bug("import-fences-and-then-fails", certain=True)
-def test_an_import_that_only_just_does_not_fit_without_the_open_publish_fences_nobody(make_cluster):
+def test_an_import_that_the_stores_refuse_names_the_open_publish(make_cluster):
     cluster, weights, ranks = stuck_in_mid_publish(make_cluster)
     path = cluster.folder / "large.safetensors"
-    save_file({"w": np.resize(weights, 31 << 20)}, path)
-    assert cluster.cli("import", "m", path, timeout=PATIENCE).returncode != 0
+    save_file({"w": weights}, path)
+    # The room of a model that is kept in memory isn't checked beforehand.
+    assert cluster.cli("configure", "m", "--durability", "memory").returncode == 0
+    ran = cluster.cli("import", "m", path, timeout=PATIENCE)
+    assert "two copies" in ran.stderr and 'run "stuck"' in ran.stderr, ran
+    assert ran.stderr.count("reshard fence m") == 1
     assert ranks[1].publish(step=1).wait(timeout=PATIENCE) == 1
 
 
-def test_an_import_may_take_the_room_of_the_open_publish_that_it_ends(make_cluster):
-    cluster, weights, _ranks = stuck_in_mid_publish(make_cluster)
+def test_an_import_gets_the_room_of_a_publish_that_is_fenced(make_cluster):
+    cluster, weights, ranks = stuck_in_mid_publish(make_cluster)
     store, path = cluster.connect(), cluster.folder / "next.safetensors"
     save_file({"w": weights}, path)
-    ran = cluster.cli("import", "m", path, timeout=PATIENCE)
-    assert "make room first" not in ran.stderr, ran
+    assert "nothing" in cluster.cli("fence", "nothing").stderr
+    assert cluster.cli("fence", "m").returncode == 0
+    with pytest.raises(reshard.Conflict, match="`reshard fence` has fenced"):
+        ranks[1].publish(step=1).wait(timeout=PATIENCE)
     until(lambda: store.latest("m") or cluster.cli("import", "m", path).returncode == 0, "the import")
     assert np.array_equal(store.get("m", "w", timeout=PATIENCE), weights)

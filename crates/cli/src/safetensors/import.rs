@@ -53,11 +53,10 @@ pub async fn import(args: ImportArgs) -> Result<()> {
         let read = |places| runtime::spawn(Share::read(checkpoint.clone(), places, bar.clone()));
         let shares = try_join_all(places.into_iter().map(read)).await?;
         checkpoint.check_unchanged(shares.iter().flat_map(Share::arrays))?;
-        let fences_first = preflight::must_fence_first(&store, &args.model, bytes, timeout).await?;
         // Reading may have taken minutes, in which a running trainer went on taking numbers.
         check_cluster().await?;
         bar.set_message("saving");
-        publish(&store, &args.model, (shares, &checkpoint.extras), &options, fences_first, &args.client).await
+        publish(&store, &args.model, (shares, &checkpoint.extras), &options, &args.client).await
     };
     let version = version.await.context(|| format!("cannot import {:?}", args.path));
     bar.finish_and_clear();
@@ -78,14 +77,12 @@ pub async fn import(args: ImportArgs) -> Result<()> {
     })
 }
 
-/// Publishes each share as a rank. The first also has the small files. Unless it `fences_first`, the model's trainer
-/// goes on until the commit.
+/// Publishes each share as a rank. The first also has the small files. The model's trainer goes on until the commit.
 async fn publish(
     store: &Store,
     model: &str,
     (shares, extras): (Vec<Share>, &Extras),
     options: &PublishOptions,
-    fences_first: bool,
     client: &Client,
 ) -> Result<u64> {
     let extras_of = |rank: u32| extras.tensors().filter(move |_| rank == 0);
@@ -97,25 +94,26 @@ async fn publish(
     let open = |(rank, share): (u32, &Share)| {
         let shards = share.shards.iter().cloned().chain(extras_of(rank).map(|(shard, _)| shard)).collect();
         let options = WriterOptions { rank, ..group.clone() };
-        async move {
-            match fences_first {
-                true => store.writer(model, shards, options, client.timeout()).await,
-                false => store.standby_writer(model, shards, options, client.timeout()).await,
-            }
-        }
+        store.standby_writer(model, shards, options, client.timeout())
     };
     let mut writers = try_join_all((0..).zip(&shares).map(open)).await?;
-    let mut commits = Vec::new();
-    // The ranks take turns, since each share is freed once its writer has a copy.
-    for ((rank, share), writer) in (0..).zip(shares).zip(&mut writers) {
-        let arrays = share.arrays().chain(extras_of(rank).map(|(_, array)| array)).collect::<Vec<_>>();
-        // The group has a launch of its own, and publishes only this once.
-        writer.vouch();
-        commits.push(
-            writer.publish(&Sources::contiguous(arrays), options.clone(), client.bulk_timeout()).await?,
-        );
-    }
-    let versions = try_join_all(commits.iter().map(|commit| commit.wait(client.bulk_timeout()))).await?;
+    let saving = async {
+        let mut commits = Vec::new();
+        // The ranks take turns, since each share is freed once its writer has a copy.
+        for ((rank, share), writer) in (0..).zip(shares).zip(&mut writers) {
+            let arrays = share.arrays().chain(extras_of(rank).map(|(_, array)| array)).collect::<Vec<_>>();
+            // The group has a launch of its own, and publishes only this once.
+            writer.vouch();
+            commits.push(
+                writer.publish(&Sources::contiguous(arrays), options.clone(), client.bulk_timeout()).await?,
+            );
+        }
+        try_join_all(commits.iter().map(|commit| commit.wait(client.bulk_timeout()))).await
+    };
+    let versions = match saving.await {
+        Ok(versions) => versions,
+        Err(error) => return Err(preflight::explain(store, model, &group.run, error).await),
+    };
     // The version is saved, so neither a signal nor a failure may now make anybody import it again.
     runtime::finish_despite_signals();
     if let Err(error) = try_join_all(writers.into_iter().map(|writer| writer.close(client.timeout()))).await {

@@ -8,12 +8,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshard_base::{Error, Result, timing::STORES_UNREACHABLE_FOR};
+use reshard_base::{Error, ErrorKind, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
 use reshard_memory::{Memory, memory_limit};
 use reshard_net::Role;
-use reshard_proto::GroupPhase;
 use reshard_proto::{ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
+use reshard_proto::{GroupPhase, GroupStatus, list_ranks};
 
 use crate::output;
 
@@ -21,10 +21,8 @@ use crate::output;
 const COPIES: usize = 2;
 /// How long an import that lacks room waits for the trainer's open publish to end, before it takes that for stuck.
 const PUBLISH_ENDS_WITHIN: Duration = Duration::from_secs(10);
-/// How long the size of the trainer's versions is waited for. It never comes if the open publish is another import's.
-const SIZE_KNOWN_WITHIN: Duration = Duration::from_secs(5);
-/// What a store keeps besides a version's bytes, such as checksums and parity.
-const OVERHEAD_AT_MOST_ONE_IN: u64 = 4;
+/// How long an error waits for the names of the open publishes.
+const EXPLAINED_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Fails unless this process can have a model of `bytes` in memory, and one share of it twice.
@@ -55,53 +53,58 @@ pub async fn check_cluster(
     if !store.url().role().covers(Role::Writer) {
         return Ok(());
     }
-    room_for(store, model, bytes, timeout).await?;
+    wait_for_room(store, model, bytes, timeout).await?;
     // This comes last, since a running trainer goes on taking numbers.
     check_number_and_pin(store, model, options, timeout).await
 }
 
-/// Whether the import's only chance is the room that a stuck publish of the model has taken, and that a fence would free.
-pub async fn must_fence_first(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<bool> {
+/// Fails if the import would take the room of the model's open writers. It waits for a publish that is under way.
+async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<()> {
     let start = Instant::now();
-    while room_for(store, model, bytes, timeout).await? == Room::MayBeInOpenPublish {
-        if start.elapsed() > PUBLISH_ENDS_WITHIN {
-            return Ok(true);
+    loop {
+        let status = wait_for_stores(store, timeout).await?;
+        // With no trainer to harm, the stores may as well decide for themselves.
+        let has_trainer = status.groups.iter().any(|group| group.model == model);
+        let (true, Err(lack)) = (has_trainer, check_room(&status, bytes)) else { return Ok(()) };
+        let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
+        if found.is_some_and(|found| found.settings.durability != Durability::Disk) {
+            return Ok(());
+        }
+        let open = Vec::from_iter(open_publishes(&status, model));
+        if open.is_empty() || start.elapsed() > PUBLISH_ENDS_WITHIN {
+            return Err(name_publishes(lack, open));
         }
         tokio::time::sleep(RETRY_AFTER).await;
     }
-    Ok(false)
 }
 
-#[derive(PartialEq)]
-enum Room {
-    /// Nothing shows a lack of it.
-    Likely,
-    /// It lacks, but the model's open publish may have taken that much.
-    MayBeInOpenPublish,
-}
-
-async fn room_for(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<Room> {
-    let status = wait_for_stores(store, timeout).await?;
-    let mut groups = status.groups.iter().filter(|group| group.model == model).peekable();
-    // With no trainer to harm, the stores may as well decide for themselves.
-    let (Some(_), Err(lack)) = (groups.peek(), check_room(&status, bytes, 0)) else {
-        return Ok(Room::Likely);
-    };
-    let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
-    if found.is_some_and(|found| found.settings.durability != Durability::Disk) {
-        return Ok(Room::Likely);
-    }
-    let groups = Vec::from_iter(groups.filter(|group| group.phase != GroupPhase::Opening));
-    if !groups.iter().any(|group| group.phase == GroupPhase::Publishing) {
-        return Err(lack);
-    }
-    // Only the trainer's size can be asked for, and not that of another import.
-    if groups.len() == 1
-        && let Ok(open_bytes) = store.upcoming_bytes(model, timeout.min(SIZE_KNOWN_WITHIN)).await
+/// Adds to the stores' `Full` which publishes of the model, besides that of `own_run`, may have taken the room.
+pub async fn explain(store: &Store, model: &str, own_run: &str, error: Error) -> Error {
+    if error.kind == ErrorKind::Full
+        && let Ok(status) = store.status(EXPLAINED_WITHIN).await
     {
-        check_room(&status, bytes, open_bytes + open_bytes / OVERHEAD_AT_MOST_ONE_IN).map_err(|_| lack)?;
+        return name_publishes(error, open_publishes(&status, model).filter(|group| group.run != own_run));
     }
-    Ok(Room::MayBeInOpenPublish)
+    error
+}
+
+fn open_publishes<'a>(status: &'a ClusterStatus, model: &'a str) -> impl Iterator<Item = &'a GroupStatus> {
+    status.groups.iter().filter(move |group| group.model == model && group.phase == GroupPhase::Publishing)
+}
+
+/// Only an operator can tell whether a publish is stuck, or is worth its room.
+fn name_publishes<'a>(mut full: Error, open: impl IntoIterator<Item = &'a GroupStatus>) -> Error {
+    for GroupStatus { model, run, waiting_for, .. } in open {
+        let waiting = match waiting_for.is_empty() {
+            true => String::new(),
+            false => format!(", and is waiting for {}", list_ranks(waiting_for)),
+        };
+        full.message += &format!(
+            ". An open publish of run {run:?} takes room too{waiting}: if it is stuck, run `reshard fence {model}` \
+             and import again"
+        );
+    }
+    full
 }
 
 fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
@@ -110,13 +113,12 @@ fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
     status.nodes.iter().filter(|node| node.store && node.alive && !node.draining).filter(has_a_disk)
 }
 
-/// A host takes at most one copy. A store whose room is unknown is taken to have enough. Each store counts
-/// with `freed_bytes` more than it has.
-fn check_room(status: &ClusterStatus, bytes: u64, freed_bytes: u64) -> Result<()> {
+/// A host takes at most one copy. A store whose room is unknown is taken to have enough.
+fn check_room(status: &ClusterStatus, bytes: u64) -> Result<()> {
     let mut by_host = BTreeMap::<_, u64>::new();
     for store in usable_stores(status) {
         let room = by_host.entry(&store.host).or_default();
-        *room = room.saturating_add(store.room_bytes.unwrap_or(bytes)).saturating_add(freed_bytes).min(bytes);
+        *room = room.saturating_add(store.room_bytes.unwrap_or(bytes)).min(bytes);
     }
     let (room, needed) = (by_host.values().sum::<u64>(), bytes * COPIES as u64);
     if room < needed {

@@ -173,7 +173,7 @@ fn forged_reader() -> message::ReaderReport {
     message::ReaderReport { model, name, host, ranks: 1, version: Some(1), ..Default::default() }
 }
 
-fn changes(store: NodeId) -> [Change; 10] {
+fn changes(store: NodeId) -> [Change; 11] {
     let (model, name) = (|| OTHER.to_owned(), || "pin".to_owned());
     [
         Change::Pin { model: model(), version: 1, name: name() },
@@ -183,6 +183,7 @@ fn changes(store: NodeId) -> [Change; 10] {
         Change::Configure { model: model(), retain: Some(1), durability: None },
         Change::Drain { node: store, draining: true },
         Change::DrainSpare(store),
+        Change::Fence { model: model() },
         Change::RemoveNode(store),
         Change::Revoke(1),
         Change::MovePin { model: model(), version: 1, name: name() },

@@ -88,6 +88,8 @@ pub enum Change {
     MovePin { model: String, version: u64, name: String },
     /// Starts a drain, unless that would leave fewer than two hosts whose stores take extents.
     DrainSpare(NodeId),
+    /// Ends a model's writer groups, and so aborts their open publishes.
+    Fence { model: String },
 }
 
 /// What is fixed when a group is sealed.

@@ -520,6 +520,12 @@ impl Catalog {
             Change::Drain { node, draining } => {
                 self.stores.get_mut(&node).ok_or_else(|| no_store(node))?.draining = draining;
             }
+            Change::Fence { model } => {
+                self.model(&model)?;
+                for group in self.open_groups(&model) {
+                    self.end_group(group, Error::conflict("`reshard fence` has fenced this writer group"));
+                }
+            }
             Change::DrainSpare(node) => self.drain_spare(node)?,
             Change::RemoveNode(node) => {
                 let held = self.extents().filter(|(_, placed)| placed.holders.contains(&node)).count();

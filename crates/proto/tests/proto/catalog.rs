@@ -371,3 +371,14 @@ fn a_standby_group_fences_the_older_ones_only_when_it_commits() {
     subject.remove(None).unwrap();
     assert!(subject.catalog.groups.values().all(|group| group.ended.is_some()));
 }
+
+#[test]
+fn a_fence_ends_the_open_groups_and_its_late_copy_ends_no_newer_one() {
+    let mut subject = Subject::with_versions(1);
+    let fence = || Command::Change { request: 77.into(), change: Change::Fence { model: MODEL.into() } };
+    subject.catalog.apply(fence()).unwrap();
+    assert_refused(subject.publish(PublishOptions::default()), Conflict, "`reshard fence`");
+    subject.catalog.apply(open("b", &[2])).unwrap();
+    subject.catalog.apply(fence()).unwrap();
+    assert_eq!(subject.publish(PublishOptions::default()), Ok(Outcome::Version(2)));
+}
