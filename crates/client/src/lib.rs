@@ -53,7 +53,10 @@ pub use reshard_proto::{
     SyncReport, Tenure, Usage, VersionInfo, VersionState, VoterStatus,
 };
 pub use store::{ConnectOptions, Info, Store};
-pub use writer::{Commit, LaunchState, Writer, WriterOptions};
+pub use writer::{
+    Commit, Compared, HostMemory, LaunchState, Pages, RankLayout, WholeBytes, Writer, WriterMemory,
+    WriterOptions,
+};
 
 /// A timeout that never comes.
 pub const FOREVER: std::time::Duration = std::time::Duration::MAX;

@@ -23,7 +23,8 @@ use reshard_session::{Environment, Session};
 use reshard_stager::Stagings;
 
 use crate::{
-    Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode, moving_on::MovingOn,
+    Held, HostMemory, ListingOptions, RankLayout, Reader, Tensor, Writer, WriterMemory, WriterOptions,
+    local::LocalNode, moving_on::MovingOn,
 };
 
 const MAY_STILL_CHANGE: &str = "asking the catalog, which may still make the change";
@@ -162,10 +163,23 @@ impl Store {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, false, timeout).await
+        self.writer_in(HostMemory::new, model, shards, options, timeout).await
     }
 
-    /// The same, for a group that leaves the model's open writers alone unless it commits, as an import's does.
+    /// [`Self::writer`] for arrays in any kind of memory. `make_memory` is called once all ranks have opened.
+    #[doc(hidden)]
+    pub async fn writer_in<Memory: WriterMemory, Made: Future<Output = Result<Memory>>>(
+        &self,
+        make_memory: impl FnOnce(RankLayout) -> Made,
+        model: &str,
+        shards: Vec<Shard>,
+        options: WriterOptions,
+        timeout: Duration,
+    ) -> Result<Writer<Memory>> {
+        Writer::open(self, model, shards, options, false, make_memory, timeout).await
+    }
+
+    /// [`Self::writer`] for a group that leaves the model's open writers alone unless it commits, as an import's does.
     #[doc(hidden)]
     pub async fn standby_writer(
         &self,
@@ -174,7 +188,7 @@ impl Store {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, true, timeout).await
+        Writer::open(self, model, shards, options, true, HostMemory::new, timeout).await
     }
 
     /// Opens a reader. The model needn't exist yet: the shards are checked against each version's layout.

@@ -114,7 +114,7 @@ impl Store {
     /// Whether this rank has met a failure in a launch, and whether it would continue in its old group.
     fn launch_state(&self, model: &str, launch: &str, rank: u32, world_size: u32) -> PyResult<(bool, bool)> {
         let store = self.handle.get()?;
-        let state = |launch| reshard_client::Writer::launch_state(&store, model, launch, rank, world_size);
+        let state = |launch| reshard_client::LaunchState::of(&store, model, launch, rank, world_size);
         let state = launch.parse().map(state).unwrap_or_default();
         Ok((state.has_failed, state.would_continue))
     }

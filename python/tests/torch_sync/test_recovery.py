@@ -144,3 +144,19 @@ def restart_one_rank(store, model):
 def test_after_a_failure_a_restarted_rank_takes_a_relaunch(ranks, store, model):
     ranks.run(restart_one_rank, model)
     assert saved_steps(store, model) == [1]
+
+
+def count_publishes(store, model):
+    """As the adapters do, whose ranks vote before each publish."""
+    state = {f"rank{dist.get_rank()}": torch.zeros(1)}
+    with Publisher(store, model, state, relaunch=True) as publisher:
+        for count, step in enumerate([5, 5, 0]):
+            state[f"rank{dist.get_rank()}"].fill_(count)
+            publisher._vouch()
+            publisher.publish(step=step).wait()
+
+
+def test_for_ranks_that_vote_a_step_is_only_a_label(ranks, store, model):
+    ranks.run(count_publishes, model)
+    assert saved_steps(store, model) == [0, 1, 2]
+    assert [store.info(model, it).step for it in store.versions(model)] == [5, 5, 0]

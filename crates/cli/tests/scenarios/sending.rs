@@ -1,16 +1,28 @@
 //! What a writer sends, and to which stores.
 
-use std::{collections::BTreeSet, fs};
+use std::{
+    collections::BTreeSet,
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
-use reshard_client::{ConnectOptions, ErrorKind::Conflict, PublishOptions, Selector, Store};
+use futures::future::BoxFuture;
+use reshard_client::{
+    Compared, ConnectOptions, ErrorKind::Conflict, HostMemory, Pages, PublishOptions, Result, Selector,
+    Sources, Store, WholeBytes, WriterMemory, WriterOptions,
+};
 use reshard_net::Endpoint;
+use reshard_plan::ReplicaSums;
 use reshard_proto::Manifest;
 use reshard_session::{Lease, Session};
 
 use crate::{
     common::{
         WAIT, assert_error,
-        tensors::{Model, cut, sources},
+        tensors::{Model, cut, shards, sources},
     },
     rig::*,
 };
@@ -226,4 +238,51 @@ async fn a_delta_from_a_skipped_step_is_not_put_on_the_last_version() {
     assert_eq!(publish(&mut behind, 0, &model, 3).await.wait(WAIT).await, Ok(2));
     assert_eq!(waiting.wait(WAIT).await, Ok(2));
     rig.check(2, &model).await;
+}
+
+/// Stands for a device's memory, and counts the whole extents that come down from it.
+struct Distant<Inner>(Inner, Arc<AtomicUsize>);
+
+impl WriterMemory for Distant<HostMemory> {
+    type Arrays<'a> = Sources<'a>;
+
+    fn check(&self, arrays: &Sources<'_>) -> Result<()> {
+        self.0.check(arrays)
+    }
+
+    fn compare(
+        &mut self,
+        arrays: &Sources<'_>,
+        wants_deltas: bool,
+        ready: &(dyn Fn(Compared) + Sync),
+    ) -> Result<ReplicaSums> {
+        let distant = |it: Compared| Compared { whole: Box::new(Distant(it.whole, self.1.clone())), ..it };
+        self.0.compare(arrays, wants_deltas, &|compared| ready(distant(compared)))
+    }
+}
+
+impl WholeBytes for Distant<Box<dyn WholeBytes>> {
+    fn fetch(&self) -> BoxFuture<'_, Result<Arc<Pages>>> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.fetch()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sparse_step_asks_the_writers_memory_for_no_whole_extent() {
+    let (rig, mut model) = (Rig::launch(&[BOTH, STORE], &[]).await, sized(0, BYTES));
+    let (fetched, boxes) = (Arc::<AtomicUsize>::default(), shards(&cut(&model, &[])));
+    let memory = async |layout| Ok(Distant(HostMemory::new(layout).await?, fetched.clone()));
+    let mut writer = rig.store.writer_in(memory, MODEL, boxes, WriterOptions::default(), WAIT).await.unwrap();
+    for version in 1..=3 {
+        train(&mut model, version);
+        let commit = writer.publish(&sources(&cut(&model, &[])), PublishOptions::default(), WAIT).await;
+        assert_eq!(commit.unwrap().wait(WAIT).await, Ok(version));
+        rig.check(version, &model).await;
+        let fetched = fetched.swap(0, Relaxed);
+        assert!(
+            if version == 1 { fetched >= EXTENTS } else { fetched == 0 },
+            "{fetched} in version {version}"
+        );
+    }
 }

@@ -18,8 +18,9 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     holders::Parent,
+    memory::WholeBytes,
     rank::Rank,
-    snapshot::{Difference, Packed, Pages},
+    snapshot::{Difference, Packed},
     waiting::{Shortfall, Waiting},
 };
 
@@ -67,15 +68,20 @@ pub(super) struct Extent {
     turn: u32,
     seal: Seal,
     digest: Hash,
-    pages: Arc<Pages>,
+    whole: Box<dyn WholeBytes>,
     link: Option<Link>,
     footprint: Footprint,
 }
 
 impl Extent {
     pub fn new(rank: Arc<Rank>, publish: PublishId, packed: Packed) -> Self {
-        let Packed { index, pages, sums, difference, mut footprint } = packed;
-        let seal = Seal { id: ExtentId { publish, index }, len: pages.len() as u32, sums, linear_sum: None };
+        let Packed { index, whole, sums, difference, mut footprint } = packed;
+        let seal = Seal {
+            id: ExtentId { publish, index },
+            len: rank.layout.extent(index).len as u32,
+            sums,
+            linear_sum: None,
+        };
         let parent = rank.outlook.lock().parent(index).cloned();
         let has_delta = matches!(difference, Difference::Delta { .. });
         let link = parent.and_then(|parent| Link::new(parent, &seal, difference));
@@ -84,7 +90,7 @@ impl Extent {
             (footprint.compared, footprint.changed) = (0, 0);
         }
         let turn = rank.turn + index - rank.layout.extents_of(rank.rank).start;
-        Self { rank, turn, digest: seal.digest(), seal, pages, link, footprint }
+        Self { rank, turn, digest: seal.digest(), seal, whole, link, footprint }
     }
 
     pub fn index(&self) -> u32 {
@@ -255,7 +261,7 @@ impl Extent {
         if let DataResponse::Admitted { delta: wants_delta } = response {
             match link.and_then(|link| link.delta.as_ref()).filter(|_| wants_delta) {
                 Some(delta) => connection.send_with(&Body::Delta(delta.len() as u32), delta).await?,
-                None => self.pages.send(&mut connection).await?,
+                None => self.whole.fetch().await?.send(&mut connection).await?,
             }
             response = connection.recv::<Result<DataResponse>>().await??;
         }

@@ -1,7 +1,7 @@
 //! One rank of a writer group: the calls that the trainer makes.
 //!
-//! [`Writer::publish`] brings the rank's `snapshot` up to date, and hands each extent to the `session` as soon as
-//! it is ready. There an `upload` gets each `extent` onto two `holders`, and the `rank`'s last receipt brings the
+//! [`Writer::publish`] has the rank's `memory` bring its `snapshot` up to date, and hands each extent to the `session`'s
+//! `inbox` as soon as it is ready. There an `upload` gets each `extent` onto two `holders`, and the `rank`'s last receipt brings the
 //! outcome, which the caller's `commit` waits for. A `seat` outlives its writers, and holds the rank to the rule for
 //! `steps`, by which ranks that open again are brought level.
 
@@ -9,6 +9,7 @@ mod commit;
 mod extent;
 mod holders;
 mod inbox;
+mod memory;
 mod options;
 mod progress;
 mod rank;
@@ -25,10 +26,11 @@ pub use commit::Commit;
 use commit::{Launch, Outcome};
 use futures::future::OptionFuture;
 use inbox::{Job, Unbegun, Vacancy};
+pub use memory::{Compared, RankLayout, WholeBytes, WriterMemory, host::HostMemory, pages::Pages};
 pub use options::WriterOptions;
 use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};
-use reshard_plan::{Declaration, Shard, SnapshotPlan, Sources};
+use reshard_plan::{Declaration, Shard};
 use reshard_proto::{PublishOptions, launch::LaunchId, limits::check_name};
 use seat::{Place, Seat};
 use snapshot::Snapshot;
@@ -52,6 +54,17 @@ pub struct LaunchState {
     pub would_continue: bool,
 }
 
+impl LaunchState {
+    /// Where this process stands as one rank of a launch.
+    pub fn of(store: &Store, model: &str, launch: LaunchId, rank: u32, world_size: u32) -> Self {
+        let place = Place::new(store.session(), model, rank, world_size);
+        Seat::find(store.session(), &place, launch).map_or_else(Self::default, |seat| Self {
+            has_failed: seat.has_failed(),
+            would_continue: Vacancy::exists(store.session(), &seat),
+        })
+    }
+}
+
 /// One rank of a writer group. The k-th publish of every rank forms one version.
 ///
 /// In a group of several ranks every publish gives [`PublishOptions::step`] or [`PublishOptions::version`].
@@ -65,14 +78,14 @@ pub struct LaunchState {
 ///
 /// Within a [launch](WriterOptions::launch) all ranks begin at one step. A step never falls, and repeats only after its
 /// publish has failed. Breaking that ends the launch. Going back to a checkpoint, or restarting a rank, takes a new one.
-pub struct Writer {
+pub struct Writer<Memory = HostMemory> {
     launch: Launch,
     rank: Arc<Rank>,
     /// `None` once the group is over for this rank.
     jobs: Option<mpsc::Sender<Job>>,
     /// `None` if this writer took over another's session.
     session: Option<JoinHandle<()>>,
-    snapshot: Snapshot,
+    snapshot: Snapshot<Memory>,
     last: Option<Commit>,
     /// Whether the caller gave a launch, and so is held to its rule for steps.
     has_launch: bool,
@@ -80,13 +93,14 @@ pub struct Writer {
     vouched: bool,
 }
 
-impl Writer {
-    pub(crate) async fn open(
+impl<Memory: WriterMemory> Writer<Memory> {
+    pub(crate) async fn open<Made: Future<Output = Result<Memory>>>(
         store: &Store,
         model: &str,
         shards: Vec<Shard>,
         options: WriterOptions,
         is_standby: bool,
+        make_memory: impl FnOnce(RankLayout) -> Made,
         timeout: Duration,
     ) -> Result<Self> {
         store.session().environment.check_running()?;
@@ -119,27 +133,11 @@ impl Writer {
             }
         };
         rank.seat.steps.lock().note_new_writer();
-        let plan = SnapshotPlan::new(&rank.layout, options.rank, &shards)?;
-        let (environment, deltas) = (&store.session().environment, store.session().delta);
-        let snapshot = Snapshot::new(environment, rank.layout.clone(), options.rank, plan, deltas).await?;
+        let (layout, environment) = (rank.layout.clone(), store.session().environment.clone());
+        let memory = make_memory(RankLayout { layout, rank: options.rank, shards, environment }).await?;
+        let snapshot = Snapshot::new(memory, store.session().delta);
         let has_launch = options.launch.is_some();
         Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, has_launch, vouched: false })
-    }
-
-    /// Where this process stands as one rank of a launch.
-    #[doc(hidden)]
-    pub fn launch_state(
-        store: &Store,
-        model: &str,
-        launch: LaunchId,
-        rank: u32,
-        world_size: u32,
-    ) -> LaunchState {
-        let place = Place::new(store.session(), model, rank, world_size);
-        Seat::find(store.session(), &place, launch).map_or_else(LaunchState::default, |seat| LaunchState {
-            has_failed: seat.has_failed(),
-            would_continue: Vacancy::exists(store.session(), &seat),
-        })
     }
 
     /// Makes the next publish's step a mere label, which may repeat, fall or be left out. The group's count of its
@@ -152,11 +150,10 @@ impl Writer {
 
     /// Waits for the previous commit, copies what has changed in the arrays, and returns.
     ///
-    /// The copy runs on this thread, with helpers if the rank holds gigabytes. Uploads begin meanwhile on the
-    /// runtime's other threads.
+    /// The copy blocks this thread. Uploads begin meanwhile on the runtime's other threads.
     pub async fn publish(
         &mut self,
-        sources: &Sources<'_>,
+        arrays: &Memory::Arrays<'_>,
         options: PublishOptions,
         timeout: Duration,
     ) -> Result<Commit> {
@@ -167,8 +164,8 @@ impl Writer {
         let given = given.inspect_err(|error| self.rank.fail(error))?;
         let jobs = jobs.ok_or_else(|| self.rank.ended())?;
         let commit = async {
-            self.check_and_wait(sources, &options, timeout).await?;
-            self.send(&jobs, (number, given), sources, options)
+            self.check_and_wait(arrays, &options, timeout).await?;
+            self.send(&jobs, (number, given), arrays, options)
         };
         let commit = commit.await.inspect_err(|error| self.rank.fail(error))?;
         self.jobs = Some(jobs);
@@ -179,7 +176,7 @@ impl Writer {
 
     /// Waits for the previous commit, as [`Self::publish`] does first.
     /// The wait doesn't borrow the writer, so that can be closed meanwhile.
-    pub fn ready(&self, timeout: Duration) -> impl Future<Output = Result<()>> + use<> {
+    pub fn ready(&self, timeout: Duration) -> impl Future<Output = Result<()>> + use<Memory> {
         let previous = self.last.clone();
         async move {
             let Some(previous) = previous else { return Ok(()) };
@@ -229,7 +226,7 @@ impl Writer {
 
     async fn check_and_wait(
         &self,
-        sources: &Sources<'_>,
+        arrays: &Memory::Arrays<'_>,
         options: &PublishOptions,
         timeout: Duration,
     ) -> Result<()> {
@@ -240,7 +237,7 @@ impl Writer {
             parsed.map_err(|error| Error::invalid(format!("meta isn't JSON: {error}")))?;
         }
         self.ready(timeout).await?;
-        self.snapshot.check(sources)
+        self.snapshot.check(arrays)
     }
 
     /// Starts the job, and then feeds it. Nothing commits unless this gets to its end.
@@ -248,7 +245,7 @@ impl Writer {
         &mut self,
         jobs: &mpsc::Sender<Job>,
         (number, given): (u64, Option<Given>),
-        sources: &Sources<'_>,
+        arrays: &Memory::Arrays<'_>,
         options: PublishOptions,
     ) -> Result<Commit> {
         let (ready, extents) = mpsc::unbounded_channel();
@@ -257,7 +254,7 @@ impl Writer {
         let unbegun = Unbegun { rank: self.rank.clone(), outcome, is_begun: false };
         jobs.try_send(Job { extents, options, given, replicas, unbegun }).map_err(|_| self.rank.ended())?;
         // A job that is skipped, or fails, stops listening, and its outcome says why.
-        let updated = self.snapshot.update(sources, |extent| _ = ready.send(extent));
+        let updated = self.snapshot.update(arrays, |extent| _ = ready.send(extent));
         _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
         Ok(Commit::new(self.launch.clone(), self.rank.progress.clone(), given, number, receiver))
     }

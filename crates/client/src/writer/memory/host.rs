@@ -1,0 +1,114 @@
+//! Arrays in host memory, with a snapshot beside them.
+
+use std::{sync::Arc, thread};
+
+use futures::future::{BoxFuture, join_all, ready};
+use parking_lot::Mutex;
+use reshard_base::Result;
+use reshard_memory::Memory;
+use reshard_plan::{Layout, ReplicaSums, SnapshotPlan, Sources};
+
+use super::{Compared, RankLayout, WholeBytes, WriterMemory, pages::Pages};
+
+/// A rank gets one thread for each so many bytes, since the ranks of a host usually share a few cores.
+const BYTES_PER_THREAD: u64 = 512 << 20;
+/// More threads than this only wait for memory.
+const MAX_THREADS: usize = 16;
+
+/// The memory of a writer whose arrays the host can address.
+pub struct HostMemory {
+    layout: Arc<Layout>,
+    plan: SnapshotPlan,
+    threads: usize,
+    /// The snapshot of each extent, with its index.
+    extents: Vec<(u32, Arc<Pages>)>,
+}
+
+impl HostMemory {
+    /// Takes all its page faults now, so that the first publish takes none.
+    pub async fn new(RankLayout { layout, rank, shards, environment }: RankLayout) -> Result<Self> {
+        let plan = SnapshotPlan::new(&layout, rank, &shards)?;
+        // A snapshot that can't fit is refused here, though each of its extents would.
+        drop(Memory::private(plan.bytes() as usize)?);
+        let extent = |index| Ok((index, Pages::new(Memory::private(layout.extent(index).len as usize)?)));
+        let extents = layout.extents_of(rank).map(extent).collect::<Result<Vec<_>>>()?;
+        let wanted = (plan.bytes() / BYTES_PER_THREAD) as usize;
+        let threads = wanted.min(environment.threads()).clamp(1, MAX_THREADS);
+        let populate = |share: &[(u32, Arc<Pages>)]| {
+            let share = share.to_vec();
+            environment.blocking(move || share.into_iter().for_each(|(_, pages)| pages.memory().populate()))
+        };
+        join_all(extents.chunks(extents.len().div_ceil(threads).max(1)).map(populate)).await;
+        Ok(Self { layout, plan, threads, extents })
+    }
+}
+
+impl WriterMemory for HostMemory {
+    type Arrays<'a> = Sources<'a>;
+
+    fn check(&self, arrays: &Sources<'_>) -> Result<()> {
+        self.plan.check(arrays)
+    }
+
+    /// It runs on this thread, with helpers if the rank holds gigabytes.
+    fn compare(
+        &mut self,
+        arrays: &Sources<'_>,
+        wants_deltas: bool,
+        ready: &(dyn Fn(Compared) + Sync),
+    ) -> Result<ReplicaSums> {
+        let (layout, plan) = (&*self.layout, &self.plan);
+        for_each_on_threads(self.threads, self.extents.iter_mut(), |(index, pages)| {
+            let updated = plan.update(layout, *index, arrays, Pages::make_mut(pages)?, wants_deltas)?;
+            ready(Compared { index: *index, updated, whole: Box::new(pages.clone()) });
+            Ok(())
+        })?;
+        let extents: Vec<&[u8]> = self.extents.iter().map(|(_, pages)| &**pages.memory()).collect();
+        self.plan.replica_sums(arrays, &extents)
+    }
+}
+
+impl WholeBytes for Arc<Pages> {
+    fn fetch(&self) -> BoxFuture<'_, Result<Arc<Pages>>> {
+        Box::pin(ready(Ok(self.clone())))
+    }
+}
+
+/// Works through `items` in their order, on this thread and `threads - 1` others.
+fn for_each_on_threads<T>(
+    threads: usize,
+    items: impl Iterator<Item = T> + Send,
+    work: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    let items = Mutex::new(items);
+    let run = || std::iter::from_fn(|| items.lock().next()).try_for_each(&work);
+    thread::scope(|scope| {
+        // If the system has no more threads to give, the others do their share.
+        let helpers: Vec<_> =
+            (1..threads).filter_map(|_| thread::Builder::new().spawn_scoped(scope, run).ok()).collect();
+        run()?;
+        helpers
+            .into_iter()
+            .try_for_each(|helper| helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use reshard_base::Error;
+
+    use super::*;
+
+    #[test]
+    fn threads_do_each_item_once_and_report_a_failure() {
+        let mut counts = [0; 100];
+        let count = |count: &mut u8| {
+            *count += 1;
+            Ok(())
+        };
+        for_each_on_threads(4, counts.iter_mut(), count).unwrap();
+        assert_eq!(counts, [1; 100]);
+        let fail_one = |item| if item == 50 { Err(Error::full("no room")) } else { Ok(()) };
+        assert_eq!(for_each_on_threads(4, 0..100, fail_one), Err(Error::full("no room")));
+    }
+}

@@ -1,0 +1,68 @@
+//! The one interface to a writer's memory: a rank's arrays, and its snapshot of them.
+//!
+//! The memory compares, and the rest of the writer decides what to send. All that crosses here for a sparse step is its
+//! deltas and checksums, so arrays and snapshot may be where the host can't address them, as on an accelerator. An
+//! extent's whole bytes are asked for only when a store needs them.
+
+pub(super) mod host;
+pub(super) mod pages;
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use reshard_base::Result;
+use reshard_plan::{Layout, ReplicaSums, Shard, Updated};
+use reshard_session::Environment;
+
+use self::pages::Pages;
+
+/// What a [`WriterMemory`] is made for, once all ranks have opened.
+pub struct RankLayout {
+    /// The group's layout. The snapshot has the rank's extents of it.
+    pub layout: Arc<Layout>,
+    /// The rank.
+    pub rank: u32,
+    /// Its boxes, in the order of its arrays.
+    pub shards: Vec<Shard>,
+    /// The process's tasks and threads.
+    pub environment: Environment,
+}
+
+/// Keeps one rank's snapshot, and compares the rank's arrays with it.
+pub trait WriterMemory: Send {
+    /// What each publish is given.
+    type Arrays<'a>;
+
+    /// Refuses arrays that don't fit their shards, before anything is sent.
+    fn check(&self, arrays: &Self::Arrays<'_>) -> Result<()>;
+
+    /// Makes the snapshot equal to the arrays, and gives the checksums of the boxes that other ranks have too.
+    ///
+    /// It hands each of the rank's extents to `ready` once, as early as it can, in any order and from any thread. It
+    /// makes deltas only if `wants_deltas`, which implies that the last call succeeded. It has finished reading the
+    /// arrays when it returns.
+    fn compare(
+        &mut self,
+        arrays: &Self::Arrays<'_>,
+        wants_deltas: bool,
+        ready: &(dyn Fn(Compared) + Sync),
+    ) -> Result<ReplicaSums>;
+}
+
+/// One extent of the snapshot, just after it was brought up to date.
+pub struct Compared {
+    /// Its index in the layout.
+    pub index: u32,
+    /// Its checksums and its delta. The memory has proved that the delta leads from `old_sums` to `sums`.
+    pub updated: Updated,
+    /// The way to all of its bytes.
+    pub whole: Box<dyn WholeBytes>,
+}
+
+/// Brings one extent of the snapshot to the host.
+pub trait WholeBytes: Send + Sync {
+    /// It is called for each store that takes no delta, perhaps for several at once, and never for most sparse steps.
+    ///
+    /// The bytes matter only until the next [`WriterMemory::compare`] begins, since their publish has its outcome by then.
+    fn fetch(&self) -> BoxFuture<'_, Result<Arc<Pages>>>;
+}
