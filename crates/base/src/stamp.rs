@@ -1,4 +1,6 @@
 //! Places in the catalog's history, by which nodes and clients recognise an old or a forked catalog.
+//!
+//! Files hold [`Era`], [`Line`] and [`Stamp`] in the frozen encoding, so those can't gain a field.
 
 use serde::{Deserialize, Deserializer, Serialize};
 

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use reshard_base::{Error, timing::READER_SILENT_AFTER};
+use reshard_base::{Error, ErrorCode, timing::READER_SILENT_AFTER};
 use reshard_net::Connection;
 use reshard_proto::message::{DataRequest, DataResponse, ReaderReport};
 use reshard_session::{
@@ -45,8 +45,11 @@ async fn converse(node: &Node, connection: &mut Connection, mut report: ReaderRe
         tokio::select! {
             biased;
             () = connection.has_news() => {
-                let Some(request) = connection.next_request().await.map_err(Failure::Broken)? else {
-                    return Ok(());
+                let request = match connection.next_request().await {
+                    Ok(Some(request)) => request,
+                    Ok(None) => return Ok(()),
+                    Err(error) if error.code == ErrorCode::UnknownMessage => return Err(Failure::Refused(error)),
+                    Err(error) => return Err(Failure::Broken(error)),
                 };
                 let DataRequest::Report(ReaderReport { sequence, version, roll, .. }) = request else {
                     return Err(Error::invalid("this connection carries only a reader's reports").into());

@@ -143,8 +143,8 @@ impl Plan {
     /// a build that orders them differently gets another name without anyone having to remember to change it.
     pub fn order(&self) -> Hash {
         *self.order.get_or_init(|| {
-            let describe = |index| Hash::of(&encode(&(self.parcel(index).extent, self.gather(index))));
-            let parcels: Vec<Hash> = (0..self.parcel_count).map(describe).collect();
+            let describe = |index| Hash::of(&encode(&(self.parcel(index).extent, self.gather(index)))).0;
+            let parcels: Vec<_> = (0..self.parcel_count).map(describe).collect();
             Hash::of(&encode(&parcels))
         })
     }

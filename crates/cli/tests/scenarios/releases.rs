@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use reshard_base::{ErrorCode, Result, Stamp};
+use bytes::Bytes;
+use reshard_base::{ErrorCode, Result, Stamp, wire};
 use reshard_client::Selector;
 use reshard_net::{Address, Endpoint, Lane};
 use reshard_proto::{Place, message::DataResponse};
@@ -18,6 +19,7 @@ enum Later {
     Teleport { bytes: u64 },
     Latest { model: &'static str, site: &'static str },
     Stats,
+    ByHash(Bytes),
 }
 
 #[derive(Serialize)]
@@ -45,8 +47,12 @@ async fn a_later_releases_fields_are_skipped_and_its_requests_refused_on_a_conne
         assert!(matches!(data.call(&Later::Stats).await, Ok(Result::<_>::Ok(DataResponse::Stats(_)))));
 
         let mut catalog = endpoint.connect(&address, Lane::Catalog, WAIT).await.unwrap();
-        let refused: CatalogReply = catalog.call(&call(Later::Teleport { bytes: 7 })).await.unwrap();
-        assert_eq!(refused.response.unwrap_err().code, ErrorCode::UnknownMessage);
+        let wrapped = Later::ByHash(wire::encode(&Later::Teleport { bytes: 7 }).into());
+        // A node that doesn't vote never looks inside.
+        for request in [Later::Teleport { bytes: 7 }].into_iter().chain((host == 0).then_some(wrapped)) {
+            let refused: CatalogReply = catalog.call(&call(request)).await.unwrap();
+            assert_eq!(refused.response.unwrap_err().code, ErrorCode::UnknownMessage);
+        }
         let answered: CatalogReply =
             catalog.call(&call(Later::Latest { model: MODEL, site: "far" })).await.unwrap();
         answered.response.unwrap();

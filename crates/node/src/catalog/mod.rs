@@ -261,7 +261,10 @@ impl CatalogServer {
     ) -> Result<CatalogReply> {
         let by_hash = matches!(asked.request, CatalogRequest::ByHash(_));
         if let CatalogRequest::ByHash(request) = &asked.request {
-            asked.request = decode(request, "a request")?;
+            match decode(request, "a request") {
+                Ok(request) => asked.request = request,
+                Err(error) => return Ok(CatalogReply::refusal(error)),
+            }
         }
         let refused = |error| Ok(CatalogReply::unstamped(Err(error), Vec::new()));
         let subjects = match self.admit(&asked) {
