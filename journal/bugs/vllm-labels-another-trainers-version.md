@@ -29,3 +29,8 @@ at once is expected to fail.
 ## Cost
 
 One more call to the server in each send, after the load.
+
+## How it ended
+
+The engine's core now [sets the label itself](../vllm-core.md), in the call that loads, and refuses any other. The trainer's relabelling is deleted,
+and the test asserts the label at once. The same rule ended a second case: `finish_weight_update` with no update before it gave the old weights the new number.

@@ -13,3 +13,6 @@ def register() -> None:
         return
     if "reshard" not in WeightTransferEngineFactory._registry:
         WeightTransferEngineFactory.register_engine("reshard", "reshard.vllm.engine", "Engine")
+    from ._core import extend_core
+
+    extend_core()

@@ -6,6 +6,7 @@ import contextlib
 import math
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import requests
@@ -15,6 +16,9 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, R
 import reshard
 from reshard._arguments import seconds
 from reshard.torch._meeting import MIN_WAIT_S
+
+#: A balancer that picks one of two replicas at random hides the other from this many once in 65,536 times.
+PROBES = 16
 
 
 def patience(timeout: float | None) -> float | None:
@@ -33,7 +37,7 @@ def answered(outcome: str) -> Iterator[None]:
 
 
 def progress(client: object, version: int, timeout: float | None = None) -> list[dict[str, Any]]:
-    """For each worker, the model that it has planned for, its version, and whether it is pulling this one.
+    """For each worker: its engine, the model it has planned for, its version, and whether it pulls this one.
 
     With a client that can't ask, the update itself waits for the rest of the pull.
     """
@@ -47,28 +51,32 @@ def served_dtype(client: object) -> torch.dtype:
     return dtype
 
 
-def relabel(client: object) -> None:
-    """Give each replica the `weight_version` of what it has loaded, until that has stopped changing."""
-    for replica in _replicas(client):
-        label = None
-        while label != (label := _label(progress(replica, 0))):
-            if isinstance(replica, HTTPVLLMWeightSyncClient):
-                replica._post("update_weight_version", {"new_version": label})
-            else:
-                import ray
-
-                ray.get(replica.handles[0].update_weight_version.remote(label))
+def engines_of(workers: list[dict[str, Any]]) -> frozenset[str]:
+    """The engines that have given these answers."""
+    if not all("engine" in it for it in workers):
+        raise reshard.InvalidArgument(
+            "vLLM runs an older reshard than the trainer; upgrade it, and restart it"
+        )
+    return frozenset(it["engine"] for it in workers)
 
 
-def _label(workers: list[dict[str, Any]]) -> str:
-    loaded = {it["loaded"] for it in workers}
-    return str(loaded.pop()) if len(loaded) == 1 and None not in loaded else "unknown"
+def check_one_replica(client: object, workers: list[dict[str, Any]], timeout: float | None) -> None:
+    """Refuse an address unless all of several requests reach the engines of these workers.
 
-
-def _replicas(client: object) -> list[Any]:
-    if isinstance(client, RayVLLMWeightSyncClient):
-        return [RayVLLMWeightSyncClient(handle) for handle in client.handles]
-    return [client]
+    The requests go at once and on their own connections, so that a balancer has cause to spread them.
+    """
+    if not isinstance(client, HTTPVLLMWeightSyncClient):
+        return
+    engines = engines_of(workers)
+    with ThreadPoolExecutor(PROBES, "reshard-probe") as pool:
+        probes = [
+            pool.submit(_ask, client, "reshard_engine", timeout=patience(timeout)) for _ in range(PROBES)
+        ]
+    if any(engines_of(it.result()) != engines for it in probes):
+        raise reshard.InvalidArgument(
+            f"{client.base_url} reaches several replicas of vLLM, and a call would update only one; "
+            "give the client a replica's own address"
+        )
 
 
 def _ask(client: object, method: str, *arguments: str, timeout: float | None = None) -> list[dict[str, Any]]:

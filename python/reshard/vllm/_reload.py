@@ -112,6 +112,11 @@ def finish(model: torch.nn.Module, config: ModelConfig, device: torch.device) ->
         config.word_embeddings_untied_by_checkpoint = was_untied
 
 
+def outdate_derived(model: torch.nn.Module) -> None:
+    """Some layers cache what they derive from a weight until its version counter moves. No load moves it."""
+    torch.autograd.graph.increment_version(list(model.parameters()))
+
+
 def check_complete(
     model: torch.nn.Module, config: ModelConfig, loaded: set[str] | None, known: Iterable[str]
 ) -> None:

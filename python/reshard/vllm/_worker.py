@@ -2,19 +2,27 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 from collections.abc import Callable
 from typing import Any, TypeVar
 
 import torch.distributed as dist
 from vllm.distributed.parallel_state import get_pcp_group, get_pp_group, get_tp_group
+from vllm.v1.executor.abstract import Executor
+from vllm.v1.executor.multiproc_executor import MultiprocExecutor
 from vllm.v1.worker.gpu_worker import Worker
 
 import reshard
 
+from ._errand import Errand
 from ._follower import logger
+from ._patch import arguments_of, replace
 
 T = TypeVar("T")
+
+#: How long a worker waits for an errand's call before it serves on. One that needs no network ends sooner.
+PATIENCE_S = 0.002
 
 
 def of_all_ranks(value: T) -> list[T]:
@@ -28,53 +36,101 @@ def of_all_ranks(value: T) -> list[T]:
     return values
 
 
-def extend_worker(engine: type) -> None:
-    """Change the workers whose back end is an `engine`. Any other behaves as before."""
-
-    def replace(name: str, ours: Callable[..., Any]) -> None:
-        theirs = getattr(Worker, name)
-
-        @functools.wraps(theirs)
-        def method(worker: Worker, *arguments: Any, **keywords: Any) -> Any:
-            call = functools.partial(theirs, worker, *arguments, **keywords)
-            return ours(worker, call) if isinstance(worker.weight_transfer_engine, engine) else call()
-
-        setattr(Worker, name, method)
-
+def extend_worker() -> None:
+    """Change the workers that use this back end. Any other behaves as before."""
     # vLLM would call an engine unready after any failed update, though most of ours change nothing.
-    replace("has_incomplete_weight_update", lambda worker, _: worker.weight_transfer_engine.torn)
-    replace("init_weight_transfer_engine", _failing_last)
-    replace("shutdown_weight_transfer_engine", _failing_last)
-    replace("start_weight_update", _failing_last)
-    replace("finish_weight_update", _failing_last)
-    replace("update_weights", functools.partial(_failing_last, fails_on_all=True))
+    replace(Worker, "has_incomplete_weight_update", lambda worker, _: worker.weight_transfer_engine.torn)
+    for name in (
+        "init_weight_transfer_engine",
+        "shutdown_weight_transfer_engine",
+        "start_weight_update",
+        "start_draft_weight_update",
+        "finish_weight_update",
+    ):
+        replace(Worker, name, _failing_last)
+    replace(Worker, "update_weights", functools.partial(_failing_last, fails_on_all=True))
+    replace(Worker, "reload_weights", _overwriting)
+    replace(Worker, "reset_weights", _overwriting)
+    replace(Worker, "sleep", _sleep)
+    replace(Worker, "wake_up", _wake_up)
+    Worker.reshard_begin = _begin
+    Worker.reshard_advance = _advance
+    Worker.reshard_label = lambda worker: worker.weight_transfer_engine.label
     Worker.reshard_staging = _staging
     Worker.reshard_dtype = _dtype
 
 
-def _failing_last(worker: Worker, call: Callable[[], None], *, fails_on_all: bool = False) -> None:
+def _failing_last(worker: Worker, call: Callable[[], T], *, fails_on_all: bool = False) -> T | None:
     """Make a call, and raise any rank's failure on the last rank alone.
 
-    Before 0.36, vLLM's executor stops reading its workers' replies at the first failure. It would take the
-    rest for the replies to the next call, and so on until it is restarted.
+    Before 0.36, vLLM's `MultiprocExecutor`, of which Ray's is a subclass, stops reading its workers' replies
+    at the first failure. It would take the rest for the replies to the next call, until it is restarted.
     """
-    config = worker.parallel_config
-    if config.distributed_executor_backend != "mp" or config.world_size == 1:
+    ranks = worker.parallel_config.world_size
+    if ranks == 1 or not issubclass(Executor.get_class(worker.vllm_config), MultiprocExecutor):
         return call()
-    failure = None
+    result = failure = None
     try:
-        call()
+        result = call()
     except Exception as error:
         logger.exception("a call to reshard's back end failed")
         failure = f"rank {worker.rank}: {error!r}"
     failures = [failure] if fails_on_all else of_all_ranks(failure)
-    if any(failures) and worker.rank == config.world_size - 1:
+    if any(failures) and worker.rank == ranks - 1:
         raise reshard.Error(next(filter(None, failures)))
+    return result
+
+
+def _overwriting(worker: Worker, call: Callable[[], T]) -> T:
+    worker.weight_transfer_engine.forget_weights()
+    return call()
+
+
+def _sleep(worker: Worker, call: functools.partial[None]) -> None:
+    worker.weight_transfer_engine.is_asleep = True
+    if arguments_of(call)["level"] > 1:
+        worker.weight_transfer_engine.forget_weights()
+    call()
+
+
+def _wake_up(worker: Worker, call: functools.partial[None]) -> None:
+    call()
+    if (tags := arguments_of(call)["tags"]) is None or "weights" in tags:
+        worker.weight_transfer_engine.is_asleep = False
+
+
+def _begin(worker: Worker, method: str, *arguments: Any) -> bool:
+    """Start the errand of a call that the core makes once that has ended. The call raises its failure."""
+    engine, is_updating = worker.weight_transfer_engine, worker._weight_update_active
+    engine.errand = None
+    # Arguments that are wrong, and calls out of order, get no errand: vLLM refuses them in the call itself.
+    with contextlib.suppress(TypeError, ValueError, IndexError):
+        if method == "init_weight_transfer_engine":
+            engine.errand = Errand(engine.initialising(engine.parse_init_info(*arguments)))
+        elif method == "update_weights" and is_updating:
+            engine.errand = Errand(engine.receiving(engine.parse_update_info(_own(worker, *arguments))))
+        elif method == "shutdown_weight_transfer_engine" and not is_updating:
+            engine.errand = Errand(engine.disconnecting())
+    return _advance(worker)
+
+
+def _own(worker: Worker, update_info: Any) -> Any:
+    """vLLM also takes a list, with an entry for each worker of each data-parallel engine."""
+    config = worker.parallel_config
+    if isinstance(update_info, list):
+        return update_info[config.data_parallel_index * config.world_size + worker.rank]
+    return update_info
+
+
+def _advance(worker: Worker) -> bool:
+    errand = worker.weight_transfer_engine.errand
+    return errand is None or errand.advance(PATIENCE_S)
 
 
 def _staging(worker: Worker, version: int | str) -> Any:
     """For `collective_rpc`, which over HTTP takes only strings, and returns only dicts and lists intact."""
-    return worker.weight_transfer_engine.progress(int(version))
+    progress = worker.weight_transfer_engine.progress
+    return _failing_last(worker, lambda: progress(int(version)), fails_on_all=True)
 
 
 def _dtype(worker: Worker) -> dict[str, str]:

@@ -1,13 +1,15 @@
 """The back end in each of vLLM's workers.
 
 A thread brings each new version to host memory while the engine serves. `update_weights` makes sure that
-every rank has the version and leaves the model alone, and `finish_weight_update` copies it in.
+every rank has the version and leaves the model alone, and `finish_weight_update` copies it in. Whatever waits
+for the cluster is an `Errand`, which the engine's core has run before it makes the call itself.
 """
 
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Iterator
+import functools
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 
 import torch
@@ -28,6 +30,7 @@ from reshard.torch._team import describe
 from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
 from . import _fit, _packing, _reload
+from ._errand import Errand, Steps, aside
 from ._follower import Follower
 from ._load import Load
 from ._stamp import stamp_of
@@ -73,6 +76,12 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     #: Whether a load has failed halfway, so that the model holds no version.
     torn = False
+    #: The engine's `weight_version`, or None while the model has the weights that it started with.
+    label: str | None = None
+    #: Whether vLLM has unmapped the model's memory, so that to touch it would end the process.
+    is_asleep = False
+    #: The waiting part of the next call, if the core has started it.
+    errand: Errand | None = None
     _session: tuple[reshard.Store, InitInfo] | None = None
     #: The replica is listed as one reader, with the version that the model holds, and not the buffers.
     _listing: _native.Listing | None = None
@@ -81,41 +90,23 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     #: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
     _known: dict[str, _fit.Form] | None = None
     _follower: Follower | None = None
-    #: The version that `finish_weight_update` loads, and its hold unless it was staged already.
+    #: The version that `finish_weight_update` loads, and its hold if it has streamed tensors.
     _pending: tuple[int, reshard.Held | None] | None = None
 
     #: Whether the open update has lost its version, because the engine was told to read another model.
     _was_dropped = False
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
-        # This comes first, since what follows may fail on one rank alone.
-        names = dict(sorted(of_all_ranks((dist.get_rank(), group_name()))))
-        if self._session is not None and self._session[1] == init_info:
-            store = self._session[0]
-        else:
-            store = reshard.connect(init_info.url)
-            rank = list(names).index(dist.get_rank())
-            name = names[min(names)] if len(names) > 1 else None
-            listing = store._listing(init_info.model, name, rank, len(names))
-            self.shutdown()
-            self._listing = listing
-        self._session = store, replace(init_info, version=None)
-        # An update that was left open keeps its buffers until it is finished.
-        if init_info.version is not None and self._pending is None:
-            self._prepare(store.info(init_info.model, natural("version", init_info.version)))
-            self._release()
+        self._run(self.initialising(init_info))
 
     def start_weight_update(self) -> None:
         """It can't fail on one rank alone, so the ranks are always all in an update, or none is."""
         self._was_dropped = False
 
     def receive_weights(self, update_info: UpdateInfo) -> None:
-        self._was_dropped = False
-        self._release()
         try:
-            self._receive(natural("version", update_info.version), update_info.model, update_info.stamp)
+            self._run(self.receiving(update_info))
         except BaseException as error:
-            self._release()
             of_all_ranks(describe(error))
             raise
         outcomes: set[int | str] = set(of_all_ranks(update_info.version))
@@ -137,28 +128,68 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             return
         self._list(None)
         try:
+            self._check_awake()
             with _reload.abandoned_on_failure(self.model), _packing.experts_packed(self.model):
                 self._write(self._load, self._pending[1])
                 _reload.finish(self.model, self.model_config, self.device)
             _reload.settle_heads_bias(self.model)
+            _reload.outdate_derived(self.model)
             self.torn, self._load.proven, self._loaded = False, True, self._pending[0]
+            self.label = str(self._loaded)
             self._known = self._known or self._load.forms
         finally:
-            self._list(None if self.torn else self._loaded)
+            if self.torn:
+                self.forget_weights()
+            self._list(self._loaded)
             self._release()
 
     def shutdown(self) -> None:
-        self._was_dropped |= self._pending is not None
+        self.errand = None
+        self._detach()()
+
+    def initialising(self, init: InitInfo) -> Steps[None]:
+        # This comes first, since what follows may fail on one rank alone.
+        names = dict(sorted(of_all_ranks((dist.get_rank(), group_name()))))
+        if self._session is not None and self._session[1] == init:
+            store = self._session[0]
+        else:
+            store = yield from aside(lambda: reshard.connect(init.url))
+            rank = list(names).index(dist.get_rank())
+            name = names[min(names)] if len(names) > 1 else None
+            listing = yield from aside(lambda: store._listing(init.model, name, rank, len(names)))
+            yield from self.disconnecting()
+            self._listing = listing
+        self._session = store, replace(init, version=None)
+        if init.version is None:
+            return
+        version = natural("version", init.version)
+        info = yield from aside(lambda: store.info(init.model, version))
+        # An update that was left open keeps its buffers, and a sleeping model is planned for in its update.
+        if self._pending is None and not self.is_asleep:
+            yield from self._prepare(info)
+            yield from self._thaw()
+
+    def receiving(self, update: UpdateInfo) -> Steps[None]:
+        self._was_dropped = False
         self._release()
-        self._drop_load()
-        session, self._session, self._listing, self._loaded = self._session, None, None, None
-        if session:
-            session[0].close()
+        try:
+            yield from self._receive(natural("version", update.version), update.model, update.stamp)
+        except Exception:
+            yield from self._thaw()
+            raise
+
+    def disconnecting(self) -> Steps[None]:
+        yield from aside(self._detach())
+
+    def forget_weights(self) -> None:
+        """For when the model gets weights that are no version's."""
+        self._loaded, self.label = None, "unknown"
+        self._list(None)
 
     def progress(self, version: int) -> dict[str, str | int | None]:
         """The model that is planned for, the version that is loaded, and whether this one is on its way."""
         return {
-            "loaded": None if self.torn else self._loaded,
+            "loaded": self._loaded,
             "model": self._session[1].model if self._session and self._load else None,
             "staging": self._follower is not None and self._follower.is_pulling(version),
         }
@@ -168,52 +199,77 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             raise reshard.InvalidArgument("call init_weight_transfer_engine with the model's name first")
         return self._session
 
-    def _receive(self, version: int, model: str | None, stamp: str | None) -> None:
+    def _run(self, steps: Steps[None]) -> None:
+        """End the errand that the core has begun for this call, or else take these steps now."""
+        errand, self.errand = self.errand, None
+        (errand or Errand(steps)).finish()
+
+    def _check_awake(self) -> None:
+        if self.is_asleep:
+            raise reshard.InvalidArgument(
+                'the engine\'s weights are asleep; call wake_up(tags=["weights"]) before an update'
+            )
+
+    def _receive(self, version: int, model: str | None, stamp: str | None) -> Steps[None]:
         store, init = self._connected()
         if model not in (None, init.model):
             raise reshard.Conflict(f"the update is of model {model!r}, but this engine reads {init.model!r}")
-        staged = self._follower.freeze(version) if self._follower else None
+        self._check_awake()
+        deadline, follower = Deadline(init.timeout, TRANSFER_TIMEOUT), self._follower
+        staged = (yield from aside(lambda: follower.freeze(version))) if follower else None
         if staged is not None and stamp not in (None, stamp_of(staged)):
-            self._drop_load()
+            yield from aside(self._drop_load())
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
             load.check(version)
             self._pending = version, None
             return
-        deadline = Deadline(init.timeout, TRANSFER_TIMEOUT)
-        held = store.lease(init.model, version, timeout=deadline.left())
-        with contextlib.ExitStack() as unless_kept:
-            unless_kept.enter_context(held)
+        held = yield from aside(lambda: store.lease(init.model, version, timeout=deadline.left()))
+        try:
             if stamp not in (None, stamp_of(held.info)):
                 raise reshard.Conflict(
                     f"version {version} of model {init.model!r} in {store!r} is not the one that the trainer "
                     "has published; start vLLM with the trainer's cluster in $RESHARD_URL"
                 )
-            load = self._prepare(held.info)
+            load = yield from self._prepare(held.info)
             if self._follower is not None:
-                self._follower.fetch(held.info, deadline)
+                yield from aside(functools.partial(self._follower.fetch, held.info, deadline))
             load.check(version)
-            self._pending = version, held
-            unless_kept.pop_all()
+        except Exception:
+            yield from aside(held.close)
+            raise
+        if not load.streamed:
+            yield from aside(held.close)
+        self._pending = version, held if load.streamed else None
 
-    @torch.no_grad()
-    def _prepare(self, info: reshard.Info) -> Load:
+    def _prepare(self, info: reshard.Info) -> Steps[Load]:
         """Have a load and a follower for versions with these tensors."""
         if self._load is not None and self._load.fits(info):
             return self._load
         store, init = self._connected()
         if self._known is None:
             self._known = _fit.forms_at_start(self.model_config)
+        self._check_awake()
         _fit.check_forms(self.model, self.model_config, info, self._known)
-        _reload.fit_heads_bias(self.model, self.model_config, info.tensors, self._known)
-        self._drop_load()
-        _reload.keep_biases(self.model)
-        with set_current_vllm_config(self.vllm_config):
-            load = Load(self.model, self.model_config, self.device, info, self._known)
+        with torch.no_grad():
+            _reload.fit_heads_bias(self.model, self.model_config, info.tensors, self._known)
+        yield from aside(self._drop_load())
+        load = self._plan(info, self._known)
         if load.shards:
-            self._follower = Follower(store._unlisted_reader(init.model, load.shards), info.version)
+            reader = yield from aside(lambda: store._unlisted_reader(init.model, load.shards))
+            # Pinned buffers are the process's own, though the kernel lists them as shared.
+            reader._native.set_arrays_private(True)
+            self._follower = Follower(reader, info.version)
         self._load = load
         return load
+
+    @torch.no_grad()
+    def _plan(self, info: reshard.Info, known: dict[str, _fit.Form]) -> Load:
+        # The engine may have gone to sleep since the last step.
+        self._check_awake()
+        _reload.keep_biases(self.model)
+        with set_current_vllm_config(self.vllm_config):
+            return Load(self.model, self.model_config, self.device, info, known)
 
     def _write(self, load: Load, held: reshard.Held | None) -> None:
         # Only a load can show that these tensors are the model's, so the first is made to be taken back.
@@ -236,17 +292,32 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._listing.set(version)
 
     def _release(self) -> None:
-        """Forget the pending version, and let the follower go on."""
+        """Forget the pending version, and let the follower go on. That is idle, so nothing waits."""
         pending, self._pending = self._pending, None
         if pending and pending[1]:
             pending[1].close()
-        if self._follower:
+        if pending and self._follower:
             self._follower.thaw()
 
-    def _drop_load(self) -> None:
+    def _thaw(self) -> Steps[None]:
+        if self._follower:
+            yield from aside(self._follower.thaw)
+
+    def _drop_load(self) -> Callable[[], None]:
+        """Return the call that closes its follower, which may wait."""
         follower, self._follower, self._load = self._follower, None, None
-        if follower:
-            follower.close()
+        return follower.close if follower else lambda: None
+
+    def _detach(self) -> Callable[[], None]:
+        """Forget the model that the engine reads, and return the call that closes the connection."""
+        self._was_dropped |= self._pending is not None
+        self._release()
+        closing = contextlib.ExitStack()
+        if self._session:
+            closing.callback(self._session[0].close)
+        closing.callback(self._drop_load())
+        self._session, self._listing, self._loaded = None, None, None
+        return closing.close
 
 
 @contextlib.contextmanager
@@ -263,4 +334,4 @@ def _on_all_ranks() -> Iterator[None]:
 
 
 # vLLM imports this module only in workers that use this back end.
-extend_worker(Engine)
+extend_worker()

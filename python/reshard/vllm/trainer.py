@@ -24,14 +24,13 @@ from reshard.torch._state import refuse_state_dict
 from reshard.torch._team import Call, Team
 
 from . import _buffers, _questions
+from ._polling import pause_after
 from ._renaming import with_checkpoints_names
 from ._sources import module_of, publishable, whole_buffers
 from ._stamp import stamp_of
 
 T = TypeVar("T")
 
-#: The pause between two questions to the workers is this share of the time waited, within these bounds.
-POLL_SHARE, POLL_MIN_S, POLL_MAX_S = 0.05, 0.001, 0.1
 #: The workers' timeout in place of `math.inf`, which JSON lacks. It is over 30 years.
 ENDLESS_S = 1e9
 
@@ -79,6 +78,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._stamp: str | None = None
         #: Whether the workers have planned for this publisher's tensors, as far as the sender knows.
         self._prepared = False
+        #: What the workers said when the sender last staged.
+        self._seen: list[dict[str, Any]] = []
         self._call("trainer_init", init.timeout).agree(self._connect)
 
     @classmethod
@@ -104,7 +105,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
     def send_weights(self, step: int | None = None) -> int:
         """Stage the weights unless `stage_weights` has, load them, and return the version's number.
 
-        That number is also vLLM's `weight_version`. Resetting the prefix cache is the caller's part.
+        That number is also vLLM's `weight_version`. vLLM drops what it has cached from the old weights,
+        unless it is paused with `clear_cache=False`.
         """
         staged, self._staged = self._staged, None
         if staged is not None:
@@ -143,7 +145,14 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._store = reshard.connect(self._init.url)
         if self.is_sender:
             with _questions.answered("keeps its weights"):
+                self._survey(0)
                 self.client.init_weight_transfer_engine(self._workers)
+
+    def _survey(self, version: int) -> list[dict[str, Any]]:
+        """The workers' progress, if they are all that the client reaches. A balancer can gain replicas."""
+        workers = _questions.progress(self.client, version, self._init.timeout)
+        _questions.check_one_replica(self.client, workers, self._init.timeout)
+        return workers
 
     def _commit(self, step: int | None) -> int:
         self._staged = None
@@ -222,7 +231,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
     def _stage(self, version: int) -> None:
         start, deadline = time.monotonic(), Deadline(self._init.timeout, TRANSFER_TIMEOUT)
         self._stamp = stamp_of(self._store.info(self._init.model, version, timeout=deadline.left()))
-        workers = _questions.progress(self.client, version, self._init.timeout)
+        workers = self._seen = self._survey(version)
         # A server that has restarted, or that another trainer has used, reads no model or another.
         if not self._prepared or any(it["model"] != self._init.model for it in workers):
             self.client.init_weight_transfer_engine({**self._workers, "version": version})
@@ -232,7 +241,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
                 raise reshard.Timeout(
                     f"vLLM's workers haven't staged version {version}, and keep their weights"
                 )
-            time.sleep(min(max(POLL_MIN_S, POLL_SHARE * (time.monotonic() - start)), POLL_MAX_S))
+            time.sleep(pause_after(start))
             workers = _questions.progress(self.client, version, self._init.timeout)
 
     @_questions.answered("may still load the version, so send again")
@@ -248,11 +257,26 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             self.client.update_weights(update)
         else:
             self.client.update_weights(update)
-        self.client.finish_weight_update(str(version))
-        # Finishing loads whichever version the workers were given last, and labels it as it is told.
+        # Finishing loads whichever version the workers were given last, and refuses another label for it.
+        try:
+            self.client.finish_weight_update(str(version))
+        except requests.Timeout:
+            raise
+        except Exception:
+            self._check_loaded(version, None, *(it["loaded"] for it in self._seen))
+            raise
+        self._check_loaded(version)
+
+    def _check_loaded(self, version: int, *or_else: int | None) -> None:
+        """Raise unless the engines that staged a version have it, or one of the others."""
         workers = _questions.progress(self.client, version)
-        if any((it["model"], it["loaded"]) != (self._init.model, version) for it in workers):
-            _questions.relabel(self.client)
+        if _questions.engines_of(workers) != _questions.engines_of(self._seen):
+            raise reshard.Conflict(
+                f"other engines of vLLM answer than those that staged version {version}, as after a restart "
+                "or behind a balancer; send again"
+            )
+        wanted = self._init.model, version
+        if any((it["model"], it["loaded"]) != wanted and it["loaded"] not in or_else for it in workers):
             raise reshard.Conflict(
                 f"another trainer has updated vLLM meanwhile, so it doesn't serve version {version} of model "
                 f"{self._init.model!r}; give each server one trainer at a time"

@@ -3,6 +3,7 @@
 import tokenizers
 import torch
 import transformers
+from safetensors.torch import load_file, save_file
 
 SIZES = {"vocab_size": 1024, "num_hidden_layers": 2, "hidden_size": 256, "num_attention_heads": 4}
 
@@ -34,6 +35,29 @@ def qwen3_vl_moe(seed: int, inner: int) -> torch.nn.Module:
     text = {**SIZES, **experts, "intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64}
     config = transformers.Qwen3VLMoeConfig(text_config={**text, "norm_topk_prob": True}, vision_config=vision)
     return _random(config, seed, transformers.AutoModelForImageTextToText)
+
+
+def llava(seed: int, folder) -> dict[str, torch.Tensor]:
+    """Saves a model of text and images, and returns its tensors under the names that vLLM wants."""
+    sizes = {"hidden_size": 128, "intermediate_size": 256, "num_hidden_layers": 2, "num_attention_heads": 2}
+    config = transformers.LlavaConfig(
+        vision_config=transformers.CLIPVisionConfig(**sizes, image_size=28, patch_size=14),
+        text_config=transformers.LlamaConfig(**sizes, vocab_size=SIZES["vocab_size"] + 1),
+        image_token_index=SIZES["vocab_size"],
+        vision_feature_layer=-1,
+    )
+    save(_random(config, seed, transformers.AutoModelForImageTextToText), folder)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(folder)
+    tokenizer.add_tokens(["<image>"], special_tokens=True)
+    images = transformers.CLIPImageProcessor(size={"shortest_edge": 28}, crop_size=28)
+    options = {"num_additional_image_tokens": 1, "chat_template": "5 <image> 7"}
+    transformers.LlavaProcessor(images, tokenizer, 14, "default", **options).save_pretrained(folder)
+    saved = load_file(file := folder / "model.safetensors")
+    tensors = {
+        name.replace("vision_tower.", "vision_tower.vision_model."): it.clone() for name, it in saved.items()
+    }
+    save_file(tensors, file, {"format": "pt"})
+    return tensors
 
 
 def exaone(seed: int) -> torch.nn.Module:

@@ -17,6 +17,7 @@ from vllm.model_executor.model_loader import get_model
 from vllm.model_executor.model_loader import utils as loading
 from vllm.model_executor.model_loader.reload import lifecycle, weight_update_active
 from vllm.model_executor.model_loader.weight_utils import default_weight_loader
+from vllm.model_executor.models import registry
 
 import reshard.vllm
 
@@ -102,6 +103,8 @@ def configure(checkpoint: Path, **options) -> VllmConfig:
 def join(rank: int, checkpoint: Path, meeting: Path) -> None:
     # Without a node, every byte crosses the client's own counters.
     os.environ["RESHARD_SOCKET"] = str(meeting.with_name("none"))
+    # vLLM would start a process to import each architecture, which takes longer than most tests.
+    registry._run_in_subprocess = lambda inspect: inspect()
     for _ in range(2):
         reshard.vllm.register()
     with set_current_vllm_config(configure(checkpoint)):
@@ -201,6 +204,10 @@ def weights(rank: int) -> dict:
 
 def weights_of(rank: int, checkpoint: Path, **options) -> dict:
     return digests(cold_start(configure(checkpoint, **options)))
+
+
+def version_counters(rank: int) -> list[int]:
+    return [it._version for it in now.engine.model.parameters()]
 
 
 def received(rank: int) -> int:

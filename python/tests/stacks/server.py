@@ -1,6 +1,7 @@
 """A real `vllm serve` on the CPU."""
 
 import contextlib
+import http.server
 import json
 import os
 import signal
@@ -8,7 +9,7 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import requests
 import torch
@@ -53,6 +54,27 @@ class Server:
         with torch.no_grad():
             expected = model(torch.tensor([prompt])).logits[0, -1].float().log_softmax(0)
         return all(abs(expected[token] - value) < 0.1 for token, value in self.answer(prompt).items())
+
+
+@contextlib.contextmanager
+def balancer(route: Callable[[str, bytes], tuple[int, bytes]]) -> Iterator[str]:
+    """An address that has `route(path, body)` give the status and the body of each reply."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            status, reply = route(self.path, self.rfile.read(int(self.headers.get("content-length", 0))))
+            self.send_response(status)
+            self.send_header("content-length", str(len(reply)))
+            self.end_headers()
+            self.wfile.write(reply)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as listener:
+        listener.socket.listen(128)
+        threading.Thread(target=listener.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{listener.server_port}"
+        finally:
+            listener.shutdown()
 
 
 @contextlib.contextmanager

@@ -20,6 +20,8 @@ from . import trainers, trl_job
 from .models import llama, save
 from .server import serving
 
+pytestmark = pytest.mark.xdist_group("trl")
+
 
 @pytest.fixture(scope="module")
 def checkpoint(tmp_path_factory):

@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 import torch
 from conftest import listed
+from known import known_bug
 from safetensors.torch import load_file, save_file
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import apply_activation_checkpointing
 from vllm.distributed.weight_transfer import ModuleSource
@@ -35,6 +36,8 @@ from .models import (
     qwen3_vl_moe,
 )
 from .pair import Pair
+
+pytestmark = pytest.mark.xdist_group("vllm-engine")
 
 
 @pytest.fixture(scope="module")
@@ -102,6 +105,15 @@ def test_an_update_equals_a_cold_start(pair, store, model, publish, start, optio
     assert pair.run(rank.ways) == [ways, ways]
 
 
+def test_an_update_outdates_what_layers_have_derived_from_their_weights(pair, model, publish, start):
+    """Mamba's mixer keeps a cast of a weight, and vision towers resized ones, until its counter moves."""
+    pair.run(rank.boot, start, {"model": model})
+    pair.run(rank.update, publish(llama(1))[0])
+    before, _ = pair.run(rank.version_counters)
+    pair.run(rank.update, publish(llama(2))[0])
+    assert all(old < new for old, new in zip(before, pair.run(rank.version_counters)[0], strict=True))
+
+
 def test_a_mixture_of_experts_equals_a_cold_start(pair, model, publish):
     (_, first), (version, second) = publish(mixture(0)), publish(mixture(1))
     pair.run(rank.boot, first, {"model": model})
@@ -146,6 +158,17 @@ def test_even_a_first_version_is_staged_with_the_model_untouched(
     with own_cluster.paused():
         pair.run(rank.update, version)
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+@known_bug("vllm-streamed-load-waits-for-the-cluster", certain=True)
+def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, model, publish, start):
+    init = {"model": model, "url": own_cluster.url}
+    pair.run(rank.boot, start, init, **WAYS["no room"][0])
+    with reshard.connect(own_cluster.url) as store:
+        pair.run(rank.receive, publish(llama(1), store)[0])
+    pair.run(rank.initialise, {**init, "timeout": 1})
+    with own_cluster.paused():
+        assert [it.exception() for it in pair.start(rank.finish)] == [None, None]
 
 
 def errors(pair, *versions):

@@ -1,5 +1,7 @@
 """A trainer and a real `vllm serve` on two tensor-parallel ranks."""
 
+import itertools
+import json
 import re
 import subprocess
 import sys
@@ -11,7 +13,7 @@ from unittest import mock
 import pytest
 import requests
 import torch
-from known import known_bug
+from conftest import listed
 from vllm.distributed.weight_transfer import ModuleSource
 
 import reshard
@@ -20,7 +22,9 @@ from reshard.torch import Publisher
 from . import trainers
 from .models import llama, save
 from .pair import Pair
-from .server import serving
+from .server import balancer, serving
+
+pytestmark = pytest.mark.xdist_group("vllm-server")
 
 PROMPT = [5, 17, 400, 23, 999]
 #: The prefix cache keeps whole blocks of 128 tokens.
@@ -39,7 +43,9 @@ def checkpoint(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def server(cluster, checkpoint):
-    with serving(checkpoint, "--tensor-parallel-size", "2") as server:
+    # It is what "mp" stands for. Ray's executor, which needs GPUs, is the same under yet another name.
+    executor = "--distributed-executor-backend", "vllm.v1.executor.multiproc_executor.MultiprocExecutor"
+    with serving(checkpoint, "--tensor-parallel-size", "2", *executor) as server:
         server.cold_start = server.checksums()
         yield server
 
@@ -130,6 +136,8 @@ def test_the_server_works_on_after_each_kind_of_failed_call(server, model, train
     calls = [
         stranger.send_weights,
         lambda: server.post("finish_weight_update"),
+        lambda: server.post("start_draft_weight_update"),
+        lambda: server.post("collective_rpc", method="reshard_staging", args=["latest"]),
         lambda: server.post("update_weights", update_info={"version": 1}),
         lambda: server.post("init_weight_transfer_engine", init_info={"model": model, "version": 99}),
         lambda: server.post("init_weight_transfer_engine", init_info={"modle": model}),
@@ -171,29 +179,126 @@ def test_a_failed_send_does_not_load_what_a_dead_trainer_left_open(server, model
     assert server.answers_as(trainer, PROMPT)
 
 
-@pytest.mark.parametrize(
-    "when",
-    [
-        "in the end",
-        pytest.param("at once", marks=known_bug("vllm-labels-another-trainers-version", certain=True)),
-    ],
-)
-def test_a_trainer_whose_update_was_taken_over_leaves_the_right_label(server, store, model, engine, when):
+def test_a_trainer_whose_update_was_taken_over_leaves_the_right_label(server, store, model, engine):
     engine.send_weights()
-    other, finish, theirs, labels = llama(2), engine.client.finish_weight_update, [], {}
+    other, finish, theirs, labels = llama(2), engine.client.finish_weight_update, [], []
 
     def overtaken(label):
         with Publisher(store, model, other) as publisher:
             theirs.append(publisher.publish().wait())
         server.post("update_weights", update_info={"version": theirs[0]})
-        finish(label)
-        labels["at once"] = server.version()
+        try:
+            finish(label)
+        finally:
+            labels.append(server.version())
 
     engine.client.finish_weight_update = overtaken
     with pytest.raises(reshard.Conflict, match="another trainer"):
         engine.send_weights()
-    labels["in the end"] = server.version()
-    assert labels[when] == str(theirs[0]) and server.answers_as(other, PROMPT)
+    assert [*labels, server.version()] == [str(theirs[0])] * 2 and server.answers_as(other, PROMPT)
+
+
+def test_the_label_follows_the_weights_and_not_the_caller(server, store, model, trainer, engine):
+    loaded, staged = engine.send_weights(), engine.stage_weights()
+    server.post("start_weight_update")
+    with pytest.raises(requests.HTTPError):
+        server.post("finish_weight_update", weight_version=str(staged))
+    with pytest.raises(requests.HTTPError):
+        server.post("update_weight_version", new_version="best")
+    server.post("update_weight_version", new_version=str(loaded))
+    assert server.version() == str(loaded)
+
+    server.post("start_weight_update")
+    server.post("update_weights", update_info={"version": staged})
+    server.post("finish_weight_update")
+    assert server.version() == str(staged)
+
+    server.post("collective_rpc", method="reload_weights")
+    assert (server.version(), server.checksums()) == ("unknown", server.cold_start)
+    listed(store, model, {store.readers(model)[0].name: None})
+
+
+def test_an_address_that_reaches_several_replicas_is_refused(server, model, trainer):
+    turns, replicas = itertools.count(), [1]
+
+    def route(path, body):
+        """The second replica is the first with another identity."""
+        reply = requests.post(server.url + path, body, headers={"content-type": "application/json"})
+        if next(turns) % replicas[0] and path == "/collective_rpc":
+            return 200, json.dumps(
+                {"results": [{**it, "engine": "2"} for it in reply.json()["results"]]}
+            ).encode()
+        return reply.status_code, reply.content
+
+    with balancer(route) as url:
+        engine = trainers.engine(0, url, model, ModuleSource(trainer))
+        version, replicas[0] = engine.send_weights(), 2
+        for call in (engine.send_weights, lambda: trainers.engine(0, url, model, ModuleSource(trainer))):
+            with pytest.raises(reshard.InvalidArgument, match="reaches several replicas"):
+                call()
+        engine.shutdown()
+    assert server.version() == str(version)
+
+
+@pytest.mark.parametrize("call", ["update_weights", "init_weight_transfer_engine"])
+def test_the_server_answers_while_a_call_waits_for_the_cluster(server, model, own_cluster, call):
+    init = {"model": model, "url": own_cluster.url, "timeout": 60}
+    with reshard.connect(own_cluster.url) as store:
+        for seed in (0, 1):
+            with Publisher(store, model, llama(seed)) as publisher:
+                publisher.publish().wait()
+
+    def load(version):
+        server.post("start_weight_update")
+        server.post("update_weights", update_info={"version": version})
+        server.post("finish_weight_update")
+
+    def initialise_and_load(version):
+        server.post("init_weight_transfer_engine", init_info={**init, "version": version})
+        load(version)
+
+    initialise_and_load(2)
+    before = server.answer(PROMPT)
+    with ThreadPoolExecutor(1) as pool:
+        with own_cluster.paused():
+            waiting = pool.submit(load if call == "update_weights" else initialise_and_load, 1)
+            for _ in range(10):
+                assert server.answer(PROMPT) == before and not waiting.done()
+        waiting.result()
+    assert (server.version(), server.checksums()) == ("1", server.cold_start)
+    server.post("shutdown_weight_transfer_engine")
+
+
+def test_a_sleeping_engines_weights_are_left_alone(server, trainer, engine):
+    """On CPUs they stay where they are. On a GPU, to touch them would end the worker."""
+
+    def planned_for():
+        return {
+            it["model"]
+            for it in server.post("collective_rpc", method="reshard_staging", args=["0"])["results"]
+        }
+
+    before = server.checksums()
+    server.post("sleep?level=1")
+    try:
+        version = engine.stage_weights()
+        assert planned_for() == {None}
+        with pytest.raises(requests.HTTPError):
+            engine.send_weights()
+        assert planned_for() == {None}
+        server.post("wake_up")
+        server.post("start_weight_update")
+        server.post("update_weights", update_info={"version": version})
+        server.post("sleep?level=2")
+        assert server.version() == "unknown"
+        with pytest.raises(requests.HTTPError):
+            server.post("finish_weight_update")
+        assert server.checksums() == before
+        server.post("wake_up?tags=weights")
+        version = engine.send_weights()
+    finally:
+        server.post("wake_up")
+    assert server.version() == str(version) and server.answers_as(trainer, PROMPT)
 
 
 def test_a_server_that_has_forgotten_the_trainer_joins_again(server, trainer, engine):
@@ -302,13 +407,53 @@ def test_staging_gives_up_on_a_paused_server(server, trainer, engine):
     assert server.checksums() == server.cold_start
 
 
+def test_the_prefix_cache_outlives_an_update_only_if_the_caller_keeps_it(server, trainer, engine):
+    for seed in (1, 2):
+        trainer.load_state_dict(llama(seed).state_dict())
+        engine.send_weights()
+        assert server.answers_as(trainer, LONG_PROMPT)
+    trainer.load_state_dict(llama(1).state_dict())
+    server.post("pause?mode=keep&clear_cache=false")
+    engine.send_weights()
+    server.post("resume")
+    assert not server.answers_as(trainer, LONG_PROMPT)
+    engine.send_weights()
+    assert server.answers_as(trainer, LONG_PROMPT)
+
+
+def test_a_running_request_goes_on_from_the_new_weights_alone(server, trainer, engine):
+    engine.send_weights()
+    old = llama(1)
+    trainer.load_state_dict(llama(2).state_dict())
+    engine.stage_weights()
+    asked = {"prompt": PROMPT, "max_tokens": 500, "ignore_eos": True, "temperature": 0, "stream": True}
+    asked |= {"logprobs": 0, "return_tokens_as_token_ids": True}
+    tokens, found = [], []
+
+    def read(events, count):
+        for _ in range(count):
+            step = json.loads(next(events).removeprefix(b"data: "))["choices"][0]["logprobs"]
+            tokens.extend(int(it.removeprefix("token_id:")) for it in step["tokens"])
+            found.extend(step["token_logprobs"])
+
+    @torch.no_grad()
+    def are_from(model):
+        expected = model(torch.tensor([PROMPT + tokens])).logits[0, len(PROMPT) - 1 : -1].log_softmax(1)
+        return (expected[range(len(tokens)), tokens] - torch.tensor(found)).abs() < 0.1
+
+    with requests.post(f"{server.url}/v1/completions", json=asked, stream=True) as reply:
+        events = filter(None, reply.iter_lines())
+        read(events, 1)
+        engine.send_weights()
+        while are_from(old)[-5:].any():
+            read(events, 5)
+    assert are_from(old)[0] and (are_from(old) | are_from(trainer)).all()
+
+
 def test_the_recipe_leaves_no_old_weights_in_the_prefix_cache(server, trainer, engine):
     engine.send_weights()
-    server.post("reset_prefix_cache")
     assert server.answers_as(trainer, LONG_PROMPT)
     trainer.load_state_dict(llama(2).state_dict())
-    engine.send_weights()
-    assert not server.answers_as(trainer, LONG_PROMPT), "the test must use the cache"
     names = {"model": trainer, "rank": 0, "step": 7, "url": server.url}
     exec(TRAINER_RECIPE, names)
     names["engine"].shutdown()

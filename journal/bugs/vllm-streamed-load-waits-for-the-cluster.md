@@ -1,0 +1,23 @@
+# A streamed load waits for the cluster while it holds up requests
+
+## Found by
+
+A developer (a model), by reading.
+
+## How it showed
+
+It is what is left of [an update that stopped the engine](vllm-update-blocks-serving.md). If the cluster stops between `update_weights` and the end of `finish_weight_update`,
+the engine answers nothing until the cluster is back or the timeout has passed.
+
+## Cause
+
+Whole tensors that take more than a 16th of the host's memory have no buffers, so the load reads them as it writes.
+
+## Fix
+
+None yet. Spooling them to disk beforehand would take a copy of the model for each rank, which is 1.1 TB for 70B parameters on eight ranks. One copy for a host, shared
+by its ranks, would end it.
+
+## Test
+
+`test_a_streamed_version_is_loaded_without_the_cluster`, in `python/tests/stacks/test_vllm_engine.py`, which is expected to fail.

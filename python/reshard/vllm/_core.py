@@ -1,0 +1,181 @@
+"""What the back end adds to vLLM's `EngineCore`, which schedules requests and labels their answers.
+
+The core makes each call to its workers between two steps. So only the core can let steps run while an update
+waits for the cluster, and change the weights, the caches and the label with no step between them.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import threading
+import time
+import uuid
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Future
+from typing import Any
+
+from vllm.v1.engine import EngineCoreRequestType, core_client
+from vllm.v1.engine.core import EngineCore, EngineCoreProc
+
+import reshard
+
+from ._patch import arguments_of, replace
+from ._polling import pause_after
+
+#: The workers' calls that may wait for the cluster.
+ERRANDS = {"init_weight_transfer_engine", "update_weights", "shutdown_weight_transfer_engine"}
+#: Those that may change the weights.
+WRITES = {"finish_weight_update", "reload_weights", "reset_weights"}
+#: Those that run one at a time, in the order in which they came.
+IN_TURN = {*ERRANDS, *WRITES, "start_weight_update"}
+
+
+@functools.cache
+def extend_core() -> None:
+    """Change the engines that use this back end. Any other behaves as before."""
+    replace(EngineCore, "collective_rpc", lambda core, call: _updates(core).collective_rpc(call))
+    replace(EngineCore, "pause_scheduler", lambda core, call: _updates(core).pause(call))
+    replace(EngineCore, "sleep", lambda core, call: _updates(core).sleep(call))
+    replace(EngineCore, "set_weight_version", _keep_label)
+    replace(core_client.AsyncMPClient, "collective_rpc_async", _ask_every_engine)
+
+
+def _updates(core: Any) -> Updates:
+    # A core loads its plugins within its constructor, which is too late to change that.
+    if "_reshard_updates" not in vars(core):
+        core._reshard_updates = Updates(core)
+    updates: Updates = core._reshard_updates
+    return updates
+
+
+def _keep_label(core: Any, call: functools.partial[None]) -> None:
+    asked, label = arguments_of(call)["weight_version"], core.get_weight_version()
+    if asked != label:
+        raise reshard.Conflict(
+            f"this engine's weights are version {label!r}, so it can't be labelled {asked!r}; reshard sets "
+            "weight_version to the number that it loads, so give finish_weight_update that number or none"
+        )
+
+
+async def _ask_every_engine(client: Any, call: functools.partial[Any]) -> Any:
+    """vLLM's front end would ask all its data-parallel engines, and return only the first's answers."""
+    given = arguments_of(call)
+    if not (isinstance(given["method"], str) and given["method"].startswith("reshard_")):
+        return await call()
+    question = given["method"], given["timeout"], given["args"], given["kwargs"]
+    engines = await client.call_utility_all_async("collective_rpc", *question)
+    return [worker for workers in engines for worker in workers]
+
+
+class Updates:
+    """One core's part in its workers' updates. Only the core's own thread uses it."""
+
+    def __init__(self, core: Any) -> None:
+        self._core = core
+        #: It tells this engine from any other, and from itself after a restart.
+        self._id = uuid.uuid4().hex
+        self._paused_with_caches = False
+        #: The calls that haven't ended, each with the future that the caller waits for.
+        self._calls: deque[tuple[Iterator[float], Future[Any]]] = deque()
+        #: A core in its caller's process makes no step during a call, so its calls just wait.
+        self._has_loop = isinstance(core, EngineCoreProc)
+        if self._has_loop:
+            handle = core._handle_client_request
+            core._handle_client_request = lambda kind, it: self._go_on() if it is self else handle(kind, it)
+
+    def collective_rpc(self, call: functools.partial[Any]) -> Any:
+        given = arguments_of(call)
+        method = given["method"] if isinstance(given["method"], str) else None
+        if method == "reshard_engine":
+            return [{"engine": self._id}]
+        if method == "reshard_staging":
+            return [{**it, "engine": self._id} for it in call()]
+        if method not in IN_TURN:
+            return call()
+        if not self._has_loop:
+            return self._make(method, call)
+        future: Future[Any] = Future()
+        arguments = *given["args"], *(given["kwargs"] or {}).values()
+        self._calls.append((self._in_turn(method, arguments, call, future), future))
+        if len(self._calls) == 1:
+            self._go_on()
+        return future
+
+    def pause(self, call: functools.partial[Any]) -> Any:
+        result = call()
+        self._paused_with_caches = not arguments_of(call)["clear_cache"]
+        return result
+
+    def sleep(self, call: functools.partial[Any]) -> Any:
+        """A deep sleep drops the weights, and a light one is a pause that nobody has asked to keep caches."""
+        asleep = call()
+        self._paused_with_caches = False
+        if isinstance(asleep, Future):
+            asleep.add_done_callback(lambda _: self._relabel())
+        else:
+            self._relabel()
+        return asleep
+
+    def _go_on(self) -> None:
+        """Make the calls that are ready, and have the core's loop come back for the rest."""
+        while self._calls:
+            pauses, future = self._calls[0]
+            try:
+                pause = next(pauses, None)
+            except Exception as error:
+                pause = None
+                future.set_exception(error)
+            if pause is not None:
+                # The core handles this type of input between steps, and some others within one.
+                wake = threading.Timer(
+                    pause, self._core.input_queue.put, [(EngineCoreRequestType.UTILITY, self)]
+                )
+                wake.daemon = True
+                wake.start()
+                return
+            self._calls.popleft()
+
+    def _in_turn(
+        self, method: str, arguments: tuple[Any, ...], call: functools.partial[Any], future: Future[Any]
+    ) -> Iterator[float]:
+        """Yield the seconds to serve for, until the workers need nothing more of the cluster for the call."""
+        if method in ERRANDS:
+            start, ready = time.monotonic(), self._ask("reshard_begin", method, *arguments)
+            while not all(ready):
+                yield pause_after(start)
+                ready = self._ask("reshard_advance")
+        future.set_result(self._make(method, call))
+
+    def _make(self, method: str, call: functools.partial[Any]) -> Any:
+        if method not in WRITES:
+            return call()
+        if method == "finish_weight_update" and not (
+            self._paused_with_caches and self._core.is_scheduler_paused()
+        ):
+            self._clear_caches()
+        try:
+            return call()
+        finally:
+            self._relabel()
+
+    def _clear_caches(self) -> None:
+        """This comes before the load, so that a failure leaves old caches only beside old weights."""
+        with contextlib.suppress(RuntimeError):
+            if self._core.reset_prefix_cache(reset_running_requests=True, reset_connector=True):
+                self._core.reset_encoder_cache()
+                return
+        raise reshard.Unavailable(
+            "vLLM can't drop its KV cache now, as during a transfer of it, so it keeps its weights; pause it "
+            "for the update"
+        )
+
+    def _relabel(self) -> None:
+        labels = set(self._ask("reshard_label"))
+        if labels != {None}:
+            self._core._weight_version = labels.pop() if len(labels) == 1 else "unknown"
+
+    def _ask(self, method: str, *arguments: Any) -> list[Any]:
+        answers: list[Any] = self._core.model_executor.collective_rpc(method, args=arguments)
+        return answers

@@ -1,0 +1,34 @@
+"""Changing a method of one of vLLM's classes, for the engines that use this back end alone."""
+
+from __future__ import annotations
+
+import functools
+import inspect
+from collections.abc import Callable
+from typing import Any
+
+
+def replace(kind: type[Any], name: str, ours: Callable[..., Any]) -> None:
+    """Have `ours(it, call)` run in place of a method, where `call` is the original with its arguments.
+
+    This goes for the subclasses that have their own too.
+    """
+    for subclass in kind.__subclasses__():
+        replace(subclass, name, ours)
+    if (theirs := vars(kind).get(name)) is None:
+        return
+
+    @functools.wraps(theirs)
+    def method(it: Any, *arguments: Any, **keywords: Any) -> Any:
+        call = functools.partial(theirs, it, *arguments, **keywords)
+        config = getattr(it.vllm_config, "weight_transfer_config", None)
+        return ours(it, call) if config is not None and config.backend == "reshard" else call()
+
+    setattr(kind, name, method)
+
+
+def arguments_of(call: functools.partial[Any]) -> dict[str, Any]:
+    """The arguments of such a `call` by their names, with the defaults."""
+    bound = inspect.signature(call.func).bind(*call.args, **call.keywords)
+    bound.apply_defaults()
+    return bound.arguments
