@@ -25,7 +25,7 @@ class Holders:
     def silent(self) -> dict[str, bool]:
         """The cases that still have their holds."""
         holds = until(self.cluster.status, "a status")["holds"]
-        return {self.cases[it["version"]]: it["silent"] > 0 for it in holds}
+        return {self.cases[it["version"]]: it["silent_for_ever"] > 0 for it in holds}
 
 
 def start_hosts(cluster, same_address, clones, small_disk) -> None:

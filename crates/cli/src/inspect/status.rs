@@ -139,11 +139,15 @@ fn groups_table(status: &ClusterStatus) -> String {
 
 fn holds_table(status: &ClusterStatus) -> String {
     let rows = status.holds.iter().map(|hold| {
-        let [version, holds, without_node, silent] =
-            [hold.version, hold.holds, hold.without_node, hold.silent].map(|number| number.to_string());
-        [hold.model.clone(), version, holds, without_node, silent, output::list(&hold.silent_holders)]
+        let [version, holds, leases, without_node, silent] =
+            [hold.version, hold.holds, hold.leases, hold.without_node, hold.silent]
+                .map(|number| number.to_string());
+        [hold.model.clone(), version, holds, leases, without_node, silent, output::list(&hold.silent_holders)]
     });
-    output::headed(["HELD MODEL", "VERSION", "HOLDS", "WITHOUT A NODE", "SILENT", "SILENT HOLDERS"], rows)
+    output::headed(
+        ["HELD MODEL", "VERSION", "HOLDS", "LEASES", "WITHOUT A NODE", "SILENT", "SILENT HOLDERS"],
+        rows,
+    )
 }
 
 fn whole_table(status: &ClusterStatus) -> String {

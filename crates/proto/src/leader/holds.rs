@@ -326,6 +326,7 @@ impl Holds {
             let none = || HoldStatus { model: model.clone(), version, ..Default::default() };
             let status = versions.entry((model, version)).or_insert_with(none);
             status.holds += 1;
+            status.leases += u64::from(hold.tenure == Tenure::Lease);
             status.without_node += u64::from(!hold.by_node);
             if self.is_silent(step, *id) {
                 status.silent += 1;

@@ -201,6 +201,9 @@ pub struct HoldStatus {
     /// How many of the silent ones never expire, so that an operator must release them if their holders are gone.
     #[serde(default)]
     pub silent_for_ever: u64,
+    /// How many of all the holds are only leases.
+    #[serde(default)]
+    pub leases: u64,
 }
 
 /// A writer group.
