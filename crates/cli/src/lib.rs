@@ -11,6 +11,7 @@ mod manage;
 mod members;
 mod node;
 mod output;
+mod parked;
 mod paths;
 mod runtime;
 mod safetensors;
@@ -85,6 +86,10 @@ enum Command {
     RemoveNode(members::MemberArgs),
     /// Make a stopped voter the only one, after most voters are lost for good
     ForceMajority(members::ForceMajorityArgs),
+    /// Make a commit that a forced majority has parked the newest version
+    Promote(parked::ParkedArgs),
+    /// Delete a commit that a forced majority has parked
+    Discard(parked::ParkedArgs),
 }
 
 /// Runs the command and returns its exit code.
@@ -145,6 +150,8 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Unpin(args) => runtime::run(manage::unpin(args)),
         Command::Revert(args) => runtime::run(manage::revert(args)),
         Command::Fence(args) => runtime::run(manage::fence(args)),
+        Command::Promote(args) => runtime::run(parked::promote(args)),
+        Command::Discard(args) => runtime::run(parked::discard(args)),
         Command::Release(args) => runtime::run(manage::release(args)),
         Command::Configure(args) => runtime::run(manage::configure(args)),
         Command::Import(args) => runtime::run(safetensors::import(args)),

@@ -156,7 +156,10 @@ pub struct ForceMajorityArgs {
     /// The folder of the surviving voter, which must be stopped
     #[arg(long)]
     dir: PathBuf,
-    /// Only print where its log ends; of several survivors, force the one with the highest term, and then entry
+    /// Every other voter, by id or address; each loses its seat, and must be stopped or gone for good
+    #[arg(long, value_delimiter = ',', value_name = "VOTER,...")]
+    lost: Vec<String>,
+    /// Only print where its log ends; of several survivors, force the one with the highest numbers, in their order
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
@@ -173,14 +176,15 @@ pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
         let log =
             log.ok_or_else(|| Error::not_found(format!("{:?} has no Raft log that can be read", args.dir)))?;
         let (term, entry) = log.end.unwrap_or_default();
-        let json = json!({ "dir": dir, "term": term, "entry": entry });
-        return args.format.print(json, || format!("term {term} entry {entry}"));
+        let committed = log.certain.saturating_sub(1);
+        let json = json!({ "dir": dir, "term": term, "entry": entry, "committed": committed });
+        return args.format.print(json, || format!("term {term} entry {entry} committed {committed}"));
     }
-    reshard_node::force_majority(&args.dir)?;
+    reshard_node::force_majority(&args.dir, &args.lost)?;
     // Its numbers aren't settled until it has started, and has heard what the stores have seen.
     args.format.announce(json!({ "dir": dir }), || {
         "This voter is now the only one. Start it, then add other voters. `reshard status` then says above which number \
-         its models go on."
+         its models go on, and whether any commit is parked."
             .into()
     })
 }

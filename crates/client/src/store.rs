@@ -444,7 +444,7 @@ impl Store {
         self.session.within(timeout, || MAY_STILL_CHANGE.into(), self.session.call(&request)).await.map(drop)
     }
 
-    async fn change(&self, change: Change, timeout: Duration) -> Result<CatalogResponse> {
+    pub(crate) async fn change(&self, change: Change, timeout: Duration) -> Result<CatalogResponse> {
         let named = |request| CatalogRequest::Change { request, change: change.clone() };
         self.session.within(timeout, || MAY_STILL_CHANGE.into(), self.session.call_once(named, drop)).await
     }

@@ -39,8 +39,8 @@ use reshard_base::{Context, Error, NodeId, Result};
 use reshard_memory::Budget;
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
+use reshard_raft::{Force, Voter, VoterConfig};
 pub use reshard_raft::{LogSummary, MAX_MEMBERS as MAX_VOTERS};
-use reshard_raft::{Voter, VoterConfig};
 use reshard_session::Session;
 use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
@@ -141,11 +141,12 @@ pub enum Ending {
     NeedsRestart,
 }
 
-/// Makes the stopped voter in `dir` the only one, after a majority is lost for good.
-pub fn force_majority(dir: &Path) -> Result<()> {
+/// Makes the stopped voter in `dir` the only one. `lost` has the id or the address of each other voter.
+pub fn force_majority(dir: &Path, lost: &[String]) -> Result<()> {
     let folder = Folder::open(dir)?;
     folder.save()?;
-    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, seen::load(dir).stamp.line.era)?;
+    let era = seen::load(dir).stamp.line.era;
+    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, era, Force::Majority { lost })?;
     seen::forget_voters(dir).context(|| format!("cannot write in {dir:?}"))
 }
 

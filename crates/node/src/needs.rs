@@ -60,7 +60,7 @@ impl Needs {
             Align { publish, .. } => needs(Writer, [Subject::Group(publish.group)]),
             Receipt(receipt) => needs(Writer, [Subject::Group(receipt.publish.group)]),
             Awaited { model, .. } | Revert { model, .. } => needs(Writer, [named(model)]),
-            ReleaseSilent { model } => needs(Admin, [named(model)]),
+            ReleaseSilent { model } | Promote { model, .. } => needs(Admin, [named(model)]),
             Change { change, .. } => Self::of_change(change, access),
             Heartbeat(beat) => Self::of_heartbeat(beat, from_store),
             Readers { model } | WaitApplied { model, .. } => needs(Reader, [named(model)]),
@@ -82,7 +82,9 @@ impl Needs {
             }
             // A lower `retain` deletes versions, so a writer may set it only for models that it was given as its own.
             Configure { model, .. } if access.scope.is_limited() => needs(Role::Writer, [named(model)]),
-            Configure { model, .. } | Remove { model, .. } => needs(Role::Admin, [named(model)]),
+            Configure { model, .. } | Remove { model, .. } | Discard { model, .. } => {
+                needs(Role::Admin, [named(model)])
+            }
             Drain { .. } | DrainSpare(_) | RemoveNode(_) | Revoke(_) => {
                 needs(Role::Admin, [Subject::Cluster])
             }

@@ -18,6 +18,12 @@ pub struct PublishId {
     pub sequence: u64,
 }
 
+impl fmt::Display for PublishId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.group, self.sequence)
+    }
+}
+
 /// One extent of one publish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "(u64, u64, u32)", into = "(u64, u64, u32)")]
@@ -42,7 +48,7 @@ impl From<ExtentId> for (u64, u64, u32) {
 
 impl fmt::Display for ExtentId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "extent {} of publish {}.{}", self.index, self.publish.group, self.publish.sequence)
+        write!(formatter, "extent {} of publish {}", self.index, self.publish)
     }
 }
 

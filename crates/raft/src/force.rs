@@ -2,22 +2,32 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
 use reshard_base::{Era, Error, NodeId, Result};
 
 use crate::{
     disk::Change,
     lineage::Lineage,
-    machine::{Applied, State, apply_commands},
-    reigns::name_in,
-    storage::{Contents, Standing, afresh_changes, restart_changes},
-    types::{Batch, Entry, Id, LeaderId, LogId, Membership, Vote, sole_voter},
+    machine::{Applied, State, apply_commands, commands_in},
+    storage::{Contents, Standing, afresh_changes, forced_copy_mark, restart_changes},
+    types::{Entry, Id, LeaderId, LogId, Membership, Vote, sole_voter},
 };
 
 /// Puts a forced membership ahead of any term that the lost voters may have reached.
 const FORCED_TERM_STEP: u64 = 1 << 20;
 const DAY_US: u64 = 86_400_000_000;
+
+/// What the operator says when one voter is made the whole group.
+#[derive(Clone, Copy, Debug)]
+pub enum Force<'a> {
+    /// The group goes on without these voters.
+    Majority {
+        /// The id or the address of each other voter.
+        lost: &'a [String],
+    },
+    /// The log founds another cluster, which no node of the old one can reach.
+    Restore,
+}
 
 impl Contents {
     /// The least era that a force at this time opens: one past all that this voter knows of, `seen` among them.
@@ -32,78 +42,95 @@ impl Contents {
         }
     }
 
-    /// The changes that make `id` the only voter in `era`, with its whole log. `state` must be blank.
+    /// The changes that make `id` the only voter in `era`. `state` must be blank.
     ///
-    /// They leave a snapshot and no entries before it, so every later voter gets what [`crate::Machine::note_lost_commands`] did.
-    pub fn force(&self, state: &dyn State, id: Id, era: Era) -> Result<Vec<Change>> {
+    /// They leave a snapshot and no entries, so every later voter gets what [`crate::Machine::note_force`] did.
+    pub fn force(&self, state: &dyn State, id: Id, era: Era, force: Force) -> Result<Vec<Change>> {
         let (membership, whole) = (self.membership(), state.blank());
         self.replay(&*whole)?;
+        let is_restore = matches!(force, Force::Restore);
+        let mut written_off = BTreeSet::from_iter(membership.nodes().map(|(_, address)| address.clone()));
         // A voter that was alone already is forced because nobody is left to vouch for it.
-        let written_off = match sole_voter(&membership) == Some(id) {
-            true => {
-                let addresses = whole.witnesses().into_values().chain(self.standing.written_off.clone());
-                Vec::from_iter(BTreeSet::from_iter(addresses))
-            }
-            false => membership.nodes().map(|(_, address)| address.clone()).collect(),
-        };
-        self.force_with(state, id, Era { number: era.number.max(whole.reach() + 1), ..era }, written_off)
-    }
-
-    /// [`Self::force`], in exactly this era and with these addresses given up on.
-    pub fn force_with(
-        &self,
-        state: &dyn State,
-        id: Id,
-        era: Era,
-        written_off: Vec<String>,
-    ) -> Result<Vec<Change>> {
-        let Some(address) = self.membership().get_node(&id).cloned() else {
-            return Err(Error::invalid(format!("its log doesn't list {} as a member", NodeId(id))));
-        };
-        let term = self.vote.map_or(0, |vote| vote.leader_id.term) + FORCED_TERM_STEP;
-        let log_id = LogId::new(LeaderId { term, node_id: id }, self.entry_count());
-        let alone = EntryPayload::Membership(Membership::from(BTreeMap::from([(id, address)])));
-
-        // The lost voters may have committed other entries in place of the last ones here. So those come after the
-        // leap, where they can't give a lost name to something else. They stay entries, since it may leap again.
-        let certain = self.certain_count(id);
-        let mut applied = Applied::restore(state, self.snapshot.as_ref())?;
-        apply_all(state, &mut applied, self.past_snapshot().filter(|entry| entry.log_id.index < certain))?;
-        let rest = Vec::from_iter(self.past_snapshot().filter(|entry| entry.log_id.index >= certain));
-        let doubtful = rest[apply_proven(state, &mut applied, &rest)?..].iter().copied();
-        let rewrite = |(index, batch)| Entry {
-            log_id: LogId { index, ..log_id },
-            payload: EntryPayload::Normal(batch),
-        };
-        let entries =
-            Vec::from_iter((log_id.index + 1..).zip(carry_over(state, era, doubtful)?).map(rewrite));
-        state.note_lost_commands(era);
-
-        // The era keeps the lost voters' logs out. Without those they may join again.
-        let retired = applied.retired.clone();
-        applied.note(Entry { log_id, payload: alone });
-        applied.retired = retired;
-
-        let mut changes = afresh_changes(&Standing { lineage: Lineage::of(era), rival: None, written_off });
-        changes.extend(restart_changes(
-            &Vote::new_committed(term, id),
-            &applied.snapshot(state.freeze()()),
-            log_id,
-            &entries,
-        ));
+        if is_restore || sole_voter(&membership) == Some(id) {
+            written_off.extend(whole.witnesses().into_values().chain(self.standing.written_off.clone()));
+        }
+        let era = Era { number: era.number.max(whole.reach() + 1), ..era };
+        let applied = self.leap(state, id, era)?;
+        match force {
+            Force::Majority { lost } => self.check_named(id, lost)?,
+            Force::Restore => state.note_restore(),
+        }
+        let mut changes = sole_voter_changes(state, &applied, era, Vec::from_iter(written_off));
+        changes.extend((!is_restore && (self.is_copy || self.awaits_an_original())).then(forced_copy_mark));
         Ok(changes)
     }
 
-    /// How many entries are surely the same in every log that has committed as many.
-    fn certain_count(&self, id: Id) -> u64 {
-        let is_alone = sole_voter(&self.membership()) == Some(id);
-        if self.standing.lineage.is_newly_forced() {
-            // Its entries are those that the last force had its doubts about.
-            return 0;
+    /// The changes that move a force which has not led yet to a higher `era`.
+    pub fn force_higher(&self, state: &dyn State, id: Id, era: Era) -> Result<Vec<Change>> {
+        let applied = self.leap(state, id, era)?;
+        let mut changes = sole_voter_changes(state, &applied, era, self.standing.written_off.clone());
+        changes.extend(self.awaits_an_original().then(forced_copy_mark));
+        Ok(changes)
+    }
+
+    /// Whether it was forced on a copy, and has yet to reach a node whose folder is none.
+    pub fn awaits_an_original(&self) -> bool {
+        self.was_forced_on_a_copy && self.standing.lineage.is_newly_forced()
+    }
+
+    /// Refuses unless `lost` names every other voter. It may name more, since this log may be behind.
+    fn check_named(&self, id: Id, lost: &[String]) -> Result<()> {
+        let membership = self.membership();
+        let address = |voter: Id| membership.get_node(&voter).cloned().unwrap_or_default();
+        let is_named =
+            |voter: Id| lost.contains(&NodeId(voter).to_string()) || lost.contains(&address(voter));
+        if is_named(id) && !self.is_copy && !self.awaits_an_original() {
+            return Err(Error::invalid(format!(
+                "--lost names voter {} at {}, whose own folder this is",
+                NodeId(id),
+                address(id)
+            )));
         }
-        match self.progress {
-            Some(progress) if !is_alone => progress.committed.next_index(),
-            _ => self.entry_count(),
+        let others = Vec::from_iter(membership.voter_ids().filter(|voter| *voter != id));
+        if others.iter().copied().all(is_named) {
+            return Ok(());
+        }
+        let all = BTreeSet::from_iter(others.into_iter().map(address));
+        Err(Error::invalid(format!(
+            "every other voter loses its seat, and commits that only they have are lost. If each of them is gone for \
+             good or stopped, say so with `--lost {}`",
+            Vec::from_iter(all).join(",")
+        )))
+    }
+
+    /// Brings the blank `state` into `era`, with `id` as the only voter.
+    fn leap(&self, state: &dyn State, id: Id, era: Era) -> Result<Applied> {
+        let Some(address) = self.membership().get_node(&id).cloned() else {
+            return Err(Error::invalid(format!("its log doesn't list {} as a member", NodeId(id))));
+        };
+        // The lost voters may have committed other entries in place of the last ones here.
+        let certain = self.certain_count(id);
+        let mut applied = Applied::restore(state, self.snapshot.as_ref())?;
+        apply_all(state, &mut applied, self.past_snapshot().filter(|entry| entry.log_id.index < certain))?;
+        let in_doubt = self.past_snapshot().filter(|entry| entry.log_id.index >= certain);
+        state.note_force(era, &Vec::from_iter(in_doubt.flat_map(commands_in)))?;
+
+        let term = self.vote.map_or(0, |vote| vote.leader_id.term) + FORCED_TERM_STEP;
+        let log_id = LogId::new(LeaderId { term, node_id: id }, self.entry_count());
+        let alone = EntryPayload::Membership(Membership::from(BTreeMap::from([(id, address)])));
+        // The era keeps the lost voters' logs out. Without those they may join again.
+        let retired = applied.retired.clone();
+        applied.note(Entry { log_id, payload: alone });
+        Ok(Applied { retired, ..applied })
+    }
+
+    /// How many entries are surely the same in every log that has committed as many.
+    pub fn certain_count(&self, id: Id) -> u64 {
+        let noted = self.progress.and_then(|progress| progress.committed).next_index();
+        // A force of release 0.4 left its commands in doubt as entries, until its voter led.
+        match sole_voter(&self.membership()) == Some(id) && !self.standing.lineage.is_newly_forced() {
+            true => self.entry_count(),
+            false => noted.max(self.proven_count()),
         }
     }
 
@@ -113,43 +140,18 @@ impl Contents {
     }
 }
 
-/// Applies the first of the `entries` that follow `state`, as far as later ones prove them committed. Returns how many.
-fn apply_proven(state: &dyn State, applied: &mut Applied, entries: &[&Entry]) -> Result<usize> {
-    let mut proven = 0;
-    for (place, entry) in entries.iter().enumerate() {
-        let EntryPayload::Normal(batch) = &entry.payload else { continue };
-        for command in batch.0.iter().filter(|command| name_in(command).is_none()) {
-            while proven < place && state.is_behind_proposer_of(command)? {
-                apply_all(state, applied, std::iter::once(entries[proven]))?;
-                proven += 1;
-            }
-        }
-    }
-    Ok(proven)
-}
-
-/// The commands of the `entries` that follow `state`, in a form that does after a force what they would have done here.
-fn carry_over<'a>(
+/// The changes that leave only a snapshot of `state`, whose last entry has made its writer the only voter.
+fn sole_voter_changes(
     state: &dyn State,
+    applied: &Applied,
     era: Era,
-    entries: impl Iterator<Item = &'a Entry>,
-) -> Result<Vec<Batch>> {
-    let (unforced, forced, saved) = (state.blank(), state.blank(), state.freeze()());
-    unforced.load(&saved)?;
-    forced.load(&saved)?;
-    forced.note_lost_commands(era);
-    let carry = |command: &Bytes| {
-        let carried = unforced.carry_over(command, &*forced)?;
-        forced.apply(&carried)?;
-        unforced.apply(command).map(|_| carried)
-    };
-    let batches = entries.filter_map(|entry| match &entry.payload {
-        EntryPayload::Normal(batch) if batch.0.iter().all(|command| name_in(command).is_none()) => {
-            Some(batch)
-        }
-        _ => None,
-    });
-    batches.map(|batch| batch.0.iter().map(carry).collect::<Result<_>>().map(Batch)).collect()
+    written_off: Vec<String>,
+) -> Vec<Change> {
+    let end = applied.last.expect("the force is an entry");
+    let vote = Vote::new_committed(end.leader_id.term, end.leader_id.node_id);
+    let mut changes = afresh_changes(&Standing { lineage: Lineage::of(era), rival: None, written_off });
+    changes.extend(restart_changes(&vote, &applied.snapshot(state.freeze()()), end));
+    changes
 }
 
 fn apply_all<'a>(

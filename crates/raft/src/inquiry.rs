@@ -148,6 +148,14 @@ impl Member {
         } else {
             named.extend(self.peers.seeds.iter().cloned());
         }
+        // This is a round of its own, so that the next begins with the way open, and misses no voter that runs.
+        let awaits_an_original = self.storage.contents().awaits_an_original();
+        if awaits_an_original && !self.reaches_an_original(&(&asked | &self.peers.callers())).await {
+            return Ok(Err(Error::conflict(
+                "a majority was forced on a copy of its folder, and no node with an original folder answers; start \
+                 one. If only copies are left, stop them and run `reshard restore`",
+            )));
+        }
         let mut accounts = self.ask_all(&asked, Duration::MAX).await;
         // This voter may be among them under another name.
         let is_own = |account: &Account| account.id == own.id;
@@ -164,6 +172,13 @@ impl Member {
         accounts.retain(|_, account| !is_own(account));
         if let Some(verdict) = self.judge_all(&accounts).or_else(|| self.judge_force(own, &accounts)) {
             return Ok(Ok(Some(verdict)));
+        }
+        if let Some(Status { id, address, .. }) = voters_before(own, &accounts).find(|voter| !voter.is_copy) {
+            return Ok(Err(Error::conflict(format!(
+                "a majority was forced without voter {}, but that answers at {address:?} with its log, which may have \
+                 later commits; stop it to let this voter lead",
+                NodeId(*id)
+            ))));
         }
         named.retain(|address| *address != own.address && !written_off.contains(address));
         named.retain(|address| own.membership.get_node(&own.id) != Some(address));
@@ -182,6 +197,15 @@ impl Member {
             ))));
         }
         Ok(Ok(None))
+    }
+
+    /// Whether another node answers that has been part of the cluster on the very folder that it has now. A node
+    /// forgets what it has seen when it is restored.
+    async fn reaches_an_original(&self, addresses: &BTreeSet<String>) -> bool {
+        self.ask_all(addresses, Duration::MAX).await.values().any(|Account { id, sighting, status }| {
+            let is_copy = status.as_ref().is_some_and(|voter| voter.is_copy);
+            *id != self.peers.id && !is_copy && sighting.stamp != Stamp::default()
+        })
     }
 
     /// Whether a force that has not led yet was needless, or must go higher.
@@ -293,18 +317,21 @@ impl Member {
                     era = era.number,
                     "a node has seen higher numbers, so the forced majority passes over them"
                 );
-                let contents = self.storage.contents();
-                contents.force_with(
-                    &*self.applier.state.blank(),
-                    self.peers.id,
-                    era,
-                    contents.standing.written_off.clone(),
-                )?
+                self.storage.contents().force_higher(&*self.applier.state.blank(), self.peers.id, era)?
             }
         };
         self.storage.replace(changes, self.peers.id).await?;
         self.applier.reload()
     }
+}
+
+/// The voters whose logs the force of the voter with `own` status would void, if that has yet to lead.
+fn voters_before<'a>(own: &'a Status, accounts: &'a Accounts) -> impl Iterator<Item = &'a Status> {
+    let voters = accounts.values().filter_map(|account| account.status.as_ref());
+    voters.filter(|voter| {
+        let could_vote = voter.last_log_id.is_some() && !voter.is_barred;
+        own.lineage.is_newly_forced() && voter.lineage.era < own.lineage.era && could_vote
+    })
 }
 
 /// The catalog that a force has not replaced yet, if enough of its voters answer to go on without the forced one.

@@ -54,6 +54,7 @@ mod types;
 mod upkeep;
 mod voter;
 
+pub use force::Force;
 pub use inquiry::OwnSighting;
 pub use machine::{Frozen, Machine, Saved};
 pub use membership::MAX_MEMBERS;

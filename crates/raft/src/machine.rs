@@ -1,7 +1,6 @@
 //! Applies the log to the caller's state machine, and takes its snapshots.
 
 use std::{
-    any::Any,
     collections::{BTreeMap, VecDeque},
     fmt::Debug,
     io,
@@ -68,20 +67,11 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
     }
 
     /// Runs when a majority is forced. Commands after this state may be lost, and yet have been answered. So may those
-    /// of any other era below `era`.
-    fn note_lost_commands(&mut self, _era: Era) {}
+    /// of any other era below `era`. The log went on with the commands `in_doubt`, which may never have been committed.
+    fn note_force(&mut self, _era: Era, _in_doubt: Vec<Self::Command>) {}
 
-    /// Whether `command` can only have been proposed from a later state than this one. Its proposer had then applied
-    /// the next entry, which is therefore committed.
-    fn is_behind_proposer_of(&self, _command: &Self::Command) -> bool {
-        false
-    }
-
-    /// Rewrites a command that would come next, so that it still takes effect after [`Self::note_lost_commands`].
-    /// `forced` is the state to which the result will be applied.
-    fn carry_over(&self, command: Self::Command, _forced: &Self) -> Self::Command {
-        command
-    }
+    /// Follows [`Self::note_force`] when the state founds a new cluster, which no client of the old one can reach.
+    fn note_restore(&mut self) {}
 
     /// An era that a forced majority must exceed, because this state uses names that belong to it.
     fn reach(&self) -> u64 {
@@ -95,13 +85,12 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
 }
 
 /// A [`Machine`] seen as bytes, which keeps its type out of the rest of this crate.
-pub(crate) trait State: Any + Send + Sync {
+pub(crate) trait State: Send + Sync {
     fn apply(&self, command: &[u8]) -> Result<Bytes>;
     fn freeze(&self) -> Frozen;
     fn load(&self, saved: &[u8]) -> Result<()>;
-    fn note_lost_commands(&self, era: Era);
-    fn is_behind_proposer_of(&self, command: &[u8]) -> Result<bool>;
-    fn carry_over(&self, command: &[u8], forced: &dyn State) -> Result<Bytes>;
+    fn note_force(&self, era: Era, in_doubt: &[&Bytes]) -> Result<()>;
+    fn note_restore(&self);
     fn reach(&self) -> u64;
     fn witnesses(&self) -> BTreeMap<NodeId, String>;
     /// Another state of the same type, to which nothing has been applied.
@@ -124,17 +113,14 @@ impl<M: Machine> State for RwLock<M> {
         Ok(())
     }
 
-    fn note_lost_commands(&self, era: Era) {
-        self.write().note_lost_commands(era);
+    fn note_force(&self, era: Era, in_doubt: &[&Bytes]) -> Result<()> {
+        let in_doubt = in_doubt.iter().map(|command| M::Command::load(command)).collect::<Result<_>>()?;
+        self.write().note_force(era, in_doubt);
+        Ok(())
     }
 
-    fn is_behind_proposer_of(&self, command: &[u8]) -> Result<bool> {
-        Ok(self.read().is_behind_proposer_of(&M::Command::load(command)?))
-    }
-
-    fn carry_over(&self, command: &[u8], forced: &dyn State) -> Result<Bytes> {
-        let forced: &Self = (forced as &dyn Any).downcast_ref().expect("a voter's states have one type");
-        Ok(self.read().carry_over(M::Command::load(command)?, &forced.read()).save().into())
+    fn note_restore(&self) {
+        self.write().note_restore();
     }
 
     fn reach(&self) -> u64 {
@@ -205,17 +191,15 @@ impl Applied {
     }
 }
 
+/// An entry's commands for the state machine.
+pub(crate) fn commands_in(entry: &Entry) -> impl Iterator<Item = &Bytes> {
+    let commands = if let EntryPayload::Normal(batch) = &entry.payload { &batch.0[..] } else { &[] };
+    commands.iter().filter(|command| name_in(command).is_none())
+}
+
 /// Applies an entry's commands, and returns their outcomes.
 pub(crate) fn apply_commands(state: &dyn State, entry: &Entry) -> Result<Vec<Bytes>> {
-    match &entry.payload {
-        EntryPayload::Normal(batch) => batch
-            .0
-            .iter()
-            .filter(|command| name_in(command).is_none())
-            .map(|command| state.apply(command))
-            .collect(),
-        _ => Ok(Vec::new()),
-    }
+    commands_in(entry).map(|command| state.apply(command)).collect()
 }
 
 #[derive(Clone)]

@@ -11,10 +11,13 @@ use std::{
 use reshard_base::{Context, Error, NodeId, Result};
 
 use crate::{
+    disk::Records,
     file::{DATABASE, Failure, Files, WATERMARK},
-    origin, progress,
+    origin,
+    progress::{self, Progress},
     storage::{Contents, owner},
     tail,
+    types::Id,
 };
 
 /// What a voter's folder holds.
@@ -35,6 +38,8 @@ pub struct LogSummary {
     pub owner: Option<NodeId>,
     /// The term and index of its last entry. Of two logs, the one with the greater end is the newer.
     pub end: Option<(u64, u64)>,
+    /// How many of its entries it knows to be committed. A force has its doubts about the rest.
+    pub certain: u64,
     /// The voters, by address.
     pub seats: BTreeMap<String, NodeId>,
     /// Whether the folder is a copy of the voter's, and has not caught up with a leader since.
@@ -54,6 +59,16 @@ impl LogSummary {
     }
 }
 
+/// The log of the stopped voter `id`, with all that its folder knows about it.
+pub(crate) fn stopped_contents(dir: &Path, files: &Files, records: Records, id: Id) -> Result<Contents> {
+    let mut contents = Contents::load(records, id)?;
+    if let Some(progress) = Progress::read(dir).filter(|read| read.line == contents.standing.lineage.tip()) {
+        contents.note_committed(progress.committed);
+    }
+    contents.is_copy = files.is_copy && contents.vote.is_some();
+    Ok(contents)
+}
+
 /// Checks the log in `dir`. An error says nothing about the log itself: the system kept it from being opened, or
 /// it has another format.
 pub fn inspect(dir: &Path) -> Result<LogState> {
@@ -64,14 +79,16 @@ pub fn inspect(dir: &Path) -> Result<LogState> {
         }
         let (files, records) = Files::load(dir)?;
         let owner = owner(&records).map_err(Failure::Damage)?;
-        let contents = Contents::load(records, owner.unwrap_or_default()).map_err(Failure::Damage)?;
+        let id = owner.unwrap_or_default();
+        let contents = stopped_contents(dir, &files, records, id).map_err(Failure::Damage)?;
         let membership = contents.membership();
         let seat = |id| Some((membership.get_node(&id)?.clone(), NodeId(id)));
         Ok(LogState::Sound(LogSummary {
             owner: owner.map(NodeId),
             end: contents.last_log_id().map(|end| (end.leader_id.term, end.index)),
             seats: membership.voter_ids().filter_map(seat).collect(),
-            is_copy: files.is_copy && contents.vote.is_some(),
+            certain: contents.certain_count(id),
+            is_copy: contents.is_copy,
         }))
     };
     match summarise() {

@@ -41,6 +41,8 @@ const SNAPSHOT_KEY: u64 = 4;
 const STANDING_KEY: u64 = 5;
 /// Present from when a voter finds that it has lost its log until it has caught up.
 const BLANK_KEY: u64 = 6;
+/// Present if the last force was made on a copy of the folder.
+const FORCED_COPY_KEY: u64 = 7;
 const FIRST_ENTRY_KEY: u64 = 16;
 
 /// Appends wait while this much is queued for the disk.
@@ -83,6 +85,7 @@ pub(crate) struct Contents {
     pub is_copy: bool,
     /// Whether the voter has lost its log, and has not caught up with a leader yet.
     pub is_blank: bool,
+    pub was_forced_on_a_copy: bool,
     owner: Option<Id>,
     pub standing: Standing,
     pub vote: Option<Vote>,
@@ -103,6 +106,7 @@ impl Contents {
             founder: records.contains_key(&FOUNDER_KEY),
             is_copy: false,
             is_blank: records.contains_key(&BLANK_KEY),
+            was_forced_on_a_copy: records.contains_key(&FORCED_COPY_KEY),
             owner: owner(&records)?,
             standing: field(&records, STANDING_KEY, "the lineage")?.unwrap_or_default(),
             vote: field(&records, VOTE_KEY, "the vote")?,
@@ -221,6 +225,11 @@ pub(crate) fn founder_mark() -> Change {
     Change::Put(FOUNDER_KEY, Vec::new())
 }
 
+/// Marks a force as one on a copy.
+pub(crate) fn forced_copy_mark() -> Change {
+    Change::Put(FORCED_COPY_KEY, Vec::new())
+}
+
 /// Removes all but the owner, and sets the standing.
 pub(crate) fn afresh_changes(standing: &Standing) -> Vec<Change> {
     vec![
@@ -234,20 +243,9 @@ fn standing_change(standing: &Standing) -> Change {
     Change::Put(STANDING_KEY, encode(standing))
 }
 
-/// Replaces the vote, the snapshot and all of the log up to `end`, where the snapshot ends. `entries` follow it.
-pub(crate) fn restart_changes(
-    vote: &Vote,
-    snapshot: &Snapshot,
-    end: LogId,
-    entries: &[Entry],
-) -> Vec<Change> {
-    let entries =
-        entries.iter().map(|entry| Change::Put(FIRST_ENTRY_KEY + entry.log_id.index, encode(entry)));
-    [vote_change(vote, None), snapshot_change(snapshot, None)]
-        .into_iter()
-        .chain(purge_changes(end))
-        .chain(entries)
-        .collect()
+/// Replaces the vote, the snapshot and all of the log up to `end`, where the snapshot ends.
+pub(crate) fn restart_changes(vote: &Vote, snapshot: &Snapshot, end: LogId) -> Vec<Change> {
+    [vote_change(vote, None), snapshot_change(snapshot, None)].into_iter().chain(purge_changes(end)).collect()
 }
 
 fn vote_change(vote: &Vote, progress: Option<Progress>) -> Change {

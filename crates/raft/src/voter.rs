@@ -16,13 +16,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::{
     Saved,
     file::{DATABASE, FileDisk, Files},
+    force::Force,
     inquiry::OwnSighting,
     machine::{Applier, Machine},
     member::Member,
     origin,
     peers::{IsAccepted, Peers},
-    progress::Progress,
-    salvage::{LogState, inspect},
+    salvage::{LogState, inspect, stopped_contents},
     storage::{Contents, Storage, founder_mark},
     tcp::{self, Tcp},
     types::{sole_voter, unavailable},
@@ -89,23 +89,18 @@ pub fn found(dir: &Path) -> Result<()> {
     Files::open(dir)?.0.commit([founder_mark()])
 }
 
-/// Makes the stopped voter `id` the only one, with its whole log. Commands that only the lost voters
-/// had are gone, and those voters can come back only without their logs. `seen` is the last era that its node knows.
-pub fn force_majority<M: Machine>(dir: &Path, id: NodeId, seen: Era) -> Result<()> {
+/// Makes the stopped voter `id` the only one. Commands that only the lost voters had are gone, and those voters can come
+/// back only without their logs. `seen` is the last era that its node knows.
+pub fn force_majority<M: Machine>(dir: &Path, id: NodeId, seen: Era, how: Force) -> Result<()> {
     if !dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? {
         return Err(Error::not_found(format!("{dir:?} has no Raft log")));
     }
     let (mut files, records) = Files::open(dir)?;
     let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    let force = |mut contents: Contents| {
-        if let Some(progress) =
-            Progress::read(dir).filter(|read| read.line == contents.standing.lineage.tip())
-        {
-            contents.note_committed(progress.committed);
-        }
-        contents.force(&RwLock::new(M::default()), id.0, contents.next_era(seen, now_us))
+    let force = |contents: Contents| {
+        contents.force(&RwLock::new(M::default()), id.0, contents.next_era(seen, now_us), how)
     };
-    let changes = Contents::load(records, id.0).and_then(force);
+    let changes = stopped_contents(dir, &files, records, id.0).and_then(force);
     files.commit(changes.context(|| format!("cannot force a majority in {dir:?}"))?)?;
     if files.is_copy {
         origin::renew(dir).context(|| format!("cannot write in {dir:?}"))?;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use reshard_base::{Era, ErrorKind, NodeId, Sighting, checksum, random_u64};
 use reshard_net::{Address, Endpoint, Lane, Listener, Role, Url};
-use reshard_raft::{Leadership, Machine, Voter, VoterConfig, force_majority, found};
+use reshard_raft::{Force, Leadership, Machine, Voter, VoterConfig, force_majority, found};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::{sync::watch, task::JoinSet, time::Instant};
@@ -244,15 +244,17 @@ async fn a_forced_majority_keeps_the_log_and_grows_again() {
     cluster.propose("a").await;
     cluster.expect_everywhere(&["a"]).await;
     let Host { dir, id, .. } = &cluster.hosts[1];
-    assert_eq!(force_majority::<Sums>(dir, *id, Era::default()).unwrap_err().kind, ErrorKind::Conflict);
+    let lost = [0, 2].map(|host| cluster.hosts[host].address.clone());
+    let how = Force::Majority { lost: &lost };
+    assert_eq!(force_majority::<Sums>(dir, *id, Era::default(), how).unwrap_err().kind, ErrorKind::Conflict);
     for host in 0..3 {
         cluster.stop(host).await;
     }
     assert_eq!(
-        force_majority::<Sums>(dir, NodeId(7), Era::default()).unwrap_err().kind,
+        force_majority::<Sums>(dir, NodeId(7), Era::default(), how).unwrap_err().kind,
         ErrorKind::InvalidArgument
     );
-    force_majority::<Sums>(dir, *id, Era::default()).unwrap();
+    force_majority::<Sums>(dir, *id, Era::default(), how).unwrap();
     cluster.start(1).await;
     assert_eq!(cluster.propose("b").await, 2);
     for host in [0, 2] {
@@ -272,7 +274,8 @@ async fn folders_are_checked() {
     assert_eq!(found(&cluster.hosts[0].dir).unwrap_err().kind, ErrorKind::Conflict);
     let stranger = start(VoterConfig { id: NodeId(7), ..cluster.config(0) }).await;
     assert!(stranger.message.contains("belongs to voter"), "{stranger}");
-    let nowhere = force_majority::<Sums>(&cluster.root.path().join("none"), NodeId(7), Era::default());
+    let how = Force::Majority { lost: &[] };
+    let nowhere = force_majority::<Sums>(&cluster.root.path().join("none"), NodeId(7), Era::default(), how);
     assert_eq!(nowhere.unwrap_err().kind, ErrorKind::NotFound);
 }
 

@@ -8,7 +8,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import Remote, publish, until, within
+from .rig import Remote, publish, until
 from .test_copied_folders import copy, give_own_url
 
 
@@ -49,7 +49,6 @@ def test_copies_out_of_reach_give_no_number_that_the_originals_give(make_cluster
     assert client(f"{writer}.publish().wait(timeout=30)") != str(number)
 
 
-@known_bug("forced-copy-stops-a-cluster-with-a-voter-down")
 def test_a_forced_copy_within_reach_does_not_stop_two_of_three_voters(make_cluster):
     cluster = make_cluster(["voter"] * 3 + ["bare"]).up()
     real, spare = cluster.hosts[:3], cluster.hosts[3:]
@@ -57,10 +56,11 @@ def test_a_forced_copy_within_reach_does_not_stop_two_of_three_voters(make_clust
     copy(real[0], spare[0])
     cluster.up(real[:1])
     heal = cluster.cut(spare, real)
-    assert cluster.offline("force-majority", "--dir", spare[0].folder).returncode == 0
-    client = start_apart(cluster, spare)
-    until(lambda: client("connect().latest('m', timeout=30)") == "1", "the copy to lead")
+    cluster.force(spare[0])
+    start_apart(cluster, spare)
+    until(lambda: "no node with an original folder" in spare[0].log.read_text(), "the copy to wait")
     real[0].stop()
     until(lambda: answers(cluster.url, 5), "the two real voters to go on")
     heal()
-    assert not within(25, lambda: not answers(cluster.url, 10)), "the real catalog has stopped"
+    until(lambda: "still had one" in spare[0].log.read_text(), "the copy to give way")
+    assert publish(cluster.connect(), "m", 8) == 2

@@ -73,7 +73,7 @@ def test_a_force_on_a_backup_is_void_while_the_cluster_has_a_majority(make_clust
     assert publish(store, "m", 7, pin="keep") == 1
     shutil.rmtree(host.folder)
     backup.folder.rename(host.folder)
-    assert cluster.offline("force-majority", "--dir", host.folder).returncode == 0
+    cluster.force(host)
     host.start()
     until(lambda: "still had one" in host.log.read_text(), "the refusal")
 
@@ -100,7 +100,7 @@ def test_the_only_voter_leaves_its_damaged_log_although_its_url_lists_others(mak
     survivor = cluster.hosts[0]
     for host in cluster.of("catalog"):
         host.stop()
-    assert cluster.offline("force-majority", "--dir", survivor.folder).returncode == 0
+    cluster.force(survivor)
     cluster.up([survivor])
     survivor.stop(signal.SIGTERM)
     with (survivor.folder / "catalog/log.redb").open("r+b") as log:

@@ -69,7 +69,7 @@ def test_a_backup_that_is_written_over_the_folders_waits_for_a_force(make_cluste
     for host in voters[1:]:
         shutil.rmtree(host.folder / "catalog")
         host.format()
-    assert cluster.offline("force-majority", "--dir", voters[0].folder).returncode == 0
+    cluster.force(voters[0])
     assert publish(cluster.up(voters).connect(), "m", 9) == first_of_era(cluster, 1)
 
 
@@ -94,7 +94,7 @@ def restore_and_force(cluster, *, keeps_seen: bool, witness=None) -> None:
         host.format()
     if witness:
         shutil.copy(witness.folder / "seen", newest.folder)
-    assert cluster.offline("force-majority", "--dir", newest.folder).returncode == 0
+    cluster.force(newest)
     cluster.up([*others, newest])
 
 
@@ -279,14 +279,14 @@ def test_a_force_whose_clock_is_behind_an_earlier_one_is_told_to_force_again(mak
         host.stop(signal.SIGTERM)
     # Forcing the second one first gives it the earlier time, as a clock that is behind would.
     for host in second, first:
-        assert cluster.offline("force-majority", "--dir", host.folder).returncode == 0
+        cluster.force(host)
     assert publish(cluster.up([first]).connect(), "m", 8) == first_of_era(cluster, 1)
     first.stop()
     second.start()
     until(lambda: "can't go on" in second.log.read_text().rpartition("the node has started")[2], "a refusal")
     assert "run `reshard force-majority` again" in second.log.read_text()
     second.stop(signal.SIGTERM)
-    assert cluster.offline("force-majority", "--dir", second.folder).returncode == 0
+    cluster.force(second)
     assert publish(cluster.up([second]).connect(), "m", 9) == first_of_era(cluster, 2)
 
 

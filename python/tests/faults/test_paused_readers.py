@@ -57,7 +57,7 @@ def test_a_wait_does_not_pass_over_a_paused_reader_that_a_forced_voter_never_kne
     paused.process.send_signal(signal.SIGSTOP)
     for voter in voters:
         voter.stop()
-    assert cluster.offline("force-majority", "--dir", survivor.folder).returncode == 0
+    cluster.force(survivor)
     store = cluster.up([survivor]).connect()
     version = publish(store, "m", 8)
     running = store.reader("m", [reshard.Shard("w", np.zeros(1024, np.int32))], name="running")

@@ -4,7 +4,6 @@ import ctypes
 import json
 import shutil
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,7 +12,7 @@ import pytest
 
 import reshard
 
-from .rig import COMMAND, PATIENCE, Remote, publish, until
+from .rig import PATIENCE, Remote, publish, until
 
 
 def issue(cluster, role, name):
@@ -149,7 +148,7 @@ def test_a_store_that_heard_of_a_revocation_as_a_stager_brings_it_back_after_a_f
     for node in [*lost, host]:
         node.stop()
 
-    subprocess.run([*COMMAND, "force-majority", "--dir", survivor.folder], check=True)
+    cluster.force(survivor)
     survivor.start()
     host.start()
     until(lambda: cluster.status().get("revoked"), "the catalog to list it")
@@ -169,7 +168,7 @@ def test_a_forced_majority_takes_the_revocations_that_any_store_knows(make_clust
         voter.stop()
     assert not saved(survivor)
 
-    subprocess.run([*COMMAND, "force-majority", "--dir", survivor.folder], check=True)
+    cluster.force(survivor)
     survivor.start()
     until(lambda: cluster.status().get("revoked"), "the catalog to list it")
     with pytest.raises(reshard.Denied):
@@ -189,7 +188,7 @@ def test_a_store_that_led_a_revocation_brings_it_back_after_a_force_without_a_re
     heal = cluster.cut([leader])
     next(it for it in cluster.hosts if it not in (survivor, leader)).stop()
 
-    subprocess.run([*COMMAND, "force-majority", "--dir", survivor.folder], check=True)
+    cluster.force(survivor)
     survivor.start()
     assert len(until(lambda: cluster.status().get("revoked"), "the forced catalog")) == 1
     heal()
@@ -248,7 +247,7 @@ def test_a_store_cannot_have_a_credential_revoked(make_cluster, was_forced):
     voter, store = cluster.hosts
     if was_forced:
         voter.stop(signal.SIGTERM)
-        subprocess.run([*COMMAND, "force-majority", "--dir", voter.folder], check=True)
+        cluster.force(voter)
         cluster.up([voter])
     store.stop(signal.SIGTERM)
     record = store.folder / "node.json"
@@ -284,7 +283,7 @@ def test_a_store_repeats_only_what_an_administrator_has_signed(make_cluster):
     shutil.rmtree(voter.folder)
     backup.rename(voter.folder)
     voter.format("--restored")
-    subprocess.run([*COMMAND, "force-majority", "--dir", voter.folder], check=True)
+    cluster.force(voter)
     cluster.up()
     until(lambda: f"lists credential {7:016x}" in voter.log.read_text(), "the leader to refuse it")
     assert (

@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, Result};
 use reshard_client::Store;
-use reshard_proto::{ModelSummary, message::Subject};
+use reshard_proto::{ModelSummary, VersionInfo, message::Subject};
 use serde_json::{Value, json};
 
 use super::{footprint_cells, version_json};
@@ -22,7 +22,10 @@ pub async fn ls(args: LsArgs) -> Result<()> {
     match args.model {
         Some(name) => {
             let model = find_model(&store, models, &name)?;
-            args.client.format.print(model_json(&model), || versions_table(&model))
+            args.client.format.print(model_json(&model), || match model.parked.is_empty() {
+                true => versions_table(&model),
+                false => [versions_table(&model), parked_table(&model)].join("\n"),
+            })
         }
         None => args
             .client
@@ -45,7 +48,28 @@ fn model_json(model: &ModelSummary) -> Value {
         "retain": model.settings.retain,
         "durability": model.settings.durability,
         "versions": model.versions.iter().map(version_json).collect::<Value>(),
+        "parked": model.parked.iter().map(parked_json).collect::<Value>(),
     })
+}
+
+fn parked_json(parked: &VersionInfo) -> Value {
+    let mut json = version_json(parked);
+    (json["version"], json["id"]) = (Value::Null, json!(parked.publish.to_string()));
+    json
+}
+
+fn parked_table(model: &ModelSummary) -> String {
+    let rows = model.parked.iter().map(|parked| {
+        [
+            parked.publish.to_string(),
+            output::time(parked.time_ms),
+            output::size(parked.bytes),
+            output::list(parked.step),
+            parked.run.clone(),
+            output::list(&parked.pins),
+        ]
+    });
+    output::headed(["PARKED", "LOGGED", "SIZE", "STEP", "RUN", "PINS"], rows)
 }
 
 fn models_table(models: &[ModelSummary]) -> String {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Error, ErrorKind, NodeId, Result};
-use reshard_proto::{ClusterStatus, limits::MAX_CATALOG_BYTES, list_ranks};
+use reshard_proto::{ClusterStatus, ParkedStatus, limits::MAX_CATALOG_BYTES, list_ranks};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -32,6 +32,10 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     // Ids are text, as the other commands take them, since many JSON readers round large numbers.
     json["nodes"] = status.nodes.iter().map(|node| with_id(node, node.id)).collect();
     json["voters"] = status.voters.iter().map(|voter| with_id(voter, voter.id)).collect();
+    let parked = status.parked.iter();
+    json["parked"] = parked
+        .map(|it| json!({ "model": it.model, "id": it.publish.to_string(), "lost": it.is_lost }))
+        .collect();
     json["revoked"] = status.revoked.iter().copied().map(output::id).collect();
     args.client.format.print(json, || {
         let mut parts = vec![summary(&status, health, &problems), nodes_table(&status)];
@@ -74,6 +78,9 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
         fields
             .push(("numbers", format!("go on above {}, since a majority was forced", status.numbers_above)));
     }
+    fields.extend(status.parked.iter().map(|ParkedStatus { model, publish, .. }| {
+        ("parked", format!("commit {publish} of {model:?} awaits `reshard promote` or `reshard discard`"))
+    }));
     let mut extents = format!("{two} with two copies, {one} with one, {none} with none");
     if status.extents_unreported > 0 {
         extents += &format!(", {} not reported", status.extents_unreported);

@@ -44,13 +44,15 @@ fn copy_back(rig: &Rig, host: usize, backup: &PathBuf) {
 }
 
 /// Leaves no sign that the folder is a copy, as a snapshot of a whole disk does.
-fn restore_unseen(rig: &Rig, host: usize, backup: &PathBuf) {
+pub fn restore_unseen(rig: &Rig, host: usize, backup: &PathBuf) {
     copy_back(rig, host, backup);
     rig.pass_for_snapshot(host).unwrap();
 }
 
 pub fn force(rig: &Rig, host: usize) {
-    reshard_node::force_majority(&rig.data_dir(host)).unwrap();
+    let log = reshard_node::survey(&rig.data_dir(host)).unwrap().log.unwrap();
+    let lost = Vec::from_iter(log.seats.into_keys().filter(|seat| seat != rig.address(host)));
+    reshard_node::force_majority(&rig.data_dir(host), &lost).unwrap();
     rig.start(host).unwrap();
 }
 
@@ -322,7 +324,7 @@ async fn a_trainer_whose_last_commit_was_lost_is_told_to_open_again() {
     restore(&rig, 0, &backup);
     force(&rig, 0);
     let outcome = ranks[0].publish(&weights(3), None).await.wait(WAIT).await;
-    assert_error(outcome, Conflict, &["lost its last commit", "open a new writer"]);
+    assert_error(outcome, Conflict, &["forced majority", "open a new writer"]);
     let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
     assert_eq!(commit(&mut ranks, &weights(3)).await, first_of_era(&rig.store, 1).await);
 }

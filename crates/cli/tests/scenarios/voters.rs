@@ -65,7 +65,7 @@ async fn a_group_that_a_forced_majority_has_lost_never_publishes_into_a_new_one(
     rig.wipe(0).unwrap();
     fs::rename(&behind, &dir).unwrap();
     rig.format(0, reshard_kit::Source::Restored).unwrap();
-    reshard_node::force_majority(&dir).unwrap();
+    reshard_node::force_majority(&dir, &[]).unwrap();
     rig.start(0).unwrap();
     let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
     let stale = weights(2);
@@ -97,7 +97,7 @@ async fn a_revocation_reaches_nodes_that_know_one_which_a_forced_majority_has_lo
     rig.wipe(0).unwrap();
     fs::rename(&behind, &dir).unwrap();
     rig.format(0, reshard_kit::Source::Restored).unwrap();
-    reshard_node::force_majority(&dir).unwrap();
+    reshard_node::force_majority(&dir, &[]).unwrap();
     rig.start(0).unwrap();
     rig.store.revoke(later.credential_id(), WAIT).await.unwrap();
     until("the store hears of the second", async || is_refused(&later).await).await;

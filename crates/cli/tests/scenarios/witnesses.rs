@@ -16,7 +16,7 @@ use crate::{
         WAIT,
         tensors::{cut, publish, shards, sources},
     },
-    histories::{back_up, first_of_era, force, newcomer, restore},
+    histories::{back_up, first_of_era, force, newcomer, restore_unseen},
     rig::*,
 };
 
@@ -38,7 +38,8 @@ async fn lose_a_model(stores: usize) -> Rig {
         rig.kill(host);
         _ = fs::remove_file(rig.data_dir(host).join("seen"));
     }
-    restore(&rig, 0, &backup);
+    // A forced copy would wait for a store that remembers the catalog.
+    restore_unseen(&rig, 0, &backup);
     force(&rig, 0);
     rig
 }

@@ -65,7 +65,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
     match request {
         Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
         Names | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
-        Revocations { .. } | Revoke { .. } => Gets::Refusal,
+        Revocations { .. } | Revoke { .. } | Promote { .. } => Gets::Refusal,
         Report(_) | Readers { .. } | WaitApplied { .. } => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
@@ -144,6 +144,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         ChangesMade,
         Status,
         Revert { request: 1.into(), model: model(), selector: selector() },
+        Promote { request: 1.into(), model: model(), publish },
         Timeline { detail: Some(publish) },
         Answer(answer),
         Vet { scope: Scope::ALL, subject: Subject::Group(group) },
@@ -186,6 +187,7 @@ fn changes(store: NodeId) -> [Change; 11] {
         Change::Fence { model: model() },
         Change::RemoveNode(store),
         Change::Revoke(1),
+        Change::Discard { model: model(), publish: PublishId::default() },
         Change::MovePin { model: model(), version: 1, name: name() },
     ]
 }

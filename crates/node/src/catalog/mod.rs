@@ -63,16 +63,12 @@ impl Machine for Replicated {
         Box::new(move || catalog.to_stored())
     }
 
-    fn note_lost_commands(&mut self, era: Era) {
-        self.0.skip_lost_names(era);
+    fn note_force(&mut self, era: Era, in_doubt: Vec<Logged>) {
+        self.0.force(era, in_doubt.into_iter().map(|Logged(command)| command));
     }
 
-    fn is_behind_proposer_of(&self, Logged(command): &Logged) -> bool {
-        self.0.is_behind_proposer_of(command)
-    }
-
-    fn carry_over(&self, Logged(command): Logged, forced: &Self) -> Logged {
-        Logged(self.0.carry_over(command, &forced.0))
+    fn note_restore(&mut self) {
+        self.0.forget_clients();
     }
 
     fn reach(&self) -> u64 {
@@ -301,7 +297,7 @@ impl CatalogServer {
             });
         }
         let direct = self.begins_direct_read(&request);
-        let is_revert = matches!(request, CatalogRequest::Revert { .. });
+        let is_revert = matches!(request, CatalogRequest::Revert { .. } | CatalogRequest::Promote { .. });
         let response = connection.working_at(keepalive(&request), self.answer(call, request, access)).await;
         let response = response.inspect_err(|_| self.hang_up(call))?;
         if let Ok(CatalogResponse::Elsewhere(_)) = response {

@@ -54,6 +54,8 @@ pub enum Command {
     NoteLoss,
     /// Gives a version's extents a new number as well, once for each `request` number. Its holders have confirmed them.
     Revert { request: RequestId, model: String, version: u64, time_ms: u64 },
+    /// The same for a parked commit.
+    Promote { request: RequestId, model: String, publish: PublishId, time_ms: u64 },
     /// Records that a revert is refused, unless its `request` has an outcome already.
     Refuse { request: RequestId, reason: Error },
     /// Revokes a credential, and keeps the administrator's signature on that.
@@ -76,6 +78,8 @@ pub enum Change {
     Unpin { model: String, name: String },
     /// Removes a version, or the whole model. Held versions go when their holds do.
     Remove { model: String, version: Option<u64> },
+    /// Deletes a parked commit, with its pins.
+    Discard { model: String, publish: PublishId },
     /// Sets the settings that are given.
     Configure { model: String, retain: Option<u32>, durability: Option<Durability> },
     /// Starts or stops moving a store's extents away.

@@ -5,9 +5,11 @@
 //! fields, so the rules of [`reshard_base::wire`] apply to them. `stored` reads the formats of earlier releases.
 
 mod command;
+mod force;
 mod holds;
 mod model;
 mod numbering;
+mod parked;
 mod pins;
 mod requests;
 mod reverts;
@@ -26,8 +28,9 @@ pub use holds::Hold;
 pub use model::{Model, Version};
 pub use numbering::BAND;
 use numbering::Numbering;
+pub use parked::Parked;
 pub use requests::{RequestId, forgotten_request};
-use reshard_base::{Era, Error, Hash, NodeId, Result, Scope};
+use reshard_base::{Error, Hash, NodeId, Result, Scope};
 pub(crate) use scopes::no_layout;
 use serde::{Deserialize, Serialize};
 pub use size::check_size;
@@ -36,7 +39,7 @@ use crate::{
     ExtentId, FeatureLevel, HoldId, Holders, Manifest, ManifestEntry, ManifestStore, Place, Placed,
     PublishId, Selector,
     launch::{LaunchId, Members},
-    limits::{MAX_VERSION, check_name, check_pin},
+    limits::{check_name, check_pin},
     message::Resolved,
 };
 
@@ -97,6 +100,9 @@ pub struct Catalog {
     pub revoked: BTreeSet<u64>,
     /// The administrators' signatures on those. A revocation from before release 0.4 has none.
     pub warrants: Warrants,
+    /// The commits that a forced majority had doubts about.
+    #[serde(default)]
+    pub parked: BTreeMap<PublishId, Parked>,
     /// By publish, the model and the number of the oldest version that has its extents.
     published: BTreeMap<PublishId, (String, u64)>,
     last_group: u64,
@@ -142,6 +148,9 @@ impl Catalog {
             Command::Revert { request, model, version, time_ms } => {
                 return self.revert(request, &model, version, time_ms);
             }
+            Command::Promote { request, model, publish, time_ms } => {
+                return self.promote(request, &model, publish, time_ms);
+            }
             Command::Refuse { request, reason } => return self.once(request, |_| Err(reason)),
             Command::Revoke { credential, warrant } => {
                 self.revoke(credential);
@@ -151,63 +160,9 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
-    /// Passes over the group ids and the version numbers that lost voters, or any era before `era`, may have given out.
-    ///
-    /// If a group's id were given out again, the lost group's ranks, which may still run, would publish into the new
-    /// group.
-    pub fn skip_lost_names(&mut self, era: Era) {
-        // The ids start as far into their share as the numbers do, which is about four ids a second.
-        let head_start = numbering::head_start(era) / (BAND / GROUPS_PER_ERA + 1);
-        let least = era.number.saturating_mul(GROUPS_PER_ERA).saturating_add(head_start);
-        self.last_group = (self.last_group + GROUPS_PER_ERA).max(least);
-        self.numbering.leap(era, &self.models);
-    }
-
     /// The number above which a forced majority has made every model go on, or 0.
     pub fn numbers_above(&self) -> u64 {
         self.numbering.common_floor()
-    }
-
-    /// Whether this commits in a group that has yet to open here. A leader proposes that only once it has applied the opening.
-    ///
-    /// The opening must come before [`Self::skip_lost_names`], since the commit's extents are stored under the group's id.
-    pub fn is_behind_proposer_of(&self, command: &Command) -> bool {
-        matches!(command, Command::Commit(commit) if commit.publish.group > self.last_group)
-    }
-
-    /// Rewrites a command that would come next, so that it still takes effect after [`Self::skip_lost_names`].
-    ///
-    /// A commit gives up the number that it asked for, which the lost voters may have given to other contents. A hold
-    /// or a change follows its version to its number in `forced`, which has skipped and then applied the commands before.
-    pub fn carry_over(&self, mut command: Command, forced: &Self) -> Command {
-        match &mut command {
-            Command::Commit(commit) => {
-                if let Ok(group) = self.group(commit.publish.group) {
-                    let free = self.next_number(&group.sealed.model)..=MAX_VERSION;
-                    commit.options.version.take_if(|number| free.contains(number));
-                }
-            }
-            Command::Revert { model, version, .. }
-            | Command::Hold { model, selector: Selector::Number(version), .. }
-            | Command::Change {
-                change:
-                    Change::Pin { model, version, .. }
-                    | Change::MovePin { model, version, .. }
-                    | Change::Remove { model, version: Some(version) },
-                ..
-            } => *version = self.number_in(forced, model, *version).unwrap_or(*version),
-            _ => {}
-        }
-        command
-    }
-
-    /// The number that the same commit or revert has in `other`.
-    fn number_in(&self, other: &Self, model: &str, number: u64) -> Option<u64> {
-        let identity =
-            |Version { info, .. }: &Version| (info.publish, info.time_ms, info.reverted_to.is_some());
-        let wanted = identity(self.models.get(model)?.versions.get(&number)?);
-        let mut from_it_on = other.models.get(model)?.versions.range(number..);
-        from_it_on.find(|(_, version)| identity(version) == wanted).map(|(number, _)| *number)
     }
 
     /// Whether release 0.3 has forced a majority, and new models don't leap until a [`Command::NoteLoss`].
@@ -240,8 +195,18 @@ impl Catalog {
         self.published.get(&publish)
     }
 
-    /// That version.
+    /// That version, or else the parked commit of that publish.
     pub fn version_of(&self, publish: PublishId) -> Option<&Version> {
+        self.numbered(publish).or_else(|| Some(&self.parked.get(&publish)?.version))
+    }
+
+    /// The model of [`Self::version_of`].
+    pub fn model_of(&self, publish: PublishId) -> Option<&str> {
+        let numbered = self.name_of(publish).map(|(model, _)| model.as_str());
+        numbered.or_else(|| Some(&self.parked.get(&publish)?.model))
+    }
+
+    fn numbered(&self, publish: PublishId) -> Option<&Version> {
         let (model, number) = self.name_of(publish)?;
         self.models.get(model)?.versions.get(number)
     }
@@ -252,6 +217,7 @@ impl Catalog {
         let may_commit = |group: &Group| group.ended.is_none() && publish.sequence >= group.committed;
         publish.group <= self.last_group
             && !self.published.contains_key(&publish)
+            && !self.parked.contains_key(&publish)
             && !self.groups.get(&publish.group).is_some_and(may_commit)
     }
 
@@ -290,18 +256,24 @@ impl Catalog {
         self.stores.get(&id).map(|store| store.address.clone()).unwrap_or_default()
     }
 
-    /// Every extent of every version.
+    /// Every extent of every version and parked commit.
     pub fn extents(&self) -> impl Iterator<Item = (ExtentId, &Placed)> {
         self.extents_in(&Scope::ALL)
     }
 
     /// Every extent of the scope's models.
     pub fn extents_in(&self, scope: &Scope) -> impl Iterator<Item = (ExtentId, &Placed)> {
-        let models = self.models.iter().filter(|(name, _)| scope.has(name));
-        models.flat_map(|(_, model)| model.versions.values()).flat_map(|version| {
+        self.kept_in(scope).flat_map(|version| {
             let publish = version.info.publish;
             (0..).zip(&*version.extents).map(move |(index, placed)| (ExtentId { publish, index }, placed))
         })
+    }
+
+    /// The versions of the scope's models, each model's oldest first, and then their parked commits.
+    fn kept_in(&self, scope: &Scope) -> impl DoubleEndedIterator<Item = &Version> {
+        let models = self.models.iter().filter(|(name, _)| scope.has(name));
+        let parked = self.parked.values().filter(|parked| scope.has(&parked.model));
+        models.flat_map(|(_, model)| model.versions.values()).chain(parked.map(|parked| &parked.version))
     }
 
     /// Whether these are two or more registered stores, each on a host of its own.
@@ -441,7 +413,7 @@ impl Catalog {
 
     /// The version that a publish became, `None` if it is the next to commit, or why it never will.
     pub fn outcome(&self, publish: PublishId) -> Result<Option<u64>> {
-        if let Some(version) = self.version_of(publish) {
+        if let Some(version) = self.numbered(publish) {
             return Ok(version.info.reverted_to.or(Some(version.info.number)));
         }
         let group = self.group(publish.group)?;
@@ -477,10 +449,11 @@ impl Catalog {
         if !self.can_move(holders, from, to) && !self.are_apart(holders.replaced(from, to)) {
             return Err(stale());
         }
-        let (name, oldest) = &self.published[&extent.publish];
-        for version in
-            self.models.get_mut(name).expect("looked up above").versions_of(extent.publish, *oldest)
-        {
+        let numbered = self.published.get(&extent.publish).map(|(name, oldest)| {
+            self.models.get_mut(name).expect("models stay").versions_of(extent.publish, *oldest)
+        });
+        let parked = self.parked.get_mut(&extent.publish).map(|parked| &mut parked.version);
+        for version in numbered.into_iter().flatten().chain(parked) {
             Arc::make_mut(&mut version.extents)[extent.index as usize].holders = holders.replaced(from, to);
         }
         Ok(())
@@ -497,7 +470,9 @@ impl Catalog {
                 self.edit(&model, |model| model.move_pin(version, name))?;
             }
             Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name).map(Some))?,
+            Change::Discard { model, publish } => self.discard(&model, publish)?,
             Change::Remove { model, version } => {
+                version.map_or_else(|| self.check_none_parked(&model), |_| Ok(()))?;
                 self.edit(&model, |model| model.remove(version))?;
                 for group in self.open_groups(&model).into_iter().filter(|_| version.is_none()) {
                     self.end_group(group, Error::conflict(format!("model {model:?} was removed")));

@@ -96,13 +96,14 @@ impl Model {
         self.pins.get(pin).filter(|number| *number != from)
     }
 
-    /// The model as `ls` shows it.
-    pub fn summary(&self) -> ModelSummary {
+    /// The model as `ls` shows it, with its `parked` commits.
+    pub fn summary(&self, parked: Vec<VersionInfo>) -> ModelSummary {
         ModelSummary {
             name: self.name.clone(),
             latest: (self.latest > 0).then_some(self.latest),
             settings: self.settings,
             versions: self.visible().map(|version| self.info_without_meta(version)).collect(),
+            parked,
         }
     }
 
@@ -170,17 +171,19 @@ impl Model {
         Ok(number)
     }
 
-    /// Makes the next version from the extents of an earlier one, which exists.
-    pub(super) fn revert(&mut self, old: u64, number: u64, time_ms: u64) -> Result<()> {
-        let old = &self.versions[&old];
+    /// Makes the next version from the extents of an earlier one, or of a parked commit.
+    pub(super) fn revert(&mut self, old: &Version, number: u64, time_ms: u64) -> Result<()> {
         if number > MAX_VERSION {
             return Err(Error::conflict(format!("model {:?} has used up its version numbers", self.name)));
         }
-        let reverted_to = old.info.reverted_to.or(Some(old.info.number));
+        // A parked commit has no number, so this version is the first with its contents.
+        let first = if old.info.number == 0 { number } else { old.info.number };
+        let (reverted_to, pins) = (old.info.reverted_to.or(Some(first)), Vec::new());
         // It adds nothing to the disks, and nobody has compared it with the version before.
         let footprint =
             old.info.footprint.map(|old| Footprint { elements: old.elements, ..Default::default() });
-        let info = VersionInfo { number, time_ms, reverted_to, footprint, ..VersionInfo::clone(&old.info) };
+        let info =
+            VersionInfo { number, time_ms, reverted_to, footprint, pins, ..VersionInfo::clone(&old.info) };
         self.versions.insert(
             number,
             Version { info: info.into(), extents: old.extents.clone(), holds: 0, removed: false },

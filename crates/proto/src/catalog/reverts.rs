@@ -3,17 +3,26 @@
 use reshard_base::{Error, Result};
 
 use super::{Catalog, Outcome, RequestId, Version};
-use crate::Selector;
+use crate::{PublishId, Selector};
 
 impl Catalog {
     /// The version that `selector` means, if it is as durable as the model now asks of a commit.
     pub fn revertible(&self, name: &str, selector: &Selector) -> Result<&Version> {
         let model = self.model(name)?;
-        let version = &model.versions[&model.resolve(selector)?];
-        let (number, has, asked) = (version.info.number, version.info.durability, model.settings.durability);
+        let number = model.resolve(selector)?;
+        self.if_durable(name, &model.versions[&number], &format!("version {number}"))
+    }
+
+    /// The same for a parked commit.
+    pub fn promotable(&self, name: &str, publish: PublishId) -> Result<&Version> {
+        self.if_durable(name, self.parked_commit(name, publish)?, &format!("parked commit {publish}"))
+    }
+
+    fn if_durable<'a>(&self, name: &str, version: &'a Version, what: &str) -> Result<&'a Version> {
+        let (has, asked) = (version.info.durability, self.model(name)?.settings.durability);
         if has < asked {
             return Err(Error::conflict(format!(
-                "version {number} of model {name:?} has durability \"{has}\" and the model now asks for \"{asked}\", \
+                "{what} of model {name:?} has durability \"{has}\" and the model now asks for \"{asked}\", \
                  so nothing was committed; publish its contents again, or configure \"{has}\" for the revert"
             )));
         }
@@ -27,20 +36,35 @@ impl Catalog {
         old: u64,
         time_ms: u64,
     ) -> Result<Outcome> {
-        // The leader has checked this, but versions, stores and settings can change while it asks the holders. That
-        // decides nothing: the caller asks again, and its selector may mean another version by then.
-        let is_as_confirmed = self
-            .revertible(name, &Selector::Number(old))
-            .is_ok_and(|version| version.extents.iter().all(|placed| self.are_apart(placed.holders)));
-        if !is_as_confirmed && self.outcome_of(request).is_none() {
-            return Err(Error::unavailable(format!("version {old} changed while its holders confirmed it")));
-        }
-        self.once(request, |catalog| {
-            let number = catalog.next_number(name);
-            catalog.models.get_mut(name).expect("looked up above").revert(old, number, time_ms)?;
-            catalog.numbering.note(number);
-            catalog.collect(name, catalog.models[name].last_unretained());
-            Ok(Outcome::Version(number))
+        let old = self.revertible(name, &Selector::Number(old)).cloned();
+        self.once_if_confirmed(request, old, |catalog, old| {
+            catalog.commit_again(name, &old, time_ms).map(Outcome::Version)
         })
+    }
+
+    /// The leader has checked `old`, but versions, stores and settings can change while it asks the holders. That decides
+    /// nothing: the caller asks again, and its selector may mean another version by then.
+    pub(super) fn once_if_confirmed(
+        &mut self,
+        request: RequestId,
+        old: Result<Version>,
+        commit: impl FnOnce(&mut Self, Version) -> Result<Outcome>,
+    ) -> Result<Outcome> {
+        match old.ok().filter(|old| old.extents.iter().all(|placed| self.are_apart(placed.holders))) {
+            Some(old) => self.once(request, |catalog| commit(catalog, old)),
+            None => self.outcome_of(request).unwrap_or_else(|| {
+                Err(Error::unavailable("the version changed while its holders confirmed it"))
+            }),
+        }
+    }
+
+    /// Makes the model's next version from the extents of `old`.
+    pub(super) fn commit_again(&mut self, name: &str, old: &Version, time_ms: u64) -> Result<u64> {
+        let number = self.next_number(name);
+        self.models.get_mut(name).expect("a version has a model").revert(old, number, time_ms)?;
+        self.numbering.note(number);
+        self.published.entry(old.info.publish).or_insert_with(|| (name.to_owned(), number));
+        self.collect(name, self.models[name].last_unretained());
+        Ok(number)
     }
 }

@@ -25,18 +25,18 @@ impl Catalog {
     /// The model that a group has written to. The catalog knows it while the group is recent or has a version.
     fn model_of_group(&self, group: u64) -> Result<&str> {
         let publishes = PublishId { group, sequence: 0 }..=PublishId { group, sequence: u64::MAX };
-        match self.published.range(publishes).next() {
-            Some((_, (model, _))) => Ok(model),
+        let parked = self.parked.range(publishes.clone()).next().map(|(_, parked)| &parked.model);
+        match self.published.range(publishes).next().map(|(_, (model, _))| model).or(parked) {
+            Some(model) => Ok(model),
             None => Ok(&self.group(group)?.sealed.model),
         }
     }
 
-    /// Whether a version or an open group of one of the scope's models has the layout.
+    /// Whether a version, a parked commit or an open group of one of the scope's models has the layout.
     pub(super) fn uses_layout(&self, scope: &Scope, layout: Hash) -> bool {
         let mut open = self.groups.values().filter(|group| group.ended.is_none());
-        let models = self.models.iter().filter(|(name, _)| scope.has(name));
         open.any(|group| group.sealed.layout == layout && scope.has(&group.sealed.model))
-            || models.flat_map(|(_, model)| model.versions.values().rev()).any(|it| it.info.layout == layout)
+            || self.kept_in(scope).rev().any(|it| it.info.layout == layout)
     }
 }
 

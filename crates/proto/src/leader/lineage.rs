@@ -22,7 +22,7 @@ pub(super) struct Chain<'a> {
 impl<'a> Chain<'a> {
     /// `None` if the extent's version is gone.
     pub fn of(catalog: &'a Catalog, extent: ExtentId) -> Option<Self> {
-        let (model, _) = catalog.name_of(extent.publish)?;
+        let model = catalog.model_of(extent.publish)?;
         Some(Self { index: extent.index, layout: catalog.version_of(extent.publish)?.info.layout, model })
     }
 }

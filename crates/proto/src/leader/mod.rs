@@ -299,7 +299,11 @@ impl State {
                 self.watchers.watch_pin(step, call, model, pin, from);
             }
             Revert { request, model, selector } => {
-                let wish = reverting::Wish { request, model, selector };
+                let wish = reverting::Wish { request, model, goal: reverting::Goal::Version(selector) };
+                self.reverts.begin(step, &self.nodes, &self.repair, call, wish);
+            }
+            Promote { request, model, publish } => {
+                let wish = reverting::Wish { request, model, goal: reverting::Goal::Parked(publish) };
                 self.reverts.begin(step, &self.nodes, &self.repair, call, wish);
             }
             Upcoming { model } => {
@@ -402,7 +406,9 @@ impl State {
             Info { model, selector } => {
                 CatalogResponse::Resolved(catalog.describe(model, catalog.model(model)?.resolve(selector)?)?)
             }
-            Models => CatalogResponse::Models(models.map(|(_, model)| model.summary()).collect()),
+            Models => CatalogResponse::Models(
+                models.map(|(name, model)| model.summary(catalog.parked_in(name))).collect(),
+            ),
             Names => CatalogResponse::Names(models.map(|(name, _)| name.clone()).collect()),
             Fleets => self.fleets.summaries(step, scope),
             IsLost(extent) => CatalogResponse::Lost(self.repair.is_beyond_repair(step, &self.nodes, *extent)),

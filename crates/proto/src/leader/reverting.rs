@@ -6,13 +6,13 @@
 //! A refusal goes through the log like a commit. So a deposed leader gives none, and all attempts of a request get the
 //! same answer, even if an earlier one is still on its way.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use reshard_base::{Error, NodeId, Result, timing::NODE_DEAD_AFTER};
 
 use super::{Call, Pending, Step, Ticket, confirming::Confirmation, nodes::Nodes, repair::Repair, response};
 use crate::{
-    ExtentId, Placed, Selector,
+    ExtentId, Placed, PublishId, Selector,
     catalog::{Command, RequestId, Version},
     message::{CatalogResponse, Occasion},
 };
@@ -22,34 +22,60 @@ use crate::{
 pub(super) struct Wish {
     pub request: RequestId,
     pub model: String,
-    pub selector: Selector,
+    pub goal: Goal,
 }
 
-/// A revert of one version: what the wish's selector meant when the attempt began.
+/// What is to be committed again.
+#[derive(Debug)]
+pub(super) enum Goal {
+    Version(Selector),
+    Parked(PublishId),
+}
+
+/// What a goal meant when an attempt began.
+#[derive(Clone, Copy, Debug)]
+enum Source {
+    Version(u64),
+    Parked(PublishId),
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Version(number) => write!(formatter, "version {number}"),
+            Self::Parked(publish) => write!(formatter, "parked commit {publish}"),
+        }
+    }
+}
+
+/// A revert of one version, or a promotion.
 #[derive(Debug)]
 struct Attempt {
     call: Call,
     request: RequestId,
     model: String,
-    version: u64,
+    source: Source,
 }
 
 impl Attempt {
     /// Tells the caller to ask again, and why, unless no wait would bring the version back.
     fn fail(&self, step: &mut Step, nodes: &Nodes, repair: &Repair, obstacle: &str) {
-        let Self { call, request, ref model, version: number } = *self;
+        let Self { call, request, ref model, source } = *self;
         if let Some(outcome) = step.catalog.outcome_of(request) {
             return step.reply(call, outcome.map(response));
         }
-        let version = step.catalog.models.get(model).and_then(|model| model.versions.get(&number));
+        let version = match source {
+            Source::Version(number) => step.catalog.models.get(model).and_then(|it| it.versions.get(&number)),
+            Source::Parked(publish) => step.catalog.version_of(publish),
+        };
         if version.is_some_and(|version| is_lost(step, nodes, repair, version)) {
             let reason = Error::not_found(format!(
-                "version {number} of model {model:?} is lost: both copies of a part are gone or damaged beyond repair, \
+                "{source} of model {model:?} is lost: both copies of a part are gone or damaged beyond repair, \
                  so nothing was committed; revert to another version"
             ));
             return step.propose(Pending::Reply(call), Command::Refuse { request, reason });
         }
-        let awaited = format!("two copies of version {number}: {obstacle}");
+        let awaited = format!("two copies of {source}: {obstacle}");
         step.reply(call, Ok(CatalogResponse::Unconfirmed(awaited, step.catalog.changes_made())));
     }
 }
@@ -62,15 +88,21 @@ pub(super) struct Reverts {
 
 impl Reverts {
     pub fn begin(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair, call: Call, wish: Wish) {
-        let (catalog, Wish { request, model, selector }) = (step.catalog, wish);
+        let (catalog, Wish { request, model, goal }) = (step.catalog, wish);
         if let Some(outcome) = catalog.outcome_of(request) {
             return step.reply(call, outcome.map(response));
         }
-        let Version { info, extents, .. } = match catalog.revertible(&model, &selector) {
-            Ok(version) => version,
+        let found = match goal {
+            Goal::Version(selector) => {
+                catalog.revertible(&model, &selector).map(|it| (it, Source::Version(it.info.number)))
+            }
+            Goal::Parked(id) => catalog.promotable(&model, id).map(|it| (it, Source::Parked(id))),
+        };
+        let (Version { info, extents, .. }, source) = match found {
+            Ok(found) => found,
             Err(reason) => return step.propose(Pending::Reply(call), Command::Refuse { request, reason }),
         };
-        let attempt = Attempt { call, request, model, version: info.number };
+        let attempt = Attempt { call, request, model, source };
         // The other holders are spared their work while the attempt can't succeed.
         let holders = extents.iter().flat_map(|placed| placed.holders);
         if let Some(obstacle) = silent(step, nodes, holders).or_else(|| sharing_a_host(step, extents)) {
@@ -107,8 +139,11 @@ impl Reverts {
     /// Proposes the revert, or keeps the attempt until the other holders have answered.
     fn commit_if_confirmed(&mut self, step: &mut Step, attempt: Attempt, round: Confirmation) {
         if round.is_complete() {
-            let Attempt { call, request, model, version } = attempt;
-            let command = Command::Revert { request, model, version, time_ms: step.unix_ms };
+            let (Attempt { call, request, model, source }, time_ms) = (attempt, step.unix_ms);
+            let command = match source {
+                Source::Version(version) => Command::Revert { request, model, version, time_ms },
+                Source::Parked(publish) => Command::Promote { request, model, publish, time_ms },
+            };
             step.propose(Pending::Reply(call), command);
         } else {
             self.open.insert(attempt.call, (attempt, round));

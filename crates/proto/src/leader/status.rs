@@ -6,7 +6,9 @@ use reshard_base::{NodeId, Scope};
 
 use super::{State, Step};
 use crate::{
-    ClusterStatus, GroupPhase, GroupStatus, NodeStatus, PublishId, catalog::Catalog, launch::LaunchId,
+    ClusterStatus, GroupPhase, GroupStatus, NodeStatus, ParkedStatus, PublishId,
+    catalog::{Catalog, Parked},
+    launch::LaunchId,
 };
 
 /// The process of each node that has just answered a question.
@@ -31,6 +33,16 @@ impl Copies {
             models.flat_map(|(name, model)| model.versions.values().map(move |it| (name, &it.info)));
         let lost = versions.filter(|(_, info)| self.lost.contains(&info.publish));
         lost.map(|(name, info)| (name.clone(), info.number)).collect()
+    }
+
+    fn parked(&self, catalog: &Catalog, scope: &Scope) -> Vec<ParkedStatus> {
+        let inside = catalog.parked.iter().filter(|(_, parked)| scope.has(&parked.model));
+        let status = |(&publish, Parked { model, .. }): (&PublishId, &Parked)| ParkedStatus {
+            model: model.clone(),
+            publish,
+            is_lost: self.lost.contains(&publish),
+        };
+        inside.map(status).collect()
     }
 }
 
@@ -131,6 +143,7 @@ impl State {
             catalog_bytes: self.catalog_bytes.0,
             feature_level: catalog.feature_level,
             numbers_above: catalog.numbers_above(),
+            parked: copies.parked(catalog, scope),
             holds: self.holds.status(step),
             groups: self.groups(catalog).map(|(_, group)| group).collect(),
             revoked: catalog.revoked.iter().copied().collect(),

@@ -98,6 +98,8 @@ pub enum CatalogRequest {
     /// Commits a version's contents under a new number, once for each `request`. Answered with `Numbers`: that one,
     /// or with `Unconfirmed`.
     Revert { request: RequestId, model: String, selector: Selector },
+    /// The same for a parked commit.
+    Promote { request: RequestId, model: String, publish: PublishId },
     /// Answered with `Revocations`: all of them. The catalog first adds those `known` to a voter or a store, whose
     /// warrants are empty where it has none.
     Revocations { known: Warrants },

@@ -34,6 +34,10 @@ impl ClusterStatus {
         problems.extend(
             unreadable.map(|(model, number)| format!("version {number} of model {model:?} can't be read")),
         );
+        let lost = self.parked.iter().filter(|parked| parked.is_lost).take(MAX_NAMED_VERSIONS);
+        problems.extend(lost.map(|crate::ParkedStatus { model, publish, .. }| {
+            format!("parked commit {publish} of model {model:?} can't be read; `reshard discard` removes it")
+        }));
         if self.extents_unreported > 0 {
             let (count, all) = (self.extents_unreported, self.extents);
             problems.push(format!(

@@ -8,7 +8,7 @@ use crate::{ClusterStatus, NodeStats, NodeStatus, Usage};
 
 impl ClusterStatus {
     /// Leaves out other scopes' models and stagers, and the totals that they count towards. The leader has counted only
-    /// the scope's extents, and listed only its unreadable versions and refusals.
+    /// the scope's extents, and listed only its unreadable versions, parked commits and refusals.
     pub fn narrow(&mut self, scope: &Scope) {
         if !scope.is_limited() {
             return;
@@ -28,6 +28,7 @@ impl ClusterStatus {
             catalog_bytes,
             numbers_above: _,
             feature_level: _,
+            parked: _,
             holds,
             groups,
             revoked,

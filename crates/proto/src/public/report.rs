@@ -3,7 +3,7 @@
 use reshard_base::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Settings, VersionInfo, WholeRead};
+use crate::{PublishId, Settings, VersionInfo, WholeRead};
 
 /// A model and its versions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,20 @@ pub struct ModelSummary {
     pub settings: Settings,
     /// The versions that can be read, oldest first. Their `meta` is left out.
     pub versions: Vec<VersionInfo>,
+    /// The commits that a forced majority has parked, likewise. Their numbers are 0, and `publish` names them.
+    #[serde(default)]
+    pub parked: Vec<VersionInfo>,
+}
+
+/// A commit that a forced majority has parked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParkedStatus {
+    /// Its model.
+    pub model: String,
+    /// Its id.
+    pub publish: PublishId,
+    /// Whether it has an extent with no copy.
+    pub is_lost: bool,
 }
 
 /// The cluster as its leader sees it.
@@ -49,6 +63,9 @@ pub struct ClusterStatus {
     pub numbers_above: u64,
     /// What every node is known to understand.
     pub feature_level: crate::FeatureLevel,
+    /// The commits that wait for an operator to promote or discard them.
+    #[serde(default)]
+    pub parked: Vec<ParkedStatus>,
     /// Held versions.
     pub holds: Vec<HoldStatus>,
     /// Writer groups that are opening or open.

@@ -129,7 +129,8 @@ pub struct VersionInfo {
     pub step: Option<i64>,
     /// What it has changed and added. Versions from before release 0.4 have none.
     pub footprint: Option<Footprint>,
-    /// If a revert has made it, the version that was first published with its contents.
+    /// If a revert has made it, the version that was first published with its contents. For a parked commit that is the
+    /// version which its promotion made.
     pub reverted_to: Option<u64>,
     /// How safe it is.
     #[serde(default)]

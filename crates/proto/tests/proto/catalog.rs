@@ -4,10 +4,7 @@ use bytes::Bytes;
 use reshard_base::{Error, ErrorKind::*, Hash, NodeId, Result};
 use reshard_proto::{
     Durability, ExtentId, HoldId, PublishId, PublishOptions, Selector, Settings,
-    catalog::{
-        BAND, Catalog, Change, Command, Commit, GROUPS_PER_ERA, NewGroup, Outcome, RequestId,
-        forgotten_request,
-    },
+    catalog::{Catalog, Change, Command, Commit, NewGroup, Outcome, RequestId, forgotten_request},
     limits::MAX_VERSION,
 };
 
@@ -294,42 +291,6 @@ fn the_state_stays_bounded() {
     assert_eq!(size_after(2000..4000), size_after(4000..8000));
     assert_refused(subject.catalog.outcome(FIRST), Conflict, "too long ago");
     assert!(subject.catalog.is_dead(FIRST));
-}
-
-/// The first era, forced this many milliseconds into 2026.
-fn forced_after(ms: i64) -> reshard_base::Era {
-    reshard_base::Era { number: 1, forced_at_us: (1_767_225_600_000 + ms) as u64 * 1000 }
-}
-
-#[test]
-fn forces_on_one_backup_start_as_far_apart_as_their_clocks_and_stay_in_their_band() {
-    let starts = |ms| {
-        let mut catalog = Subject::with_versions(2).catalog;
-        catalog.skip_lost_names(forced_after(ms));
-        assert_eq!(catalog.next_number("unheard"), catalog.numbers_above() + 1);
-        catalog
-    };
-    let has_passed = |catalog: &Catalog, group| catalog.is_dead(PublishId { group, ..FIRST });
-    let forced = [60_000, 120_000].map(starts);
-    assert_eq!(forced.each_ref().map(Catalog::numbers_above), [BAND + 60_000, BAND + 120_000]);
-    assert_eq!(forced.each_ref().map(|it| has_passed(it, GROUPS_PER_ERA + 500)), [false, true]);
-    for catalog in [-1_767_225_600_000, -1, 1 << 50].map(starts) {
-        assert_eq!(catalog.numbers_above() / BAND, 1);
-        assert!(has_passed(&catalog, GROUPS_PER_ERA) && !has_passed(&catalog, 2 * GROUPS_PER_ERA));
-    }
-}
-
-#[test]
-fn a_commit_that_a_force_carries_over_gives_up_its_number_unless_that_was_refused() {
-    for (wanted, outcome) in [(200, Some(BAND + 1)), (2, None)] {
-        let mut catalog = Subject::with_versions(2).catalog;
-        let options = PublishOptions { version: Some(wanted), ..Default::default() };
-        let unforced = catalog.clone();
-        catalog.skip_lost_names(forced_after(0));
-        let carried = unforced.carry_over(Command::Commit(Commit { options, ..commit(1, 2) }), &catalog);
-        assert_eq!(catalog.apply(carried).ok(), outcome.map(Outcome::Version));
-        assert_eq!(catalog.next_number("unheard"), BAND + 1);
-    }
 }
 
 #[test]

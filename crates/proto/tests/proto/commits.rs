@@ -172,7 +172,7 @@ fn nothing_is_read_without_a_quorum() {
     assert_eq!(calls.map(|call| rig.reply(call).is_some()), [false; 5]);
     rig.resume();
     let (numbers, resolved) = (CatalogResponse::Numbers(vec![1]), rig.catalog.describe(MODEL, 1).unwrap());
-    let models = CatalogResponse::Models(vec![rig.catalog.models[MODEL].summary()]);
+    let models = CatalogResponse::Models(vec![rig.catalog.models[MODEL].summary(Vec::new())]);
     let resolved = CatalogResponse::Resolved(resolved);
     let expected = [numbers.clone(), numbers, resolved.clone(), resolved, models];
     assert_eq!(calls.map(|call| rig.reply(call).unwrap().unwrap()), expected);

@@ -6,6 +6,7 @@ mod catalog;
 mod chains;
 mod commits;
 mod fleets;
+mod forces;
 mod formats;
 mod groups;
 mod holds;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use reshard_base::{Era, Sighting};
+use reshard_base::{Era, NodeId, Result, Sighting};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -20,7 +20,7 @@ use super::{
     net::{Net, Process, SimTransport},
 };
 use crate::{
-    Leadership, Voter,
+    Force, Leadership, Voter,
     disk::{Change, Records},
     peers::Peers,
     storage::{Contents, Storage, founder_mark},
@@ -175,21 +175,31 @@ impl Cluster {
         self.platter(host).is_copy.store(true, Relaxed);
     }
 
-    /// Stops a host and forces a majority there. The new era must keep the first `kept` values.
-    pub fn force(&self, host: usize, kept: usize) {
-        let (from, to) = self.force_unjudged(host);
-        self.history.force(from, to, kept);
+    /// Stops a host and forces a majority there. The new era must keep or park the first `kept` values.
+    pub fn force(&self, host: usize, kept: usize) -> List {
+        let (from, to, forced) = self.force_unjudged(host);
+        self.history.force(from, to, kept, &forced);
+        forced
     }
 
-    /// Forces a majority that the history isn't told of. Returns the old era and the new.
-    pub fn force_unjudged(&self, host: usize) -> (Era, Era) {
+    /// Forces a majority that the history isn't told of. Returns the old era, the new, and the list that opens it.
+    pub fn force_unjudged(&self, host: usize) -> (Era, Era, List) {
+        let voters = Contents::load(self.backup(host), self.id(host)).unwrap().membership();
+        let others = voters.voter_ids().filter(|id| *id != self.id(host));
+        let lost = Vec::from_iter(others.map(|id| NodeId(id).to_string()));
+        self.try_to_force(host, Force::Majority { lost: &lost }).unwrap()
+    }
+
+    pub fn try_to_force(&self, host: usize, how: Force) -> Result<(Era, Era, List)> {
         self.crash(host);
-        let contents = Contents::load(self.backup(host), self.id(host)).unwrap();
+        let mut contents = Contents::load(self.backup(host), self.id(host)).unwrap();
+        contents.is_copy = self.platter(host).is_copy.load(Relaxed);
         let seen = self.hosts[host].lock().seen.lock().stamp.line.era;
         let era = contents.next_era(seen, self.net.lock().began.elapsed().as_micros() as u64);
-        self.edit_disk(host, contents.force(&RwLock::new(List::default()), self.id(host), era).unwrap());
+        let list = RwLock::new(List::default());
+        self.edit_disk(host, contents.force(&list, self.id(host), era, how)?);
         self.platter(host).is_copy.store(false, Relaxed);
-        (contents.standing.lineage.era, era)
+        Ok((contents.standing.lineage.era, era, list.into_inner()))
     }
 
     pub fn edit_disk(&self, host: usize, changes: Vec<Change>) {

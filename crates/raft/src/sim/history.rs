@@ -23,9 +23,11 @@ pub fn registration(host: usize) -> u64 {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct List {
-    values: Vec<u64>,
+    pub values: Vec<u64>,
     /// For each forced majority, the place where it came and the number of the value there.
     leaps: Vec<(usize, u64)>,
+    /// The values that were in doubt at a force. They have no place and no number.
+    pub parked: Vec<u64>,
 }
 
 impl List {
@@ -46,12 +48,14 @@ impl Machine for List {
         (self.values.len(), self.number(self.values.len() - 1))
     }
 
-    fn note_lost_commands(&mut self, era: reshard_base::Era) {
+    fn note_force(&mut self, era: Era, in_doubt: Vec<u64>) {
+        self.parked.extend(in_doubt);
         self.leaps.push((self.values.len(), era.number * BAND));
     }
 
     fn witnesses(&self) -> BTreeMap<NodeId, String> {
-        let hosts = self.values.iter().filter_map(|value| value.checked_sub(FIRST_REGISTRATION));
+        let hosts =
+            self.values.iter().chain(&self.parked).filter_map(|value| value.checked_sub(FIRST_REGISTRATION));
         hosts.map(|host| (NodeId(host), format!("host{host}"))).collect()
     }
 }
@@ -172,15 +176,19 @@ impl History {
         })
     }
 
-    /// Opens an era that must keep the first `kept` values of the one that it was forced `from`.
-    pub fn force(&self, from: Era, to: Era, kept: usize) {
+    /// Opens an era that begins with the list `forced`. The first `kept` values of the era that it was forced `from`
+    /// must be in their places, or parked.
+    pub fn force(&self, from: Era, to: Era, kept: usize, forced: &List) {
         let mut records = self.0.lock();
-        let values = records.era(from.forced_at_us).values[..kept].to_vec();
+        let mut values = records.era(from.forced_at_us).values[..kept].to_vec();
+        for value in values.split_off(kept.min(forced.values.len())).into_iter().flatten() {
+            assert!(forced.parked.contains(&value), "LOST WRITE: a force has dropped command {value}");
+        }
         let record = records.era(to.forced_at_us);
+        record.shown = values.len();
         for (place, value) in values.into_iter().enumerate() {
             value.inspect(|&value| _ = record.agree(place, value));
         }
-        record.shown = kept;
     }
 
     /// Stops judging the voter at `address`, a copy that has a cluster of its own.

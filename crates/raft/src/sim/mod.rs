@@ -6,6 +6,7 @@
 mod cluster;
 mod copies;
 mod disk;
+mod forces;
 mod forks;
 mod history;
 mod lost_logs;

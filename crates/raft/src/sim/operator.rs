@@ -120,10 +120,11 @@ impl Site {
         *host.seen.lock() = backup.seen.clone();
     }
 
-    /// [`Self::restore`], by copying files.
+    /// [`Self::restore`], by copying files. Its node then forgets which catalog it has seen.
     pub fn restore_files(&self, host: usize, backup: &Backup) {
         self.restore(host, backup);
         self.copy_back(host, backup.records.clone());
+        self.hosts[host].lock().seen.lock().stamp = Default::default();
     }
 
     /// Starts a voter with a new id and no log on a host, which finds the others through its node.

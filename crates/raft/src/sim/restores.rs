@@ -28,6 +28,7 @@ fn voters_with_old_disks_answer_nothing_that_a_store_knows_better_until_they_are
             lose_commits(site, lagging).await;
             site.start_all();
             assert_none_leads(site, &[0, 1, 2]).await;
+            [1, 2].into_iter().for_each(|host| site.crash(host));
             site.force(0, 0);
             site.start(0);
             assert!(site.write(site.leader_among(&[0]).await).await);
@@ -39,6 +40,7 @@ fn voters_with_old_disks_answer_nothing_that_a_store_knows_better_until_they_are
 fn copies_of_most_voters_answer_nothing_until_they_are_forced_although_no_store_knows_better() {
     for (size, copies) in [(1, 1), (2, 2), (3, 2), (3, 3), (4, 3), (5, 3)] {
         each_seed(size, async |site| {
+            site.settle().await;
             let (leader, voters) = (site.leader().await, Vec::from_iter(0..size));
             let quorum = Vec::from_iter((0..copies).map(|place| (leader + place) % size));
             let backups = Vec::from_iter(site.all().map(|host| site.copy(host)));
@@ -50,6 +52,7 @@ fn copies_of_most_voters_answer_nothing_until_they_are_forced_although_no_store_
             site.heal();
             site.start_all();
             assert_none_leads(site, &voters).await;
+            voters.iter().for_each(|&host| site.crash(host));
             site.force(leader, 0);
             site.start(leader);
             assert!(site.write(site.leader_among(&[leader]).await).await);

@@ -65,17 +65,15 @@ fn origins(history: &History, number: u64) -> Vec<(Stamp, Time)> {
         return version.claims.iter().map(|stamp| (*stamp, history.publishes[stamp].began)).collect();
     }
     let unheard = history.unheard_of(number).filter(|(_, publish)| {
-        !history.before(version.first_seen.to, publish.began) && may_have_number(history, publish, number)
+        !history.before(version.first_seen.to, publish.began) && may_have_number(publish, number)
     });
     let published = unheard.chain(history.renumbered_as(number));
     published.map(|(stamp, publish)| (stamp, publish.began)).chain(reverted).collect()
 }
 
-/// A publish gets the number that it asked for, unless a forced majority was unsure of its commit and moved it past the leap.
-fn may_have_number(history: &History, publish: &Publish, number: u64) -> bool {
-    let seen = history.versions[&number].first_seen.to;
-    let is_moved = |wanted| has_leapt(wanted, number) && history.may_be_forgotten(publish.began, seen);
-    publish.wanted.is_none_or(|wanted| wanted == number || is_moved(wanted))
+/// A publish gets the number that it asked for.
+fn may_have_number(publish: &Publish, number: u64) -> bool {
+    publish.wanted.is_none_or(|wanted| wanted == number)
 }
 
 fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -> Option<String> {
@@ -106,7 +104,7 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
         Some(format!("which only ranks {:?} began", publish.ranks))
     } else if let Some(error) = publish.refusals.values().next().filter(|_| !may_be_lost) {
         Some(format!("and a rank was told that this failed: {:?}", error.message))
-    } else if !is_renumbered_rightly || !may_have_number(history, publish, number) {
+    } else if !is_renumbered_rightly || !may_have_number(publish, number) {
         Some(format!("which asked for {:?} and became {:?}", publish.wanted, publish.numbers))
     } else if before.is_some_and(|before| last_number(before).is_none_or(|it| it >= number)) {
         Some("and the step before it is no earlier version".into())

@@ -213,7 +213,7 @@ impl<'a> History<'a> {
         })
     }
 
-    /// The publishes that a forced majority may have given this second number. They committed in its lapse, and
+    /// The publishes that may have been made again under this number. They committed in the lapse of a force, and
     /// come before every publish that began after it.
     pub fn renumbered_as(&self, number: u64) -> impl Iterator<Item = (Stamp, &Publish<'a>)> {
         let seen = self.versions[&number].first_seen.to;

@@ -119,6 +119,8 @@ impl Run<'_> {
         (0..STORES).try_for_each(|host| self.set_backup_aside(host))?;
 
         let (survivor_id, lapse_began) = (self.id_of(survivor)?, self.recorder.now());
+        // With this change the survivor hears that all earlier ones are committed, so it parks none of them.
+        self.operate(&["drain", "--undo", &survivor_id.to_string()])?;
         self.require(Event::Stall, "with no fault", |run| {
             run.bed.admin(|store| check_caught_up(store, survivor_id))
         })?;
@@ -131,7 +133,10 @@ impl Run<'_> {
         self.pass(ANSWERS_ARRIVE_WITHIN)?;
         self.recorder.write(lapse_began, Event::Forced)?;
 
-        self.operate(&["force-majority", "--dir", &self.bed.disks[survivor].dir.to_string_lossy()])?;
+        let others =
+            Vec::from_iter(lost.iter().chain(&left_out).map(|host| cluster.address(*host))).join(",");
+        let dir = self.bed.disks[survivor].dir.to_string_lossy();
+        self.operate(&["force-majority", "--dir", &dir, "--lost", &others])?;
         self.backups.note_forced(survivor_id);
         self.keep_sole_backup(survivor)?;
         cluster.start(survivor)?;
@@ -140,6 +145,7 @@ impl Run<'_> {
             cluster.format(*host, reshard_kit::Source::New)?;
             self.restart_as(*host, STORE)?;
         }
+        self.require(Event::Stall, "after a forced majority", |run| run.bed.admin(discard_parked))?;
         ids.iter().try_for_each(|id| self.operate(&["remove-node", id]))?;
         for host in lost {
             self.bed.disks[host].wipe()?;
@@ -163,6 +169,14 @@ async fn check_caught_up(store: Store, id: NodeId) -> Result<()> {
         true => Ok(()),
         false => Err(Error::timeout(format!("voter {id} stays behind: {voters:?}"))),
     }
+}
+
+/// They committed in the lapse, if at all, so the checker lets them be lost.
+async fn discard_parked(store: Store) -> Result<()> {
+    for parked in store.status(ASK_WITHIN).await?.parked {
+        store.discard(&parked.model, parked.publish, ASK_WITHIN).await?;
+    }
+    Ok(())
 }
 
 /// Removes the versions that `status` names. The record doesn't hear of it, so the checker misses any that had

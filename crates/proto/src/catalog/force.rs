@@ -1,0 +1,91 @@
+//! What a forced majority does to the catalog.
+
+use reshard_base::{Era, Error};
+
+use super::{BAND, Catalog, Change, Command, GROUPS_PER_ERA, Outcome, numbering};
+
+impl Catalog {
+    /// Opens `era`, in which no name that the lost voters may have given out is used again, and ends all writer groups.
+    ///
+    /// The log went on with the commands `in_doubt`. The lost voters may have committed them, or others in their place.
+    pub fn force(&mut self, era: Era, in_doubt: impl IntoIterator<Item = Command>) {
+        let mut supposed = self.clone();
+        for command in in_doubt {
+            // A retry changes nothing, and a command that is refused here would have been refused by any voter.
+            let is_retry = supposed.has_decided(&command);
+            if let (Ok(outcome), false) = (supposed.apply(command.clone()), is_retry) {
+                self.salvage(command, outcome, &supposed);
+            }
+        }
+        let reason = Error::conflict(
+            "a forced majority of the voters has ended this writer group, and its last publish may be lost or parked; \
+             open a new writer",
+        );
+        for group in Vec::from_iter(self.groups.keys().copied()) {
+            self.end_group(group, reason.clone());
+        }
+        self.skip_lost_names(era);
+    }
+
+    fn has_decided(&self, command: &Command) -> bool {
+        match command {
+            Command::Commit(commit) => self.outcome(commit.publish) != Ok(None),
+            Command::Change { request, .. } | Command::Revert { request, .. } => {
+                self.outcome_of(*request).is_some()
+            }
+            _ => false,
+        }
+    }
+
+    /// Takes from a command in doubt only what can't lose data or give a number out. The rest is dropped, as if it had
+    /// never arrived. `supposed` has applied it and those before it.
+    fn salvage(&mut self, command: Command, outcome: Outcome, supposed: &Self) {
+        match (command, outcome) {
+            (Command::Commit(commit), Outcome::Version(number)) => {
+                let model = &supposed.name_of(commit.publish).expect("it has just committed").0;
+                self.park(supposed, model, number);
+                commit.options.pin.into_iter().for_each(|name| self.keep_pin(supposed, model, number, name));
+            }
+            (Command::Revert { model, .. }, Outcome::Version(number)) => self.park(supposed, &model, number),
+            (Command::Change { change, .. }, _) => match change {
+                Change::Pin { model, version, name } | Change::MovePin { model, version, name } => {
+                    self.keep_pin(supposed, &model, version, name)
+                }
+                Change::Revoke(credential) => self.revoke(credential),
+                _ => {}
+            },
+            (
+                command @ (Command::RegisterStore { .. } | Command::Move { .. } | Command::Revoke { .. }),
+                _,
+            ) => _ = self.apply(command),
+            _ => {}
+        }
+    }
+
+    /// Gives a pin in doubt to its parked commit, or to its version. Moving it would be a removal from another.
+    fn keep_pin(&mut self, supposed: &Self, name: &str, number: u64, pin: String) {
+        match self.models.get_mut(name).filter(|model| model.versions.contains_key(&number)) {
+            Some(model) => _ = model.pin(number, pin),
+            None => self.pin_parked(supposed.models[name].versions[&number].info.publish, pin),
+        }
+    }
+
+    /// Passes over the group ids and the version numbers that lost voters, or any era before `era`, may have given out.
+    ///
+    /// If a group's id were given out again, the lost group's ranks, which may still run, would publish into the new
+    /// group.
+    fn skip_lost_names(&mut self, era: Era) {
+        // The ids start as far into their share as the numbers do, which is about four ids a second.
+        let head_start = numbering::head_start(era) / (BAND / GROUPS_PER_ERA + 1);
+        let least = era.number.saturating_mul(GROUPS_PER_ERA).saturating_add(head_start);
+        self.last_group = (self.last_group + GROUPS_PER_ERA).max(least);
+        self.numbering.leap(era, &self.models);
+    }
+
+    /// Drops what only meant something to the credentials of the cluster that this catalog is restored from.
+    pub fn forget_clients(&mut self) {
+        self.release(&Vec::from_iter(self.holds.keys().copied()));
+        self.revoked.clear();
+        self.warrants.clear();
+    }
+}
