@@ -11,6 +11,7 @@ use std::{
 };
 
 use openraft::raft::{VoteRequest, VoteResponse};
+use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use tokio::{
     sync::watch,
@@ -18,18 +19,26 @@ use tokio::{
 };
 
 use crate::{
-    member::Member,
-    message::{Ballot, Request, Status},
-    network::Link,
+    instance::Raft,
+    links::Links,
+    local::Local,
+    message::{Ballot, Status},
     peers::Statuses,
     quorum::{Doubt, Witnesses, suffices},
+    rumours::Rumours,
     silence::TICK,
-    types::{Id, Raft, Types, Vote, sole_voter, unavailable},
+    types::{Id, Types, Vote, sole_voter, unavailable},
 };
 
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a voter whose log makes it the only one waits for the leader that the others' logs led it to expect.
 const UNLED_WAIT: Duration = Duration::from_secs(5);
+
+/// Another voter, as a candidate sees it.
+pub(crate) trait Elector {
+    fn id(&self) -> Id;
+    fn ballot(&self, request: VoteRequest<Types>) -> impl Future<Output = Result<Ballot>> + Send;
+}
 
 /// One candidacy. Every voter is asked twice, the second time only after enough have agreed once,
 /// and only second answers reach openraft. So a vote counts only if a quorum already held it when it
@@ -68,11 +77,11 @@ impl Tally {
 }
 
 impl Campaign {
-    pub fn has_counted_a_suspect(&self) -> bool {
-        self.rounds[1].borrow().grants.values().any(|doubt| *doubt != Doubt::None)
-    }
-
-    pub async fn canvass(&self, voter: &Link, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
+    pub async fn canvass(
+        &self,
+        voter: &impl Elector,
+        request: VoteRequest<Types>,
+    ) -> Result<VoteResponse<Types>> {
         let first = self.ask(&self.rounds[0], voter, request.clone()).await?;
         if !first.is_granted_to(&self.vote) {
             return Ok(first);
@@ -84,12 +93,12 @@ impl Campaign {
     async fn ask(
         &self,
         round: &watch::Sender<Tally>,
-        voter: &Link,
+        voter: &impl Elector,
         request: VoteRequest<Types>,
     ) -> Result<VoteResponse<Types>> {
-        let Ballot { response, doubt, claims } = voter.call(Request::Vote(request)).await?;
+        let Ballot { response, doubt, claims } = voter.ballot(request).await?;
         if response.is_granted_to(&self.vote) {
-            round.send_modify(|grants| grants.add(voter.target, doubt, &claims));
+            round.send_modify(|grants| grants.add(voter.id(), doubt, &claims));
             let mut grants = round.subscribe();
             let enough = grants.wait_for(Tally::wins);
             if timeout(CAMPAIGN_TIMEOUT, enough).await.is_err() {
@@ -100,13 +109,35 @@ impl Campaign {
     }
 }
 
-impl Member {
+pub(crate) struct Elections {
+    local: Arc<Local>,
+    rumours: Arc<Rumours>,
+    links: Arc<Links>,
+    /// This voter's last candidacy in the present instance of Raft.
+    campaign: Mutex<Option<Arc<Campaign>>>,
+}
+
+impl Elections {
+    pub fn new(local: Arc<Local>, rumours: Arc<Rumours>, links: Arc<Links>) -> Self {
+        Self { local, rumours, links, campaign: Mutex::default() }
+    }
+
+    pub fn has_counted_a_suspect(&self) -> bool {
+        let counts_one = |tally: &Tally| tally.grants.values().any(|doubt| *doubt != Doubt::None);
+        self.campaign.lock().as_ref().is_some_and(|campaign| counts_one(&campaign.rounds[1].borrow()))
+    }
+
+    /// Forgets the campaign, when Raft stops.
+    pub fn give_up(&self) {
+        *self.campaign.lock() = None;
+    }
+
     /// The campaign for `vote`, which all its requests share.
     pub fn campaign(&self, vote: Vote) -> Arc<Campaign> {
         let mut current = self.campaign.lock();
         current.take_if(|campaign| campaign.vote != vote);
         let begin = || {
-            let own = self.status();
+            let own = self.local.status();
             let rounds = [(); 2].map(|()| watch::Sender::new(Tally::new(&own)));
             Arc::new(Campaign { vote, rounds })
         };
@@ -114,12 +145,12 @@ impl Member {
     }
 
     pub async fn answer_vote(&self, mut request: VoteRequest<Types>) -> Result<Ballot> {
-        let raft = self.raft_soon().await?;
-        let own = self.status();
+        let raft = self.local.raft_soon().await?;
+        let own = self.local.status();
         // The candidate has won a pre-vote, so openraft's long lease on the old leader is waived, as
         // it is for a handover. No read depends on that lease.
         request.leadership_transfer_from = own.vote;
-        let response = self.silence.during(raft.vote(request)).await.map_err(unavailable)?;
+        let response = self.local.silence.during(raft.vote(request)).await.map_err(unavailable)?;
         Ok(Ballot { response, doubt: own.doubt(), claims: own.claims })
     }
 
@@ -128,37 +159,38 @@ impl Member {
     /// `checked` says that the witnesses have let this voter lead alone. Returns if it needs their leave and lacks it.
     pub async fn run_elections(&self, raft: &Raft, random: &mut fastrand::Rng, checked: bool) -> Result<()> {
         loop {
-            let alone = sole_voter(&self.storage.contents().membership()) == Some(self.peers.id);
+            let alone = sole_voter(&self.local.log.membership()) == Some(self.local.peers.id);
             if !alone {
-                sleep(self.silence.spread().mul_f32(random.f32())).await;
+                sleep(self.local.silence.spread().mul_f32(random.f32())).await;
             }
             // While it catches up, its log may pass through a time when it was the only voter.
-            let own = self.status();
+            let own = self.local.status();
             if !checked && own.suspect && sole_voter(&own.membership) == Some(own.id) {
                 if timeout(UNLED_WAIT, self.leader_heard()).await.is_err() {
                     return Ok(());
                 }
             } else if !raft.is_leader() && self.wins_pre_vote().await {
-                self.silence.wait_for_candidate();
+                self.local.silence.wait_for_candidate();
                 raft.trigger().elect(false).await.map_err(unavailable)?;
             }
             sleep(TICK).await;
-            while self.silence.leader_works() {
+            while self.local.silence.leader_works() {
                 sleep(TICK).await;
             }
         }
     }
 
     async fn leader_heard(&self) {
-        while !self.silence.leader_works() {
+        while !self.local.silence.leader_works() {
             sleep(TICK).await;
         }
     }
 
     async fn wins_pre_vote(&self) -> bool {
-        let own = self.status();
+        let own = self.local.status();
         // openraft knows who may campaign: that includes a voter whose removal isn't committed.
-        if self.check_rumour().is_err() || !own.wants_election || own.is_barred || self.must_give_way() {
+        if self.rumours.check().is_err() || !own.wants_election || own.is_barred || self.links.must_give_way()
+        {
             return false;
         }
         let would_win = |answers: &Statuses| {
@@ -169,7 +201,7 @@ impl Member {
             }
             tally.wins()
         };
-        self.peers.survey(&own.membership, &mut Statuses::new(), would_win).await
-            && !self.silence.leader_works()
+        self.local.peers.survey(&own.membership, &mut Statuses::new(), would_win).await
+            && !self.local.silence.leader_works()
     }
 }

@@ -11,18 +11,18 @@
 //!    electors share a voter besides this one with any quorum.
 //! 3. A voter that has been displaced leaves Raft. To return it must claim again, and is then a suspect.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result, timing::RAFT_STATUS_TIMEOUT};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    member::Member,
+    local::Local,
     message::Status,
-    peers::Statuses,
+    peers::{Statuses, newest_membership},
     quorum::{Doubt, suffices},
-    recovery::newest_membership,
     types::Id,
 };
 
@@ -41,22 +41,21 @@ pub(crate) fn runs_twice(id: Id, address: &str) -> Error {
     ))
 }
 
-impl Status {
-    /// Whether this voter would count the one with `other` status where that runs, once it is a member.
-    pub fn counts(&self, other: &Self) -> bool {
-        self.locate(other.id).is_none_or(|address| *address == other.address)
-    }
-
-    /// Whether this voter holds a claim to the address at which the one with `other` status runs.
-    pub fn has_claim_of(&self, other: &Self) -> bool {
-        self.claims.get(&other.id) == Some(&other.address)
-    }
+/// Decides at which address each voter counts.
+pub(crate) struct Identities {
+    local: Arc<Local>,
+    /// The last voter that this one has agreed to follow at an address that its log doesn't list.
+    tolerated: Mutex<Option<(Id, String)>>,
 }
 
-impl Member {
+impl Identities {
+    pub fn new(local: Arc<Local>) -> Self {
+        Self { local, tolerated: Mutex::default() }
+    }
+
     /// The status of `id`, if it answers at `address`.
     async fn holder(&self, id: Id, address: &str) -> Option<Status> {
-        let account = timeout(OLD_ADDRESS_WAIT, self.peers.account_at(address)).await.ok()?.ok()?;
+        let account = timeout(OLD_ADDRESS_WAIT, self.local.peers.account_at(address)).await.ok()?.ok()?;
         account.status.filter(|status| status.id == id)
     }
 
@@ -72,8 +71,8 @@ impl Member {
 
     /// Fails if another process answers for this voter at one of the `seats`.
     pub async fn check_unique(&self, seats: BTreeSet<String>) -> Result<()> {
-        let check = async |seat: &String| match self.holder(self.peers.id, seat).await {
-            Some(holder) if holder.process != self.peers.process => Err(runs_twice(holder.id, seat)),
+        let check = async |seat: &String| match self.holder(self.local.peers.id, seat).await {
+            Some(holder) if holder.process != self.local.peers.process => Err(runs_twice(holder.id, seat)),
             _ => Ok(()),
         };
         join_all(seats.iter().map(check)).await.into_iter().collect()
@@ -81,7 +80,7 @@ impl Member {
 
     /// Counts `id` at `address` from now on, unless its present address is taken.
     pub async fn hear_claim(&self, id: Id, address: &str) {
-        let seat = || self.status().locate(id).cloned();
+        let seat = || self.local.status().locate(id).cloned();
         let old = seat();
         if let Some(old) = old.as_ref().filter(|old| *old != address)
             && self.check_vacant(id, old, address).await.is_err()
@@ -89,19 +88,19 @@ impl Member {
             return;
         }
         // Another claim may have been taken during the wait.
-        if id != self.peers.id && seat() == old {
-            self.peers.note_claim(id, address);
+        if id != self.local.peers.id && seat() == old {
+            self.local.peers.note_claim(id, address);
         }
     }
 
     /// Whether to listen to the voter `id` that speaks from `address`. Copies that have formed a cluster of their own
     /// must not be taken for leaders, but a voter that is behind must follow one that has moved.
     pub async fn recognize(&self, id: Id, address: &str, is_candidate: bool) -> Result<()> {
-        let is_seated = |listed: &String| self.peers.locate(id, listed) == address;
-        if self.applier.applied.lock().membership.get_node(&id).is_some_and(is_seated) {
+        let is_seated = |listed: &String| self.local.peers.locate(id, listed) == address;
+        if self.local.log.applied().membership.get_node(&id).is_some_and(is_seated) {
             return Ok(());
         }
-        let own = self.status();
+        let own = self.local.status();
         let Some(seat) = own.locate(id).filter(|seat| *seat != address) else { return Ok(()) };
         let refusal =
             || Error::unavailable(format!("voter {} is at {seat:?}, not at {address:?}", NodeId(id)));
@@ -111,11 +110,11 @@ impl Member {
         }
         let stranger = Some((id, address.to_owned()));
         if *self.tolerated.lock() != stranger {
-            if self.silence.leader_works() {
+            if self.local.silence.leader_works() {
                 return Err(refusal());
             }
             self.check_vacant(id, seat, address).await?;
-            self.peers.add_hints(&[address.to_owned()]);
+            self.local.peers.add_hints(&[address.to_owned()]);
             *self.tolerated.lock() = stranger;
         }
         Ok(())
@@ -124,7 +123,7 @@ impl Member {
     /// Replaces the claims that this voter alone still holds, as after a move that it missed. They would cost a vote in
     /// the next election.
     async fn correct_claims(&self) {
-        let own = self.status();
+        let own = self.local.status();
         for (&id, claimed) in &own.claims {
             let Some(listed) = own.membership.get_node(&id).filter(|listed| *listed != claimed) else {
                 continue;
@@ -139,11 +138,11 @@ impl Member {
                     .chain([(own.id, Doubt::None), (id, Doubt::Suspect)]);
                 suffices(own.membership.membership(), &witnesses.collect())
             };
-            if self.peers.survey(&own.membership, &mut Statuses::new(), is_settled).await
+            if self.local.peers.survey(&own.membership, &mut Statuses::new(), is_settled).await
                 && self.check_vacant(id, claimed, listed).await.is_ok()
-                && self.peers.locate(id, listed) == *claimed
+                && self.local.peers.locate(id, listed) == *claimed
             {
-                self.peers.note_claim(id, listed);
+                self.local.peers.note_claim(id, listed);
             }
         }
     }
@@ -153,15 +152,15 @@ impl Member {
         let mut answers = Statuses::new();
         loop {
             sleep(LOOK_EVERY).await;
-            if self.silence.leader_works() {
+            if self.local.silence.leader_works() {
                 self.correct_claims().await;
                 continue;
             }
             // A copy that advertises its original's address never hears a leader, and has nothing to claim.
-            if let Err(error) = self.check_unique([self.peers.address.clone()].into()).await {
-                self.storage.fail(error);
+            if let Err(error) = self.check_unique([self.local.peers.address.clone()].into()).await {
+                self.local.log.storage.fail(error);
             }
-            let own = self.status();
+            let own = self.local.status();
             // A voter whose log is behind this one's may only have missed a move, which this one can send it.
             let has_lost_its_seat = |other: &Status| {
                 let is_current =
@@ -172,7 +171,7 @@ impl Member {
             };
             let is_displaced = |answers: &Statuses| answers.values().any(has_lost_its_seat);
             let membership = newest_membership(&own, &std::mem::take(&mut answers)).clone();
-            if self.peers.survey(&membership, &mut answers, is_displaced).await {
+            if self.local.peers.survey(&membership, &mut answers, is_displaced).await {
                 return;
             }
         }

@@ -11,14 +11,17 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use openraft::ReadPolicy;
 use reshard_base::{Era, Error, NodeId, Result, Sighting, Stamp, timing::RAFT_LISTEN_ALONE};
 use tokio::time::{interval, sleep, timeout};
 
 use crate::{
+    identity::Identities,
     lineage::Lineage,
-    member::Member,
+    local::Local,
     message::{Account, Status},
     quorum::suffices,
+    rumours::Rumours,
     types::{StoredMembership, sole_voter, unavailable},
 };
 
@@ -30,9 +33,6 @@ const ASK_SILENT_EVERY: Duration = Duration::from_secs(1);
 const ASK_ALL_EVERY: Duration = Duration::from_secs(10);
 /// How long voters that have all restarted wait for witnesses of a forced majority.
 const GROUP_WAIT: Duration = Duration::from_secs(1);
-
-/// What the node around a voter has seen.
-pub type OwnSighting = Arc<dyn Fn() -> Sighting + Send + Sync>;
 
 /// What nodes have answered, by their addresses.
 type Accounts = BTreeMap<String, Account>;
@@ -47,7 +47,13 @@ pub(crate) enum Verdict {
     Outbid(Era),
 }
 
-impl Member {
+pub(crate) struct Inquiry {
+    pub local: Arc<Local>,
+    pub identities: Arc<Identities>,
+    pub rumours: Arc<Rumours>,
+}
+
+impl Inquiry {
     /// Asks the nodes that may know more than this voter, until one's account calls for a change.
     pub async fn inquire(&self) -> Verdict {
         let (mut asking, mut answered) = (BTreeSet::new(), BTreeSet::new());
@@ -78,7 +84,7 @@ impl Member {
                     answered.clear();
                     continue;
                 }
-                _ = soon.tick() => self.peers.take_contacts(),
+                _ = soon.tick() => self.local.peers.take_contacts(),
             };
             for address in due {
                 if asking.insert(address.clone()) {
@@ -93,12 +99,13 @@ impl Member {
 
     /// A node's account, unless it is a rumour, or from a copy of a voter that runs elsewhere.
     async fn consult(&self, address: &str) -> Result<Account> {
-        let account = self.peers.account_at(address).await?;
-        if self.hear_rumour(address, &account).await? {
+        let account = self.local.peers.account_at(address).await?;
+        if self.rumours.hear(address, &account).await? {
             return Err(Error::unavailable(format!("the node at {address:?} is a stranger")));
         }
-        if let Some(other) = account.status.as_ref().filter(|other| other.process != self.peers.process) {
-            self.recognize(other.id, &other.address, false).await?;
+        if let Some(other) = account.status.as_ref().filter(|other| other.process != self.local.peers.process)
+        {
+            self.identities.recognize(other.id, &other.address, false).await?;
         }
         Ok(account)
     }
@@ -107,19 +114,29 @@ impl Member {
     async fn examine(&self, address: &str) -> Result<(Account, bool)> {
         let account = self.consult(address).await?;
         let is_member = || {
-            let is_voter = self.storage.contents().membership().nodes().any(|(_, listed)| listed == address);
-            is_voter || self.applier.state.witnesses().values().any(|store| store == address)
+            let is_voter = self.local.log.membership().nodes().any(|(_, listed)| listed == address);
+            is_voter || self.local.log.witnesses().values().any(|store| store == address)
         };
         let disproves = self.is_disproved_by(account.sighting.stamp).await && is_member();
         Ok((account, disproves))
     }
 
+    /// Whether this voter leads and yet lacks `stamp`, so that its quorum has forgotten commits.
+    pub async fn is_disproved_by(&self, stamp: Stamp) -> bool {
+        let Ok(raft) = self.local.instance.raft() else { return false };
+        // A deposed leader lacks its successor's entries too, but it passes no barrier.
+        raft.is_leader()
+            && self.local.log.lacks(stamp)
+            && raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
+            && self.local.log.lacks(stamp)
+    }
+
     fn witnesses_of_a_leader(&self) -> BTreeSet<String> {
-        if self.leading().is_err() {
+        if self.local.instance.leading().is_err() {
             return BTreeSet::new();
         }
-        let membership = self.storage.contents().membership();
-        self.witnesses(&self.applier.state.witnesses(), &membership)
+        let membership = self.local.log.membership();
+        self.witnesses(&self.local.log.witnesses(), &membership)
     }
 
     fn witnesses(
@@ -127,30 +144,30 @@ impl Member {
         stores: &BTreeMap<NodeId, String>,
         membership: &StoredMembership,
     ) -> BTreeSet<String> {
-        let mut all = self.peers.addresses(membership);
-        all.extend(stores.values().filter(|address| **address != self.peers.address).cloned());
+        let mut all = self.local.peers.addresses(membership);
+        all.extend(stores.values().filter(|address| **address != self.local.peers.address).cloned());
         all
     }
 
     /// The node around this voter is a witness too, since its log may have been restored apart from the rest.
     fn own_node(&self) -> Account {
-        Account { id: self.peers.id, sighting: (self.peers.own_sighting)(), status: None }
+        Account { id: self.local.peers.id, sighting: (self.local.peers.own_sighting)(), status: None }
     }
 
     /// The check before a voter leads alone. Without a verdict, it may do so unless the inner result says why not.
     pub async fn check_alone(&self, own: &Status) -> Result<Result<Option<Verdict>>> {
-        let stores = self.logged_witnesses()?;
+        let stores = self.local.log.logged_witnesses()?;
         let mut named = BTreeSet::from_iter(stores.values().cloned());
-        let written_off = self.storage.contents().standing.written_off.clone();
+        let written_off = self.local.log.contents().standing.written_off.clone();
         let mut asked = self.witnesses(&stores, &own.membership);
         if own.lineage.is_newly_forced() {
             asked.extend(written_off.iter().cloned());
         } else {
-            named.extend(self.peers.seeds.iter().cloned());
+            named.extend(self.local.peers.seeds.iter().cloned());
         }
         // This is a round of its own, so that the next begins with the way open, and misses no voter that runs.
-        let awaits_an_original = self.storage.contents().awaits_an_original();
-        if awaits_an_original && !self.reaches_an_original(&(&asked | &self.peers.callers())).await {
+        let awaits_an_original = self.local.log.contents().awaits_an_original();
+        if awaits_an_original && !self.reaches_an_original(&(&asked | &self.local.peers.callers())).await {
             return Ok(Err(Error::conflict(
                 "a majority was forced on a copy of its folder, and no node with an original folder answers; start \
                  one. If only copies are left, stop them and run `reshard restore`",
@@ -164,7 +181,7 @@ impl Member {
             sleep(RAFT_LISTEN_ALONE).await;
         }
         // Nodes that have called meanwhile may be unknown to an old log, or at new addresses. So may the voters.
-        let mut others = self.peers.callers();
+        let mut others = self.local.peers.callers();
         if own.lineage.is_newly_forced() {
             others.extend(accounts.values().flat_map(|account| account.sighting.voters.clone()));
         }
@@ -204,7 +221,7 @@ impl Member {
     async fn reaches_an_original(&self, addresses: &BTreeSet<String>) -> bool {
         self.ask_all(addresses, Duration::MAX).await.values().any(|Account { id, sighting, status }| {
             let is_copy = status.as_ref().is_some_and(|voter| voter.is_copy);
-            *id != self.peers.id && !is_copy && sighting.stamp != Stamp::default()
+            *id != self.local.peers.id && !is_copy && sighting.stamp != Stamp::default()
         })
     }
 
@@ -221,15 +238,8 @@ impl Member {
 
     /// The check before voters that have all restarted elect a leader: they may have been given up for lost.
     pub async fn check_group(&self) -> Result<Option<Verdict>> {
-        let stores = BTreeSet::from_iter(self.logged_witnesses()?.into_values());
+        let stores = BTreeSet::from_iter(self.local.log.logged_witnesses()?.into_values());
         Ok(self.judge_all(&self.ask_all(&stores, GROUP_WAIT).await))
-    }
-
-    /// The witnesses that the whole log names. Before Raft runs, only the snapshot has been applied.
-    pub fn logged_witnesses(&self) -> Result<BTreeMap<NodeId, String>> {
-        let state = self.applier.state.blank();
-        self.storage.contents().replay(&*state)?;
-        Ok(state.witnesses())
     }
 
     /// The accounts of the other nodes at `addresses` that answer in time.
@@ -237,7 +247,7 @@ impl Member {
         let ask = async |address: &String| {
             Some((address.clone(), timeout(limit, self.consult(address)).await.ok()?.ok()?))
         };
-        let others = addresses.iter().filter(|address| **address != self.peers.address);
+        let others = addresses.iter().filter(|address| **address != self.local.peers.address);
         join_all(others.map(ask)).await.into_iter().flatten().collect()
     }
 
@@ -247,81 +257,53 @@ impl Member {
 
     /// Learns what it can from one node's account.
     fn judge(&self, Account { sighting, status, .. }: &Account) -> Option<Verdict> {
-        let own = self.status();
+        let own = self.local.status();
         if era_to_outbid(&own, sighting.stamp).is_some() {
             return None;
         }
-        if !self.covers(sighting.stamp) {
-            self.peers.add_hints(&sighting.voters);
+        if !self.local.log.covers(sighting.stamp) {
+            self.local.peers.add_hints(&sighting.voters);
         }
         if let Some(other) = status.as_ref().filter(|other| should_adopt(&own, other)) {
-            self.peers.add_hints(std::slice::from_ref(&other.address));
+            self.local.peers.add_hints(std::slice::from_ref(&other.address));
             return Some(Verdict::Adopt(other.lineage.clone()));
         }
-        if !self.is_barred_by(sighting.stamp) {
+        if !self.local.log.is_barred_by(sighting.stamp) {
             return None;
         }
         let rank = |stamp: Stamp| (stamp.line.era, !stamp.alone);
-        let is_news = self.bar().is_none_or(|known| rank(known.stamp) < rank(sighting.stamp));
+        let is_news = self.local.log.bar().is_none_or(|known| rank(known.stamp) < rank(sighting.stamp));
         is_news.then(|| self.give_way_to(sighting.clone()))
     }
 
     /// Remembers a catalog that keeps this voter from leading.
     pub fn give_way_to(&self, rival: Sighting) -> Verdict {
-        let mut standing = self.storage.contents().standing.clone();
-        standing.rival = Some(rival);
-        // The write isn't awaited, since a slow disk must not leave this voter time to go on leading.
-        self.storage.queue_standing(standing);
+        self.local.log.note_rival(rival);
         Verdict::Reenter
-    }
-
-    /// Whether this voter's log has all that led up to `stamp`, or is of a later era.
-    pub fn covers(&self, stamp: Stamp) -> bool {
-        let is_reached = {
-            let contents = self.storage.contents();
-            stamp.line.era < contents.standing.lineage.era || stamp.entries <= contents.entry_count()
-        };
-        is_reached && self.admits(stamp)
-    }
-
-    /// A later era bars any voter. Within an era, only a sole voter has no quorum to vouch for its log.
-    fn is_barred_by(&self, stamp: Stamp) -> bool {
-        let (era, membership) = {
-            let contents = self.storage.contents();
-            (contents.standing.lineage.era, contents.membership())
-        };
-        let would_found = membership.log_id().is_none() && self.storage.contents().founder;
-        let is_alone = would_found || sole_voter(&membership) == Some(self.peers.id);
-        stamp.line.era > era || is_alone && !self.covers(stamp)
-    }
-
-    /// The newer catalog that keeps this voter from leading on its own log.
-    pub fn bar(&self) -> Option<Sighting> {
-        let (rival, is_newly_forced) = {
-            let standing = &self.storage.contents().standing;
-            (standing.rival.clone()?, standing.lineage.is_newly_forced())
-        };
-        (is_newly_forced || self.is_barred_by(rival.stamp) || self.lacks(rival.stamp)).then_some(rival)
     }
 
     /// Carries a verdict out. Raft must have stopped.
     pub async fn obey(&self, verdict: Verdict) -> Result<()> {
         let changes = match verdict {
-            Verdict::Reenter => return self.storage.synced().await.map_err(unavailable),
+            Verdict::Reenter => return self.local.log.storage.synced().await.map_err(unavailable),
             Verdict::Adopt(lineage) => {
                 tracing::info!(line = ?lineage.tip(), "this voter starts its log afresh, from the other voters");
-                self.storage.contents().start_afresh(lineage)
+                self.local.log.contents().start_afresh(lineage)
             }
             Verdict::Outbid(era) => {
                 tracing::warn!(
                     era = era.number,
                     "a node has seen higher numbers, so the forced majority passes over them"
                 );
-                self.storage.contents().force_higher(&*self.applier.state.blank(), self.peers.id, era)?
+                self.local.log.contents().force_higher(
+                    &*self.local.log.applier.state.blank(),
+                    self.local.peers.id,
+                    era,
+                )?
             }
         };
-        self.storage.replace(changes, self.peers.id).await?;
-        self.applier.reload()
+        self.local.log.storage.replace(changes, self.local.peers.id).await?;
+        self.local.log.applier.reload()
     }
 }
 

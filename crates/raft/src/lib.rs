@@ -17,6 +17,8 @@
 //!   voters that have lost their logs (`quorum`).
 //! - An id counts at one address, and moves only when no process answers for it there (`identity`).
 //! - Each leader names its entries, and stops if a store has seen entries that it lacks (`reigns`).
+//!
+//! `member` runs a voter. Each rule above is a type with its own state, and all of them share only `local`.
 
 #![forbid(unsafe_code)]
 
@@ -26,13 +28,17 @@ mod file;
 mod force;
 mod identity;
 mod inquiry;
+mod instance;
 mod lineage;
 mod links;
+mod local;
+mod log;
 mod machine;
 mod member;
 mod membership;
 mod message;
 mod network;
+mod opening;
 mod origin;
 mod peers;
 mod pieces;
@@ -55,10 +61,11 @@ mod upkeep;
 mod voter;
 
 pub use force::Force;
-pub use inquiry::OwnSighting;
+pub use instance::Leadership;
 pub use machine::{Frozen, Machine, Saved};
 pub use membership::MAX_MEMBERS;
 pub use origin::{Birth, disown, is_original, renew, was_copied};
+pub use peers::OwnSighting;
 pub use salvage::{LogState, LogSummary, inspect, log_files, set_aside};
 pub use tcp::serve_as_witness;
-pub use voter::{Leadership, Voter, VoterConfig, VoterInfo, force_majority, found};
+pub use voter::{Voter, VoterConfig, VoterInfo, force_majority, found};

@@ -7,7 +7,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -26,11 +29,11 @@ use reshard_base::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Leadership,
-    member::Member,
+    instance::{Leadership, Raft},
+    local::Local,
     message::Request,
     quorum::{Doubt, suffices},
-    types::{Id, Metrics, Raft},
+    types::{Id, Metrics},
 };
 
 /// More than a jumbo frame holds.
@@ -45,8 +48,8 @@ const ECHO_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// How long a voter that has given way waits for a successor. The others' links may be no better than its own.
 const SUCCESSOR_WAIT: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub(crate) struct Links {
+    local: Arc<Local>,
     /// Whether it has given way in vain, and so may lead until another does.
     is_last_resort: AtomicBool,
     /// The members that answer small messages, but no large ones or can't call back, each with its trouble.
@@ -58,6 +61,11 @@ pub(crate) struct Links {
 }
 
 impl Links {
+    pub fn new(local: Arc<Local>) -> Self {
+        let (is_last_resort, choked, waiting, full) = Default::default();
+        Self { local, is_last_resort, choked, waiting, full }
+    }
+
     /// Takes openraft's state at each tick.
     pub fn note_progress(&self, metrics: &Metrics) {
         let mut waiting = self.waiting.lock();
@@ -94,16 +102,14 @@ impl Links {
         let since = self.waiting.lock().get(&id)?.1;
         (since.elapsed() > RAFT_PATIENCE).then_some("slow to take new log entries, or its disk hangs")
     }
-}
 
-impl Member {
     /// Whether this voter's sound links reach no quorum, while the voters behind the others could form one without it.
     pub fn must_give_way(&self) -> bool {
-        let choked = self.links.choked.lock().clone();
-        if choked.is_empty() || self.links.is_last_resort.load(Relaxed) {
+        let choked = self.choked.lock().clone();
+        if choked.is_empty() || self.is_last_resort.load(Relaxed) {
             return false;
         }
-        let stored = self.storage.contents().membership();
+        let stored = self.local.log.membership();
         let is_quorum = |are_choked: bool| {
             let voters = stored.voter_ids().filter(|id| choked.contains_key(id) == are_choked);
             suffices(stored.membership(), &voters.map(|id| (id, Doubt::None)).collect())
@@ -115,41 +121,43 @@ impl Member {
     pub async fn try_links(&self, raft: &Raft) {
         let mut led = Instant::now();
         loop {
-            let is_well = self.links.choked.lock().is_empty();
-            let leadership = self.leadership.borrow().clone();
+            let is_well = self.choked.lock().is_empty();
+            let leadership = self.local.instance.leadership.borrow().clone();
             if is_well || matches!(leadership, Leadership::Following { leader: Some(_) }) {
-                self.links.is_last_resort.store(false, Relaxed);
+                self.is_last_resort.store(false, Relaxed);
             }
             if !self.must_give_way() || leadership != (Leadership::Following { leader: None }) {
                 led = Instant::now();
             } else if led.elapsed() > SUCCESSOR_WAIT {
-                self.links.is_last_resort.store(true, Relaxed);
+                self.is_last_resort.store(true, Relaxed);
             }
             sleep(if is_well { RAFT_ECHO_EVERY } else { ECHO_AGAIN_AFTER }).await;
-            let stored = self.storage.contents().membership();
-            self.links.choked.lock().retain(|id, _| stored.get_node(id).is_some());
+            let stored = self.local.log.membership();
+            self.choked.lock().retain(|id, _| stored.get_node(id).is_some());
             let is_due = |id: &Id| {
-                *id != self.peers.id && (raft.is_leader() || self.links.choked.lock().contains_key(id))
+                *id != self.local.peers.id && (raft.is_leader() || self.choked.lock().contains_key(id))
             };
             let due = stored.nodes().filter(|(id, _)| is_due(id));
-            join_all(due.map(|(id, listed)| self.try_link(*id, self.peers.locate(*id, listed)))).await;
+            join_all(due.map(|(id, listed)| self.try_link(*id, self.local.peers.locate(*id, listed)))).await;
         }
     }
 
     async fn try_link(&self, id: Id, address: String) {
         let echoes = async |bytes: usize| {
             let request = Request::Echo(vec![0; bytes].into());
-            self.peers.call::<Bytes>(Some(id), &address, request).await.is_ok()
+            self.local.peers.call::<Bytes>(Some(id), &address, request).await.is_ok()
         };
         let loses_only_large = || async {
             // One full packet and no more: the kernel queues a longer write as a whole, and a busy link never has room.
-            let Ok(full_bytes) = self.peers.transport.packet_bytes(&address).await else { return false };
+            let Ok(full_bytes) = self.local.peers.transport.packet_bytes(&address).await else {
+                return false;
+            };
             let large_bytes = full_bytes.unwrap_or(LARGE_BYTES).min(LARGE_BYTES);
             // A link that loses small messages too is busy or cut, and Raft sees the second by itself.
             !echoes(large_bytes).await && echoes(SMALL_BYTES.min(large_bytes / 2)).await
         };
         let cannot_call_back =
-            || async { self.peers.call(Some(id), &address, Request::CallBack).await == Ok(false) };
+            || async { self.local.peers.call(Some(id), &address, Request::CallBack).await == Ok(false) };
         let (trouble, warning) = match join(always(loses_only_large), always(cannot_call_back)).await {
             (true, _) => (
                 "losing large packets to or from the leader, as with a wrong MTU",
@@ -159,15 +167,15 @@ impl Member {
                 "unable to connect to the leader, as with a firewall on the leader's host",
                 format!(
                     "the voter at {address:?} can't connect to {:?}; check the firewall and the name",
-                    self.peers.address
+                    self.local.peers.address
                 ),
             ),
             _ => {
-                self.links.choked.lock().remove(&id);
+                self.choked.lock().remove(&id);
                 return;
             }
         };
-        if self.links.choked.lock().insert(id, trouble) != Some(trouble) {
+        if self.choked.lock().insert(id, trouble) != Some(trouble) {
             tracing::warn!("{warning}");
         }
     }

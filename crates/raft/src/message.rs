@@ -146,6 +146,16 @@ impl Status {
         self.claims.get(&id).or(self.membership.get_node(&id))
     }
 
+    /// Whether this voter would count the one with `other` status where that runs, once it is a member.
+    pub fn counts(&self, other: &Self) -> bool {
+        self.locate(other.id).is_none_or(|address| *address == other.address)
+    }
+
+    /// Whether this voter holds a claim to the address at which the one with `other` status runs.
+    pub fn has_claim_of(&self, other: &Self) -> bool {
+        self.claims.get(&other.id) == Some(&other.address)
+    }
+
     /// The end of its log, if it is a leader and has written an entry as one.
     pub fn end_as_leader(&self) -> Option<LogId> {
         let leader = self.vote?.leader_id;

@@ -16,38 +16,57 @@ use reshard_base::{Error, Result};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    member::{Member, stopped},
-    message::{Account, Appended, Request},
+    election::{Elections, Elector},
+    instance::stopped,
+    links::Links,
+    local::Local,
+    message::{Account, Appended, Ballot, Request},
+    rumours::Rumours,
     types::{Id, Snapshot, Types, Vote},
 };
 
-/// Weak, because the member owns the Raft instance that owns this.
-pub(crate) struct Network(pub Weak<Member>);
+/// Its references are weak, because the voter owns the Raft instance that owns this.
+#[derive(Clone)]
+pub(crate) struct Network {
+    pub local: Weak<Local>,
+    pub rumours: Weak<Rumours>,
+    pub links: Weak<Links>,
+    pub elections: Weak<Elections>,
+}
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, target: Id, listed: &String) -> Link {
-        Link { member: self.0.clone(), target, listed: listed.clone() }
+        Link { network: self.clone(), target, listed: listed.clone() }
     }
 }
 
 pub(crate) struct Link {
-    member: Weak<Member>,
-    pub target: Id,
+    network: Network,
+    target: Id,
     listed: String,
 }
 
+fn running<T>(part: &Weak<T>) -> Result<Arc<T>> {
+    part.upgrade().ok_or_else(stopped)
+}
+
 impl Link {
-    fn member(&self) -> Result<Arc<Member>> {
-        self.member.upgrade().ok_or_else(stopped)
+    async fn call<A: DeserializeOwned>(&self, request: Request) -> Result<A> {
+        running(&self.network.rumours)?.check()?;
+        let peers = &running(&self.network.local)?.peers;
+        peers.call(Some(self.target), &peers.locate(self.target, &self.listed), request).await
+    }
+}
+
+impl Elector for Link {
+    fn id(&self) -> Id {
+        self.target
     }
 
-    pub async fn call<A: DeserializeOwned>(&self, request: Request) -> Result<A> {
-        let member = self.member()?;
-        member.check_rumour()?;
-        let peers = &member.peers;
-        peers.call(Some(self.target), &peers.locate(self.target, &self.listed), request).await
+    async fn ballot(&self, request: VoteRequest<Types>) -> Result<Ballot> {
+        self.call(Request::Vote(request)).await
     }
 }
 
@@ -64,9 +83,9 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let heard = self.member().map_err(unreachable)?.silence.leader_works();
+        let heard = running(&self.network.local).map_err(unreachable)?.silence.leader_works();
         let appended: Result<Appended> = self.call(Request::Append { request, heard }).await;
-        self.member().map_err(unreachable)?.links.note_answer(self.target, appended.as_ref().err());
+        running(&self.network.links).map_err(unreachable)?.note_answer(self.target, appended.as_ref().err());
         Ok(appended.map_err(unreachable)?.map_err(|rejection| rejection.0))
     }
 
@@ -75,7 +94,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let campaign = self.member().map_err(unreachable)?.campaign(request.vote);
+        let campaign = running(&self.network.elections).map_err(unreachable)?.campaign(request.vote);
         Ok(campaign.canvass(self, request).await.map_err(unreachable)?)
     }
 

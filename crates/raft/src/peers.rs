@@ -12,7 +12,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, Line, Result,
+    Error, Line, Result, Sighting,
     timing::RAFT_STATUS_TIMEOUT,
     wire::{decode, encode},
 };
@@ -20,9 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::{
-    inquiry::OwnSighting,
     message::{Account, Envelope, Request, Status, Transport},
-    rumours::Rumour,
     types::{Id, StoredMembership},
 };
 
@@ -30,6 +28,9 @@ const MAX_KNOWN_ADDRESSES: usize = 256;
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) type Statuses = BTreeMap<Id, Status>;
+
+/// What the node around a voter has seen.
+pub type OwnSighting = Arc<dyn Fn() -> Sighting + Send + Sync>;
 
 /// Whether a leader has accepted the node around a voter. It gets the leader's address, which the node may lack.
 pub type IsAccepted = Arc<dyn Fn(&str) -> bool + Send + Sync>;
@@ -41,7 +42,6 @@ pub(crate) struct Peers {
     pub seeds: Vec<String>,
     pub own_sighting: OwnSighting,
     pub is_accepted: IsAccepted,
-    pub rumour: Mutex<Option<Rumour>>,
     /// The tip of this voter's lineage.
     line: Mutex<Line>,
     /// Where other nodes say that the voters are, while this voter is behind.
@@ -72,7 +72,6 @@ impl Peers {
             seeds,
             own_sighting,
             is_accepted: Arc::new(|_| true),
-            rumour: Mutex::default(),
             line: Mutex::default(),
             hints: Mutex::default(),
             callers: Mutex::default(),
@@ -245,6 +244,15 @@ impl Peers {
         }
         true
     }
+}
+
+/// The voter with the most advanced log, since this voter's own may be an old one.
+pub(crate) fn newest<'a>(own: &'a Status, answers: &'a Statuses) -> &'a Status {
+    answers.values().fold(own, |best, other| if other.last_log_id > best.last_log_id { other } else { best })
+}
+
+pub(crate) fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMembership {
+    &newest(own, answers).membership
 }
 
 pub(crate) fn on_another_line(address: &str) -> Error {

@@ -1,16 +1,19 @@
 //! Gathers concurrent proposals into log entries.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::{Error, Result};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    member::{Member, stopped},
-    types::{Batch, Raft, unavailable},
+    instance::{Raft, stopped},
+    local::Local,
+    types::{Batch, unavailable},
 };
 
-pub(crate) const MAX_QUEUED_PROPOSALS: usize = 4096;
+const MAX_QUEUED_PROPOSALS: usize = 4096;
 const MAX_COMMAND_BYTES: usize = 512 << 20;
 /// An entry takes no more commands once it has this many bytes.
 const BATCH_BYTES: usize = 1 << 20;
@@ -25,7 +28,18 @@ pub(crate) struct Proposal {
     outcome: oneshot::Sender<Result<Bytes>>,
 }
 
-impl Member {
+pub(crate) struct Proposals {
+    local: Arc<Local>,
+    queue: mpsc::Sender<Proposal>,
+}
+
+impl Proposals {
+    /// Also gives the end of the queue that [`Self::run`] takes from.
+    pub fn new(local: Arc<Local>) -> (Self, mpsc::Receiver<Proposal>) {
+        let (queue, queued) = mpsc::channel(MAX_QUEUED_PROPOSALS);
+        (Self { local, queue }, queued)
+    }
+
     pub async fn propose(&self, command: Bytes) -> Result<Bytes> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Error::invalid(format!(
@@ -33,16 +47,16 @@ impl Member {
                 command.len()
             )));
         }
-        let term = self.leading()?;
+        let term = self.local.instance.leading()?;
         let (outcome, answer) = oneshot::channel();
         let proposed = async {
-            self.proposals.send(Proposal { command, term, outcome }).await.map_err(|_| stopped())?;
+            self.queue.send(Proposal { command, term, outcome }).await.map_err(|_| stopped())?;
             answer.await.map_err(|_| Error::unavailable("the leader changed"))?
         };
-        self.while_leading(term, proposed).await
+        self.local.instance.while_leading(term, proposed).await
     }
 
-    pub async fn run_proposals(&self, raft: &Raft, queue: &mut mpsc::Receiver<Proposal>) {
+    pub async fn run(&self, raft: &Raft, queue: &mut mpsc::Receiver<Proposal>) {
         let mut in_flight = FuturesUnordered::new();
         loop {
             tokio::select! {
@@ -63,14 +77,14 @@ impl Member {
     }
 
     async fn write_batch(&self, raft: &Raft, mut batch: Vec<Proposal>) {
-        let Ok(term) = self.leading() else { return };
+        let Ok(term) = self.local.instance.leading() else { return };
         batch.retain(|proposal| proposal.term == term);
         if batch.is_empty() {
             return;
         }
         let commands = Batch(batch.iter().map(|proposal| proposal.command.clone()).collect());
         let write = async { raft.client_write(commands).await.map_err(unavailable) };
-        let written = self.while_leading(term, write).await;
+        let written = self.local.instance.while_leading(term, write).await;
         for (index, proposal) in batch.into_iter().enumerate() {
             let outcome = written.as_ref().map(|entry| entry.data[index].clone()).map_err(Error::clone);
             _ = proposal.outcome.send(outcome);

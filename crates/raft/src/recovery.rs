@@ -2,22 +2,25 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::Ordering::SeqCst,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use futures::future::join_all;
 use openraft::{LogIdOptionExt, storage::RaftLogStorage};
-use reshard_base::{Error, ErrorKind, NodeId, Result};
+use reshard_base::{Error, ErrorKind, NodeId, Result, Sighting};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    identity::runs_twice,
-    inquiry::{Verdict, barred},
-    member::Member,
+    identity::{Identities, runs_twice},
+    inquiry::{Inquiry, Verdict, barred},
+    local::Local,
     message::{Request, Status},
     origin::ADVICE_ON_COPIES,
-    peers::Statuses,
+    peers::{Statuses, newest, newest_membership},
     quorum::{Doubt, suffices},
     types::{Id, LeaderId, StoredMembership, Vote, sole_voter, unavailable},
 };
@@ -56,15 +59,6 @@ impl Complaints {
     }
 }
 
-/// The voter with the most advanced log, since this voter's own may be an old one.
-fn newest<'a>(own: &'a Status, answers: &'a Statuses) -> &'a Status {
-    answers.values().fold(own, |best, other| if other.last_log_id > best.last_log_id { other } else { best })
-}
-
-pub(crate) fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMembership {
-    &newest(own, answers).membership
-}
-
 /// Where the newest log has this voter, and where those that have refused its claim do.
 fn seats(own: &Status, answers: &Statuses) -> BTreeSet<String> {
     let voters = answers.values().chain([newest(own, answers)]);
@@ -95,7 +89,29 @@ fn heard_enough(own: &Status, answers: &Statuses) -> bool {
     suffices(newest_membership(own, answers).membership(), &witnesses)
 }
 
-impl Member {
+pub(crate) struct Recovery {
+    local: Arc<Local>,
+    identities: Arc<Identities>,
+    inquiry: Arc<Inquiry>,
+    /// True once a leader has said that this voter was removed.
+    is_removed: AtomicBool,
+}
+
+impl Recovery {
+    pub fn new(local: Arc<Local>, identities: Arc<Identities>, inquiry: Arc<Inquiry>) -> Self {
+        Self { local, identities, inquiry, is_removed: AtomicBool::new(false) }
+    }
+
+    /// Whether this voter has caught up since it started, or has no seat to count for.
+    pub fn is_over(&self) -> bool {
+        let Local { peers, log, suspect, .. } = &*self.local;
+        let is_left_out = |rival: Sighting| {
+            let era = log.contents().standing.lineage.era;
+            rival.stamp.line.era > era && !rival.voters.contains(&peers.address)
+        };
+        !suspect.load(SeqCst) || self.is_removed.load(SeqCst) || log.bar().is_some_and(is_left_out)
+    }
+
     /// Waits until it is safe to run Raft. `branch` names the entries that it writes if it leads alone.
     pub async fn enter(&self, branch: u64) -> Result<Entrance> {
         let (mut answers, mut complaints) = (Statuses::new(), Complaints::new());
@@ -104,17 +120,17 @@ impl Member {
                 Ok(entrance) => return Ok(entrance),
                 Err(obstacle) => complaints.note(&obstacle),
             }
-            _ = timeout(RETRY_PAUSE, self.wanted.notified()).await;
+            _ = timeout(RETRY_PAUSE, self.local.instance.wanted.notified()).await;
         }
     }
 
     /// The outer error stops the voter, and the inner one says what it waits for.
     async fn try_to_enter(&self, answers: &mut Statuses, branch: u64) -> Result<Result<Entrance>> {
-        let (own, founder) = (self.status(), self.storage.contents().founder);
-        let (membership, bar) = (newest_membership(&own, answers).clone(), self.bar());
-        self.check_unique(seats(&own, answers)).await?;
+        let (own, founder) = (self.local.status(), self.local.log.contents().founder);
+        let (membership, bar) = (newest_membership(&own, answers).clone(), self.local.log.bar());
+        self.identities.check_unique(seats(&own, answers)).await?;
         if let Some(rival) = &bar {
-            self.peers.add_hints(&rival.voters);
+            self.local.peers.add_hints(&rival.voters);
         } else if founder && own.vote.is_none() && membership.log_id().is_none() {
             return match self.find_founders(answers).await? {
                 Ok(voters) if voters.len() == 1 => {
@@ -123,7 +139,7 @@ impl Member {
                 found => Ok(found.map(Entrance::Found)),
             };
         }
-        self.peers.add_hints(&(self.peers.own_sighting)().voters);
+        self.local.peers.add_hints(&(self.local.peers.own_sighting)().voters);
         // A sole voter still hears the others out, in case its disk is from before they joined.
         let early = |answers: &Statuses| {
             let newest = newest_membership(&own, answers);
@@ -132,7 +148,7 @@ impl Member {
                 && sole_voter(newest) != Some(own.id)
                 && heard_enough(&own, answers)
         };
-        self.peers.survey_with(|| Request::Claim, &membership, answers, early).await;
+        self.local.peers.survey_with(|| Request::Claim, &membership, answers, early).await;
         if !has_stayed(&own, answers) && newest_membership(&own, answers).log_id() != membership.log_id() {
             return Ok(Err(Error::unavailable("it has moved, and has yet to ask the voters of a newer log")));
         }
@@ -146,14 +162,14 @@ impl Member {
         }
         let has_seat = newest_membership(&own, answers).voter_ids().any(|id| id == own.id);
         if has_seat && own.vote.is_none() && may_well_have_forgotten(&own, &own, answers) {
-            self.storage.queue_blank();
+            self.local.log.storage.queue_blank();
         }
         self.adopt_vote(&own, answers).await?;
         if alone {
             return self.enter_alone(&own, branch, Entrance::Alone).await;
         }
         if answers.values().all(|other| other.suspect)
-            && let Some(verdict) = self.check_group().await?
+            && let Some(verdict) = self.inquiry.check_group().await?
         {
             return Ok(Ok(Entrance::Overruled(verdict)));
         }
@@ -170,11 +186,11 @@ impl Member {
             )
         };
         let is_confirmed = |again: &Statuses| !again.is_empty() && heard_enough(own, &holders(again));
-        self.peers.survey(newest_membership(own, &first), answers, is_confirmed).await
+        self.local.peers.survey(newest_membership(own, &first), answers, is_confirmed).await
     }
 
     async fn enter_alone(&self, own: &Status, branch: u64, entrance: Entrance) -> Result<Result<Entrance>> {
-        match self.check_alone(own).await? {
+        match self.inquiry.check_alone(own).await? {
             Ok(Some(verdict)) => return Ok(Ok(Entrance::Overruled(verdict))),
             _ if own.is_copy => {
                 let fact = "its log makes it the only voter, and its folder is a copy";
@@ -183,23 +199,25 @@ impl Member {
             Ok(None) => {}
             Err(obstacle) => return Ok(Err(obstacle)),
         }
-        let mut standing = self.storage.contents().standing.clone();
+        let mut standing = self.local.log.contents().standing.clone();
         if standing.lineage.is_newly_forced() {
             // The force couldn't read the URL, which may have other names for the lost voters.
-            standing.written_off.retain(|address| !self.peers.seeds.contains(address));
-            standing.written_off.extend(self.peers.seeds.iter().cloned());
+            standing.written_off.retain(|address| !self.local.peers.seeds.contains(address));
+            standing.written_off.extend(self.local.peers.seeds.iter().cloned());
         }
         standing.lineage.branch(branch, own.last_log_id.next_index());
-        self.peers.set_line(standing.lineage.tip());
-        self.storage.queue_standing(standing);
-        self.storage.synced().await?;
+        self.local.peers.set_line(standing.lineage.tip());
+        self.local.log.storage.queue_standing(standing);
+        self.local.log.storage.synced().await?;
         Ok(Ok(entrance))
     }
 
     /// The voters at the URL's addresses, if all answer and none has a log. The outer error stops the voter.
     async fn find_founders(&self, answers: &mut Statuses) -> Result<Result<BTreeMap<Id, String>>> {
-        let replies = join_all(self.peers.seeds.iter().map(|seed| self.peers.status_at(seed))).await;
-        let is_twin = |other: &&Status| other.id == self.peers.id && other.process != self.peers.process;
+        let replies =
+            join_all(self.local.peers.seeds.iter().map(|seed| self.local.peers.status_at(seed))).await;
+        let is_twin =
+            |other: &&Status| other.id == self.local.peers.id && other.process != self.local.peers.process;
         match replies.iter().flatten().find(is_twin) {
             Some(twin) => Err(runs_twice(twin.id, &twin.address)),
             None => Ok(self.founders(replies, answers)),
@@ -221,10 +239,10 @@ impl Member {
             )));
         }
         let voters = BTreeMap::from_iter(replies.into_iter().map(|status| (status.id, status.address)));
-        if !voters.contains_key(&self.peers.id) {
+        if !voters.contains_key(&self.local.peers.id) {
             return Err(Error::invalid(format!(
                 "its folder founds the cluster, but it is at {:?}, and other nodes answer at the URL's {:?}",
-                self.peers.address, self.peers.seeds
+                self.local.peers.address, self.local.peers.seeds
             )));
         }
         Ok(voters)
@@ -235,7 +253,7 @@ impl Member {
         let highest = answers.values().filter_map(|status| status.vote).map(|vote| vote.leader_id).max();
         match highest.filter(|&highest| Some(highest) > own.vote.map(|vote| vote.leader_id)) {
             Some(LeaderId { term, node_id }) => {
-                self.storage.clone().save_vote(&Vote::new(term, node_id)).await.map_err(unavailable)
+                self.local.log.storage.clone().save_vote(&Vote::new(term, node_id)).await.map_err(unavailable)
             }
             None => Ok(()),
         }
@@ -244,37 +262,44 @@ impl Member {
     /// Catches up with a leader, and has it list this voter at its present address. Returns once the
     /// leader has said that this voter was removed.
     pub async fn settle(&self) {
-        let adopted = self.status().vote.map(|vote| vote.leader_id);
+        let adopted = self.local.status().vote.map(|vote| vote.leader_id);
         let (mut goal, mut answers, mut complaints) = (None, Statuses::new(), Complaints::new());
         loop {
-            let own = self.status();
+            let own = self.local.status();
             let has_caught_up = !own.suspect || goal.is_some() && own.last_log_id >= goal;
-            if has_caught_up && (own.suspect || own.is_copy) && self.storage.own().await.is_ok() {
-                self.suspect.store(false, SeqCst);
+            if has_caught_up && (own.suspect || own.is_copy) && self.local.log.storage.own().await.is_ok() {
+                self.local.suspect.store(false, SeqCst);
             }
             let listed = own.membership.voter_ids().any(|id| id == own.id)
                 && own.membership.get_node(&own.id) == Some(&own.address);
-            if self.suspect.load(SeqCst) || !listed {
+            if self.local.suspect.load(SeqCst) || !listed {
                 // A leader below the adopted vote may lack entries that this voter acknowledged.
                 let current = |status: &&Status| {
                     status.end_as_leader().is_some_and(|end| Some(end.leader_id) >= adopted)
                 };
                 let membership = newest_membership(&own, &answers).clone();
                 answers = [(own.id, own)].into();
-                self.peers.survey(&membership, &mut answers, |all| all.values().any(|s| current(&s))).await;
+                self.local
+                    .peers
+                    .survey(&membership, &mut answers, |all| all.values().any(|s| current(&s)))
+                    .await;
                 let is_newcomer =
-                    |leader: &Status| !leader.membership.voter_ids().any(|id| id == self.peers.id);
+                    |leader: &Status| !leader.membership.voter_ids().any(|id| id == self.local.peers.id);
                 let outcome = match answers.values().find(current) {
                     // It would take the seat of the voter at its address, whose disk may only be unmounted.
-                    Some(leader) if is_newcomer(leader) && !(self.peers.is_accepted)(&leader.address) => Err(
-                        Error::unavailable("it joins only once the leader has taken its node's heartbeat"),
-                    ),
+                    Some(leader)
+                        if is_newcomer(leader) && !(self.local.peers.is_accepted)(&leader.address) =>
+                    {
+                        Err(Error::unavailable(
+                            "it joins only once the leader has taken its node's heartbeat",
+                        ))
+                    }
                     Some(leader) => {
                         goal = goal.or(leader.end_as_leader());
-                        self.peers.call(Some(leader.id), &leader.address, Request::Join).await
+                        self.local.peers.call(Some(leader.id), &leader.address, Request::Join).await
                     }
-                    None => Err(Error::unavailable(match self.bar() {
-                        Some(rival) => barred(&self.status(), &rival).message,
+                    None => Err(Error::unavailable(match self.local.log.bar() {
+                        Some(rival) => barred(&self.local.status(), &rival).message,
                         None => "no leader answers".into(),
                     })),
                 };
@@ -287,7 +312,7 @@ impl Member {
                     Ok(()) => {}
                 }
             } else {
-                self.peers.clear_hints();
+                self.local.peers.clear_hints();
             }
             sleep(RETRY_PAUSE).await;
         }

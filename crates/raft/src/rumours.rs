@@ -4,13 +4,14 @@
 //! group. So are those of a real force whose survivor has moved. What differs is that a real force takes a voter away.
 //! So a group goes on while it is whole. While it isn't, it keeps quiet, but saves nothing that could stop it for good.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    member::Member,
+    local::Local,
     message::{Account, Status},
     peers::Statuses,
     types::sole_voter,
@@ -23,17 +24,27 @@ const WEIGH_EVERY: Duration = Duration::from_millis(500);
 
 /// A stranger's account of a later era, which this voter couldn't refute.
 #[derive(Clone)]
-pub(crate) struct Rumour {
+struct Rumour {
     address: String,
     /// Only a voter has one.
     status: Option<Status>,
     heard: Instant,
 }
 
-impl Member {
+pub(crate) struct Rumours {
+    local: Arc<Local>,
+    /// The one that keeps this voter quiet.
+    standing: Mutex<Option<Rumour>>,
+}
+
+impl Rumours {
+    pub fn new(local: Arc<Local>) -> Self {
+        Self { local, standing: Mutex::default() }
+    }
+
     /// Takes the account as a rumour if it is one, and says whether it was.
-    pub async fn hear_rumour(&self, address: &str, account: &Account) -> Result<bool> {
-        let own = self.status();
+    pub async fn hear(&self, address: &str, account: &Account) -> Result<bool> {
+        let own = self.local.status();
         if account.sighting.stamp.line.era <= own.lineage.era || own.last_log_id.is_none() {
             return Ok(false);
         }
@@ -44,7 +55,12 @@ impl Member {
         }
         let is_member = own_seat == Some(&own.address)
             || own.membership.nodes().any(|(_, listed)| listed == address)
-            || self.logged_witnesses()?.get(&NodeId(account.id)).is_some_and(|listed| listed == address);
+            || self
+                .local
+                .log
+                .logged_witnesses()?
+                .get(&NodeId(account.id))
+                .is_some_and(|listed| listed == address);
         if !is_member {
             let rumour =
                 Rumour { address: address.into(), status: account.status.clone(), heard: Instant::now() };
@@ -54,26 +70,26 @@ impl Member {
     }
 
     async fn weigh(&self, rumour: Rumour) {
-        let own = self.status();
+        let own = self.local.status();
         let is_refuted = |here: &Statuses| {
             let runs_here = |id| here.get(&id).is_some_and(|voter| own.counts(voter) || id == own.id);
             let mut forced = rumour.status.iter().flat_map(|other| other.membership.voter_ids());
             own.membership.voter_ids().all(runs_here) || forced.any(runs_here)
         };
         let is_refuted =
-            self.peers.survey(&own.membership, &mut [(own.id, own.clone())].into(), is_refuted).await;
+            self.local.peers.survey(&own.membership, &mut [(own.id, own.clone())].into(), is_refuted).await;
         let standing = Some(rumour).filter(|rumour| !is_refuted && rumour.heard.elapsed() < RUMOUR_LASTS);
-        let was_quiet = std::mem::replace(&mut *self.peers.rumour.lock(), standing).is_some();
-        if let (false, Err(error)) = (was_quiet, self.check_rumour()) {
+        let was_quiet = std::mem::replace(&mut *self.standing.lock(), standing).is_some();
+        if let (false, Err(error)) = (was_quiet, self.check()) {
             tracing::error!("{error}");
         }
     }
 
     /// Ends each rumour once it is refuted or old. It never returns.
-    pub async fn follow_rumours(&self) {
+    pub async fn follow(&self) {
         loop {
             sleep(WEIGH_EVERY).await;
-            let rumour = self.peers.rumour.lock().clone();
+            let rumour = self.standing.lock().clone();
             if let Some(rumour) = rumour {
                 self.weigh(rumour).await;
             }
@@ -81,8 +97,8 @@ impl Member {
     }
 
     /// Fails while this voter must send and take no message of Raft's.
-    pub fn check_rumour(&self) -> Result<()> {
-        let Some(Rumour { address, .. }) = &*self.peers.rumour.lock() else { return Ok(()) };
+    pub fn check(&self) -> Result<()> {
+        let Some(Rumour { address, .. }) = &*self.standing.lock() else { return Ok(()) };
         Err(Error::unavailable(format!(
             "the node at {address:?} has seen a forced majority, and one of these voters is missing, so this one \
              waits; if that force was on a copy, stop the copy's nodes or start the missing voter"

@@ -15,7 +15,6 @@ pub(crate) type LeaderId = alias::LeaderIdOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Membership = alias::MembershipOf<Types>;
 pub(crate) type Metrics = openraft::RaftMetrics<Types>;
-pub(crate) type Raft = openraft::Raft<Types, crate::machine::Applier>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;

@@ -7,10 +7,11 @@ use reshard_base::Result;
 use tokio::time::sleep;
 
 use crate::{
-    Leadership,
-    member::Member,
+    instance::Raft,
+    links::Links,
+    local::Local,
     silence::TICK,
-    types::{Metrics, Raft, unavailable},
+    types::{Metrics, unavailable},
 };
 
 /// The most of a snapshot's bytes that one entry may cost. A snapshot rewrites the whole state, so the larger that is,
@@ -41,7 +42,12 @@ impl Compaction {
     }
 }
 
-impl Member {
+pub(crate) struct Upkeep<'a> {
+    pub local: &'a Local,
+    pub links: &'a Links,
+}
+
+impl Upkeep<'_> {
     /// Returns only when Raft has stopped.
     pub async fn watch_raft(&self, raft: &Raft) -> Result<()> {
         let mut updates = raft.metrics();
@@ -50,18 +56,18 @@ impl Member {
             let now = updates.borrow_watched().clone();
             now.running_state.clone().map_err(unavailable)?;
             if now.vote.leader_id != before.vote.leader_id {
-                self.silence.election_began();
+                self.local.silence.election_began();
             }
             if now.state == ServerState::Leader {
                 // It was elected with a voter to spare, so it has all that was ever committed.
-                self.suspect.store(false, SeqCst);
+                self.local.suspect.store(false, SeqCst);
                 let is_answered =
                     before.state != now.state || before.last_quorum_acked != now.last_quorum_acked;
-                if is_answered && !self.must_give_way() {
-                    self.silence.heard_quorum();
+                if is_answered && !self.links.must_give_way() {
+                    self.local.silence.heard_quorum();
                 }
             }
-            self.report(&now);
+            self.local.report(&now);
             before = now;
             updates.changed().await.map_err(unavailable)?;
         }
@@ -72,13 +78,13 @@ impl Member {
         loop {
             sleep(TICK).await;
             let metrics = raft.metrics().borrow_watched().clone();
-            self.silence.tick(metrics.state == ServerState::Leader);
+            self.local.silence.tick(metrics.state == ServerState::Leader);
             self.links.note_progress(&metrics);
             if metrics.state == ServerState::Leader && metrics.membership_config.voter_ids().eq([metrics.id])
             {
-                self.silence.heard_quorum();
+                self.local.silence.heard_quorum();
             }
-            self.report(&metrics);
+            self.local.report(&metrics);
         }
     }
 
@@ -90,38 +96,11 @@ impl Member {
         }
     }
 
-    pub async fn finish_changes(&self) {
-        loop {
-            sleep(TICK * 4).await;
-            if let Err(error) = self.finish_change().await {
-                tracing::trace!(%error, "no change of voters was finished");
-            }
-        }
-    }
-
-    pub fn report(&self, metrics: &Metrics) {
-        let works = self.silence.leader_works();
-        let leader = metrics.current_leader.filter(|&id| works && id != metrics.id);
-        let listed =
-            leader.and_then(|id| Some(self.peers.locate(id, metrics.membership_config.get_node(&id)?)));
-        let mut leadership = Leadership::Following { leader: listed };
-        if works
-            && metrics.state == ServerState::Leader
-            && *self.opened.lock() == Some(metrics.vote.leader_id)
-        {
-            let applied = self.applier.applied.lock();
-            if applied.last.is_some_and(|last| last.leader_id == metrics.vote.leader_id) {
-                leadership = Leadership::Leading { term: applied.leader_since };
-            }
-        }
-        self.set_leadership(leadership);
-    }
-
     /// Applies the limits, except for the entries of the tail, which openraft counts.
     async fn compact(&self, raft: &Raft, metrics: &Metrics, limit: Compaction) -> Result<()> {
         let covered = metrics.snapshot.next_index();
         let (snapshot_due, tail_too_large) = {
-            let contents = self.storage.contents();
+            let contents = self.local.log.contents();
             let (entries, bytes) = contents.measure(covered..metrics.last_applied.next_index());
             let snapshot_bytes = contents.snapshot.as_ref().map_or(0, |last| last.snapshot.len());
             (limit.is_due(entries, bytes, snapshot_bytes), contents.measure(..covered).1 > limit.tail().bytes)

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, atomic::Ordering::SeqCst},
+    sync::Arc,
     time::SystemTime,
 };
 
@@ -17,11 +17,13 @@ use crate::{
     Saved,
     file::{DATABASE, FileDisk, Files},
     force::Force,
-    inquiry::OwnSighting,
+    instance::{Instance, Leadership},
+    local::Local,
+    log::Log,
     machine::{Applier, Machine},
     member::Member,
     origin,
-    peers::{IsAccepted, Peers},
+    peers::{IsAccepted, OwnSighting, Peers},
     salvage::{LogState, inspect, stopped_contents},
     storage::{Contents, Storage, founder_mark},
     tcp::{self, Tcp},
@@ -44,22 +46,6 @@ pub struct VoterConfig {
     pub own_sighting: OwnSighting,
     /// Whether a leader has accepted the node around it. Until then, this voter asks for no seat that it doesn't have.
     pub is_accepted: IsAccepted,
-}
-
-/// Whether a voter leads.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Leadership {
-    /// It has applied every earlier leader's entries, and a quorum has answered it lately.
-    Leading {
-        /// Larger for each new leadership, and never shared by two. A leader that loses its quorum
-        /// and gets it back with no election between has the same term again.
-        term: u64,
-    },
-    /// It doesn't lead.
-    Following {
-        /// The address of a leader that it has heard lately.
-        leader: Option<String>,
-    },
 }
 
 /// One member of the group.
@@ -139,7 +125,7 @@ impl<M: Machine> Voter<M> {
         let start = Self::open(config).await?;
         // Locked first, so that whoever hears that the new voter leads can't get the old one's state.
         let mut current = current.write();
-        *current = start(old.member.leadership.clone())?;
+        *current = start(old.member.local.instance.leadership.clone())?;
         old.closed.cancel();
         Ok(())
     }
@@ -173,9 +159,10 @@ impl<M: Machine> Voter<M> {
     ) -> Result<Self> {
         let state = Arc::new(RwLock::new(M::default()));
         let applier = Applier::new(state.clone(), storage.clone())?;
-        let member = Member::spawn(peers, storage, applier, compaction, leadership, seed);
+        let log = Log { id: peers.id, storage, applier };
+        let member = Member::spawn(Local::new(peers, log, Instance::new(leadership)), compaction, seed);
         Ok(Self {
-            _stop: Arc::new(member.stop.clone().drop_guard()),
+            _stop: Arc::new(member.local.instance.stop.clone().drop_guard()),
             member,
             state,
             closed: CancellationToken::new(),
@@ -192,29 +179,22 @@ impl<M: Machine> Voter<M> {
 
     /// Follows whether this voter leads. Only [`Self::read_barrier`] proves that it still does.
     pub fn leadership(&self) -> watch::Receiver<Leadership> {
-        self.member.leadership.subscribe()
+        self.member.local.instance.leadership.subscribe()
     }
 
     /// Whether it has caught up since it started, and so counts towards a quorum again, or has no seat to count for.
     pub fn has_recovered(&self) -> bool {
-        let member = &self.member;
-        let is_left_out = |rival: Sighting| {
-            let era = member.storage.contents().standing.lineage.era;
-            rival.stamp.line.era > era && !rival.voters.contains(&member.peers.address)
-        };
-        !member.suspect.load(SeqCst)
-            || member.is_removed.load(SeqCst)
-            || member.bar().is_some_and(is_left_out)
+        self.member.recovery.is_over()
     }
 
     /// Commits and applies `command`, on the leader. After an error it may yet be committed.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome> {
-        decode(&self.member.propose(command.save().into()).await?, "a command's outcome")
+        decode(&self.member.proposals.propose(command.save().into()).await?, "a command's outcome")
     }
 
     /// Returns, on the leader, once [`Self::read`] shows every command committed before this call.
     pub async fn read_barrier(&self) -> Result<()> {
-        self.member.read_barrier().await
+        self.member.local.instance.read_barrier().await
     }
 
     /// Looks at the applied state. Nothing is applied meanwhile, so `look` should be quick.
@@ -226,9 +206,9 @@ impl<M: Machine> Voter<M> {
     /// if they may have changed since then.
     pub fn sighting(&self, seen: Stamp) -> Sighting {
         let reach = self.read(M::reach);
-        let applied = self.member.applier.applied.lock();
+        let applied = self.member.local.log.applied();
         let entries = applied.last.next_index();
-        let line = self.member.storage.contents().standing.lineage.line_at(entries);
+        let line = self.member.local.log.contents().standing.lineage.line_at(entries);
         let (alone, reign) = (sole_voter(&applied.membership).is_some(), applied.reigns.name_at(entries));
         let is_news = line != seen.line || applied.membership.log_id().next_index() > seen.entries;
         let voters = applied.membership.nodes().filter(|_| is_news).map(|(_, address)| address.clone());
@@ -240,7 +220,7 @@ impl<M: Machine> Voter<M> {
 
     /// Whether this voter's log has all that led up to `stamp`, or has replaced it by force.
     pub fn covers(&self, stamp: Stamp) -> bool {
-        self.member.covers(stamp)
+        self.member.local.log.covers(stamp)
     }
 
     /// Takes a report from the store or voter at `address`, which has seen `seen`, and says whether a leader may
@@ -248,7 +228,7 @@ impl<M: Machine> Voter<M> {
     pub fn hear_node(&self, address: &str, seen: Stamp) -> bool {
         let is_covered = self.covers(seen);
         if !is_covered || !self.has_recovered() {
-            self.member.peers.note_contact(address);
+            self.member.local.peers.note_contact(address);
         }
         is_covered || self.outweighs(seen)
     }
@@ -256,16 +236,17 @@ impl<M: Machine> Voter<M> {
     /// Whether `stamp` is from a voter that led alone beside this group, and that must give way to it. A node can't
     /// connect afresh as a client can, so one that has followed such a voter is taken back.
     pub fn outweighs(&self, stamp: Stamp) -> bool {
-        self.member.outweighs(stamp)
+        self.member.local.log.outweighs(stamp)
     }
 
     /// The members, by this voter's log.
     pub fn voters(&self) -> Vec<VoterInfo> {
-        let membership = self.member.storage.contents().membership();
-        let metrics = self.member.raft().ok().map(|raft| raft.metrics().borrow_watched().clone());
+        let membership = self.member.local.log.membership();
+        let metrics =
+            self.member.local.instance.raft().ok().map(|raft| raft.metrics().borrow_watched().clone());
         let metrics = metrics.as_ref();
-        let leader =
-            metrics.and_then(|metrics| metrics.current_leader.filter(|_| self.member.silence.leader_works()));
+        let leader = metrics
+            .and_then(|metrics| metrics.current_leader.filter(|_| self.member.local.silence.leader_works()));
         let behind = |id| {
             let matched = metrics?.replication.as_ref()?.get(&id)?;
             Some((metrics?.last_log_index? + 1).saturating_sub(matched.next_index()))
@@ -283,22 +264,22 @@ impl<M: Machine> Voter<M> {
 
     /// Removes a member, on the leader. Refuses if the rest would have no live quorum.
     pub async fn remove_voter(&self, id: NodeId) -> Result<()> {
-        self.member.remove(id.0).await
+        self.member.changes.remove(id.0).await
     }
 
     /// The messages and bytes that this voter sent as leader, with their replies. Heartbeats aren't counted.
     pub fn traffic(&self) -> (u64, u64) {
-        self.member.peers.traffic()
+        self.member.local.peers.traffic()
     }
 
     /// How many entries the log holds.
     pub fn log_entries(&self) -> u64 {
-        self.member.storage.contents().measure(..).0
+        self.member.local.log.contents().measure(..).0
     }
 
     /// Resolves if the log can't be written or applied. The voter has then stopped.
     pub async fn failed(&self) -> Error {
-        self.member.storage.failed().await
+        self.member.local.log.storage.failed().await
     }
 
     /// Hands the leadership over, stops, and lets go of the folder.

@@ -151,7 +151,7 @@ impl Cluster {
         host.voter = None;
         if let Some(process) = self.net.lock().listening.remove(&host.address) {
             process.crashed.cancel();
-            process.member.inspect(|member| member.stop.cancel());
+            process.member.inspect(|member| member.local.instance.stop.cancel());
         }
     }
 
@@ -247,14 +247,15 @@ impl Cluster {
     }
 
     pub fn is_trusted(&self, host: usize) -> bool {
-        self.voter(host).is_some_and(|voter| !voter.member.status().suspect)
+        self.voter(host).is_some_and(|voter| !voter.member.local.status().suspect)
     }
 
     pub async fn until(&self, what: &str, done: impl Fn() -> bool) {
         let deadline = Instant::now() + LIVENESS_LIMIT;
         while !done() {
-            let statuses =
-                || Vec::from_iter(self.voters().iter().map(|voter| format!("{:?}", voter.member.status())));
+            let statuses = || {
+                Vec::from_iter(self.voters().iter().map(|voter| format!("{:?}", voter.member.local.status())))
+            };
             assert!(Instant::now() < deadline, "STUCK before {what}:\n{}", statuses().join("\n"));
             sleep(ms(10)).await;
         }
@@ -283,7 +284,7 @@ impl Cluster {
     /// Waits until the running voters are all trusted members, answer again, and hold all that was shown.
     pub async fn converge(&self) {
         let ready = |voter: &Voter<List>| {
-            let (own, members) = (voter.member.status(), voter.voters());
+            let (own, members) = (voter.member.local.status(), voter.voters());
             let listed = members.iter().any(|m| m.voting && m.id.0 == own.id && m.address == own.address);
             listed && !own.suspect && own.membership.get_joint_config().len() == 1
         };

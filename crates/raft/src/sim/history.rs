@@ -100,8 +100,8 @@ impl Records {
     /// The era by which a voter's answers are judged, if they are.
     fn era_of(&self, voter: &Voter<List>) -> Option<u64> {
         let stamp = voter.sighting(Default::default()).stamp;
-        let is_ignored = stamp.alone && self.ignored.is_some_and(|(id, _)| id == voter.member.peers.id);
-        (!is_ignored && !self.disowned.contains(&voter.member.peers.address))
+        let is_ignored = stamp.alone && self.ignored.is_some_and(|(id, _)| id == voter.member.local.peers.id);
+        (!is_ignored && !self.disowned.contains(&voter.member.local.peers.address))
             .then_some(stamp.line.era.forced_at_us)
     }
 
@@ -163,7 +163,7 @@ impl History {
         let mut records = self.0.lock();
         let Some(era) = records.era_of(voter) else { return voter.read(|list| list.values.len()) };
         if let Leadership::Leading { term } = *voter.leadership().borrow() {
-            let id = voter.member.peers.id;
+            let id = voter.member.local.peers.id;
             assert_eq!(*records.era(era).leaders.entry(term).or_insert(id), id, "two leaders in term {term}");
         }
         voter.read(|list| {

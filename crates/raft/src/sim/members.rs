@@ -193,7 +193,7 @@ impl Episodes<'_> {
         // A follower may apply an entry before its own copy is synced, and a force starts from the disk.
         let voter = self.site.voter(survivor).unwrap();
         let applied = self.site.history.inspect(&voter);
-        voter.member.storage.synced().await.unwrap();
+        voter.member.local.log.storage.synced().await.unwrap();
         lost.iter().for_each(|&host| self.site.crash(host));
         self.site.heal();
         let mut survivor = self.force_and_start(survivor, applied).await;
@@ -208,7 +208,8 @@ impl Episodes<'_> {
         lost.iter().for_each(|&host| self.site.start(host));
         self.storm(survivor, voters).await;
         self.site.heal();
-        let are_out = || lost.iter().all(|&host| self.site.voter(host).unwrap().member.bar().is_some());
+        let are_out =
+            || lost.iter().all(|&host| self.site.voter(host).unwrap().member.local.log.bar().is_some());
         self.site.until("the lost voters know that they are out", are_out).await;
         for host in lost {
             match self.random.bool() {

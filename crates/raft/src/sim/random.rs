@@ -95,7 +95,7 @@ impl Faults {
     fn note_recoveries(&mut self) {
         let voters = self.cluster.voters();
         let retired =
-            |id: &Id| voters.iter().any(|voter| voter.member.applier.applied.lock().retired.contains(id));
+            |id: &Id| voters.iter().any(|voter| voter.member.local.log.applied().retired.contains(id));
         self.rolled_back.take_if(|host| self.cluster.is_trusted(*host));
         if self.wiped.take_if(|(_, id)| retired(id)).is_some() {
             self.may_stall = false;

@@ -95,7 +95,7 @@ fn two_copies_of_five_voters_elect_nobody_without_the_one_that_shares_their_comm
         backups.iter().for_each(|(host, backup)| site.restore_files(*host, backup));
         site.start_all();
         site.until("the copies run Raft", || {
-            [a, b].map(|host| site.voter(host).unwrap().member.raft().is_ok()) == [true; 2]
+            [a, b].map(|host| site.voter(host).unwrap().member.local.instance.raft().is_ok()) == [true; 2]
         })
         .await;
         site.crash(leader);
@@ -125,7 +125,9 @@ fn a_lost_log_of_five_counts_as_a_copy_does() {
             }
             site.roll_back(b, Default::default());
             site.start_all();
-            let both_run = || [a, b].map(|host| site.voter(host).unwrap().member.raft().is_ok()) == [true; 2];
+            let both_run = || {
+                [a, b].map(|host| site.voter(host).unwrap().member.local.instance.raft().is_ok()) == [true; 2]
+            };
             site.until("both run Raft", both_run).await;
             // They still know it after a restart.
             [a, b].into_iter().for_each(|host| site.crash(host));

@@ -102,7 +102,7 @@ fn a_forgotten_vote_elects_nobody() {
         let backup = cluster.backup(r);
         cluster.cut(&[x], &[old, b, c]);
         cluster.cut(&[old], &[x]);
-        cluster.voter(x).unwrap().member.raft().unwrap().trigger().elect(false).await.unwrap();
+        cluster.voter(x).unwrap().member.local.instance.raft().unwrap().trigger().elect(false).await.unwrap();
         sleep(ms(30)).await;
         cluster.roll_back(r, backup);
         cluster.cut(&[x], &[r]);
@@ -358,7 +358,8 @@ fn a_returning_follower_does_not_depose_the_leader() {
 fn a_leader_that_stops_cleanly_leaves_an_heir() {
     each_seed(async |cluster, [old, b, c]| {
         cluster.voter(old).unwrap().shutdown().await;
-        let leads_raft = |host| cluster.voter(host).unwrap().member.raft().unwrap().is_leader();
+        let leads_raft =
+            |host| cluster.voter(host).unwrap().member.local.instance.raft().unwrap().is_leader();
         assert!(leads_raft(b) || leads_raft(c));
     });
 }

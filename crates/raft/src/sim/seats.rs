@@ -43,7 +43,9 @@ fn a_leader_that_loses_large_messages_is_replaced_until_its_link_is_mended() {
         assert!(trouble(&cluster, new, old).unwrap().contains("MTU"));
         cluster.heal();
         cluster.until("the link is trusted", || trouble(&cluster, new, old).is_none()).await;
-        cluster.until("it may lead again", || !cluster.voter(old).unwrap().member.must_give_way()).await;
+        cluster
+            .until("it may lead again", || !cluster.voter(old).unwrap().member.links.must_give_way())
+            .await;
     });
 }
 
@@ -109,6 +111,8 @@ fn a_leader_that_nobody_can_call_is_replaced() {
         sleep(ms(30_000)).await;
         assert!(cluster.leads(new) && !cluster.leads(old) && cluster.write(new).await);
         cluster.heal();
-        cluster.until("it may lead again", || !cluster.voter(old).unwrap().member.must_give_way()).await;
+        cluster
+            .until("it may lead again", || !cluster.voter(old).unwrap().member.links.must_give_way())
+            .await;
     });
 }

@@ -18,7 +18,7 @@ pub async fn report(cluster: Arc<Cluster>, host: usize) {
         for target in cluster.all().filter(|&target| cluster.are_linked(host, target)) {
             let Some(voter) = cluster.voter(target) else { continue };
             if cluster.history.is_disowned(&address)
-                != cluster.history.is_disowned(&voter.member.peers.address)
+                != cluster.history.is_disowned(&voter.member.local.peers.address)
             {
                 continue;
             }
