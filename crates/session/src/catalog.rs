@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{CatalogCall, CatalogReply, Errand, Session, Signed, search::LeaderSearch};
+use super::{CatalogCall, CatalogReply, Errand, Session, Signed, round_trip, search::LeaderSearch};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -171,6 +171,7 @@ impl Session {
             };
             if answer.is_err() {
                 search.lock().note_silence(&address);
+                self.ask_stores_for_voters();
             }
             let mut hint = None;
             match answer.flatten() {
@@ -206,8 +207,9 @@ impl Session {
             None => Errand::Ask(Cow::Borrowed(request)),
         };
         let seen = self.bearings.seen.borrow().stamp;
-        let CatalogReply { sighting, passed_on, revocations, response } =
-            call_voter(connection, &CatalogCall { seen, errand }).await?;
+        let wants_stores = self.bearings.search.lock().wants_stores();
+        let CatalogReply { sighting, passed_on, revocations, stores, response } =
+            call_voter(connection, &CatalogCall { wants_stores, ..CatalogCall::new(seen, errand) }).await?;
         // A voter that only points to another may be far behind.
         if !matches!(response, Ok(CatalogResponse::Elsewhere(_)))
             && !response.as_ref().is_err_and(Error::is_transient)
@@ -223,6 +225,7 @@ impl Session {
             search.add_hints(&sighting.voters);
             return Ok(response);
         }
+        search.set_stores(stores);
         if !passed_on {
             search.reached_leader();
         }
@@ -239,7 +242,7 @@ impl Session {
             self.endpoint.connect(&Address::Tcp(address), Lane::Catalog, PATIENCE).await.ok()?;
         let seen = self.bearings.seen.borrow().stamp;
         let name = random << u16::BITS | u64::from(connection.own_port().unwrap_or(0));
-        let call = CatalogCall { seen, errand: Errand::Ask(Cow::Owned(CatalogRequest::Lifeline(name))) };
+        let call = CatalogCall::new(seen, Errand::Ask(Cow::Owned(CatalogRequest::Lifeline(name))));
         let reply: CatalogReply = connection.call(&call).await.ok()?;
         (reply.response == Ok(CatalogResponse::Done)).then_some((name, connection))
     }
@@ -254,6 +257,24 @@ impl Session {
                 search.lock().heard(&leader);
             }
         });
+    }
+
+    /// Asks the stores where the voters are, if all that this process knows are silent. The voters call every store after
+    /// a move, but no stager and no client. It runs in the background, so that a dead store slows no call.
+    fn ask_stores_for_voters(&self) {
+        let stores = self.bearings.search.lock().take_stores_to_ask();
+        for store in stores {
+            let (endpoint, search) = (self.endpoint.clone(), self.bearings.search.clone());
+            self.environment.spawn(async move {
+                let connected = endpoint.connect(&Address::Tcp(store), Lane::Data, PATIENCE).await;
+                let Ok(connection) = connected else { return };
+                if let Ok(DataResponse::Voters(voters, _)) =
+                    round_trip(connection, &DataRequest::Voters).await
+                {
+                    search.lock().add_hints(&voters);
+                }
+            });
+        }
     }
 
     /// Follows the newest catalog that has answered this process.
@@ -316,9 +337,6 @@ async fn follow_voters(session: Weak<Session>, node: Option<Address>) {
 
 async fn probe(endpoint: &Endpoint, address: &str) -> Result<CatalogReply> {
     let connection = endpoint.connect(&Address::Tcp(address.into()), Lane::Catalog, PATIENCE).await?;
-    call_voter(
-        connection,
-        &CatalogCall { seen: Stamp::default(), errand: Errand::Ask(Cow::Owned(CatalogRequest::Ping)) },
-    )
-    .await
+    call_voter(connection, &CatalogCall::new(Stamp::default(), Errand::Ask(Cow::Owned(CatalogRequest::Ping))))
+        .await
 }

@@ -16,6 +16,16 @@ pub struct CatalogCall<'a> {
     pub seen: Stamp,
     /// What the caller wants.
     pub errand: Errand<'a>,
+    /// Whether the leader should fill in [`CatalogReply::stores`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wants_stores: bool,
+}
+
+impl<'a> CatalogCall<'a> {
+    /// A call that wants nothing but the errand.
+    pub fn new(seen: Stamp, errand: Errand<'a>) -> Self {
+        Self { seen, errand, wants_stores: false }
+    }
 }
 
 /// What a voter is asked to do.
@@ -60,6 +70,9 @@ pub struct CatalogReply {
     pub passed_on: bool,
     /// The [fingerprint](crate::fingerprint) of the revocations in the catalog that answered.
     pub revocations: u64,
+    /// A few stores that don't vote, if the caller wanted them. They can tell it where the voters have moved to.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stores: Vec<String>,
     /// The answer.
     pub response: Result<CatalogResponse>,
 }
@@ -85,6 +98,7 @@ impl CatalogReply {
             sighting: Sighting { stamp: Stamp::default(), voters },
             passed_on: false,
             revocations: 0,
+            stores: Vec::new(),
             response,
         }
     }

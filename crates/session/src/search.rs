@@ -11,6 +11,10 @@ use tokio::time::Instant;
 const MAX_CANDIDATES: usize = 64;
 /// How often a leader that is reached through another voter is tried directly.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// How long the leader's list of stores is good for.
+const STORES_LAST: Duration = Duration::from_secs(30);
+/// How often the stores are asked while every voter is silent.
+const ASK_STORES_EVERY: Duration = Duration::from_secs(2);
 
 /// The voters that this process has heard of, and its guess at the leader.
 pub(super) struct LeaderSearch {
@@ -22,6 +26,10 @@ pub(super) struct LeaderSearch {
     /// The candidates that didn't answer when they were last asked.
     silent: BTreeSet<String>,
     detour: Option<Detour>,
+    /// A few stores, when the leader named them, and when they were last asked for the voters.
+    stores: Vec<String>,
+    stores_named: Option<Instant>,
+    stores_asked: Option<Instant>,
 }
 
 /// A leader that is silent towards this process, though other voters hear it.
@@ -38,6 +46,9 @@ impl LeaderSearch {
             guess: seeds[0].clone(),
             silent: BTreeSet::new(),
             detour: None,
+            stores: Vec::new(),
+            stores_named: None,
+            stores_asked: None,
         }
     }
 
@@ -59,6 +70,28 @@ impl LeaderSearch {
         }
         detour.probed = Some(Instant::now());
         Some(detour.leader.clone())
+    }
+
+    /// Whether the leader should be asked to name some stores.
+    pub fn wants_stores(&self) -> bool {
+        self.stores_named.is_none_or(|named| named.elapsed() >= STORES_LAST)
+    }
+
+    /// Takes the stores that the leader has named, if it has named any.
+    pub fn set_stores(&mut self, stores: Vec<String>) {
+        if !stores.is_empty() {
+            (self.stores, self.stores_named) = (stores, Some(Instant::now()));
+        }
+    }
+
+    /// The stores, if every voter is silent and it is time to ask them.
+    pub fn take_stores_to_ask(&mut self) -> Vec<String> {
+        let is_due = self.stores_asked.is_none_or(|asked| asked.elapsed() >= ASK_STORES_EVERY);
+        if !is_due || !self.candidates.iter().all(|voter| self.silent.contains(voter)) {
+            return Vec::new();
+        }
+        self.stores_asked = Some(Instant::now());
+        self.stores.clone()
     }
 
     /// Notes that `address` can be reached.
@@ -142,6 +175,18 @@ mod tests {
         search.set_voters(&names(&["a", "b"]));
         search.set_voters(&names(&["c", "d"]));
         assert_eq!(asked(search, |_| None), ["a", "c", "d", "a", "c", "d"]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_stores_are_asked_only_while_every_voter_is_silent_and_then_not_often() {
+        let mut search = LeaderSearch::new(&names(&["a", "b"]));
+        search.set_stores(names(&["store"]));
+        search.note_silence("a");
+        assert!(search.take_stores_to_ask().is_empty() && !search.wants_stores());
+        search.note_silence("b");
+        assert_eq!([search.take_stores_to_ask(), search.take_stores_to_ask()], [names(&["store"]), vec![]]);
+        tokio::time::advance(STORES_LAST).await;
+        assert!(search.take_stores_to_ask() == ["store"] && search.wants_stores());
     }
 
     #[test]

@@ -4,7 +4,6 @@ import shutil
 import signal
 
 import pytest
-from known import known_bug
 
 from .rig import PATIENCE, Remote, publish, until
 
@@ -139,12 +138,12 @@ def test_running_stores_and_their_clients_follow_when_every_voter_moves(make_clu
     assert client("store.latest('m', timeout=120)") == "2"
 
 
-@known_bug("moving-every-voter-strands-the-cluster", certain=True)
-def test_a_client_without_a_node_follows_a_voter_that_has_moved(make_cluster):
-    cluster = make_cluster(["catalog", "store", "store", "bare"]).up()
+def test_a_stager_and_a_client_without_a_node_follow_a_voter_that_has_moved(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "bare", "stager"]).up()
     old, new, client = cluster.hosts[0], cluster.hosts[3], cluster.connect()
     assert publish(client, "m", 7) == 1
     move(old, new)
     cluster.url = cluster.url.replace(old.address, new.address)
+    # This waits until the stager has reported to the voter at its new address.
     cluster.up([new])
-    assert client.latest("m", timeout=5) == 1
+    assert client.latest("m", timeout=PATIENCE) == 1

@@ -45,7 +45,7 @@ def steps_and_pins(store) -> list[tuple]:
 
 
 def with_entries_in_doubt(make_cluster, retain: int):
-    """A cluster, its client, an open writer with its array, and a stopped voter that knows all that to be final."""
+    """The last result is a stopped voter, which knows all that has happened so far to be final."""
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
     store, leader, weights = cluster.connect(), cluster.leader(), np.zeros(1024, np.int32)
     survivor, third = (it for it in cluster.of("catalog") if it is not leader)
@@ -77,7 +77,7 @@ def test_a_force_names_the_lost_voters_and_waits_until_they_are_stopped(make_clu
 
 @pytest.mark.parametrize("last_step", [2, 3])
 def test_a_force_parks_a_commit_whether_or_not_the_lost_voters_went_past_it(make_cluster, last_step):
-    """The leader logs step 2 just as it is cut off. The others commit that, maybe step 3 too, and are lost."""
+    """The leader logs step 2 just as it is cut off. The others commit up to `last_step`, and are lost."""
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
     store, weights = cluster.connect(), np.zeros(1024, np.int32)
     writer = store.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)

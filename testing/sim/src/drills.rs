@@ -52,7 +52,7 @@ pub async fn run_one() {
 
 async fn remove_models(session: &Session) {
     for model in MODELS {
-        let summary = world().log.borrow().catalog.models.get(model).map(|model| model.summary());
+        let summary = world().log.borrow().catalog.models.get(model).map(|model| model.summary(Vec::new()));
         for name in summary.into_iter().flat_map(|it| it.versions).flat_map(|version| version.pins) {
             _ = operator::change(session, Change::Unpin { model: model.into(), name }).await;
         }

@@ -25,7 +25,7 @@ pub async fn connect(url: &str, door: &Address, lane: Lane) -> Result<Connection
 }
 
 pub async fn ask_catalog(url: &str, door: &Address, request: &CatalogRequest) -> Result<CatalogResponse> {
-    let call = CatalogCall { seen: Default::default(), errand: Errand::Ask(Cow::Borrowed(request)) };
+    let call = CatalogCall::new(Default::default(), Errand::Ask(Cow::Borrowed(request)));
     call_voter(connect(url, door, Lane::Catalog).await?, &call).await?.response
 }
 

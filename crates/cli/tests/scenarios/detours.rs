@@ -57,7 +57,7 @@ async fn a_carrier_can_not_borrow_a_role() {
     let [admin, revoked, node, reader] =
         [Role::Admin, Role::Admin, Role::Node, Role::Reader].map(|role| endpoint(&rig, role));
     let send = async |carrier: &Endpoint, errand| -> Result<CatalogResponse> {
-        call_voter(connect(&rig, carrier, 0).await, &CatalogCall { seen: Stamp::default(), errand })
+        call_voter(connect(&rig, carrier, 0).await, &CatalogCall::new(Stamp::default(), errand))
             .await?
             .response
     };

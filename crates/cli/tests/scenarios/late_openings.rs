@@ -35,7 +35,7 @@ async fn an_opening_that_was_sent_before_a_group_opened_does_not_fence_it() {
     let mut ranks = [Rank::open(&rig.store, &weights(1), 0, 1).await];
     let leader = Address::Tcp(rig.address(0).into());
     let connection = old.endpoint.connect(&leader, Lane::Catalog, WAIT).await.unwrap();
-    let late = CatalogCall { seen, errand: Errand::Ask(Cow::Borrowed(&opening)) };
+    let late = CatalogCall::new(seen, Errand::Ask(Cow::Borrowed(&opening)));
     assert_eq!(call_voter(connection, &late).await.unwrap().response, Ok(CatalogResponse::Again));
     assert_eq!(commit(&mut ranks, &weights(1)).await, 1);
 

@@ -301,8 +301,7 @@ fn judge<T: Debug>(request: &impl Debug, gets: Gets, outcome: &Result<T>) {
 /// Sends a request to one door, plainly and as one that is to be passed on. A node that doesn't lead may name the leader.
 async fn try_catalog(url: &str, door: &Address, leader: &str, request: &CatalogRequest) {
     let signed = Signed::new(&Endpoint::new(&url.parse().unwrap()).unwrap(), request);
-    let call =
-        CatalogCall { seen: Default::default(), errand: Errand::Around { leader: leader.into(), signed } };
+    let call = CatalogCall::new(Default::default(), Errand::Around { leader: leader.into(), signed });
     let passed_on = call_voter(connect(url, door, Lane::Catalog).await.unwrap(), &call).await.unwrap();
     for outcome in [ask_catalog(url, door, request).await, passed_on.response] {
         match &outcome {
@@ -417,7 +416,7 @@ async fn try_a_voters_errands(url: &str, door: &Address) {
         Errand::AskNode { address: door.to_string(), request: Box::new(DataRequest::Stats) },
     ] {
         let (connection, seen) = (connect(url, door, Lane::Catalog).await.unwrap(), Default::default());
-        match call_voter(connection, &CatalogCall { seen, errand }).await.unwrap().response {
+        match call_voter(connection, &CatalogCall::new(seen, errand)).await.unwrap().response {
             Ok(CatalogResponse::Elsewhere(None)) => {}
             response => assert_error(response, Denied, &["node credential"]),
         }

@@ -46,6 +46,9 @@ use reshard_raft::{Frozen, Leadership, Machine, Saved};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session, patience_for};
 use tokio::sync::{mpsc, oneshot};
 
+/// How many stores a caller is told of, for the day that all voters have moved.
+const STORES_NAMED: usize = 4;
+
 /// The catalog, as Raft's state machine.
 #[derive(Default)]
 pub(crate) struct Replicated(Catalog);
@@ -190,7 +193,7 @@ impl CatalogServer {
     pub async fn serve(&self, mut connection: Connection) -> Result<()> {
         loop {
             let before = frame_bytes(&connection);
-            let Some(CatalogCall { seen, errand }) =
+            let Some(CatalogCall { seen, errand, wants_stores }) =
                 connection.next_known_request(CatalogReply::refusal).await?
             else {
                 return Ok(());
@@ -229,7 +232,11 @@ impl CatalogServer {
                 Ok(asked) => self.reply(&mut connection, call, seen, asked).await?,
                 Err(error) => CatalogReply::unstamped(Err(error), Vec::new()),
             };
-            connection.send(&CatalogReply { revocations: self.take_in_revocations(), ..reply }).await?;
+            let is_leaders = reply.sighting.stamp != Stamp::default();
+            let stores = if wants_stores && is_leaders { self.some_stores(call) } else { Vec::new() };
+            connection
+                .send(&CatalogReply { revocations: self.take_in_revocations(), stores, ..reply })
+                .await?;
             if is_lifeline {
                 return self.keep_lifeline(connection, call).await;
             }
@@ -237,6 +244,17 @@ impl CatalogServer {
                 self.traffic.count(frame_bytes(&connection) - before);
             }
         }
+    }
+
+    /// The addresses of a few stores that don't vote. Each call gets others, so that no store is asked by everyone.
+    fn some_stores(&self, Call(turn): Call) -> Vec<String> {
+        let voters = self.voter.voters();
+        self.voter.read(|catalog| {
+            let plain = catalog.stores.iter().filter(|(id, _)| voters.iter().all(|voter| voter.id != **id));
+            let count = plain.clone().count();
+            let chosen = plain.cycle().skip(turn as usize % count.max(1)).take(count.min(STORES_NAMED));
+            chosen.map(|(_, store)| store.address.clone()).collect()
+        })
     }
 
     /// Only the peer's own hang-up tells the leader that it has died.
@@ -313,7 +331,10 @@ impl CatalogServer {
             Some(subject) => response.map(|response| self.answers.hashed(response, subject)),
             None => response,
         };
-        Ok(CatalogReply { sighting: self.voter.sighting(seen), passed_on: false, revocations: 0, response })
+        Ok(CatalogReply {
+            sighting: self.voter.sighting(seen),
+            ..CatalogReply::unstamped(response, Vec::new())
+        })
     }
 
     /// The reply, unless this voter leads a catalog that descends from the one that the caller has `seen`.

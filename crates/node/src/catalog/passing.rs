@@ -51,7 +51,7 @@ impl Routes {
         };
         let connection = self.session.endpoint.connect(&Address::Tcp(voter), Lane::Catalog, PATIENCE).await?;
         let errand = Errand::AskNode { address: address.to_owned(), request: Box::new(request) };
-        let reply = call_voter(connection, &CatalogCall { seen: Stamp::default(), errand }).await?;
+        let reply = call_voter(connection, &CatalogCall::new(Stamp::default(), errand)).await?;
         decode(&expect!(reply.response?, CatalogResponse::Answer(bytes) => bytes)?, "a node's answer")
     }
 
@@ -86,7 +86,7 @@ impl CatalogServer {
             let connection =
                 self.session.endpoint.connect(&Address::Tcp(leader.into()), Lane::Catalog, patience).await?;
             let errand = Errand::PassedOn { by: self.address.clone(), from, signed };
-            call_voter(connection, &CatalogCall { seen, errand }).await
+            call_voter(connection, &CatalogCall::new(seen, errand)).await
         };
         let mut leadership = self.voter.leadership();
         let carried = tokio::select! {
