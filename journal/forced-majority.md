@@ -61,6 +61,8 @@ the real catalog.
 
 ## The survivor's last entries
 
+This section is superseded by [parked commits](parked-commits.md).
+
 We assumed that the survivor's log is a prefix of the truth. The 14th seed of the simulation showed otherwise: a deposed
 leader had an entry that the others had replaced, and the force gave it their number.
 

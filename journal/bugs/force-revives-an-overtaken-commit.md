@@ -1,6 +1,6 @@
 # A force makes a refused or overtaken publish the newest version
 
-This is open.
+This bug is fixed. The last section says how.
 
 ## Found by
 
@@ -62,3 +62,7 @@ The survivor asks for those before it leads, keeps the numbers that they confirm
 ## What to do
 
 Follow [the guide](../../docs/operations.md#a-majority-of-voters-is-lost): look at any version above the leap before workers go on.
+
+## How it ended
+
+A force no longer decides. It [parks](../parked-commits.md) such a commit, and an operator promotes or discards it. `test_a_force_parks_a_commit_whether_or_not_the_lost_voters_went_past_it` runs the second and the third history.

@@ -1,6 +1,6 @@
 # A forced copy stops a cluster that has a voter down
 
-This bug is open.
+This bug is fixed. The last section says how.
 
 ## Found by
 
@@ -40,3 +40,7 @@ has not been tried, and doesn't help an operator who leaves it out. Until then, 
 ## Test
 
 `test_a_forced_copy_within_reach_does_not_stop_two_of_three_voters` in `python/tests/faults/test_backups_apart.py` is expected to fail.
+
+## How it ended
+
+A forced copy [leads only once it reaches an original folder](../parked-commits.md#what-the-operator-says). Behind the firewall it waits, and tells nobody of its era. When the firewall is lifted it finds the real majority, and gives way. The test now asserts that. An image of a whole disk still passes for an original, which is a limit of the fault model.

@@ -1,6 +1,6 @@
 # Moving every voter stranded the running nodes
 
-This bug is fixed for stores and their clients, and open for stagers and for clients without a node.
+This bug is fixed. The last section says how.
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -18,3 +18,9 @@ Only a voter in the era that the store has seen counts: otherwise a forced copy 
 
 **Still open.** No voter calls a stager or a client, so those need a new URL and a restart, unless the voters have kept their names. They could ask the stores that they have read from. That was not built, since each
 dead address among the candidates slows the search after an ordinary failover. The expected failure `test_a_client_without_a_node_follows_a_voter_that_has_moved` shows it.
+
+## How it ended
+
+The leader names four stores that don't vote to any caller whose list is over 30 s old. When every voter that a process knows is silent, it asks those stores for the voters, every 2 s and in the background.
+They never become candidates for the leader, so a dead one slows no failover. Taking the stores from manifests was the first idea, but an idle stager has read none, and long answers come by hash through a courier.
+`test_a_stager_and_a_client_without_a_node_follow_a_voter_that_has_moved` checks it. If every store moves too, nobody is left to ask.

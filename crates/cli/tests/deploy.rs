@@ -147,7 +147,9 @@ async fn a_lost_majority_is_forced_back() {
     assert!(matches!(cluster.run(&["ls", "--timeout", "2"]).code, Some(5 | 6)));
 
     cluster.nodes[0].kill();
-    cluster.home.run(&["force-majority", "--dir", &survivor]).ok();
+    let lost = Vec::from_iter(cluster.nodes[1..].iter().map(|node| node.address.as_str())).join(",");
+    cluster.home.run(&["force-majority", "--dir", &survivor]).fails(InvalidArgument, &["--lost"]);
+    cluster.home.run(&["force-majority", "--dir", &survivor, "--lost", &lost]).ok();
     let _nodes = [0, 1, 2].map(|index| cluster.restart_node(index));
     cluster.wait_until_healthy();
     let store = cluster.store().await;

@@ -92,7 +92,7 @@ fn a_parked_commit_keeps_its_layout_its_store_and_its_pins_until_it_is_promoted(
     let published = Command::Commit(Commit { options, ..commit(2, 0) });
     catalog.force(forced_after(0), [open("b", &[2]), published, pin(2, 2, "taken"), register(4, 4), moved]);
     assert_eq!(parked(&catalog), [(id, "own taken".into())]);
-    assert_eq!(catalog.version_of(id).unwrap().extents[0].holders, [NodeId(1), NodeId(4)]);
+    assert_eq!(catalog.version_of(id).unwrap().extents[0].holders, [NodeId(1), NodeId(4)].into());
     assert_refused(catalog.apply(change(3, Change::RemoveNode(NodeId(4)))), Conflict, "still holds");
 
     // A second force changes none of that, even with the promotion in doubt.
