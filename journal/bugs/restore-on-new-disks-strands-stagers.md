@@ -39,3 +39,8 @@ In `python/tests/faults/test_full_restores.py`, `test_a_stager_joins_a_cluster_t
 ## Cost
 
 A restore onto new disks logs in to each inference host, and trusts one stager's file for the size of the leap.
+
+## How it ended
+
+Copies alone now [found a new cluster](../restoring.md). A stager gets the new URL and forgets what it has seen, so nothing is borrowed.
+`test_a_stager_that_has_seen_later_forces_joins_a_cluster_that_is_restored_onto_new_disks` checks it.

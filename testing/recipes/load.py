@@ -29,6 +29,7 @@ class Load:
         self.pinned = []
         self.acknowledged = 0
         self.reads = 0
+        self.reader_url = None  # That of the cluster which acknowledged the last version.
         self.errors = []
         self.wrong = []
         self.stopping = threading.Event()
@@ -44,30 +45,36 @@ class Load:
             self.wrong.append(f"version {version} was step {self.steps[version]}, and then step {step}")
 
     def _train(self):
-        store, weights, writer = self._connect("writer"), np.zeros(WORDS, np.int64), None
+        url, weights, writer = None, np.zeros(WORDS, np.int64), None
         for step in itertools.count(1):
             if self.stopping.wait(PAUSE_SECONDS):
                 return
             weights[:] = step
             try:
+                # A restore founds another cluster, for which the job starts again.
+                if url != (current := self.site.url("writer")):
+                    store, writer, url = self._connect("writer"), None, current
+                    reader_url, is_first = self.site.url("reader"), True
                 writer = writer or store.writer(MODEL, [reshard.Shard("w", weights)], timeout=WAIT_SECONDS)
                 version = writer.publish(timeout=WAIT_SECONDS).wait(WAIT_SECONDS)
-                if version <= self.acknowledged:
+                if version <= self.acknowledged and not is_first:
                     self.wrong.append(f"version {version} was acknowledged after {self.acknowledged}")
                 self._note(version, step)
-                self.acknowledged = version
+                self.acknowledged, self.reader_url, is_first = version, reader_url, False
                 if step % PIN_EVERY == 1:
                     store.pin(MODEL, version, f"step-{step}", timeout=WAIT_SECONDS)
                     self.pinned.append(version)
-            except reshard.Error as error:
+            except (reshard.Error, FileNotFoundError) as error:
                 self.errors.append(f"publish: {error}")
                 writer = None
 
     def _read(self):
-        store, out, newest = self._connect("reader"), np.zeros(WORDS, np.int64), 0
+        url, out = None, np.zeros(WORDS, np.int64)
         until("the first version", lambda: self.acknowledged)
-        reader = store.reader(MODEL, [reshard.Shard("w", out)])
         while not self.stopping.wait(PAUSE_SECONDS):
+            if url != self.reader_url:
+                url, newest = self.reader_url, 0
+                reader = reshard.connect(url, node=False).reader(MODEL, [reshard.Shard("w", out)])
             least, before = max(newest, self.acknowledged), out.copy()
             try:
                 newest = reader.fetch(timeout=WAIT_SECONDS)

@@ -397,7 +397,9 @@ def the_only_voters_log_is_restored_then_a_disk(site, load):
     until("it refuses to start", lambda: "from a backup" in site.log("trainer-0"))
     site.shell("""ssh root@trainer-0 'set -e; systemctl stop reshard; cd /var/lib
         mv reshard/catalog damaged; cp -a backup/catalog reshard
-        runuser -u reshard -- /opt/reshard/bin/reshard force-majority --dir /var/lib/reshard
+        run="runuser -u reshard -- /opt/reshard/bin/reshard"
+        $run format --dir /var/lib/reshard --url-file /etc/reshard/node.url --restored
+        $run force-majority --dir /var/lib/reshard
         systemctl start reshard'""")
     load.advance()
     site.lose_disk("trainer-5")
@@ -408,9 +410,7 @@ def the_only_voters_log_is_restored_then_a_disk(site, load):
 def a_backup_is_tried_then_a_disk(site, load):
     site.shell(guide("Taking a backup")[0])
     load.advance()
-    # The real cluster needs only one of its voters in the URL.
-    one_voter = "RESHARD_URL=${RESHARD_URL%@*}@trainer-0:7400\n"
-    site.shell(one_voter + guide("Trying a backup")[0].replace("MODEL", MODEL))
+    site.shell(guide("Trying a backup")[0].replace("MODEL", MODEL))
     assert (site.root / "trial/model.safetensors").exists()
     replace_disk(site, "trainer-1")
 
@@ -427,7 +427,7 @@ def every_node_is_restored_then_the_leader(site, load):
     site.shell(guide("Taking a backup")[0])
     load.advance()
     site.shell(guide("Restoring every node")[0])
-    assert len(site.voters()) == 5
+    until("five vote", lambda: len(site.voters()) == 5)
     crash_leader(site, load)
 
 
@@ -439,7 +439,7 @@ def every_node_is_restored_with_two_damaged_logs_then_the_leader(site, load):
     for host in "trainer-2", "trainer-4":
         run(f"ssh {host} 'set -e; cd /var/lib; {damage}'")
     site.shell(guide("Restoring every node")[0])
-    assert len(site.voters()) == 5
+    until("five vote", lambda: len(site.voters()) == 5)
     check_pins(site, load, kept)
     crash_leader(site, load)
 
@@ -495,11 +495,12 @@ def a_restored_voter_is_made_a_store_then_the_leader(site, load):
 
 
 @trial(may_fail=True, may_lose=True)
-def a_backup_from_before_two_forces_is_restored_onto_new_disks_then_the_leader(site, load):
+def a_backup_from_before_two_restores_is_restored_onto_new_disks_then_the_leader(site, load):
     kept = list(load.pinned)
     site.shell(guide("Taking a backup")[0])
-    for era in 1, 2, 3:
-        if era == 3:
+    # On new disks nothing tells of the first two.
+    for era, has_new_disks in (1, False), (2, False), (1, True):
+        if has_new_disks:
             for host in HOSTS[:10]:
                 site.lose_disk(host)
         site.shell(guide("Restoring every node")[0])

@@ -7,7 +7,7 @@ use std::{
 
 use reshard_base::{Context, Error, Result};
 use reshard_net::{Role, Url};
-use serde_json::{Map, json};
+use serde_json::{Map, Value, json};
 
 use crate::{
     files,
@@ -39,23 +39,33 @@ pub struct InitArgs {
 
 pub fn init(args: InitArgs) -> Result<()> {
     let admin = create_cluster(&args.dir, &args.dir, args.voters, args.plain)?;
-    let paths: Map<_, _> = ROLES
-        .iter()
-        .map(|&(role, _)| (role.to_string(), json!(url_file(&args.dir, role).to_string_lossy())))
-        .collect();
-    let cluster = output::id(admin.cluster_id());
-    let json = json!({ "cluster": cluster, "voters": admin.addresses(), "url_files": paths });
-    args.format.announce(json, || {
-        let rows = ROLES.map(|(role, use_)| [url_file(&args.dir, role).display().to_string(), use_.into()]);
+    args.format.announce(cluster_json(&args.dir, &admin), || {
         format!(
-            "Created cluster {cluster}.\n\n{}\nStart this folder's voter with `reshard node --dir {:?} --voter \
+            "{}\nStart this folder's voter with `reshard node --dir {:?} --voter \
              --listen ADDRESS`,\nand the others with a copy of node.url, after `reshard format` on each folder.\n\
              The cluster opens once all {} are up.",
-            output::headed(["URL FILE", "FOR"], rows),
+            cluster_text(&args.dir, &admin),
             args.dir,
             admin.addresses().len()
         )
     })
+}
+
+/// Describes a new cluster, whose URL files are in `dir`.
+pub fn cluster_json(dir: &Path, admin: &Url) -> Value {
+    let path = |&(role, _): &(Role, _)| (role.to_string(), json!(url_file(dir, role).to_string_lossy()));
+    let paths: Map<_, _> = ROLES.iter().map(path).collect();
+    json!({ "cluster": output::id(admin.cluster_id()), "voters": admin.addresses(), "url_files": paths })
+}
+
+/// The same for people.
+pub fn cluster_text(dir: &Path, admin: &Url) -> String {
+    let rows = ROLES.map(|(role, use_)| [url_file(dir, role).display().to_string(), use_.into()]);
+    format!(
+        "Created cluster {}.\n\n{}",
+        output::id(admin.cluster_id()),
+        output::headed(["URL FILE", "FOR"], rows)
+    )
 }
 
 /// Where a cluster's folder keeps the URL for a role.
@@ -71,20 +81,30 @@ pub fn remove_url_files(dir: &Path) -> Result<()> {
 
 /// Makes `founder` the founding voter's folder, writes the URL files in `dir`, and returns the admin's URL.
 pub fn create_cluster(dir: &Path, founder: &Path, voters: Vec<String>, plain: bool) -> Result<Url> {
+    let admin = draw_cluster(dir, voters, plain)?;
+    files::create_private_dir(founder)?;
+    reshard_node::init(founder, admin.cluster_id())?;
+    write_url_files(dir, &admin).map(|()| admin)
+}
+
+/// The admin's URL of a new cluster, whose URL files are to go in `dir`. It writes nothing.
+pub fn draw_cluster(dir: &Path, voters: Vec<String>, plain: bool) -> Result<Url> {
     check_voters(&voters)?;
-    let admin = Url::create(voters, plain);
     if let Some(used) = ROLES.iter().map(|&(role, _)| url_file(dir, role)).find(|path| path.exists()) {
         return Err(Error::conflict(format!(
             "{used:?} exists, so this folder has a cluster; choose another"
         )));
     }
-    files::create_private_dir(founder)?;
-    reshard_node::init(founder, admin.cluster_id())?;
+    Ok(Url::create(voters, plain))
+}
+
+/// Writes a URL for each role in `dir`.
+pub fn write_url_files(dir: &Path, admin: &Url) -> Result<()> {
     for (role, _) in ROLES {
         let url = if role == Role::Admin { admin.clone() } else { admin.issue(role)? };
         files::write_url(&url_file(dir, role), &url)?;
     }
-    Ok(admin)
+    Ok(())
 }
 
 fn check_voters(voters: &[String]) -> Result<()> {

@@ -13,6 +13,7 @@ mod node;
 mod output;
 mod parked;
 mod paths;
+mod restore;
 mod runtime;
 mod safetensors;
 mod up;
@@ -86,6 +87,8 @@ enum Command {
     RemoveNode(members::MemberArgs),
     /// Make a stopped voter the only one, after most voters are lost for good
     ForceMajority(members::ForceMajorityArgs),
+    /// Found a new cluster from backups of an old one's folders
+    Restore(restore::RestoreArgs),
     /// Make a commit that a forced majority has parked the newest version
     Promote(parked::ParkedArgs),
     /// Delete a commit that a forced majority has parked
@@ -132,6 +135,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Retire(args) => format::retire(args).map(|()| 0),
         Command::Node(args) => node::node(*args, &[program, words].concat()).map(|()| 0),
         Command::ForceMajority(args) => members::force_majority(args).map(|()| 0),
+        Command::Restore(args) => restore::restore(args).map(|()| 0),
         Command::Plan(args) => reshard_bench::plan(args).map(|()| 0),
         Command::Bench(args) => {
             reshard_bench::bench(*args, program).map(|right| if right { 0 } else { CHECK_FAILED })

@@ -133,6 +133,16 @@ impl Folder {
         self.record.lock().cluster.map(extents::prefix_of)
     }
 
+    /// The cluster that its label names.
+    pub fn labelled_cluster(&self) -> Option<u64> {
+        self.own.label().map(|label| label.cluster)
+    }
+
+    /// The cluster that it last ran in. A stager's folder and one of release 0.4 have no label.
+    pub fn recorded_cluster(&self) -> Option<u64> {
+        self.record.lock().cluster
+    }
+
     /// Whether a voter has begun a log here.
     pub fn has_log(&self) -> bool {
         !matches!(self.log, Ok(LogState::Absent))
@@ -161,11 +171,16 @@ impl Folder {
     /// Ties a stager's folder to a cluster. It may be a store's again later.
     fn join(mut self, cluster: u64) -> Result<Self> {
         self.own.check_cluster(cluster)?;
-        let record = self.record.get_mut();
-        if record.cluster.is_some_and(|own| own != cluster && !is_garbled(own, cluster)) {
-            return Err(foreign(self.own.dir.name()));
+        if self.recorded_cluster().is_some_and(|own| own != cluster && !is_garbled(own, cluster)) {
+            let name = self.own.dir.name();
+            if self.has_log() || !lacks_extents(name)? {
+                return Err(foreign(name));
+            }
+            // A stager keeps nothing, so it follows its URL, as after a restore.
+            crate::seen::forget_all(&self.path()).context(|| format!("cannot write in {name:?}"))?;
+            *self.record.get_mut() = Record::new(self.id);
         }
-        record.cluster = Some(cluster);
+        self.record.get_mut().cluster = Some(cluster);
         self.inner.clear();
         Ok(self)
     }

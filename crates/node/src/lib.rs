@@ -12,6 +12,7 @@ mod http;
 mod needs;
 pub mod parts;
 mod readers;
+mod recovery;
 mod reserve;
 mod revoked;
 mod seen;
@@ -28,19 +29,20 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use catalog::{CatalogServer, CurrentVoter, Replicated};
+use catalog::{CatalogServer, CurrentVoter};
 use folder::{Folder, Roles};
 pub use folder::{Formatted, Order, Source, format, relabel, retire};
 use futures::{FutureExt, future::OptionFuture};
 use heartbeat::Pulse;
 pub use http::HttpConfig;
 use parts::Parts;
+pub use recovery::{Restoration, force_majority};
 use reshard_base::{Context, Error, NodeId, Result};
 use reshard_memory::Budget;
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
-use reshard_raft::{Force, Voter, VoterConfig};
 pub use reshard_raft::{LogSummary, MAX_MEMBERS as MAX_VOTERS};
+use reshard_raft::{Voter, VoterConfig};
 use reshard_session::Session;
 use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
@@ -139,15 +141,6 @@ pub enum Ending {
     Stopped,
     /// Its folder was lost, or its log was damaged or couldn't be opened. A new process with the same settings mends that.
     NeedsRestart,
-}
-
-/// Makes the stopped voter in `dir` the only one. `lost` has the id or the address of each other voter.
-pub fn force_majority(dir: &Path, lost: &[String]) -> Result<()> {
-    let folder = Folder::open(dir)?;
-    folder.save()?;
-    let era = seen::load(dir).stamp.line.era;
-    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, era, Force::Majority { lost })?;
-    seen::forget_voters(dir).context(|| format!("cannot write in {dir:?}"))
 }
 
 /// Runs a node until SIGTERM or SIGINT.

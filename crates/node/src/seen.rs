@@ -45,6 +45,21 @@ pub(crate) fn forget_voters(dir: &Path) -> io::Result<()> {
     save(dir, &Sighting { voters: Vec::new(), ..load(dir) })
 }
 
+/// Makes a restored node one that has seen no catalog, and so no original that a force on a copy could lean on.
+pub(crate) fn forget_stamp(dir: &Path) -> io::Result<()> {
+    let seen = load(dir);
+    if seen.stamp == Stamp::default() {
+        return Ok(());
+    }
+    summed::overwrite(&dir.join(LATER_FILE), &Stamp::default())?;
+    save(dir, &Sighting { stamp: Stamp::default(), ..seen })
+}
+
+/// Makes the node forget the catalog, when its folder goes to another cluster.
+pub(crate) fn forget_all(dir: &Path) -> io::Result<()> {
+    forget_stamp(dir).and_then(|()| forget_voters(dir))
+}
+
 fn has_only_grown(before: &Sighting, now: &Sighting) -> bool {
     let is_same_reign = Stamp { entries: before.stamp.entries, ..now.stamp } == before.stamp;
     is_same_reign && before.stamp.entries < now.stamp.entries && before.voters == now.voters

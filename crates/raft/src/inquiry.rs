@@ -368,17 +368,17 @@ pub(crate) fn barred(own: &Status, rival: &Sighting) -> Error {
     Error::conflict(match rival.stamp.line.era.cmp(&own.lineage.era) {
         Ordering::Less => format!(
             "a majority was forced on its log, but the voters at {voters:?} still had one; stop it and move its \
-             `catalog` folder away to let it join them, or force it again once they are gone for good"
+             `catalog/log.*` away to let it join them, or force it again once they are gone for good"
         ),
         // Only their hosts' clocks tell which of two forces was the later, if neither knew of the other.
         Ordering::Greater if own.lineage.is_newly_forced() => format!(
             "another majority was forced, later by its host's clock, with voters at {voters:?}; if those are gone for \
              good, stop this voter and run `reshard force-majority` again. If they run, stop it and move its \
-             `catalog` folder away to let it join them"
+             `catalog/log.*` away to let it join them"
         ),
         Ordering::Greater => format!(
             "a majority has been forced since its log was written, and the voters are at {voters:?}; if they don't \
-             list it, stop it and move its `catalog` folder away to let it vote again"
+             list it, stop it and move its `catalog/log.*` away to let it vote again"
         ),
         Ordering::Equal => format!(
             "its log is older than a catalog that another node has seen, with voters at {voters:?}; if that catalog \

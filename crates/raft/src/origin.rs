@@ -35,7 +35,8 @@ const COUNT_FOLDER: &str = "count";
 
 /// What an operator can do about copies that are too many to elect a leader. It follows a sentence that names them.
 pub(crate) const ADVICE_ON_COPIES: &str = "A copy may lack commits, and its original may still run. After restoring backups, run \
-    `reshard force-majority`. To move voters, run `reshard retire` on each original, copy it again, and run \
+    `reshard force-majority`, or `reshard restore` if no original folder is left. \
+    To move voters, run `reshard retire` on each original, copy it again, and run \
     `reshard format --moved` on the copy";
 
 /// What a folder's files say of themselves.

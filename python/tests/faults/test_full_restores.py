@@ -11,9 +11,8 @@ from known import known_bug
 import reshard
 
 from .rig import PATIENCE, Remote, publish, shell, until, within
-from .test_revocations import issue, revoke, saved
+from .test_revocations import issue, revoke
 
-OLDER = "is older than one that this process has seen"
 FETCH = "store.reader('m', [reshard.Shard('w', np.zeros(1024, np.int32))]).fetch(timeout={})"
 
 
@@ -44,151 +43,145 @@ def test_a_cluster_that_is_restored_without_a_force_gives_no_number_again(make_c
     assert not within(30, cluster.is_healthy) or publish(cluster.connect(), "m", 9) > number
 
 
-@pytest.mark.parametrize("roles", [["voter"] * 3, ["voter", "store"]], ids=["three", "one"])
-def test_a_backup_that_is_written_over_the_folders_waits_for_a_force(make_cluster, roles):
-    cluster = make_cluster(roles).up()
-    voters = cluster.of("voter")
-    assert publish(cluster.connect(), "m", 7) == 1
-    for host in cluster.hosts:
+def back_up(cluster) -> None:
+    hosts = cluster.of("voter", "store")
+    for host in hosts:
         host.stop(signal.SIGTERM)
+    for host in hosts:
         shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
-    assert publish(cluster.up().connect(), "m", 8) == 2
-    for host in cluster.hosts:
+
+
+def unpack(cluster) -> None:
+    """Give every store and voter a new disk with its backup."""
+    for host in cluster.of("voter", "store"):
         host.stop()
-    for host in cluster.hosts:
-        shutil.copytree(host.folder.with_suffix(".backup"), host.folder, dirs_exist_ok=True)
-        host.start()
-    for host in voters:
-        host.await_waiting("is a copy")
-        host.format("--restored")
-    until(lambda: all("A copy may lack commits" in it.log.read_text() for it in voters), "the refusals")
-    assert not cluster.status()
-
-    for host in voters:
-        host.stop(signal.SIGTERM)
-    for host in voters[1:]:
-        shutil.rmtree(host.folder / "catalog")
-        host.format()
-    cluster.force(voters[0])
-    assert publish(cluster.up(voters).connect(), "m", 9) == first_of_era(cluster, 1)
+        shutil.rmtree(host.folder)
+        shutil.copytree(host.folder.with_suffix(".backup"), host.folder)
 
 
-def restore_and_force(cluster, *, keeps_seen: bool, witness=None) -> None:
-    """The steps of the guide. The forced voter borrows what the stager `witness` has seen."""
-    voters = cluster.of("voter")
-    for host in voters:
-        host.stop(signal.SIGTERM)
-    for host in voters:
-        seen = {it: it.read_bytes() for it in host.folder.glob("seen*") if keeps_seen}
-        host.restore(host.folder.with_suffix(".backup"))
-        for path, kept in seen.items():
-            path.write_bytes(kept)
+def restore(cluster) -> str:
+    """The guide's steps on the stopped folders, and then their start. Returns the restore's id."""
+    voters, urls = cluster.of("voter"), cluster.folder / "new-urls"
 
     def end(host):
         ran = cluster.offline("force-majority", "--dir", host.folder, "--dry-run")
         return [int(it) for it in ran.stdout.split()[1::2]]
 
-    *others, newest = sorted(voters, key=end)
-    for host in others:
-        shutil.rmtree(host.folder / "catalog")
-        host.format()
-    if witness:
-        shutil.copy(witness.folder / "seen", newest.folder)
-    cluster.force(newest)
-    cluster.up([*others, newest])
+    founding = ["--urls", urls, "--voters", ",".join(it.address for it in voters), "--json"]
+    ran = cluster.offline("restore", "--dir", max(voters, key=end).folder, *founding)
+    assert ran.returncode == 0, ran.stderr
+    ticket = json.loads(ran.stdout)["join"]
+    for host in cluster.of("voter", "store"):
+        ran = cluster.offline("restore", "--dir", host.folder, "--join", ticket)
+        assert ran.returncode == 0, ran.stderr
+    for file in urls.iterdir():
+        file.replace(cluster.folder / file.name)
+    cluster.url = (cluster.folder / "admin.url").read_text().strip()
+    for host in cluster.of("stager"):
+        host.stop(signal.SIGTERM)
+    cluster.up()
+    until(lambda: sum(it["voting"] for it in cluster.status().get("voters", ())) == len(voters), "all voters")
+    return ticket
 
 
-@pytest.mark.parametrize("keeps_seen", [True, False])
-def test_a_backup_that_is_restored_twice_keeps_its_last_commit_and_gives_no_number_again(
-    make_cluster, keeps_seen
-):
+@pytest.mark.parametrize("roles", [["voter"] * 3, ["voter", "store"]], ids=["three", "one"])
+def test_copies_alone_wait_even_after_a_force_until_they_are_restored(make_cluster, roles):
+    cluster = make_cluster(roles).up()
+    voters = cluster.of("voter")
+    assert publish(cluster.connect(), "m", 7) == 1
+    back_up(cluster)
+    assert publish(cluster.up().connect(), "m", 8) == 2
+    for host in cluster.hosts:
+        host.stop()
+    for host in cluster.hosts:
+        shutil.copytree(host.folder.with_suffix(".backup"), host.folder, dirs_exist_ok=True)
+    ran = cluster.offline("force-majority", "--dir", voters[0].folder)
+    assert ran.returncode == 4 and "format --restored" in ran.stderr
+    for host in cluster.hosts:
+        host.format("--restored")
+        host.start()
+    until(lambda: all("A copy may lack commits" in it.log.read_text() for it in voters), "the refusals")
+    assert not cluster.status()
+
+    voters[0].stop(signal.SIGTERM)
+    cluster.force(voters[0])
+    voters[0].start()
+    until(lambda: "run `reshard restore`" in voters[0].log.read_text(), "the forced copy to wait")
+    assert not cluster.status()
+
+    unpack(cluster)
+    restore(cluster)
+    assert publish(cluster.connect(), "m", 9) == first_of_era(cluster, 1)
+
+
+def test_a_backup_that_is_restored_twice_keeps_its_last_commit_and_gives_no_number_again(make_cluster):
     cluster = make_cluster(["voter"] * 3).up()
     cluster.hosts[0].stop(signal.SIGTERM)
     with cluster.connect() as store:
         assert publish(store, "m", 7) == 1
-    for host in cluster.hosts:
-        host.stop(signal.SIGTERM)
-        shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
+    back_up(cluster)
     highest = 1
-    for era in [1, 2] if keeps_seen else [1, 1]:
-        restore_and_force(cluster, keeps_seen=keeps_seen)
+    for _ in range(2):
+        unpack(cluster)
+        restore(cluster)
         with cluster.connect() as store:
             assert store.get("m", "w", 1, timeout=PATIENCE)[0] == 7
-            assert publish(store, "m", 8) == first_of_era(cluster, era) > highest
+            assert publish(store, "m", 8) == first_of_era(cluster, 1) > highest
             highest = publish(store, "m", 9)
 
 
-def restored_onto_new_disks(make_cluster, *, borrows: bool):
-    """A cluster whose backup is from before two forces, which only its stager has seen. That is stopped."""
-    cluster = make_cluster(["voter", "voter", "stager"]).up()
-    (stager,) = cluster.of("stager")
-    with cluster.connect() as store:
-        assert publish(store, "m", 7) == 1
-    for host in cluster.hosts:
-        host.stop(signal.SIGTERM)
-        shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
+def test_a_stager_that_has_seen_later_forces_joins_a_cluster_that_is_restored_onto_new_disks(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager"]).up()
+    voter, _, stager = cluster.hosts
+    assert publish(cluster.connect(), "m", 7) == 1
+    back_up(cluster)
     for _ in range(2):
-        restore_and_force(cluster, keeps_seen=True)
-    cluster.up([stager])
-    # The leader lists it before it has had the answer.
-    worker = Remote(stager)
-    assert worker(f"store = reshard.connect(timeout={PATIENCE})\n{FETCH.format(PATIENCE)}") == "1"
-    stager.stop(signal.SIGTERM)
-    restore_and_force(cluster, keeps_seen=False, witness=stager if borrows else None)
-    return cluster, stager
+        voter.stop(signal.SIGTERM)
+        cluster.force(voter)
+        cluster.up([it for it in cluster.hosts if not it.node])
+    fetch = f"store = reshard.connect(timeout={PATIENCE})\n{FETCH.format(PATIENCE)}"
+    assert Remote(stager)(fetch) == "1" and first_of_era(cluster, 2)
+    unpack(cluster)
+    restore(cluster)
+    assert Remote(stager)(fetch) == "1" and first_of_era(cluster, 1)
 
 
-def first_answer(stager) -> str:
-    """What a new reader on the stager's host gets, apart from timeouts that name no cause."""
-    stager.log.write_text("")
-    stager.start()
-    until(lambda: "the node has started" in stager.log.read_text(), "the stager's start")
-    worker = Remote(stager)
-    assert worker(f"store = reshard.connect(timeout={PATIENCE})\n0") == "0"
-
-    def answer():
-        text = worker(FETCH.format(1))
-        return (not text.startswith("Timeout") or OLDER in text) and text
-
-    return until(answer, "a version, or the reason for none")
-
-
-@pytest.mark.parametrize(
-    "borrows",
-    [True, pytest.param(False, marks=known_bug("restore-on-new-disks-strands-stagers"))],
-)
-def test_a_stager_joins_a_cluster_that_is_restored_onto_new_disks(make_cluster, borrows):
-    cluster, stager = restored_onto_new_disks(make_cluster, borrows=borrows)
-    assert first_answer(stager) == "1"
-    assert first_of_era(cluster, 3)
-
-
-def test_a_stager_that_refuses_a_restored_catalog_says_why_and_so_does_its_reader(make_cluster):
-    _, stager = restored_onto_new_disks(make_cluster, borrows=False)
-    assert OLDER in first_answer(stager)
-    until(lambda: OLDER in stager.log.read_text(), "the reason in the stager's log")
-
-    # The guide's way out.
-    stager.stop(signal.SIGTERM)
-    for name in "seen", "seen.later":
-        (stager.folder / name).unlink(missing_ok=True)
-    assert first_answer(stager) == "1"
-
-
-def test_a_restore_of_every_node_undoes_no_revocation(make_cluster):
+def test_a_restored_cluster_takes_no_old_credential_and_keeps_no_old_hold(make_cluster):
     cluster = make_cluster(["voter"] * 3).up()
-    url = issue(cluster, "writer", "leaked")
+    old, leaked = cluster.connect(), issue(cluster, "writer", "leaked")
+    assert publish(old, "m", 7) == 1
+    with old.hold("m", timeout=PATIENCE):
+        back_up(cluster)
+        revoke(cluster.up(), leaked)
+    unpack(cluster)
+    restore(cluster)
+    assert until(cluster.status, "a status")["holds"] == []
+    for refused in lambda: old, lambda: cluster.connect(leaked.read_text()):
+        with pytest.raises(reshard.Denied):
+            refused().latest("m", timeout=PATIENCE)
+
+
+def test_a_restore_takes_no_wrong_folder_and_never_repeats_itself(make_cluster):
+    cluster = make_cluster(["voter", "store"]).up()
+    voter, store = cluster.hosts
+    assert publish(cluster.connect(), "m", 7) == 1
+    back_up(cluster)
+    founding = ["--urls", cluster.folder / "unused", "--voters", voter.address]
+    assert "no voter's log" in cluster.offline("restore", "--dir", store.folder, *founding).stderr
+    assert not (cluster.folder / "unused").exists()
+    ticket = restore(cluster)
+    number = publish(cluster.connect(), "m", 8)
+
+    def join(folder):
+        return cluster.offline("restore", "--dir", folder, "--join", ticket)
+
+    cluster.offline("init", "--dir", cluster.folder / "third", "--voters", voter.address)
+    assert "another cluster" in join(cluster.folder / "third").stderr
+    assert "another copy" in join(voter.folder.with_suffix(".backup")).stderr
     for host in cluster.hosts:
         host.stop(signal.SIGTERM)
-    for host in cluster.hosts:
-        shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
-    revoke(cluster.up(), url)
-    until(lambda: all(map(saved, cluster.hosts)), "all nodes to hear")
-    until(lambda: all((it.folder / "seen-revoked").exists() for it in cluster.hosts), "their second files")
-    restore_and_force(cluster, keeps_seen=True)
-    until(lambda: cluster.status().get("revoked"), "the catalog to list it")
-    with pytest.raises(reshard.Denied):
-        publish(cluster.connect(url.read_text()), "m", 1)
+        assert join(host.folder).returncode == 0
+    assert cluster.up().connect().get("m", "w", number, timeout=PATIENCE)[0] == 8
 
 
 def test_numbers_go_on_from_the_floor_that_is_shown_after_a_force(make_cluster):

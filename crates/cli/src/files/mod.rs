@@ -71,5 +71,10 @@ pub fn read_url(path: &Path) -> Result<Url> {
 }
 
 pub fn write_url(path: &Path, url: &Url) -> Result<()> {
-    Draft::commit([Draft::with_bytes(path, PRIVATE, format!("{}\n", url.reveal()).as_bytes())?])
+    write_private(path, &url.reveal())
+}
+
+/// Writes one line, which only this user can read.
+pub fn write_private(path: &Path, line: &str) -> Result<()> {
+    Draft::commit([Draft::with_bytes(path, PRIVATE, format!("{line}\n").as_bytes())?])
 }

@@ -174,7 +174,7 @@ fn forged_reader() -> message::ReaderReport {
     message::ReaderReport { model, name, host, ranks: 1, version: Some(1), ..Default::default() }
 }
 
-fn changes(store: NodeId) -> [Change; 11] {
+fn changes(store: NodeId) -> [Change; 12] {
     let (model, name) = (|| OTHER.to_owned(), || "pin".to_owned());
     [
         Change::Pin { model: model(), version: 1, name: name() },

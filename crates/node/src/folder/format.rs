@@ -256,6 +256,10 @@ impl Stopped {
         if !is_restored {
             self.check_is_current(&log)?;
         }
+        if is_restored {
+            let dir = &self.folder.dir;
+            crate::seen::forget_stamp(&dir.path()).context(|| format!("cannot write in {:?}", dir.name()))?;
+        }
         let old = self.folder.label().filter(|label| label.node == id).cloned();
         let kept = BTreeSet::from_iter(self.places().filter_map(|place| {
             old.as_ref().is_some_and(|old| place.obstacle(old).is_none()).then_some(place.part)

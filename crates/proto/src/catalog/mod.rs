@@ -37,7 +37,7 @@ pub use size::check_size;
 
 use crate::{
     ExtentId, FeatureLevel, HoldId, Holders, Manifest, ManifestEntry, ManifestStore, Place, Placed,
-    PublishId, Selector,
+    PublishId,
     launch::{LaunchId, Members},
     limits::{check_name, check_pin},
     message::Resolved,

@@ -145,8 +145,14 @@ fn a_model_is_removed_only_once_its_parked_commits_are_discarded() {
 #[test]
 fn a_restored_catalog_has_no_holds_and_no_revocations() {
     let mut catalog = with_versions(1);
-    let hold =
-        Command::Hold { id: HoldId(1), model: MODEL.into(), selector: Selector::Latest, by_node: false };
+    let hold = Command::Hold {
+        id: HoldId(1),
+        model: MODEL.into(),
+        selector: Selector::Latest,
+        by_node: false,
+        tenure: Default::default(),
+        credential: None,
+    };
     catalog.apply(hold).unwrap();
     catalog.apply(Command::Revoke { credential: 7, warrant: "signed".into() }).unwrap();
     catalog.forget_clients();
