@@ -39,6 +39,14 @@ Calls that arrive meanwhile wait their turn, as they did when the first blocked.
 
 My first plan woke the core with its `WAKEUP` input. vLLM 0.36 handles that in the middle of a step, so the wake-up is a `UTILITY`, which waits for the step's end.
 
+## Engines that share experts
+
+Data-parallel engines of a mixture step together, and each has some of the experts. Each gets the call that loads by itself, so a step between two of those
+loads would use both versions, and cache the result. Such an engine therefore refuses to load while its group runs, unless it is paused. Refusing whenever it
+isn't paused would shut out TRL, whose server is idle and never paused. If a request arrives between two engines' loads, the second refuses, and the send raises.
+
+This comes from reading. vLLM's CPU communicator lacks `all_gatherv`, so such a server fails at its first request here, and the test uses a stand-in for the core.
+
 ## Several replicas behind one address
 
 Nothing tells for certain what is behind an address.

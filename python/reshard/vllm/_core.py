@@ -151,10 +151,16 @@ class Updates:
     def _make(self, method: str, call: functools.partial[Any]) -> Any:
         if method not in WRITES:
             return call()
-        if method == "finish_weight_update" and not (
-            self._paused_with_caches and self._core.is_scheduler_paused()
-        ):
-            self._clear_caches()
+        if method == "finish_weight_update":
+            is_paused = self._core.is_scheduler_paused()
+            # Only engines that share a mixture's experts run together, and each loads at a step of its own.
+            if self._has_loop and self._core.engines_running and not is_paused:
+                raise reshard.Conflict(
+                    "data-parallel engines that share experts would mix two versions if they loaded while "
+                    "they run; pause the server for the update, as with /pause?mode=keep"
+                )
+            if not (is_paused and self._paused_with_caches):
+                self._clear_caches()
         try:
             return call()
         finally:
