@@ -247,8 +247,7 @@ class Publisher(ClosingAfterCommits):
         if scan.adapters != old.adapters:
             raise InvalidArgument(
                 f"the active adapters were {list(old.adapters)} when the Publisher read their config, and "
-                f"are now {list(scan.adapters)}; activate those again, or make a new one on every rank",
-                code="tensors_changed",
+                f"are now {list(scan.adapters)}; activate those again, or make a new one on every rank"
             )
         refuse_offloaded(named(scan), self._had_elements)
         binding = self._bind(scan, self._entries(scan))
@@ -313,5 +312,6 @@ def _refuse_changes(names: Iterable[str]) -> None:
     if (name := min(names, default=None)) is not None:
         raise InvalidArgument(
             f"tensor {name!r} was added, removed, untied, or given another shape, dtype or cut since the "
-            "Publisher was made; make a new one on every rank"
+            "Publisher was made; make a new one on every rank",
+            code="tensors_changed",
         )
