@@ -107,3 +107,9 @@ def describe(version: _native.Version) -> Info:
         reverted_to=version.reverted_to,
         saved=version.saved,
     )
+
+
+def file_size(info: Info, name: str) -> int | None:
+    """The bytes in one of a version's files, if it has that."""
+    assert isinstance(info.tensors, _Tensors)
+    return info.tensors.file_sizes.get(FILE_PREFIX + name)

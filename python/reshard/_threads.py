@@ -96,12 +96,17 @@ async def to_thread(function: Callable[P, T], /, *args: P.args, **kwargs: P.kwar
 
 def _current_stream_setter() -> Callable[[], None]:
     """torch keeps the current device and stream for each thread, and starts a new one on device 0."""
+    # Asking for the stream would start an accelerator that the program has never used.
+    if not has_started_accelerator():
+        return lambda: None
+    accelerator = sys.modules["torch"].accelerator
+    return functools.partial(accelerator.set_stream, accelerator.current_stream())
+
+
+def has_started_accelerator() -> bool:
     torch = sys.modules.get("torch")
     kind = torch and torch.accelerator.current_accelerator()
-    # Asking for the stream would start an accelerator that the program has never used.
-    if not (torch and kind and getattr(torch.get_device_module(kind), "is_initialized", bool)()):
-        return lambda: None
-    return functools.partial(torch.accelerator.set_stream, torch.accelerator.current_stream())
+    return bool(torch and kind and getattr(torch.get_device_module(kind), "is_initialized", bool)())
 
 
 def _cancel_again(task: "asyncio.Task[object]", earlier_cancellations: int) -> None:

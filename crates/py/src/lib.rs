@@ -31,7 +31,7 @@ mod _native {
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},
         store::Store,
-        targets::refuse_mapped_twice,
+        targets::{refuse_mapped_twice, refuse_overlap},
         wait::{Canceller, check_cancelled},
         writer::{Commit, Writer, draw_launch},
     };

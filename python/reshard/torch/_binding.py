@@ -12,7 +12,9 @@ import torch
 from reshard import Shard
 
 from ._boxes import Cut, views
+from ._devices import make_ready
 from ._mirrors import Mirrors
+from ._overlap import refuse_overlap
 from ._state import Entry, Scan
 from ._values import assign, is_direct, values_of
 
@@ -51,6 +53,7 @@ class Binding:
                 self._indirect.append((name, position, buffers[position]))
             elif not tensor.is_cpu:
                 self._mirrored.append(position)
+        self._used = {position: name for position, name in used.items() if name not in discarded}
         remote = self._remote(scan)
         self._mirrors: Mirrors = (
             previous._mirrors if previous and previous._mirrors.fit(remote) else Mirrors(remote)
@@ -61,7 +64,7 @@ class Binding:
         #: The shards that are the caller's memory, with the tensor and the cut that they come from.
         self._borrowed: list[tuple[int, Cut, list[Shard]]] = []
 
-        self.shards = list(files)
+        self.shards, self._files = list(files), {(it.name, it.array.nbytes) for it in files}
         self._fingerprint, self.adapters = scan.fingerprint, scan.adapters
         self._to_compute = scan.computed
         self._geometry: list[tuple[str, Cut, torch.dtype, dict[str, Any]]] = []
@@ -78,8 +81,14 @@ class Binding:
         is_alike = scan.adapters == self.adapters and scan.computed == self._to_compute
         return is_alike and scan.fingerprint == self._fingerprint
 
+    def refuse_overlap(self, scan: Scan) -> None:
+        """For a target. The core checks only the shards, which may be buffers."""
+        if self._mirrored or self._indirect:
+            refuse_overlap((name, scan.tensors[position]) for position, name in self._used.items())
+
     def let_go(self) -> None:
         """Drop every reference to the caller's memory, so that offloading frees it. `borrow` undoes this."""
+        self._mirrors.let_go()
         if self._is_lent:
             self._is_lent = False
             for _, _, shards in self._borrowed:
@@ -96,19 +105,25 @@ class Binding:
     def differences(self, other: Binding) -> set[str]:
         """The names that keep one writer or reader from serving both bindings."""
         pairs = itertools.zip_longest(self._geometry, other._geometry)
-        return next(({one[0] for one in pair if one} for pair in pairs if pair[0] != pair[1]), set())
+        files = {name for name, _ in self._files ^ other._files}
+        return next(({one[0] for one in pair if one} for pair in pairs if pair[0] != pair[1]), files)
 
     def _remote(self, scan: Scan) -> list[torch.Tensor]:
         return [scan.tensors[position] for position in self._mirrored]
 
     def download(self, scan: Scan) -> None:
         """Brings the host buffers up to date with the tensors."""
+        make_ready(scan.tensors)
         self._mirrors.download(self._remote(scan))
         for name, position, buffer in self._indirect:
             buffer.copy_(values_of(name, scan.tensors[position]))
         for position, values in scan.compute():
             if position in self._computed:
                 self._computed[position].copy_(values)
+
+    def reserve(self, scan: Scan) -> None:
+        """Get the device memory that `upload` needs, and keep it until `let_go`."""
+        self._mirrors.reserve(self._remote(scan))
 
     def upload(self, scan: Scan) -> None:
         """Brings the tensors up to date with the host buffers."""

@@ -62,7 +62,8 @@ class PrivateGroup:
             # Each of gloo's interfaces has its own connections, and the tag chooses among them.
             for tag in range(len(self._backend.options._devices)):
                 with contextlib.suppress(RuntimeError):
-                    self._backend.recv([torch.empty(1)], peer, tag).wait(timedelta(milliseconds=1))
+                    room = torch.empty(1, device="cpu")
+                    self._backend.recv([room], peer, tag).wait(timedelta(milliseconds=1))
         del self._backend
 
 

@@ -9,7 +9,8 @@ import torch
 
 from reshard import Info, InvalidArgument
 
-from . import _names
+from . import _names, _pretrained
+from ._bare import unwrapped
 from ._state import Entry, Scan, stem
 
 #: How many keys of each kind a message lists.
@@ -70,6 +71,8 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
     own = _names.unwrapped([key for key in entries if key not in offered], scan.module)
     stored = dict.fromkeys(own.values() if info is None else info.tensors)
     names = own if info is None else pair(own, scan.module, stored)
+    for spelling in scan.other_spellings(own) if len(names) < len(own) else ():
+        names = max(names, {key: it for key, it in spelling.items() if it in stored}, key=len)
     read: dict[str, Entry] = {}
     twins: dict[str, str] = {}
     by_memory: dict[Hashable, str] = {}
@@ -90,7 +93,11 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
         if position in written:
             raise _partly_filled(scan.fingerprint[position][0], written[position], missing)
     filled = {key for key in filled if not entries[key].locals} | {scan.fingerprint[at][0] for at in written}
-    return Keys(read, twins, filled, missing, [name for name in stored if name not in paired])
+    unexpected = [name for name in stored if name not in paired]
+    if scan.live is not None:
+        allowed = scan.may_lack(missing) | _pretrained.passed_over(unwrapped(scan.live), unexpected)
+        missing, unexpected = ([it for it in keys if it not in allowed] for keys in (missing, unexpected))
+    return Keys(read, twins, filled, missing, unexpected)
 
 
 def _with_declared_ties(scan: Scan, entries: Mapping[str, Entry], info: Info) -> Mapping[str, Entry]:

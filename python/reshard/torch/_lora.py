@@ -220,8 +220,11 @@ def _gathered(tensors: Mapping[str, torch.Tensor]) -> dict[str, torch.Tensor]:
             cutting = tuple(not placement.is_replicate() for placement in it.placements)
             alike.setdefault((it.device_mesh, cutting, it.dtype), []).append(wholes[key].view(-1))
     for (mesh, cutting, _), group in alike.items():
-        flat = torch.cat(group)
-        for dim in itertools.compress(range(mesh.ndim), cutting):
+        if not (dims := [dim for dim in itertools.compress(range(mesh.ndim), cutting) if mesh.size(dim) > 1]):
+            continue
+        # Shards that FSDP2 has offloaded are on the host, for which NCCL has no collectives.
+        flat = torch.cat(group).to(mesh.device_type)
+        for dim in dims:
             if flat.is_cpu:
                 # A save's collectives use only the group's back end for the host.
                 EarlierSaves(mesh.get_group(dim)).wait(None)

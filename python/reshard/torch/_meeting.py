@@ -154,12 +154,13 @@ class Meetings:
         with self._changed:
             self._changed.wait_for(lambda: self._offer is not None or self._was_called or self._is_closed)
         self._check_open()
-        gather(torch.zeros(1, dtype=torch.uint8))
+        gather(torch.zeros(1, dtype=torch.uint8, device="cpu"))
 
         with self._changed:
             offer, self._was_called = self._offer, False
             age = time.monotonic() - (self._left_at if offer is None else offer.made_at)
-        mine = torch.tensor([0 if offer is None else len(offer.message), age], dtype=torch.float64)
+        length = 0 if offer is None else len(offer.message)
+        mine = torch.tensor([length, age], dtype=torch.float64, device="cpu")
         roll = [(int(length), age) for length, age in torch.stack(gather(mine)).tolist()]
         if absent := [(age, rank) for rank, (length, age) in enumerate(roll) if not length]:
             absence, rank = min(absent)

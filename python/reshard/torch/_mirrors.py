@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import torch
 
@@ -19,18 +19,11 @@ class Mirrors:
     """
 
     def __init__(self, tensors: Sequence[torch.Tensor]) -> None:
-        self.buffers: list[torch.Tensor] = []
         self._forms = _forms(tensors)
-        sizes = [-(-tensor.nbytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES for tensor in tensors]
-        left, free = sum(sizes), torch.empty(0, dtype=torch.uint8, device="cpu")
+        self._scratch: dict[torch.device, torch.Tensor] = {}
         # A buffer made in inference mode could not be written outside it.
         with torch.inference_mode(False):
-            for tensor, size in zip(tensors, sizes, strict=True):
-                if size > len(free):
-                    block = max(size, min(left, BLOCK_BYTES))
-                    free = torch.empty(block, dtype=torch.uint8, device="cpu", pin_memory=True)
-                self.buffers.append(free[: tensor.nbytes].view(tensor.dtype).view(tensor.shape))
-                left, free = left - size, free[size:]
+            self.buffers = list(map(_viewed_as, _pinned([it.nbytes for it in tensors]), tensors))
 
     def fit(self, tensors: Sequence[torch.Tensor]) -> bool:
         """Whether these buffers can serve `tensors` too."""
@@ -38,23 +31,54 @@ class Mirrors:
 
     def download(self, tensors: Sequence[torch.Tensor]) -> None:
         """Copies the tensors to the buffers, after the work that is queued on the current stream."""
-        _copy(self.buffers, tensors, {tensor.device for tensor in tensors})
+        _copy(zip(self.buffers, tensors, strict=True), tensors)
+
+    def reserve(self, tensors: Sequence[torch.Tensor]) -> None:
+        """A copy into a strided tensor goes through device memory, which could run out in mid-upload."""
+        strided = sorted((it for it in tensors if not it.is_contiguous()), key=lambda it: it.nbytes)
+        largest = {it.device: it for it in strided}
+        self._scratch = {at: it.new_empty(it.nbytes, dtype=torch.uint8) for at, it in largest.items()}
+
+    def let_go(self) -> None:
+        self._scratch = {}
 
     def upload(self, tensors: Sequence[torch.Tensor]) -> None:
         """Copies the buffers to the tensors, after the work that is queued on the current stream."""
-        _copy(tensors, self.buffers, {tensor.device for tensor in tensors})
+        copies = []
+        for tensor, buffer in zip(tensors, self.buffers, strict=True):
+            if tensor.is_contiguous():
+                copies.append((tensor, buffer))
+            else:
+                scratch = _viewed_as(self._scratch[tensor.device], tensor)
+                copies += [(scratch, buffer), (tensor, scratch)]
+        _copy(copies, tensors)
+
+
+def _pinned(sizes: Sequence[int]) -> list[torch.Tensor]:
+    """Bytes for each size. The largest go first, so all blocks but the last are over half full."""
+    sizes = [-(-size // ALIGNMENT_BYTES) * ALIGNMENT_BYTES for size in sizes]
+    rooms, left = {}, sum(sizes)
+    free = [torch.empty(0, dtype=torch.uint8, device="cpu")]
+    for at, size in sorted(enumerate(sizes), key=lambda it: -it[1]):
+        if (block := next((number for number, it in enumerate(free) if len(it) >= size), None)) is None:
+            block, length = len(free), 1 << (max(size, min(left, BLOCK_BYTES)) - 1).bit_length()
+            free.append(torch.empty(length, dtype=torch.uint8, device="cpu", pin_memory=True))
+        rooms[at], free[block], left = free[block][:size], free[block][size:], left - size
+    return [rooms[at] for at in range(len(sizes))]
+
+
+def _viewed_as(room: torch.Tensor, tensor: torch.Tensor) -> torch.Tensor:
+    return room[: tensor.nbytes].view(tensor.dtype).view(tensor.shape)
 
 
 def _forms(tensors: Sequence[torch.Tensor]) -> list[tuple[torch.dtype, torch.Size]]:
     return [(tensor.dtype, tensor.shape) for tensor in tensors]
 
 
-def _copy(
-    targets: Sequence[torch.Tensor], sources: Sequence[torch.Tensor], devices: set[torch.device]
-) -> None:
+def _copy(copies: Iterable[tuple[torch.Tensor, torch.Tensor]], remote: Sequence[torch.Tensor]) -> None:
     # Inference mode may write both kinds of tensor, parameters included.
     with torch.inference_mode():
-        for target, source in zip(targets, sources, strict=True):
+        for target, source in copies:
             target.copy_(source, non_blocking=True)
-    for device in devices:
+    for device in {it.device for it in remote}:
         torch.accelerator.current_stream(device).synchronize()

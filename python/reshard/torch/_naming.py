@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Hashable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias, cast
 
 import torch
@@ -129,6 +129,7 @@ class _RenamedScan(Scan):
     ) -> None:
         super().__init__(state)
         self._state, self._live, self._naming, self._merge = state, live, naming, merge
+        self.live = None if merge else live
         self._positions = {key: position for position, (key, *_) in enumerate(self.fingerprint)}
         if merge is None:
             self.adapters = _pretrained.active_adapters(unwrapped(live))
@@ -161,6 +162,15 @@ class _RenamedScan(Scan):
         if not self._naming.has_config:
             return {}
         return _pretrained.config_files(self._bare().module, dtype, self._adapted())
+
+    def lone_adapter(self) -> Any:
+        return _pretrained.active_config(unwrapped(self._live)) if self.adapters else None
+
+    def other_spellings(self, names: Collection[str]) -> list[dict[str, str]]:
+        return _pretrained.other_spellings(unwrapped(self._live), names)
+
+    def may_lack(self, names: Collection[str]) -> set[str]:
+        return _pretrained.not_missed(unwrapped(self._live), names)
 
     def _adapted(self) -> set[str]:
         """The bare model's keys whose values come from an adapter, and so are tied to no others."""

@@ -12,6 +12,19 @@ from reshard import _native
 from ._values import backing, storages
 
 
+def refuse_overlap(tensors: Iterable[tuple[str, torch.Tensor]]) -> None:
+    """Refuse tensors of which any two elements share a byte."""
+    by_device: dict[torch.device, list[tuple[str, int, list[int], list[int]]]] = {}
+    for name, tensor in tensors:
+        # A wrapper may share its other parts, such as a scale, with its like.
+        for inner in (it for it in backing(tensor) if it.shape == tensor.shape and it.numel()):
+            size, strides = inner.element_size(), [it * inner.element_size() for it in inner.stride()]
+            in_bytes = name, inner.data_ptr(), [*inner.shape, size], [*strides, 1]
+            by_device.setdefault(inner.device, []).append(in_bytes)
+    for of_device in by_device.values():
+        _native.refuse_overlap(of_device)
+
+
 def refuse_mapped_twice(tensors: Iterable[torch.Tensor]) -> None:
     """Refuse tensors that have one byte of a file at two addresses."""
     inner = (it for tensor in tensors if not is_lazy(tensor) for it in backing(tensor))

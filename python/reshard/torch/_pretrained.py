@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import json
+import re
 import sys
 import tempfile
 from collections.abc import Collection, Mapping
@@ -14,6 +15,7 @@ import torch
 
 from reshard import InvalidArgument
 
+from ._adapters import ONE_CONFIG
 from ._tracing import Computes, StandIn, inputs_of
 
 #: What PEFT's files put before a model's keys.
@@ -54,6 +56,41 @@ def active_adapters(model: Any) -> tuple[str, ...]:
     return tuple(model.active_adapters if _is_peft(model) else model.active_adapters())
 
 
+def active_config(model: Any) -> Any:
+    return model.peft_config[_active_adapter(model)]
+
+
+def passed_over(model: Any, names: Collection[str]) -> set[str]:
+    """Those of a checkpoint's spare tensors that transformers loads this model without reporting."""
+    if not names or not is_without_adapter(model):
+        return set()
+    # Old checkpoints have these buffers, which models now work out for themselves.
+    buffers = [name for name, _ in model.named_buffers()]
+    endings = (it for it in ("rotary_emb.inv_freq", "position_ids") if any(b.endswith(it) for b in buffers))
+    patterns = [rf"(^|\.){re.escape(it)}$" for it in endings]
+    return _matching([*patterns, *(model._keys_to_ignore_on_load_unexpected or ())], names)
+
+
+def not_missed(model: Any, names: Collection[str]) -> set[str]:
+    """Those of the model's tensors that its class says a checkpoint may lack."""
+    return (
+        _matching(model._keys_to_ignore_on_load_missing or (), names) if is_without_adapter(model) else set()
+    )
+
+
+def other_spellings(model: Any, names: Collection[str]) -> list[dict[str, str]]:
+    """A base model's checkpoint lacks the prefix that a model with a head has, and each loads the other's."""
+    if not (is_without_adapter(model) and model.base_model_prefix):
+        return []
+    prefix = f"{model.base_model_prefix}."
+    has_head = any(it.startswith(prefix) for it in names)
+    return [{it: it.removeprefix(prefix) if has_head else prefix + it for it in names}]
+
+
+def _matching(patterns: Collection[str], names: Collection[str]) -> set[str]:
+    return {name for name in names if any(re.search(it, name) for it in patterns)}
+
+
 def ties(model: Any) -> Mapping[str, str]:
     """The keys that the model's config ties to others, each with that other."""
     return {} if _has_adapter(model) else getattr(model, "all_tied_weights_keys", {})
@@ -68,7 +105,7 @@ def left_out_for_ties(model: Any, memory: Mapping[str, object], adapted: Collect
 def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]) -> dict[str, bytes | str]:
     """The files that say how to load the weights. `adapted` are the keys that a merged adapter changes."""
     if _has_adapter(model):
-        return {"adapter_config.json": _adapter_config(model)}
+        return {ONE_CONFIG: _adapter_config(model)}
     config = copy.deepcopy(model.config)
     config.architectures, config.dtype = [type(model).__name__], dtype or config.dtype
     # These describe the files and the ranks that the model was loaded from.
@@ -141,7 +178,7 @@ def _adapter(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:
 
 
 def _adapter_config(model: Any) -> str:
-    settings = model.peft_config[_active_adapter(model)].to_dict() | {"inference_mode": True}
+    settings = active_config(model).to_dict() | {"inference_mode": True}
     if settings["task_type"] is None and _is_peft(model):
         kind = type(model.get_base_model())
         settings["auto_mapping"] = {"base_model_class": kind.__name__, "parent_library": kind.__module__}

@@ -18,6 +18,7 @@ from reshard._files import file_shards
 from reshard._shard import examine
 
 from . import _names
+from ._adapters import Adapters
 from ._binding import Binding
 from ._dtypes import CASTABLE
 from ._naming import Names, scanner
@@ -198,7 +199,9 @@ class Publisher(ClosingAfterCommits):
         found = survey or resolve_source(self._source)
         if isinstance(found, torch.nn.Module | Mapping):
             scan = scan_of(found, self._scanner)
-            return scan, self._entries(scan)
+            entries, self._has_adapters = self._entries(scan), bool(Adapters(scan.live))
+            self._check_adapters(scan)
+            return scan, entries
         # This refuses the options that need a module.
         self._scanner({}, None)
         return survey or Survey.of(found)
@@ -225,10 +228,18 @@ class Publisher(ClosingAfterCommits):
                 "the source yields its tensors only at times; make a new Publisher for each"
             )
         if isinstance(found, torch.nn.Module | Mapping):
-            return scan_of(found, self._scanner)
+            self._check_adapters(scan := scan_of(found, self._scanner))
+            return scan
         assert self._copies is not None
         _refuse_changes(self._copies.fill(found))
         return Scan(self._copies.state)
+
+    def _check_adapters(self, scan: Scan) -> None:
+        """Refuse a model that its tensors and their config wouldn't give another."""
+        adapters = Adapters(scan.live if self._has_adapters else None)
+        if len(scan.adapters) == 1:
+            adapters.check_base(scan.lone_adapter())
+        adapters.check_layers(may_be_merged=bool(scan.adapters))
 
     def _main_dtype(self, scan: Scan, entries: dict[str, Entry]) -> torch.dtype | None:
         """The dtype that most of this rank's floating-point elements are stored in."""

@@ -18,6 +18,7 @@ from torch.distributed.tensor._dtensor_spec import DTensorSpec
 
 from reshard import InvalidArgument
 
+from ._adapters import Adapters
 from ._boxes import Box, Cut, cut_of, views, whole_cut
 from ._modules import plain_state_dict, state_dict_of
 from ._values import backing, identity, is_direct, is_packed, is_wrapper
@@ -86,6 +87,8 @@ class Scan:
     def __init__(self, state_dict: Mapping[str, Any], module: torch.nn.Module | None = None) -> None:
         #: The module that the keys are those of, if it is known.
         self.module = module
+        #: The module that the caller gave, even under other names. It is None if its adapters are merged in.
+        self.live = module
         #: Whether every tensor's memory is its values.
         self.all_direct = True
         #: The active adapters, where they decide which tensors the names stand for.
@@ -124,7 +127,19 @@ class Scan:
 
     def files(self, dtype: torch.dtype | None) -> dict[str, bytes | str]:
         """The files that belong with these tensors, if they are stored as `dtype`."""
-        return {}
+        return Adapters(self.module).files()
+
+    def lone_adapter(self) -> Any:
+        """The config of the adapter that the names stand for, if they leave its base model out."""
+        return None
+
+    def other_spellings(self, names: Collection[str]) -> list[dict[str, str]]:
+        """Further names that loading would take for these."""
+        return []
+
+    def may_lack(self, names: Collection[str]) -> set[str]:
+        """Those of the names that loading doesn't miss."""
+        return set()
 
     def _add_subclass(self, name: str, tensor: Any) -> None:
         if isinstance(tensor, ShardedTensor):
@@ -317,7 +332,11 @@ def _cut(tensor: torch.Tensor, place: _Place) -> Cut | None:
 
 def _check_memory(tensor: torch.Tensor) -> None:
     if tensor.is_meta:
-        raise InvalidArgument("it is on the meta device and has no memory")
+        raise InvalidArgument(
+            "it is on the meta device and has no memory. If device_map has offloaded it, accelerate keeps "
+            "its values outside the model, where reshard can't reach them; load the model with every layer "
+            "on a device that has room, or without device_map"
+        )
     if tensor.is_quantized:
         raise InvalidArgument(
             "it has one of torch.ao's quantised dtypes; sync the float model, and quantise it on the worker"

@@ -242,9 +242,9 @@ class Subscriber(Closing):
         """Pull all else that the version needs. It is None if that can't be read, so another is wanted."""
         staged._native.give_way(True)
         try:
-            self._target.check_ties(look, staged, deadline.left())
+            self._target.check_version(look, staged, deadline.left())
             self._target.preload(staged, deadline.left())
-            checked = self._target.check_tensors(staged, deadline.left()) if applies else None
+            checked = self._target.check_tensors(look, staged, deadline.left()) if applies else None
         except NotFound as error:
             if not staged._native.moves_on(str(error)):
                 raise
@@ -305,7 +305,7 @@ class Subscriber(Closing):
         def check() -> _Vote:
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             look = self._target.check(staged, deadline.left())
-            attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, deadline.left())))
+            attempts.append(_Attempt(look, staged, self._target.check_tensors(look, staged, deadline.left())))
             return self._vote(attempts[0], staged.version)
 
         may_fail = self._check(call, call.agree(check))

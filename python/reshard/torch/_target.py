@@ -9,11 +9,15 @@ from collections.abc import Callable, Iterable
 
 import torch
 
-from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Staged, Store, _native
+from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Shard, Staged, Store, _native
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, selector
+from reshard._files import FILE_PREFIX
+from reshard._info import file_size
 
 from . import _fsdp
+from ._adapters import ALL_CONFIGS, ONE_CONFIG, Adapters
 from ._binding import Binding, shards_of
+from ._devices import make_ready, refuse_unmapped
 from ._keys import Keys, match
 from ._loading import Loader
 from ._modules import plain_state_dict
@@ -39,6 +43,8 @@ class Look:
         ).all_direct:
             self.scan = scan
         else:
+            # The module's own code for saving may read its tensors.
+            refuse_unmapped(itertools.chain(found.parameters(), found.buffers()))
             self.loader = Loader(found, strict, scanner)
             self.fit(info)
 
@@ -100,7 +106,7 @@ class Target:
         self._matched: Info | None = None
         #: The version that is already in the host buffers.
         self._preloaded: Staged | None = None
-        #: The version and the twins that `check_ties` last found equal.
+        #: The version and the twins that `_check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
         look = Look(lasting(state, resolve(state)), strict, scanner, None)
         self._bind(look, None)
@@ -153,7 +159,7 @@ class Target:
                 continue
             if self._is_matched(staged.info):
                 return staged
-            if look.loader is None:
+            if look.loader is None and not self._adapters:
                 keys = match(look.scan, self._entries, staged.info, {})
                 if keys.read == self.keys.read and keys.twins == self.keys.twins:
                     self.keys, self._matched = keys, staged.info
@@ -162,7 +168,15 @@ class Target:
                 self._match(look, staged.info)
                 staged._native.set_aside()
 
-    def check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
+    def check_version(self, look: Look, staged: Staged, timeout: float | None) -> None:
+        """Refuse a version with which the target wouldn't compute what its trainer does."""
+        self._check_ties(look, staged, timeout)
+        if (config := self._config) is not None:
+            staged.copy([room := Shard(config.name, config.array.clone())], timeout)
+            file, version = config.name.removeprefix(FILE_PREFIX), f"version {staged.version}"
+            self._adapters.compare(file, room.array.numpy().tobytes(), self._lone_adapter, version)
+
+    def _check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
         if self._tied == (staged.version, self.keys.twins):
             return
@@ -206,12 +220,17 @@ class Target:
             raise InvalidArgument(
                 "the target's names, shapes, dtypes or cuts changed after stage(); stage again"
             )
-        self.check_ties(look, staged, timeout)
+        self.check_version(look, staged, timeout)
         return look
 
-    def check_tensors(self, staged: Staged, timeout: float | None) -> _native.Checked | None:
+    def check_tensors(self, look: Look, staged: Staged, timeout: float | None) -> _native.Checked | None:
         """Pull whatever the tensors lack, so that `apply` needs no network. It is None if none is written."""
         began = time.monotonic()
+        self._adapters.check_layers(may_be_merged=False)
+        if self._lone_adapter is not None:
+            self._adapters.check_base(self._lone_adapter)
+        make_ready(look.written())
+        self._opened()[1].reserve(look.scan)
         checked = None if self._preloaded is staged else staged._check(timeout)
         self._check_s = time.monotonic() - began
         return checked
@@ -272,7 +291,12 @@ class Target:
         entries = look.scan.entries()
         refuse_mapped_twice(look.written())
         keys = match(look.scan, entries, info, look.offered)
-        binding = Binding(look.scan, keys.read, self._options, old, discarded=keys.twins)
+        adapters, lone_adapter = Adapters(look.scan.live), look.scan.lone_adapter()
+        file = ALL_CONFIGS if lone_adapter is None else ONE_CONFIG
+        # The config is staged with the tensors, so it takes no further round trip.
+        config = _room_for(file, info) if adapters and info is not None else None
+        binding = Binding(look.scan, keys.read, self._options, old, keys.twins, [config] if config else [])
+        binding.refuse_overlap(look.scan)
         if reader is not None and old is not None and not binding.differences(old):
             reader.rebind(binding.shards)
         else:
@@ -285,5 +309,11 @@ class Target:
         if look.loader is not None or (self._mirror and binding.borrows):
             reader._native.keep_mirror()
         self._open, self._preloaded = (reader, binding), None
+        self._adapters, self._lone_adapter, self._config = adapters, lone_adapter, config
         self._had_elements = with_elements(look.own_tensors())
         self._entries, self.keys, self._matched, self._remembered = entries, keys, info, look.remembered()
+
+
+def _room_for(file: str, info: Info) -> Shard | None:
+    size = file_size(info, file)
+    return Shard(FILE_PREFIX + file, torch.zeros(size, dtype=torch.uint8, device="cpu")) if size else None

@@ -14,6 +14,7 @@ from reshard import InvalidArgument
 
 from ._binding import room_like
 from ._boxes import Cut, views
+from ._devices import make_ready
 from ._mirrors import Mirrors
 from ._state import Part, Scan
 from ._values import values_of
@@ -95,6 +96,7 @@ class Copies:
 
         def copy(form: Form, tensor: torch.Tensor) -> None:
             if (buffer := self._buffers.get(form)) is not None:
+                make_ready([tensor])
                 buffer.copy_(values_of(form.name, tensor))
 
         return [form.name for form in _visit(items, copy) ^ self._forms]

@@ -1,19 +1,25 @@
 """Tensors on an accelerator: a simulated one everywhere, and a CUDA device where there is one."""
 
+import contextlib
+import ctypes
 import weakref
+from types import SimpleNamespace
 
+import peft
 import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from torch import nn
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import CPUOffloadPolicy, fully_shard
 
+from reshard import InvalidArgument
 from reshard.torch import CheckpointReader, CheckpointWriter, Part, Publisher, Subscriber, _mirrors
 
 from . import simulated_device
 from .ranks import noise, same_bits
 from .test_patching import step
+from .traits import Boxed, publish
 
 #: Keeps a stream busy for about half a second, so that a copy which doesn't wait for it goes wrong.
 BUSY_CYCLES = 1_000_000_000
@@ -132,6 +138,185 @@ def test_checkpoints(store, model, to_device):
     dcp.save(saved, storage_writer=CheckpointWriter(store, model))
     dcp.load(loaded, storage_reader=CheckpointReader(store, model))
     assert all(same_bits(saved[name].cpu(), loaded[name].cpu()) for name in saved)
+
+
+@pytest.mark.parametrize("wrap", [lambda it: it, Boxed], ids=["plain", "wrapped"])
+def test_overlapping_targets_are_refused_and_interleaved_ones_filled(store, model, to_device, wrap):
+    publish(store, model, {"a": torch.full((6,), 1.0), "b": torch.full((6,), 2.0)})
+    flat = torch.zeros(12) if wrap is Boxed else to_device(torch.zeros(12))
+    for a, b in ((flat[:6], flat[4:10]), (flat[:6], flat[::2]), (flat[:6], flat[6:7].expand(6))):
+        with pytest.raises(InvalidArgument, match="overlap"):
+            Subscriber(store, model, {"a": wrap(a), "b": wrap(b)}).fetch()
+    assert not flat.any()
+    Subscriber(store, model, {"a": wrap(flat[::2]), "b": wrap(flat[1::2])}).fetch()
+    assert flat.tolist() == [1, 2] * 6
+
+
+def test_a_device_without_room_for_a_strided_copy_leaves_the_target_alone(
+    store, model, to_device, monkeypatch
+):
+    def run_out(*_arguments, **_keywords):
+        raise torch.OutOfMemoryError
+
+    target = {
+        "host": torch.zeros(4),
+        "a": to_device(torch.zeros(4)),
+        "b": to_device(torch.zeros(4, 8))[:, ::2],
+    }
+    with Subscriber(store, model, target) as subscriber:
+        subscriber.fetch(publish(store, model, {name: torch.ones(it.shape) for name, it in target.items()}))
+        publish(store, model, {name: torch.zeros(it.shape) for name, it in target.items()})
+        with monkeypatch.context() as patch, pytest.raises(torch.OutOfMemoryError):
+            patch.setattr(torch.Tensor, "new_empty", run_out)
+            subscriber.fetch()
+        assert subscriber.version == 1 and all(it.eq(1).all() for it in target.values())
+
+
+@pytest.mark.parametrize("sizes", [[1, 1152] * 8, [71, 1536, 768] * 8, [513] * 3, [1025], [3, 0, 5]])
+def test_pinned_memory_is_at_most_twice_the_tensors(monkeypatch, sizes):
+    pinned, empty = [], torch.empty
+
+    def count(length, pin_memory=False, **_):
+        pinned.append(1 << (length - 1).bit_length() if pin_memory else 0)
+        return empty(length, dtype=torch.uint8, device="meta")
+
+    tensors = [empty(size << 20, dtype=torch.uint8, device="meta") for size in sizes]
+    monkeypatch.setattr(torch, "empty", count)
+    assert [it.shape for it in _mirrors.Mirrors(tensors).buffers] == [it.shape for it in tensors]
+    assert sum(pinned) <= 2 * sum(sizes) << 20
+
+
+def pinned_like(device: torch.Tensor) -> torch.Tensor:
+    host = torch.zeros(device.shape)
+    return host.pin_memory() if device.is_cuda else host.as_subclass(simulated_device.PinnedTensor)
+
+
+def copy_late(target: torch.Tensor, source: torch.Tensor) -> None:
+    """Queue a copy that has yet to happen when this returns, on a stream that isn't the current one."""
+    if not (target.is_cuda or source.is_cuda):
+        simulated_device._queued.append((target.as_subclass(torch.Tensor), source.as_subclass(torch.Tensor)))
+        return
+    torch.cuda.synchronize()
+    with torch.cuda.stream(torch.cuda.Stream()):
+        torch.cuda._sleep(BUSY_CYCLES)
+        target.copy_(source, non_blocking=True)
+
+
+def save(store, model: str, state: dict) -> None:
+    dcp.save(state, storage_writer=CheckpointWriter(store, model))
+
+
+SENDS = {
+    "publish": publish,
+    "generator": lambda store, model, state: publish(store, model, lambda: iter(state.items())),
+    "save": save,
+    "async_save": lambda store, model, state: dcp.async_save(
+        state, storage_writer=CheckpointWriter(store, model)
+    ).result(),
+}
+
+
+def hooked(weight: torch.Tensor) -> nn.Module:
+    (module := nn.Module()).register_buffer("w", weight)
+    module.register_load_state_dict_post_hook(lambda *_: None)
+    return module
+
+
+RECEIVES = {
+    "fetch": lambda store, model, weight: Subscriber(store, model, {"w": weight}).fetch(),
+    "hooked": lambda store, model, weight: Subscriber(store, model, hooked(weight)).fetch(),
+    "load": lambda store, model, weight: dcp.load(
+        {"w": weight}, storage_reader=CheckpointReader(store, model)
+    ),
+}
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+@pytest.mark.parametrize("send", SENDS)
+def test_a_source_on_the_host_waits_for_its_offloading(store, model, to_device, send):
+    host = pinned_like(device := to_device(torch.ones(64)))
+    copy_late(host, device)
+    SENDS[send](store, model, {"w": host})
+    assert store.get(model, "w").all()
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+@pytest.mark.parametrize("receive", RECEIVES)
+def test_a_target_on_the_host_waits_for_a_pass_that_has_yet_to_read_it(store, model, to_device, receive):
+    save(store, model, {"w": torch.ones(64)})
+    host = pinned_like(device := to_device(torch.full((64,), 7.0)))
+    copy_late(device, host)
+    RECEIVES[receive](store, model, host)
+    torch.accelerator.synchronize(0)
+    assert host.all() and not device.any()
+
+
+@pytest.fixture
+def engine(to_device):
+    """A weight, and a block in which it has its address and no memory, as when vLLM sleeps."""
+    if not (weight := to_device(torch.zeros(1 << 19))).is_cuda:
+        sleep, wake = (
+            lambda: simulated_device.unmapped.add(weight.data_ptr()),
+            simulated_device.unmapped.clear,
+        )
+    else:
+        cuda, size, zero = ctypes.CDLL("libcuda.so.1"), ctypes.c_uint64(weight.nbytes), ctypes.c_uint64()
+        address, handle = ctypes.c_uint64(), ctypes.c_uint64()
+        assert not cuda.cuMemAddressReserve(ctypes.byref(address), size, zero, zero, zero)
+        assert not cuda.cuMemCreate(ctypes.byref(handle), size, (ctypes.c_int * 8)(1, 0, 1, 0), zero)
+
+        def wake() -> None:
+            assert not cuda.cuMemMap(address, size, zero, handle, zero)
+            assert not cuda.cuMemSetAccess(address, size, (ctypes.c_int * 3)(1, 0, 3), ctypes.c_uint64(1))
+
+        def sleep() -> None:
+            torch.cuda.synchronize()
+            assert not cuda.cuMemUnmap(address, size)
+
+        wake()
+        interface = {"shape": (1 << 19,), "typestr": "<f4", "data": (address.value, False), "version": 2}
+        weight = torch.as_tensor(SimpleNamespace(__cuda_array_interface__=interface), device="cuda").zero_()
+
+    @contextlib.contextmanager
+    def asleep():
+        sleep()
+        try:
+            yield
+        finally:
+            wake()
+
+    return weight, asleep
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+def test_a_sleeping_engines_weights_are_neither_read_nor_written(store, model, engine):
+    weight, asleep = engine
+    save(store, model, {"w": torch.ones(weight.shape)})
+    calls = [(it, {"w": weight}) for it in SENDS.values()] + [(it, weight) for it in RECEIVES.values()]
+    with Subscriber(store, model, {"w": weight}, mirror=True) as subscriber:
+        with asleep():
+            for call, given in calls:
+                with pytest.raises((InvalidArgument, dcp.CheckpointException), match="wake the engine"):
+                    call(store, model, given)
+            staged = subscriber.stage()
+        assert not weight.any() and staged.apply() == 1 and weight.all()
+
+
+@pytest.mark.parametrize("backend", ["cuda:gloo", pytest.param("nccl", marks=pytest.mark.gpu)])
+def test_a_lora_is_merged_from_shards_on_the_host_without_a_back_end_for_it(store, model, tmp_path, backend):
+    dist.init_process_group(backend, f"file://{tmp_path}/world", rank=0, world_size=1)
+    try:
+        config = peft.LoraConfig(target_modules=["0"], init_lora_weights=False)
+        trainer = peft.get_peft_model(nn.Sequential(nn.Linear(8, 8, bias=False)), config)
+        expected = trainer(torch.eye(8)).detach().t()
+        if backend == "nccl":
+            fully_shard(trainer.cuda(), offload_policy=CPUOffloadPolicy())
+        else:
+            fully_shard(trainer, mesh=dist.DeviceMesh.from_group(dist.group.WORLD, "cpu"))
+        publish(store, model, trainer, merge_lora=True)
+        torch.testing.assert_close(torch.from_numpy(store.get(model, "0.weight")), expected)
+    finally:
+        dist.destroy_process_group()
 
 
 @pytest.mark.gpu

@@ -21,6 +21,7 @@ from torch.distributed.checkpoint.planner import SavePlan, SavePlanner, TensorWr
 from reshard import Error, Held, InvalidArgument, Shard, TensorInfo
 from reshard._dtypes import FRAMEWORK_NAMES
 
+from .._devices import make_ready
 from .._dtypes import dtype_of
 from .._mirrors import Mirrors
 from .._values import is_packed, is_wrapper, values_of
@@ -176,6 +177,7 @@ def _stored_name(box: _PickledBox, rank: int) -> str:
 
 
 def _on_host(shards: list[Shard]) -> list[Shard]:
+    make_ready(it.array for it in shards)
     remote = {at: shard.array for at, shard in enumerate(shards) if not shard.array.is_cpu}
     mirrors = Mirrors(list(remote.values()))
     mirrors.download(list(remote.values()))

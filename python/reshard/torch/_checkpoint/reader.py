@@ -21,6 +21,7 @@ from torch.futures import Future
 from reshard import Conflict, Held, Info, InvalidArgument, NotFound, Shard, Staged, Store, Unavailable
 from reshard._arguments import ASK_TIMEOUT, seconds, selector
 
+from .._devices import make_ready
 from .._dtypes import dtype_of
 from .._values import assign, is_direct
 from . import items, pairing
@@ -232,6 +233,7 @@ class CheckpointReader(StorageReader):
         elif target.dtype != dtype and not self._cast:
             problem = f"it was saved as {dtype}, and its target is {target.dtype}; pass cast=True to convert"
         else:
+            make_ready([target])
             return
         raise InvalidArgument(f'tensor "{item.storage_index.fqn}": {problem}')
 

@@ -12,6 +12,7 @@ from torch.distributed._shard.sharded_tensor.api import ShardedTensor
 from torch.distributed.checkpoint._state_dict_stager import StateDictStager
 from torch.distributed.tensor import DTensor
 
+from .._devices import make_ready
 from .._values import is_direct, is_wrapper
 from .items import has_no_memory, is_dense, naming, pickled
 
@@ -56,6 +57,7 @@ class _Stager(StateDictStager):
         if has_no_memory(x):
             # The save refuses it by its full name, and on every rank.
             return torch.empty_like(x, device="meta")
+        make_ready([x])
         if is_wrapper(x) or not is_dense(x):
             # Whatever torch's file back end can save survives this, with its class and attributes.
             return torch.load(io.BytesIO(pickled(x)), map_location="cpu", weights_only=False)

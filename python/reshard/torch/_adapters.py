@@ -1,0 +1,149 @@
+"""What a PEFT model computes with, beside its adapters' tensors.
+
+An adapter's config scales it, and may have changed the base weights. So it travels with the version, and a
+target whose own differs is refused.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import json
+import math
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+from torch.nn import Module
+
+from reshard import InvalidArgument
+
+from . import _names
+
+#: PEFT's own file, for a version that has one adapter and no base weights.
+ONE_CONFIG = "adapter_config.json"
+#: The configs of all adapters, for a version that has the whole module.
+ALL_CONFIGS = "adapter_configs.json"
+#: Settings that may differ. Any other must be equal, so one that a later PEFT adds is compared.
+LABELS = ("auto_mapping", "base_model_name_or_path", "revision", "peft_version", "task_type")
+OF_TRAINING = ("inference_mode", "runtime_config", "megatron_config", "megatron_core", "eva_config")
+#: These choose tensors, whose names and shapes are compared, and can say the same in many ways.
+OF_TENSORS = (
+    *("target_modules", "target_parameters", "exclude_modules", "modules_to_save"),
+    *("layers_to_transform", "layers_pattern", "fan_in_fan_out"),
+)
+INITIALISATION, OTHER_INITIALISATION = "init_lora_weights", "init_weights"
+#: What an initialisation did to the base weights is in a version that has them.
+OF_BASE_WEIGHTS = ("loftq_config", "corda_config", "astra_config", "lora_ga_config")
+KEEP_THE_BASE = ("true", "false", "gaussian", "eva", "orthogonal", "mica", "nora")
+#: These change the base weights alike wherever they run. The others depend on data or on chance.
+REPEATABLE = ("pissa", "olora", "loftq")
+
+
+class Adapters:
+    """The adapters anywhere in a module. It is false if there are none."""
+
+    def __init__(self, module: Module | None) -> None:
+        self._module = module
+        modules = list(module.named_modules()) if module is not None and "peft" in sys.modules else []
+        self._configs: dict[str, Any] = {}
+        for path, owner in modules:
+            configs = vars(owner).get("peft_config") or vars(owner).get("_peft_config")
+            for name, config in configs.items() if isinstance(configs, dict) else ():
+                if not any(config is it for it in self._configs.values()):
+                    (key,) = _names.unwrapped([_names.key_prefix(path) + name], module).values()
+                    self._configs[key] = config
+
+    def __bool__(self) -> bool:
+        return bool(self._configs)
+
+    def files(self) -> dict[str, bytes | str]:
+        """For a version that has the whole module."""
+        settings = {key: _settings(it) for key, it in self._configs.items()}
+        return {ALL_CONFIGS: json.dumps(settings, indent=2, sort_keys=True)} if self else {}
+
+    def check_layers(self, *, may_be_merged: bool) -> None:
+        """Refuse layers that don't compute what their tensors and their config say."""
+        if not self or self._module is None:
+            return
+        from peft.tuners.lora import LoraLayer
+        from peft.tuners.tuners_utils import BaseTunerLayer
+
+        for path, layer in self._module.named_modules():
+            if isinstance(layer, BaseTunerLayer) and layer.merged and not may_be_merged:
+                raise InvalidArgument(
+                    f"layer {path!r} has an adapter merged into its weight; call unmerge_adapter() first, or "
+                    "publish with merge_lora=True to a plain model"
+                )
+            for name, scale in layer.scaling.items() if isinstance(layer, LoraLayer) else ():
+                rank = math.sqrt(layer.r[name]) if layer.use_rslora.get(name) else layer.r[name]
+                if not math.isclose(scale, layer.lora_alpha[name] / rank):
+                    raise InvalidArgument(
+                        f"layer {path!r} scales adapter {name!r} by {scale}, which isn't what its config "
+                        "says; undo set_scale, or publish with merge_lora=True to a plain model"
+                    )
+
+    def check_base(self, active: Any) -> None:
+        """Refuse base weights that nobody else can get from the base model and the `active` config."""
+        for key, config in self._configs.items():
+            change = _change_of_base(_settings(config))
+            if change is not None and not (config is active and change in REPEATABLE):
+                raise InvalidArgument(
+                    f"adapter {key!r} has changed the base weights by {INITIALISATION}={change!r}, so the "
+                    'active adapter alone doesn\'t give the model; use names="module" on both sides, or '
+                    "publish with merge_lora=True to a plain model"
+                )
+
+    def compare(self, file: str, contents: bytes, active: Any, version: str) -> None:
+        """Refuse a version whose config file differs from the target's configs."""
+        try:
+            stored = dict(json.loads(contents))
+            pairs = [(active, stored)] if file == ONE_CONFIG else self._paired(stored)
+        except (TypeError, ValueError) as error:
+            raise InvalidArgument(f"{file} of {version} is no adapter's config: {error}") from error
+        for config, theirs in pairs:
+            ours = _computed_with(_settings(config), has_base=file == ALL_CONFIGS)
+            # A setting that is newer than the trainer's PEFT was off there.
+            theirs = _computed_with(_defaults(config) | theirs, has_base=file == ALL_CONFIGS)
+            names = [it for it in sorted({*ours, *theirs}) if ours.get(it) != theirs.get(it)]
+            if names:
+                raise InvalidArgument(
+                    f"the adapter of {version} has {_listed(theirs, names)}, and the target's has "
+                    f"{_listed(ours, names)}; make the target with the trainer's config"
+                )
+
+    def _paired(self, stored: Mapping[str, Any]) -> list[tuple[Any, dict[str, Any]]]:
+        return [(config, dict(stored[key])) for key, config in self._configs.items() if key in stored]
+
+
+def _settings(config: Any) -> dict[str, Any]:
+    return _as_json(config.to_dict())
+
+
+def _defaults(config: Any) -> dict[str, Any]:
+    fields = dataclasses.fields(config)
+    return _as_json({it.name: it.default for it in fields if it.default is not dataclasses.MISSING})
+
+
+def _as_json(settings: Mapping[str, Any]) -> dict[str, Any]:
+    def plain(value: object) -> object:
+        return sorted(value) if isinstance(value, set) else str(value)
+
+    return dict(json.loads(json.dumps(settings, default=plain)))
+
+
+def _computed_with(settings: Mapping[str, Any], *, has_base: bool) -> dict[str, Any]:
+    """The settings that decide the model's outputs. Those that are off are left out."""
+    ignored = {*LABELS, *OF_TRAINING, *OF_TENSORS, *OF_BASE_WEIGHTS, INITIALISATION, OTHER_INITIALISATION}
+    kept = {name: it for name, it in settings.items() if name not in ignored and "dropout" not in name}
+    if not has_base and (change := _change_of_base(settings)) is not None:
+        kept |= {INITIALISATION: change} | {name: settings.get(name) for name in OF_BASE_WEIGHTS}
+    return {name: it for name, it in kept.items() if it}
+
+
+def _change_of_base(settings: Mapping[str, Any]) -> str | None:
+    way = str(settings.get(INITIALISATION, True)).lower()
+    return None if way in KEEP_THE_BASE else way
+
+
+def _listed(settings: Mapping[str, Any], names: list[str]) -> str:
+    return ", ".join(f"{it}={settings[it]!r}" if it in settings else f"no {it}" for it in names)

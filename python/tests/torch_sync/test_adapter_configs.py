@@ -1,0 +1,151 @@
+"""After fetching an adapter, a model computes what the trainer's does, or the call has refused."""
+
+import json
+
+import peft
+import pytest
+import torch
+
+from reshard import InvalidArgument
+from reshard.torch import Publisher, Subscriber
+
+from .families import build, logits, stored
+from .traits import publish
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning:peft")
+both_names = pytest.mark.parametrize("names", ["checkpoint", "module"])
+
+
+def adapted(**changes):
+    settings = {"r": 4, "lora_alpha": 8, "target_modules": ["q_proj", "v_proj"]} | changes
+    return peft.get_peft_model(build("llama", 1), peft.LoraConfig(**settings)).eval()
+
+
+@torch.no_grad()
+def trained(trainer):
+    for parameter in (it for it in trainer.parameters() if it.requires_grad):
+        parameter.add_(torch.randn_like(parameter) / 4)
+    return trainer
+
+
+def assert_follows(store, model: str, trainer, worker, names: str) -> None:
+    Subscriber(store, model, worker, names=names).fetch(publish(store, model, trained(trainer), names=names))
+    torch.testing.assert_close(logits(worker), logits(trainer), rtol=0, atol=1e-3)
+
+
+def assert_refused(store, model: str, worker, names: str, message: str) -> None:
+    before = logits(worker)
+    with Subscriber(store, model, worker, names=names) as subscriber:
+        for call in (subscriber.fetch, lambda: subscriber.stage().apply()):
+            with pytest.raises(InvalidArgument, match=message):
+                call()
+    assert torch.equal(logits(worker), before)
+
+
+@both_names
+@pytest.mark.parametrize(
+    "change",
+    [{"lora_alpha": 16}, {"use_rslora": True}, {"alpha_pattern": {"v_proj": 3}}],
+    ids=lambda it: next(iter(it)),
+)
+def test_another_scale_is_refused_on_either_side(store, model, names, change):
+    for trainer, worker in ((adapted(**change), adapted()), (adapted(), adapted(**change))):
+        publish(store, model, trained(trainer), names=names)
+        assert_refused(store, model, worker, names, next(iter(change)))
+    assert_follows(store, model, adapted(**change), adapted(**change), names)
+
+
+@both_names
+def test_settings_that_change_no_output_may_differ(store, model, names):
+    trainer = adapted(lora_dropout=0.1, init_lora_weights="gaussian", task_type="CAUSAL_LM")
+    assert_follows(
+        store, model, trainer, adapted(target_modules=r".*\.[qv]_proj", inference_mode=True), names
+    )
+
+
+@both_names
+def test_each_version_is_compared_and_still_comes_as_a_patch(store, model, names):
+    trainer, worker = (adapted(r=256, lora_alpha=256) for _ in range(2))
+    with Subscriber(store, model, worker, names=names) as subscriber:
+        with Publisher(store, model, trained(trainer), names=names) as publisher:
+            for _ in range(3):
+                next(it for it in trainer.parameters() if it.requires_grad).data[0, 0] += 1
+                subscriber.fetch(publisher.publish().wait())
+        assert subscriber.last_read.received_bytes < store.info(model).nbytes / 4
+        # The first has a config of the same length, and so the same layout.
+        for alpha in (512, 1024):
+            with pytest.raises(InvalidArgument, match=f"lora_alpha={alpha}"):
+                subscriber.fetch(publish(store, model, adapted(r=256, lora_alpha=alpha), names=names))
+        assert subscriber.version == 3 and torch.equal(logits(worker), logits(trainer))
+
+
+@pytest.mark.parametrize("way", ["pissa", "olora"])
+def test_an_initialisation_that_changes_the_base_must_be_the_same(store, model, way):
+    for trainer, worker in ((way, True), (True, way)):
+        publish(store, model, trained(adapted(init_lora_weights=trainer)), names="checkpoint")
+        assert_refused(store, model, adapted(init_lora_weights=worker), "checkpoint", "init_lora_weights")
+    assert_follows(store, model, adapted(init_lora_weights=way), adapted(init_lora_weights=way), "checkpoint")
+    assert_follows(store, model, adapted(init_lora_weights=way), adapted(), "module")
+
+
+def with_a_second_adapter():
+    (both := adapted()).add_adapter(
+        "other", peft.LoraConfig(target_modules=["k_proj"], init_lora_weights="pissa")
+    )
+    return both
+
+
+@pytest.mark.parametrize("make", [lambda: adapted(init_lora_weights="pissa_niter_2"), with_a_second_adapter])
+def test_a_base_that_the_config_does_not_give_is_refused_on_either_side(store, model, make):
+    with pytest.raises(InvalidArgument, match="changed the base weights"):
+        Publisher(store, model, make(), names="checkpoint")
+    publish(store, model, trained(adapted()), names="checkpoint")
+    assert_refused(store, model, make(), "checkpoint", "init_lora_weights")
+    assert_follows(store, model, make(), make(), "module")
+
+
+def rescale(adapter) -> None:
+    adapter.base_model.model.model.layers[1].self_attn.v_proj.set_scale("default", 2)
+
+
+@both_names
+def test_layers_that_are_merged_or_rescaled_are_refused(store, model, names):
+    with Publisher(store, model, trainer := trained(adapted()), names=names) as publisher:
+        publisher.publish().wait()
+        for change, message in ((lambda it: it.merge_adapter(), "unmerge_adapter"), (rescale, "set_scale")):
+            change(worker := trained(adapted()))
+            assert_refused(store, model, worker, names, message)
+        rescale(trainer)
+        with pytest.raises(InvalidArgument, match="set_scale"):
+            publisher.publish()
+
+
+def test_a_merged_trainer_publishes_its_adapter_but_not_its_module(store, model):
+    (trainer := trained(adapted())).merge_adapter()
+    with pytest.raises(InvalidArgument, match="unmerge_adapter"):
+        Publisher(store, model, trainer)
+    Subscriber(store, model, worker := adapted(), names="checkpoint").fetch(
+        publish(store, model, trainer, names="checkpoint")
+    )
+    torch.testing.assert_close(logits(worker), logits(trainer), rtol=0, atol=1e-3)
+
+
+def test_a_config_from_another_release_of_peft_is_compared_by_what_it_turns_on(store, model):
+    publish(store, model, trained(adapted()), names="checkpoint")
+    tensors, old = stored(store, model), {"peft_type": "LORA", "r": 4, "lora_alpha": 8, "use_later": False}
+    publish(store, model, tensors, files={"adapter_config.json": json.dumps(old)})
+    assert Subscriber(store, model, adapted(), names="checkpoint").fetch() == 2
+    for text, message in (
+        (json.dumps(old | {"use_later": True}), "use_later"),
+        ("[1]", "no adapter's config"),
+    ):
+        publish(store, model, tensors, files={"adapter_config.json": text})
+        assert_refused(store, model, adapted(), "checkpoint", message)
+
+
+def test_an_adapter_that_transformers_added_is_compared_too(store, model):
+    worker = build("llama", 1)
+    worker.add_adapter(peft.LoraConfig(r=4, lora_alpha=8, target_modules=["q_proj", "v_proj"]))
+    publish(store, model, trained(adapted(lora_alpha=16)), names="checkpoint")
+    assert_refused(store, model, worker, "checkpoint", "lora_alpha=16")
+    assert_follows(store, model, adapted(), worker, "checkpoint")
