@@ -5,6 +5,8 @@ mod extents;
 mod format;
 mod label;
 mod record;
+#[cfg(test)]
+mod tests;
 mod watch;
 
 use std::{
@@ -156,12 +158,13 @@ impl Folder {
         }
     }
 
-    /// Frees a folder in which no node has ever run, as an interrupted `init` leaves one, for another cluster.
-    pub fn clear_unused_labels(self) -> Result<()> {
+    /// Begins the log that founds a cluster. It may be in a folder that an interrupted `init` has labelled for another.
+    pub fn found(self) -> Result<()> {
         let name = self.own.dir.name();
         if self.record.lock().cluster.is_some() || !lacks_extents(name)? {
-            return Ok(());
+            return Err(Error::conflict(format!("{name:?} already belongs to a node of another cluster")));
         }
+        reshard_raft::found(&self.catalog())?;
         for part in [Part::Folder, Part::Extents, Part::Catalog] {
             Place::open(name, part)?.map_or(Ok(()), |place| Label::remove(&place.dir, part))?;
         }
@@ -329,24 +332,5 @@ fn lock<Lock>(dir: &OpenDir, try_take: impl Fn(&Path) -> io::Result<Option<Lock>
             return Err(Error::conflict(format!("another node is using the folder {dir:?}")));
         }
         std::thread::sleep(LOCK_POLL);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_folder_that_takes_the_place_of_the_open_one_keeps_its_record() {
-        let home = tempfile::tempdir().unwrap();
-        let [dir, disk, hidden] = ["dir", "disk", "hidden"].map(|name| home.path().join(name));
-        let [stand_in, real] = [&dir, &disk].map(|path| Folder::open(path).unwrap());
-        real.save().unwrap();
-        let ids = [stand_in.id, real.id];
-        drop(real);
-        std::fs::rename(&dir, &hidden).and_then(|()| std::fs::rename(disk, &dir)).unwrap();
-        stand_in.save().unwrap();
-        drop(stand_in);
-        assert_eq!([hidden, dir].map(|path| Folder::open(&path).unwrap().id), ids);
     }
 }

@@ -109,9 +109,7 @@ pub struct NodeConfig {
 
 /// Makes `dir` the folder of the voter that founds a cluster.
 pub fn init(dir: &Path, cluster: u64) -> Result<()> {
-    let folder = Folder::open(dir)?;
-    reshard_raft::found(&folder.catalog())?;
-    folder.clear_unused_labels()?;
+    Folder::open(dir)?.found()?;
     format(dir, cluster, &Order::default()).map(drop)
 }
 

@@ -79,7 +79,7 @@ def test_a_store_that_compacts_stays_within_its_disk_budget(make_cluster):
     assert max(sizes) <= budget
 
 
-@pytest.mark.parametrize("limit", ["size=19m", "size=200m,nr_inodes=26"])
+@pytest.mark.parametrize("limit", ["size=19m", "size=200m,nr_inodes=33"])
 def test_a_store_that_fills_its_file_system_compacts(make_cluster, limit):
     cluster, values = make_cluster(["catalog", "store", "store"]), weights(8 * MIB)
     for host in cluster.of("store"):

@@ -169,7 +169,7 @@ def test_a_node_restarts_for_a_damaged_log_only_once_it_can_set_that_aside(make_
     if not has_blocks:
         shell(f"! cat /dev/zero >{disk}/filler/all")
     shell(f"! touch $(seq -f {disk}/filler/%g 200)")
-    voter.enter += ["strace", "-f", "--seccomp-bpf", "-P", disk, "-o", trace, "-e", "trace=statfs"]
+    voter.enter += ["strace", "-f", "--seccomp-bpf", "-o", trace, "-e", "trace=statfs"]
     voter.start()
 
     def has_restarted():
