@@ -35,6 +35,7 @@ Nothing here is on a sync's path, and nothing was timed. The options were weighe
 ## Wrong guesses
 
 - A new store was first on trial whenever `extents/` got a new label. A restored backup has files that may be the very copies, so only an empty part is on trial.
+- Asking whether a part has a log failed on a log with a bad inode, so the node stopped where it used to set that aside. The guide's trial with bad inodes found it.
 - `--moved` was going to refuse the original. But a folder that is retired and then renamed is the original, and calling a move off needs it too.
 - A log in which no voter has run counted as data at first. It can't be out of date, so plain `format` takes a copy of it, and the Kubernetes example needs no init container.
 

@@ -6,7 +6,7 @@
 use std::{io::ErrorKind, path::Path};
 
 use reshard_base::{Context, Error, Result};
-use reshard_net::OpenDir;
+use reshard_net::{OpenDir, is_damaged_metadata};
 
 use super::{
     extents,
@@ -63,12 +63,15 @@ impl Place {
         })
     }
 
-    /// Whether it has extent files or a log.
+    /// Whether it has extent files or a log, even one with a bad inode.
     pub fn has_files(&self) -> Result<bool> {
         let has_files = match self.part {
             Part::Folder => Ok(false),
             Part::Extents => extents::has_files(&self.dir.path()),
-            Part::Catalog => reshard_raft::log_files(&self.dir.path())[0].try_exists(),
+            Part::Catalog => match reshard_raft::log_files(&self.dir.path())[0].try_exists() {
+                Err(error) if is_damaged_metadata(&error) => Ok(true),
+                exists => exists,
+            },
         };
         has_files.context(|| format!("cannot read the folder {:?}", self.dir.name()))
     }
