@@ -3,9 +3,13 @@
 use std::{
     env,
     fmt::Display,
+    fs::File,
     io::{self, Write},
     thread,
 };
+
+/// Names the file to which skips are added, for a runner that hides all the output of a passing test.
+const SKIPS_FILE: &str = "RESHARD_SKIPS";
 
 /// Says that the calling test, or a part of it, was skipped and why.
 ///
@@ -17,8 +21,16 @@ pub fn skip(reason: impl Display) {
     let in_ci = env::var_os("CI").is_some_and(|value| value == "true");
     assert!(!in_ci, "CI must run every test, but this one can't run: {reason}");
     let line = format!("SKIPPED {}: {reason}\n", thread::current().name().unwrap_or("a test"));
-    // The harness hides what a passing test prints with `eprintln!`, but not what it writes to the stream.
-    io::stderr().write_all(line.as_bytes()).expect("the standard error takes a line");
+    let written = match env::var_os(SKIPS_FILE) {
+        Some(path) => File::options()
+            .append(true)
+            .create(true)
+            .open(path)
+            .and_then(|mut it| it.write_all(line.as_bytes())),
+        // `cargo test` hides what a passing test prints with `eprintln!`, but not what it writes to the stream.
+        None => io::stderr().write_all(line.as_bytes()),
+    };
+    written.expect("a skip can be reported");
 }
 
 #[cfg(test)]
@@ -36,14 +48,22 @@ mod tests {
         if env::var_os(INNER_RUN).is_some() {
             return skip("no teapot");
         }
-        let run = |ci: &str| {
+        let run = |variable: &str, value: &str| {
             let mut command = Command::new(env::current_exe().unwrap());
-            command.args(["--exact", NAME]).env_clear().envs([(INNER_RUN, "1"), ("CI", ci)]).output().unwrap()
+            command
+                .args(["--exact", NAME])
+                .env_clear()
+                .envs([(INNER_RUN, "1"), (variable, value)])
+                .output()
+                .unwrap()
         };
-        let elsewhere = run("");
+        let elsewhere = run("CI", "");
         assert!(elsewhere.status.success(), "{elsewhere:?}");
         assert_eq!(String::from_utf8_lossy(&elsewhere.stderr), format!("SKIPPED {NAME}: no teapot\n"));
-        let in_ci = run("true");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        assert!(run(SKIPS_FILE, file.path().to_str().unwrap()).status.success());
+        assert_eq!(std::fs::read(&file).unwrap(), elsewhere.stderr);
+        let in_ci = run("CI", "true");
         assert!(!in_ci.status.success(), "{in_ci:?}");
         assert!(String::from_utf8_lossy(&in_ci.stdout).contains("can't run: no teapot"), "{in_ci:?}");
     }
