@@ -58,3 +58,5 @@ With 16 reader hosts at 400 Mbit/s, of which half vanish in every second dense s
 that needed the room took 7.9 s, where the others took 1.7 s: it gives the stores their usual 5 s before it asks. That was a debug build on a loaded machine.
 
 The tests of these rules took 30 to 70 s each on real time. Seven scripted cases in the simulation now take 9 s together, an hour of silence included. Six cases that need a kernel share one cluster and one wait.
+That merged test, `test_only_a_holders_own_death_ends_its_hold`, failed in 2 of its first 35 runs under load. The two ran side by side, and failed after as long as a pass takes. I hadn't kept their output, and
+the 28 runs since have passed, so the cause is unknown.
