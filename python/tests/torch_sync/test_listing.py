@@ -113,7 +113,7 @@ def _two_replicas_of_one_name(store, model):
     group, _ = dist.new_subgroups(4)
     with Subscriber(store, model, torch.nn.Linear(4, 4), name="policy", group=group) as subscriber:
         subscriber.fetch(2)
-        assert len(store.wait_applied(model, 2, count=2)) == 2
+        assert len(store.wait_applied(model, 2, count=2, timeout=30)) == 2
         dist.barrier()
 
 
