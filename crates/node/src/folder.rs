@@ -240,10 +240,10 @@ impl Folder {
     pub fn prepare_log(&mut self, is_alone: bool) -> Result<()> {
         let name = shown(&self.catalog());
         match (self.log.as_ref().map_err(Error::clone)?, self.id) {
-            (LogState::Sound(LogSummary { owner: Some(owner), end: None, .. }), id) if *owner != id => {
+            (LogState::Sound(LogSummary { author: Some(owner), end: None, .. }), id) if *owner != id => {
                 self.set_log_aside("the Raft log is empty, and another voter's".into())
             }
-            (LogState::Sound(LogSummary { owner: Some(owner), .. }), id) if *owner != id => {
+            (LogState::Sound(LogSummary { author: Some(owner), .. }), id) if *owner != id => {
                 Err(Error::invalid(format!("the Raft log in {name:?} belongs to voter {owner}, not to {id}")))
             }
             (LogState::Damaged(error), _) if is_alone => Err(Error::invalid(format!(

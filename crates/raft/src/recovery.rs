@@ -216,10 +216,10 @@ impl Recovery {
     async fn find_founders(&self, answers: &mut Statuses) -> Result<Result<BTreeMap<Id, String>>> {
         let replies =
             join_all(self.local.peers.seeds.iter().map(|seed| self.local.peers.status_at(seed))).await;
-        let is_twin =
+        let is_duplicate =
             |other: &&Status| other.id == self.local.peers.id && other.process != self.local.peers.process;
-        match replies.iter().flatten().find(is_twin) {
-            Some(twin) => Err(runs_twice(twin.id, &twin.address)),
+        match replies.iter().flatten().find(is_duplicate) {
+            Some(duplicate) => Err(runs_twice(duplicate.id, &duplicate.address)),
             None => Ok(self.founders(replies, answers)),
         }
     }
@@ -231,8 +231,9 @@ impl Recovery {
         }
         let replies: Result<Vec<_>> = replies.into_iter().collect();
         let replies = replies.map_err(|error| error.context("founding needs every listed voter"))?;
-        if let Some(twin) = replies.iter().find(|status| answers[&status.id].process != status.process) {
-            let (id, addresses) = (NodeId(twin.id), [&twin.address, &answers[&twin.id].address]);
+        if let Some(duplicate) = replies.iter().find(|status| answers[&status.id].process != status.process) {
+            let (id, addresses) =
+                (NodeId(duplicate.id), [&duplicate.address, &answers[&duplicate.id].address]);
             return Err(Error::invalid(format!(
                 "the founders at {addresses:?} are both {id}, so one has a copy of the other's folder; start it on an \
                  empty one"

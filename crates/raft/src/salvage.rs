@@ -15,7 +15,7 @@ use crate::{
     file::{DATABASE, Failure, Files, WATERMARK},
     origin,
     progress::{self, Progress},
-    storage::{Contents, owner},
+    storage::{Contents, author},
     tail,
     types::Id,
 };
@@ -35,7 +35,7 @@ pub enum LogState {
 #[derive(Debug)]
 pub struct LogSummary {
     /// The voter that wrote it. Unknown until a voter first runs on it.
-    pub owner: Option<NodeId>,
+    pub author: Option<NodeId>,
     /// The term and index of its last entry. Of two logs, the one with the greater end is the newer.
     pub end: Option<(u64, u64)>,
     /// How many of its entries it knows to be committed. A force has its doubts about the rest.
@@ -49,7 +49,7 @@ pub struct LogSummary {
 impl LogSummary {
     /// Fails if so many of this log's voters have copies among `logs` that they would wait for an operator.
     pub fn check_originals(&self, logs: &[&Self]) -> Result<()> {
-        let is_copy = |id: &&NodeId| logs.iter().any(|log| log.is_copy && log.owner == Some(**id));
+        let is_copy = |id: &&NodeId| logs.iter().any(|log| log.is_copy && log.author == Some(**id));
         match self.seats.values().filter(is_copy).count() > self.seats.len() / 2 {
             true => {
                 Err(Error::conflict(format!("the voters' folders are copies. {}", origin::ADVICE_ON_COPIES)))
@@ -78,13 +78,13 @@ pub fn inspect(dir: &Path) -> Result<LogState> {
             return Ok(LogState::Absent);
         }
         let (files, records) = Files::load(dir)?;
-        let owner = owner(&records).map_err(Failure::Damage)?;
-        let id = owner.unwrap_or_default();
+        let author = author(&records).map_err(Failure::Damage)?;
+        let id = author.unwrap_or_default();
         let contents = stopped_contents(dir, &files, records, id).map_err(Failure::Damage)?;
         let membership = contents.membership();
         let seat = |id| Some((membership.get_node(&id)?.clone(), NodeId(id)));
         Ok(LogState::Sound(LogSummary {
-            owner: owner.map(NodeId),
+            author: author.map(NodeId),
             end: contents.last_log_id().map(|end| (end.leader_id.term, end.index)),
             seats: membership.voter_ids().filter_map(seat).collect(),
             certain: contents.certain_count(id),

@@ -32,7 +32,7 @@ use crate::{
 };
 
 const FOUNDER_KEY: u64 = 0;
-const OWNER_KEY: u64 = 1;
+const AUTHOR_KEY: u64 = 1;
 /// The vote, and after it the progress if that is known.
 const VOTE_KEY: u64 = 2;
 const PURGED_KEY: u64 = 3;
@@ -86,7 +86,7 @@ pub(crate) struct Contents {
     /// Whether the voter has lost its log, and has not caught up with a leader yet.
     pub is_blank: bool,
     pub was_forced_on_a_copy: bool,
-    owner: Option<Id>,
+    author: Option<Id>,
     pub standing: Standing,
     pub vote: Option<Vote>,
     /// Unknown until this release has seen a commit in this log.
@@ -107,7 +107,7 @@ impl Contents {
             is_copy: false,
             is_blank: records.contains_key(&BLANK_KEY),
             was_forced_on_a_copy: records.contains_key(&FORCED_COPY_KEY),
-            owner: owner(&records)?,
+            author: author(&records)?,
             standing: field(&records, STANDING_KEY, "the lineage")?.unwrap_or_default(),
             vote: field(&records, VOTE_KEY, "the vote")?,
             progress: records.get(&VOTE_KEY).and_then(|record| progress_in(record)),
@@ -116,8 +116,12 @@ impl Contents {
             piece_keys: pieces::keys_in(&records),
             entries: BTreeMap::new(),
         };
-        if let Some(owner) = contents.owner.filter(|&owner| owner != id) {
-            return Err(Error::invalid(format!("it belongs to voter {}, not {}", NodeId(owner), NodeId(id))));
+        if let Some(author) = contents.author.filter(|&author| author != id) {
+            return Err(Error::invalid(format!(
+                "it belongs to voter {}, not {}",
+                NodeId(author),
+                NodeId(id)
+            )));
         }
         if contents.purged > contents.snapshot_end() {
             return Err(damaged("its snapshot ends before its log starts"));
@@ -216,8 +220,8 @@ fn field<T: DeserializeOwned>(records: &Records, key: u64, what: &str) -> Result
 }
 
 /// The voter that wrote `records`, once one has.
-pub(crate) fn owner(records: &Records) -> Result<Option<Id>> {
-    field(records, OWNER_KEY, "the owner")
+pub(crate) fn author(records: &Records) -> Result<Option<Id>> {
+    field(records, AUTHOR_KEY, "the author")
 }
 
 /// Marks a disk as the founder's.
@@ -230,7 +234,7 @@ pub(crate) fn forced_copy_mark() -> Change {
     Change::Put(FORCED_COPY_KEY, Vec::new())
 }
 
-/// Removes all but the owner, and sets the standing.
+/// Removes all but the author, and sets the standing.
 pub(crate) fn afresh_changes(standing: &Standing) -> Vec<Change> {
     vec![
         Change::Remove(FOUNDER_KEY..=FOUNDER_KEY),
@@ -291,8 +295,8 @@ impl Storage {
             true => storage.contents().is_copy = true,
             false => storage.disk.own(),
         }
-        if storage.contents().owner.is_none() {
-            storage.write(vec![Change::Put(OWNER_KEY, encode(&id))], Box::new(drop));
+        if storage.contents().author.is_none() {
+            storage.write(vec![Change::Put(AUTHOR_KEY, encode(&id))], Box::new(drop));
         }
         Ok(storage)
     }
@@ -343,7 +347,7 @@ impl Storage {
         let next = Contents::load(changes.iter().filter_map(put).collect(), id)?;
         self.write_synced(changes).await?;
         let mut contents = self.contents();
-        *contents = Contents { owner: Some(id), is_copy: contents.is_copy, ..next };
+        *contents = Contents { author: Some(id), is_copy: contents.is_copy, ..next };
         Ok(())
     }
 

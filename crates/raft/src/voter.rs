@@ -68,7 +68,7 @@ pub struct VoterInfo {
 /// Makes `dir` the folder of the voter that founds the cluster, from the addresses in its URL. It may have a log on which no
 /// voter has run, as an interrupted call leaves one.
 pub fn found(dir: &Path) -> Result<()> {
-    let is_unused = || matches!(inspect(dir), Ok(LogState::Sound(log)) if log.owner.is_none());
+    let is_unused = || matches!(inspect(dir), Ok(LogState::Sound(log)) if log.author.is_none());
     if dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? && !is_unused() {
         return Err(Error::conflict(format!("{dir:?} already belongs to a voter")));
     }

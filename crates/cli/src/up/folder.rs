@@ -100,7 +100,7 @@ pub fn node_dir(folder: &Path, index: usize) -> PathBuf {
 fn was_only_begun(folder: &Path) -> bool {
     let [founder, second] = [0, 1].map(|index| node_dir(folder, index));
     let log = || reshard_node::survey(&founder).ok()?.log;
-    founder.exists() && !second.exists() && log().is_some_and(|log| log.owner.is_none())
+    founder.exists() && !second.exists() && log().is_some_and(|log| log.author.is_none())
 }
 
 fn default_path() -> Result<PathBuf> {

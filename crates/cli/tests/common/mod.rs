@@ -253,7 +253,10 @@ impl Cluster {
     /// Runs the `command` of a node that has ended.
     pub fn restart_node(&mut self, index: usize) -> Process {
         let node = &mut self.nodes[index];
-        assert_eq!(node.command[0], env!("CARGO_BIN_EXE_reshard"));
+        assert_eq!(
+            fs::canonicalize(&node.command[0]).ok(),
+            fs::canonicalize(env!("CARGO_BIN_EXE_reshard")).ok()
+        );
         let log = fs::File::options().append(true).open(&node.log).unwrap();
         let process = Process::start(self.home.command(&[]).args(&node.command[1..]).stderr(log));
         node.pid = process.0.id();

@@ -86,7 +86,7 @@ impl Stopped {
     fn log_use(&self) -> Result<LogUse> {
         Ok(match self.log()?.map(|place| reshard_raft::inspect(&place.dir.path())) {
             None | Some(Ok(LogState::Absent)) => LogUse::default(),
-            Some(Ok(LogState::Sound(log))) => LogUse { owner: log.owner, has_entries: log.end.is_some() },
+            Some(Ok(LogState::Sound(log))) => LogUse { owner: log.author, has_entries: log.end.is_some() },
             Some(_) => LogUse { owner: None, has_entries: true },
         })
     }

@@ -271,11 +271,9 @@ impl State {
                 step.propose(Pending::Reply(call), presence::end(group, rank, kind, &reason))
             }
             Align { publish, rank, first_step, step: training_step } => {
-                presence::end_if_commit_lost(step, publish);
                 self.publishes.align(step, call, publish, rank, (first_step, training_step))?
             }
             Receipt(receipt) => {
-                presence::end_if_commit_lost(step, receipt.publish);
                 self.timeline.note_receipt(step, &receipt);
                 self.publishes.receive(step, call, receipt)?;
                 self.watchers.answer(step, &self.publishes);

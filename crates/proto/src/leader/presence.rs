@@ -184,15 +184,3 @@ impl Presence {
         });
     }
 }
-
-/// Ends the group if a rank has gone on from a commit that the catalog lacks. A rank begins a publish only once the one
-/// before was acknowledged, so a forced majority has lost that commit, and this publish would wait for ever.
-pub(super) fn end_if_commit_lost(step: &mut Step, publish: PublishId) {
-    let open = step.catalog.groups.get(&publish.group).filter(|group| group.ended.is_none());
-    if open.is_some_and(|group| publish.sequence > group.committed) {
-        let reason = Error::conflict(
-            "the writer group has ended: a forced majority has lost its last commit; open a new writer on every rank",
-        );
-        step.propose(Pending::Nothing, Command::EndGroup { group: publish.group, reason });
-    }
-}

@@ -297,22 +297,24 @@ async fn run(seed: u64) -> u64 {
     }
     for _ in 0..STEPS {
         let (host, side) = (random.usize(site.all()), Vec::from_iter(site.all().filter(|_| random.bool())));
-        let [one, twin] = if random.bool() { [0, size] } else { [size, 0] };
+        let [one, duplicate] = if random.bool() { [0, size] } else { [size, 0] };
         match random.u8(..12) {
             0 => site.crash(host),
             1 | 2 => {
-                copy_to(&site, one, twin);
-                site.start(twin);
+                copy_to(&site, one, duplicate);
+                site.start(duplicate);
             }
             3 | 4 => {
                 site.heal();
                 site.isolate(&[one]);
-                site.crash(twin);
-                site.start(twin);
+                site.crash(duplicate);
+                site.start(duplicate);
             }
             5..=7 => {
                 site.heal();
-                site.isolate(&Vec::from_iter(side.into_iter().filter(|&host| host != twin).chain([one])));
+                site.isolate(&Vec::from_iter(
+                    side.into_iter().filter(|&host| host != duplicate).chain([one]),
+                ));
             }
             8 => site.cut_link(one, host),
             9 => site.cut(&[host], &side),

@@ -168,7 +168,7 @@ impl Episodes<'_> {
     /// The catalog's last commits are gone, so it must answer nothing until it is forced.
     async fn restore_the_only_voter(&mut self, host: usize) {
         let backup = self.pick_backup(host);
-        if backup.id != self.site.id(host) || !backup.lists_its_owner() {
+        if backup.id != self.site.id(host) || !backup.lists_its_author() {
             return;
         }
         self.site.restore(host, &backup);

@@ -22,7 +22,7 @@ pub struct Backup {
 
 impl Backup {
     /// Whether a majority can be forced from it.
-    pub fn lists_its_owner(&self) -> bool {
+    pub fn lists_its_author(&self) -> bool {
         Contents::load(self.records.clone(), self.id).unwrap().membership().get_node(&self.id).is_some()
     }
 
