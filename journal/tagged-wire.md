@@ -69,3 +69,6 @@ Nothing raises it yet. What had to be in this release is the refusal: a voter re
 
 Five places matched our own errors' text: an older catalog, a forgotten request (by comparing whole errors), EIO from the Raft log, a rank's refused shards in a checkpoint's save, and changed tensors in
 the vLLM trainer. Each has a code now. An unknown code reads as none, so the kind still decides.
+
+The trainer's match had relied on something that a code first lacked: the other ranks' `Conflict` quotes the failed rank's message, so all of them matched it and reopened. A test with one changed rank
+showed that only that rank had the code. A rank's `Leave` now carries it. The leader passes on only that code, since `older_catalog` in a group's error would make the others look for another leader.

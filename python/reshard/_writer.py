@@ -131,7 +131,7 @@ class Writer(ClosingAfterCommits):
 
     def abandon(self, reason: str) -> None:
         """End the group in place of this rank's next publish. The other ranks see `reason`."""
-        self._native.abandon(_shorten(str(reason)))
+        self._native.abandon(_shorten(str(reason)), "")
 
     def close(self, timeout: float | None = None) -> None:
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet.
@@ -148,7 +148,8 @@ class Writer(ClosingAfterCommits):
             # The step itself may be what was wrong.
             with suppress(Exception):
                 self._native.note_failed_step(integer("step", step))
-        self.abandon(str(error) if isinstance(error, Error) else repr(error))
+        reason, code = (str(error), error.code) if isinstance(error, Error) else (repr(error), "")
+        self._native.abandon(_shorten(reason), code)
 
     def _like_opened(self, shards: Iterable[Shard]) -> _native.Arrays:
         arrays = examine(shards, writable=False)

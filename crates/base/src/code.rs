@@ -15,6 +15,14 @@ macro_rules! codes {
         }
 
         impl ErrorCode {
+            /// The code with this name, or [`Self::General`].
+            pub fn named(name: &str) -> Self {
+                match name {
+                    $($name => Self::$variant,)*
+                    _ => Self::General,
+                }
+            }
+
             pub(crate) fn name(self) -> Option<&'static str> {
                 match self {
                     $(Self::$variant => Some($name),)*
@@ -39,6 +47,8 @@ codes! {
     NoCommonProtocol = "no_common_protocol",
     /// The catalog is older than one that this process has seen, or has forked from it.
     OlderCatalog = "older_catalog",
+    /// A rank's tensors are no longer those that it declared. The other ranks of its group get this code too.
+    TensorsChanged = "tensors_changed",
     /// A message or a record is sound, but needs a later release.
     UnknownMessage = "unknown_message",
     /// The node's release can't run at the cluster's feature level.

@@ -98,6 +98,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
             group: publish.group,
             rank: 0,
             reason: "left".into(),
+            code: Default::default(),
             lacks_room: false,
             ends_launch: false,
         },

@@ -78,8 +78,9 @@ impl Writer {
         self.tell(|writer| writer.note_lost_commit());
     }
 
-    fn abandon(&self, reason: String) {
-        self.tell(move |writer| writer.abandon(&reason));
+    fn abandon(&self, reason: String, code: &str) {
+        let cause = Error::conflict(reason).with_code(reshard_client::ErrorCode::named(code));
+        self.tell(move |writer| writer.abandon_for(&cause));
     }
 
     fn stop(&self, reason: String) {

@@ -314,3 +314,20 @@ def make_a_mistake_on_one_rank(store, model: str) -> None:
 
 def test_a_tensor_that_one_rank_cannot_store_raises_on_all(ranks, model):
     ranks.run(make_a_mistake_on_one_rank, model)
+
+
+def change_a_tensor_on_one_rank(store, model: str) -> None:
+    source = {f"stage{dist.get_rank()}": torch.zeros(4)}
+    with Publisher(store, model, lambda: source, timeout=PATIENT_S) as publisher:
+        if is_odd_one():
+            source["added"] = torch.zeros(4)
+            with pytest.raises(reshard.InvalidArgument) as raised:
+                publisher.publish(step=1)
+        else:
+            with pytest.raises(reshard.Error) as raised:
+                publisher.publish(step=1).wait()
+        assert raised.value.code == "tensors_changed"
+
+
+def test_every_rank_gets_the_code_of_one_ranks_failure(ranks, model):
+    ranks.run(change_a_tensor_on_one_rank, model)

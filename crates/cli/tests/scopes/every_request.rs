@@ -109,7 +109,14 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
     let mut requests = vec![
         opening(model(), 1),
         Attend { group, rank: 0, stores: Hash::default(), own_store: None },
-        Leave { group, rank: 0, reason: "left".into(), lacks_room: false, ends_launch: false },
+        Leave {
+            group,
+            rank: 0,
+            reason: "left".into(),
+            code: Default::default(),
+            lacks_room: false,
+            ends_launch: false,
+        },
         Align { publish: next, rank: 0, first_step: 0, step: 0 },
         Receipt(self::Receipt { publish: next, rank: 0, extents: vec![], closing: None }),
         Awaited { model: model(), launch: reshard_client::LaunchId::draw(|| 1) },

@@ -275,8 +275,14 @@ impl<Memory: WriterMemory> Writer<Memory> {
 
     /// Ends the group in place of this rank's next publish. `reason` is shown to the others.
     pub fn abandon(&mut self, reason: &str) {
+        self.abandon_for(&Error::conflict(reason));
+    }
+
+    /// [`Self::abandon`], for a cause that may have a code.
+    pub fn abandon_for(&mut self, cause: &Error) {
         self.rank.progress.lock().abandon();
-        self.stop(reason);
+        self.rank.fail(cause);
+        self.jobs = None;
     }
 
     /// Ends the group between two publishes, without waiting as [`Self::close`] does.

@@ -181,10 +181,17 @@ impl Rank {
         let failure = self.failure.get();
         let reason = failure.map_or("has closed its writer", |failure| &failure.message).to_owned();
         let lacks_room = failure.is_some_and(|failure| failure.kind == ErrorKind::Full);
+        let code = failure.map(|failure| failure.code).unwrap_or_default();
         let breach = self.seat.steps.lock().breach().map(str::to_owned);
         let (ends_launch, reason) = (breach.is_some(), breach.unwrap_or(reason));
-        let request =
-            CatalogRequest::Leave { group: self.group, rank: self.rank, reason, lacks_room, ends_launch };
+        let request = CatalogRequest::Leave {
+            group: self.group,
+            rank: self.rank,
+            reason,
+            code,
+            lacks_room,
+            ends_launch,
+        };
         self.session.call(&request).await.map(drop)
     }
 

@@ -266,9 +266,12 @@ impl State {
                 self.openings.end_launch(step, group, reason.clone());
                 step.propose(Pending::Reply(call), Command::EndGroup { group, reason })
             }
-            Leave { group, rank, reason, lacks_room, ends_launch: false } => {
+            Leave { group, rank, reason, code, lacks_room, ends_launch: false } => {
                 let kind = if lacks_room { ErrorKind::Full } else { ErrorKind::Conflict };
-                step.propose(Pending::Reply(call), presence::end(group, rank, kind, &reason))
+                step.propose(
+                    Pending::Reply(call),
+                    presence::end_for(group, rank, Error { code, ..Error::new(kind, reason) }),
+                )
             }
             Align { publish, rank, first_step, step: training_step } => {
                 self.publishes.align(step, call, publish, rank, (first_step, training_step))?

@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshard_base::{
-    Error, ErrorKind, Hash, Result,
+    Error, ErrorCode, ErrorKind, Hash, Result,
     timing::{ATTEND_FOR, RANK_HANGUP_GRACE, RANK_SILENT_WHILE_AWAITED},
 };
 
@@ -73,10 +73,16 @@ pub(super) struct Presence {
 
 /// The entry that ends a group because of one rank.
 pub(super) fn end(group: u64, rank: u32, kind: ErrorKind, reason: &str) -> Command {
+    end_for(group, rank, Error::new(kind, reason))
+}
+
+/// The other ranks get the code only if it is true of the group. One about this rank's connection would mislead them.
+pub(super) fn end_for(group: u64, rank: u32, Error { kind, code, message: reason }: Error) -> Command {
     let reason = format!(
         "the writer group has ended: rank {rank} {reason:.MAX_REASON_CHARS$}; open a new writer on every rank"
     );
-    Command::EndGroup { group, reason: Error::new(kind, reason) }
+    let code = if code == ErrorCode::TensorsChanged { code } else { ErrorCode::General };
+    Command::EndGroup { group, reason: Error::new(kind, reason).with_code(code) }
 }
 
 /// Why a launch is over. `reason` completes "rank N ...".

@@ -28,7 +28,14 @@ pub enum CatalogRequest {
     Attend { group: u64, rank: u32, stores: Hash, own_store: Option<NodeId> },
     /// Ends a group. `reason` completes "rank N ...". The other ranks get `Full` if this one lacks room, or else `Conflict`.
     /// With `ends_launch` this rank will never open again, so they are refused when they do.
-    Leave { group: u64, rank: u32, reason: String, lacks_room: bool, ends_launch: bool },
+    Leave {
+        group: u64,
+        rank: u32,
+        reason: String,
+        code: reshard_base::ErrorCode,
+        lacks_room: bool,
+        ends_launch: bool,
+    },
     /// Gives a rank's step, and its first in the launch, before the first publish of a group that has reopened.
     /// Answered with `Done` once all ranks are at that step, or with `Behind`.
     Align { publish: PublishId, rank: u32, first_step: i64, step: i64 },

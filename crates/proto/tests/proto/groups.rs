@@ -108,6 +108,7 @@ fn a_lost_rank_is_named() {
         group: 1,
         rank: 1,
         reason: "has closed its writer".into(),
+        code: Default::default(),
         lacks_room: false,
         ends_launch: false,
     };

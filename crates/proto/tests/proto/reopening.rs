@@ -74,6 +74,7 @@ fn a_rank_that_waits_to_be_level_hears_of_the_groups_end() {
         group: 2,
         rank: 1,
         reason: "has closed its writer".into(),
+        code: Default::default(),
         lacks_room: false,
         ends_launch: false,
     });
@@ -148,7 +149,14 @@ fn the_other_ranks_of_a_launch_that_is_over_do_not_wait_for_it() {
     let mut rig = Rig::with_group(2);
     let waiting = rig.send(reopening(0, 10));
     let reason = "gave step 0 after step 9".into();
-    rig.send(CatalogRequest::Leave { group: 1, rank: 1, reason, lacks_room: false, ends_launch: true });
+    rig.send(CatalogRequest::Leave {
+        group: 1,
+        rank: 1,
+        reason,
+        code: Default::default(),
+        lacks_room: false,
+        ends_launch: true,
+    });
     assert_refused(rig.reply(waiting).unwrap(), InvalidArgument, "the launch is over: rank 1 gave step 0");
     assert_refused(rig.ask(reopening(0, 11)), InvalidArgument, "the launch is over");
 }

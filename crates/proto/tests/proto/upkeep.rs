@@ -39,6 +39,7 @@ fn only_a_committed_entry_frees_bytes() {
         group: 1,
         rank: 0,
         reason: "has left".into(),
+        code: Default::default(),
         lacks_room: false,
         ends_launch: false,
     });
