@@ -263,6 +263,7 @@ fn sigterm_ends_a_node_cleanly_and_the_cluster_knows_at_once() {
     with(&["--socket-mode", "rw"]).fails(InvalidArgument, &["--socket-mode"]);
     with(&["--advertise", "no port"]).fails(InvalidArgument, &["no port"]);
 
+    common::format(&cluster.home.path("d"), &cluster.url);
     let mut process = Process::start(cluster.home.command(&node).args(["--socket-mode", "660"]));
     eventually("it joins", || cluster.json(&["status"])["nodes"].as_array().unwrap().len() == 4);
     eventually("all are ready", || cluster.run(&["status", "--check"]).code == Some(0));

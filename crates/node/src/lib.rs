@@ -177,6 +177,8 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let (host, endpoint) = (host_id(&config)?, Endpoint::new(&config.url)?);
     check_name("host", &host)?;
     let tcp = endpoint.listen(&Address::Tcp(config.listen.clone())).await?;
+    let address = config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp));
+    Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
     let folder = tokio::select! {
         folder = waiting::for_folder(&config, &tcp, web.as_ref()) => folder?,
         _ = terminate.recv() => return Ok(Ending::Stopped),
@@ -184,7 +186,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     };
     let dir = folder.path();
     let Started { node, folder, voter, listeners } =
-        Node::start(config, host, folder, endpoint, tcp, &lanes).await?;
+        Node::start(config, host, address, folder, endpoint, tcp, &lanes).await?;
     let (stop_saving, saving_stopped) = oneshot::channel::<()>();
     let saving = tokio::spawn(seen::keep(dir.clone(), node.session.sighting(), saving_stopped));
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, site = node.place.site.as_deref(), rack = node.place.rack.as_deref(), "the node has started");
@@ -300,6 +302,7 @@ impl Node {
     async fn start(
         config: NodeConfig,
         host: String,
+        address: String,
         mut folder: Folder,
         endpoint: Endpoint,
         tcp: Listener,
@@ -310,8 +313,6 @@ impl Node {
             fs::set_permissions(&socket, Permissions::from_mode(mode))
                 .context(|| format!("cannot share {socket:?}"))?;
         }
-        let address = config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp));
-        Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
         let mut has_voter = false;
         if config.voter {
             let seen = seen::load(&folder.path()).voters;
