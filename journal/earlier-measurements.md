@@ -2,13 +2,13 @@
 
 These stood in the manual until release 0.3.0 replaced the data path. Then, every version was stored whole, a stager kept two
 buffers, and deltas were made between parcels ([deltas.md](deltas.md)). They are kept as the mark to compare with, and for the
-reasons behind each miss. [The manual](../docs/performance.md) has the current figures.
+reasons behind each miss. [The manual](../docs/reference/performance.md) has the current figures.
 
 **Sync time** runs from the first `publish` call until the slowest reader has the version in its own arrays. The **link
 bound** is the most bytes that one host must receive, over its link's rate.
 
 The main job is 140 GB from 256 writers to 512 readers, on 96 hosts with 200 Gbit/s links. Its scale model, `halvard`,
-divides bytes and link rates by 534, and keeps every count and the bound. [The benchmark](../docs/benchmark.md) runs it with a
+divides bytes and link rates by 534, and keeps every count and the bound. [The benchmark](../docs/reference/benchmark.md) runs it with a
 process for each rank and links capped by the kernel.
 
 No run had a wrong byte or a failed read. Unless it says otherwise, a figure covers the versions after the first in three
@@ -212,7 +212,7 @@ One 4 KiB tensor on three nodes (`reshard bench small-version --versions 201 --s
 read in a median of 4.6 ms, at commit `74696e9`. The 99th percentile is 5.4, 5.5 ms, for a target of 10. On a busy machine it
 was 22 ms.
 
-[Untuned workloads](../docs/benchmark.md#untuned-workloads) with small models and four stores, at 375 Mbit/s and the earlier commit
+[Untuned workloads](../docs/reference/benchmark.md#untuned-workloads) with small models and four stores, at 375 Mbit/s and the earlier commit
 `1a9d27e` (`bench/scripts/workloads.py`):
 
 | Workload | Bound, s | Range of sync times, s | |
@@ -277,7 +277,7 @@ For a model of 140 GB on these hosts, with the default of 4 retained versions. T
 | Store's disk | 2 GB/s, synced | To write 8.75 GB within the 5.6 s that the links take. If it is slower, use more stores or `durability = "memory"`. |
 | Voter | A disk that syncs in milliseconds | Every commit and hold waits for it. The log holds no tensor bytes. |
 | Links | 200 Gbit/s | An inference host receives 140 GB in 5.6 s, and relays nearly as much. |
-| Cores for TLS | About 19 more on each inference host | At that rate, from its [cost per GB](../docs/security.md#what-it-costs). On a fabric that you trust, use `init --plain`. |
+| Cores for TLS | About 19 more on each inference host | At that rate, from its [cost per GB](../docs/operations/security.md#what-it-costs). On a fabric that you trust, use `init --plain`. |
 
 The memory budgets default to a half (staging) and a quarter (store) of the cgroup's limit, or of the machine. So an
 inference host with less than 560 GB needs `stage_memory` set. A store with less memory than its share serves from its
@@ -335,7 +335,7 @@ bf16 values as they are, stand in for a run that has gone on for long.
 
 ## Import and export
 
-These are from the test in [commands.md](../docs/commands.md#checking-a-real-checkpoint). An export of 4 GiB peaked at 215 MiB
+These are from the test in [commands.md](../docs/reference/commands.md#checking-a-real-checkpoint). An export of 4 GiB peaked at 215 MiB
 of memory.
 
 GPT-2 (160 tensors, 548 MB) came back equal in three runs. The three nodes and all ranks shared 32 AMD EPYC cores with
@@ -363,7 +363,7 @@ Release builds, as root, on a 32-core Linux machine that was busy with other wor
 | `--seed 34 --seconds 840 --voters 3` | tmpfs | 154 | 13,293 | 50,779 | 32.8 s |
 | `--seed 32 --seconds 900 --voters 3`, all kinds but `roll-back` | tmpfs | 179 | 13,043 | 50,971 | 30.4 s |
 
-The [modes for separate machines](../docs/testing.md#on-separate-machines) ran for 846 s on 12 VMs of one core each, with TLS and release 0.2.0's code:
+The [modes for separate machines](../docs/internals/testing.md#on-separate-machines) ran for 846 s on 12 VMs of one core each, with TLS and release 0.2.0's code:
 five voters that store, three more stores, three stagers and a machine with no node. The record has 13,969 versions, 54,339
 reads and seven surveys, and no violation with `--skew-ms 50`. The clocks were at most 39 ms apart. The checker refused each of
 six copies with one entry spoiled. The longest time with no commit at all was 8.4 s, around faults that left no quorum.

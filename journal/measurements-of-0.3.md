@@ -1,7 +1,7 @@
 # Measurements of release 0.3.0
 
 These stood in the manual until [owners](owners.md) and [dense deltas](dense-deltas.md) changed the data path. Then, stores cut every delta, and a version
-went whole once a quarter of it had changed. [The manual](../docs/performance.md) has the current figures, and defines the terms.
+went whole once a quarter of it had changed. [The manual](../docs/reference/performance.md) has the current figures, and defines the terms.
 
 ## The real job
 
@@ -125,4 +125,4 @@ Sums are slower for short rows: 1.6 GB/s for transposed arrays, and as little fo
 `cargo run --release -p reshard-plan --example chain_length`: a store rebuilds an extent of 32 MiB from its base and 32 deltas
 of 2% in 84 ms, from memory and with its checksums ([details](chain-length.md)).
 
-[Security](../docs/security.md#what-it-costs) has the cost of TLS.
+[Security](../docs/operations/security.md#what-it-costs) has the cost of TLS.

@@ -22,7 +22,7 @@ Each set of VMs differs, so only figures of one set are compared.
 | The slowest owner's tail from the stores | 2.55 s down to 2.32, and 2.35 to 2.20 on top of the last | The same. Stores send a fifth more. |
 
 The last three come from one run that switched them between versions. Three versions are few: the differences are about the size of the scatter, and I trusted them
-because the time from the commit to the end agreed (1.18 s down to 1.0, and to 0.88 with both). [Performance](../docs/performance.md#the-real-job) has the final runs.
+because the time from the commit to the end agreed (1.18 s down to 1.0, and to 0.88 with both). [Performance](../docs/reference/performance.md#the-real-job) has the final runs.
 
 ## The benchmark hid the overlap
 

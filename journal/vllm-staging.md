@@ -46,7 +46,7 @@ not yet applied, and it would have to be told which readers are this client's. `
 
 ## What it costs
 
-The aim was at most 1.2 times `reshard.torch` on the same tensors. With the [current figures](../docs/stacks.md#speed), it is just met at 1 GB, and missed at 269 MB:
+The aim was at most 1.2 times `reshard.torch` on the same tensors. With the [current figures](../docs/guides/stacks.md#speed), it is just met at 1 GB, and missed at 269 MB:
 
 | Adapter | Against patching in place | Against a host copy |
 |---|---|---|

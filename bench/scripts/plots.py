@@ -1,10 +1,10 @@
-"""Redraws the plot of docs/performance.md from its table. It needs matplotlib."""
+"""Redraws the plot of docs/reference/performance.md from its table. It needs matplotlib."""
 
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-DOCS = Path(__file__).parents[2] / "docs"
+DOCS = Path(__file__).parents[2] / "docs/reference"
 
 
 def table(heading: str) -> list[list[str]]:

@@ -6,7 +6,7 @@ The documents admitted it.
 
 ## How it showed
 
-The aim is that every reader has a version within 10 s of the first `publish`. On [96 VMs](../../docs/performance.md#the-real-job) whose links
+The aim is that every reader has a version within 10 s of the first `publish`. On [96 VMs](../../docs/reference/performance.md#the-real-job) whose links
 carried 127 MB/s, steps of 2% and 10% met that. A first version took 60 s, and steps of 60% took 10.8 and 20.3 s. One of three steps of 30% took 13.2 s.
 No run had a wrong byte or a failed read.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** With a save of 25 s on the same group and `timeout=15`, `send_weights` raised `Timeout` on both ranks, though none was late.
 
-**Cause.** The meeting that [bounds a sync](../../docs/stacks.md) was given the timeout, and a call spends that on [earlier saves](async-save-breaks-send-weights.md) too. So did `trainer_init` and verl's question for the dtype, which are part of a first sync.
+**Cause.** The meeting that [bounds a sync](../../docs/guides/stacks.md) was given the timeout, and a call spends that on [earlier saves](async-save-breaks-send-weights.md) too. So did `trainer_init` and verl's question for the dtype, which are part of a first sync.
 
 **Fix.** All three first wait for the saves without a limit (`Team.outwait_saves`).
 

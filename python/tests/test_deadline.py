@@ -14,7 +14,7 @@ from known import known_bug
 
 from reshard import Shard
 
-#: What the median link of docs/performance.md, at 127 MB/s, carries in 10 s.
+#: What the median link of docs/reference/performance.md, at 127 MB/s, carries in 10 s.
 LINK_BYTES = 127_000_000 * 10
 SHAPE = (2048, 2048)
 MISSES = known_bug("sync-misses-ten-seconds", certain=True)

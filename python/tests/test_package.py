@@ -22,7 +22,7 @@ def test_an_example_runs_twice_on_one_cluster(cluster, example, last):
 
 
 def test_the_first_example_of_the_reference_runs(cluster):
-    code = re.search(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)[1]
+    code = re.search(r"```python\n(.*?)```", (ROOT / "docs/guides/python.md").read_text(), re.DOTALL)[1]
     assert python("-c", code).startswith("1 ")
 
 

@@ -1,4 +1,4 @@
-"""The hosts of docs/operations.md, made of namespaces, and its operator's shell."""
+"""The hosts of docs/operations/operations.md, made of namespaces, and its operator's shell."""
 
 import json
 import os
@@ -28,7 +28,7 @@ def until(what, happened):
 
 def guide(heading):
     """The shell blocks under a heading of the guide."""
-    text = (REPOSITORY / "docs/operations.md").read_text()
+    text = (REPOSITORY / "docs/operations/operations.md").read_text()
     for many, few in FEWER_HOSTS.items():
         text = text.replace(many, few)
     section = re.search(rf"^##+ {re.escape(heading)}\n(.*?)(?=^##+ |\Z)", text, re.M | re.S)
@@ -37,7 +37,7 @@ def guide(heading):
 
 def row(task, host):
     """The commands in a row of the guide's table of changes."""
-    text = (REPOSITORY / "docs/operations.md").read_text()
+    text = (REPOSITORY / "docs/operations/operations.md").read_text()
     cell = re.search(rf"^\| {re.escape(task)} \|(.*)\|$", text, re.M)[1]
     return "\n".join(re.findall(r"`(.*?)`", cell)).replace("HOST", host)
 

@@ -30,7 +30,9 @@ PROMPT = [5, 17, 400, 23, 999]
 #: The prefix cache keeps whole blocks of 128 tokens.
 LONG_PROMPT = list(range(3, 303))
 TRAINER_RECIPE, OFFLINE_RECIPE = re.findall(
-    r"```python\n(from vllm.*?)```", (Path(__file__).parents[3] / "docs/stacks.md").read_text(), re.DOTALL
+    r"```python\n(from vllm.*?)```",
+    (Path(__file__).parents[3] / "docs/guides/stacks.md").read_text(),
+    re.DOTALL,
 )
 
 

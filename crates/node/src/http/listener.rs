@@ -93,7 +93,10 @@ async fn serve(
     builder.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }
 
-#[allow(deprecated, reason = "this provider has no post-quantum key exchange, which docs/security.md states")]
+#[allow(
+    deprecated,
+    reason = "this provider has no post-quantum key exchange, which docs/operations/security.md states"
+)]
 fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor> {
     let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
     let certificates =
