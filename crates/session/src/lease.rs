@@ -212,15 +212,7 @@ impl Lease {
     async fn take_as(session: &Arc<Session>, id: HoldId, model: &str, selector: Selector) -> Result<Self> {
         // Made first, so that a call that is cancelled still releases.
         let renewal = Renewal::new(session, id, true);
-        let resolved = session.resolve(model, selector.clone(), id).await?;
-        // An earlier attempt took the hold, and a force has renumbered its version. This number may name other contents.
-        if let Selector::Number(number) = selector
-            && number != resolved.version.number
-        {
-            return Err(Error::not_found(format!(
-                "version {number} of model {model:?} is gone, since a majority was forced; hold another version"
-            )));
-        }
+        let resolved = session.resolve(model, selector, id).await?;
         renewal.set_version(model, resolved.version.number);
         _ = timeout(FIRST_HOLD_WAITS, session.keep_renewing().wait_for(|has_renewed| *has_renewed)).await;
         Ok(Self { resolved, renewal })
