@@ -335,7 +335,7 @@ bf16 values as they are, stand in for a run that has gone on for long.
 
 ## Import and export
 
-These are from the test in [commands.md](../docs/reference/commands.md#checking-a-real-checkpoint). An export of 4 GiB peaked at 215 MiB
+These are from the test in [real_model.rs](../crates/cli/tests/real_model.rs). An export of 4 GiB peaked at 215 MiB
 of memory.
 
 GPT-2 (160 tensors, 548 MB) came back equal in three runs. The three nodes and all ranks shared 32 AMD EPYC cores with

@@ -1,7 +1,7 @@
 # Five voters that also store, a stager on each inference host, and a worker that uses it.
 #
 # NOT RUN on Kubernetes: its API server (1.34) accepts it, and the tests run its commands and probes. It needs an image
-# called `reshard` with the wheel installed, and http.crt and http.key from docs/operations/operations.md. Before applying it:
+# called `reshard` with the wheel installed, and http.crt and http.key from docs/operations/monitoring.md. Before applying it:
 #
 #   reshard init --dir urls --voters "$(seq -s, -f 'reshard-%g.reshard:7400' 0 4)"
 #   kubectl create secret generic reshard-urls --from-file=urls/{node,stager,reader}.url

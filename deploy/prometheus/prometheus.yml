@@ -1,4 +1,4 @@
-# Scrapes every node over HTTPS. docs/operations/operations.md makes the files that it names.
+# Scrapes every node over HTTPS. docs/operations/monitoring.md makes the files that it names.
 #
 # RUN with Prometheus 2.42 against 96 nodes.
 rule_files: [alerts.yml]

@@ -61,7 +61,7 @@ The survivor asks for those before it leads, keeps the numbers that they confirm
 
 ## What to do
 
-Follow [the guide](../../docs/operations/operations.md#a-majority-of-voters-is-lost): look at any version above the leap before workers go on.
+Follow [the guide](../../docs/operations/recovery.md#a-majority-of-voters-is-lost): look at any version above the leap before workers go on.
 
 ## How it ended
 

@@ -93,7 +93,7 @@ def wait_for_success(url):
 
 def test_the_pods_pass_their_probes_with_the_certificate_that_prometheus_needs():
     (recipe,) = re.findall(
-        r"```sh\n(openssl .*?)```", (ROOT / "docs/operations/operations.md").read_text(), re.DOTALL
+        r"```sh\n(openssl .*?)```", (ROOT / "docs/operations/monitoring.md").read_text(), re.DOTALL
     )
     with tempfile.TemporaryDirectory(prefix="reshard-") as top, contextlib.ExitStack() as stack:
         top, port = Path(top), free_port(stack)

@@ -1,4 +1,4 @@
-"""The hosts of docs/operations/operations.md, made of namespaces, and its operator's shell."""
+"""The hosts of docs/operations/, made of namespaces, and their operator's shell."""
 
 import json
 import os
@@ -26,9 +26,14 @@ def until(what, happened):
         time.sleep(0.2)
 
 
+def pages():
+    """The guide's pages as one text, in which a page's title ends the last section of the page before."""
+    return "".join(f"#{page.read_text()}" for page in sorted((REPOSITORY / "docs/operations").glob("*.md")))
+
+
 def guide(heading):
     """The shell blocks under a heading of the guide."""
-    text = (REPOSITORY / "docs/operations/operations.md").read_text()
+    text = pages()
     for many, few in FEWER_HOSTS.items():
         text = text.replace(many, few)
     section = re.search(rf"^##+ {re.escape(heading)}\n(.*?)(?=^##+ |\Z)", text, re.M | re.S)
@@ -37,7 +42,7 @@ def guide(heading):
 
 def row(task, host):
     """The commands in a row of the guide's table of changes."""
-    text = (REPOSITORY / "docs/operations/operations.md").read_text()
+    text = pages()
     cell = re.search(rf"^\| {re.escape(task)} \|(.*)\|$", text, re.M)[1]
     return "\n".join(re.findall(r"`(.*?)`", cell)).replace("HOST", host)
 

@@ -27,7 +27,7 @@ def trial(*, voters=5, may_fail=False, may_lose=False):
 
 
 def set_up(site, voters):
-    _install, *steps = guide("Set up")
+    _install, *steps = guide("With systemd")
     for step in steps:
         last = voters - 1
         step = step.replace("7400 0 4", f"7400 0 {last}").replace("{0..4}", f"{{0..{last}}}")
@@ -64,7 +64,7 @@ def set_up_then_the_founders_disk(site, load):
 
 @trial()
 def watching_then_the_leader(site, load):
-    look, token, certificate = guide("Watching")
+    look, token, certificate = guide("Commands") + guide("The status page") + guide("Probes and metrics")
     site.shell(look.replace("MODEL", MODEL))
     # The tunnel is left out, since this shell is on trainer-0 already.
     site.shell(f"cd ~\n{token.splitlines()[0]}\n{certificate}")
@@ -141,7 +141,7 @@ def move_a_folder_then_a_disk(site, load):
 
 @trial()
 def restart_in_turn_then_a_disk(site, load):
-    site.shell(guide("Changing the cluster")[0])
+    site.shell(guide("Restarting and upgrading")[0])
     replace_disk(site, "trainer-4")
 
 
