@@ -1,0 +1,178 @@
+# The journal
+
+Each file here records one decision: the problem, the options with their numbers, what failed, and the choice. Entries are never deleted, so
+an entry describes the code of its time. The [manual](../docs/internals/architecture.md) describes today's. The last column says where the two differ.
+
+[`bugs/`](bugs) has one file for each bug, with its cause, its test and how it ended. The [known issues](../docs/known-issues.md) are the open ones.
+
+A new decision needs a row here, and a test checks that. Update the last column of any entry that it replaces.
+
+## Layouts and kernels
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [layout-encoding](layout-encoding.md) | Tensors that are cut alike form one class, so a layout stores nothing for each box. | |
+| [byte-order](byte-order.md) | Messages name the order of staged bytes by a hash of the plan. | |
+| [copy-kernel](copy-kernel.md) | Copies go in tiles, and large ones are streamed past the cache. | |
+| [where-the-cut-happens](where-the-cut-happens.md) | Sources cut narrow columns apart. Wider views are staged in the writer's order. | |
+| [packed-dtypes](packed-dtypes.md) | Every dtype of safetensors is supported, and an FP4 element is a pair. | |
+
+## Deltas
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [deltas](deltas.md) | Deltas were made between parcels, on each hop. | Superseded by [one-snapshot](one-snapshot.md), [chains](chains.md) and [cutting-deltas](cutting-deltas.md). The code is gone. |
+| [delta-encoding](delta-encoding.md) | Sparse changes are Rice-coded gaps and steps. | |
+| [dense-deltas](dense-deltas.md) | Dense changes are masks and layers, and an extent goes whole if its delta is over half of it. | |
+| [cutting-deltas](cutting-deltas.md) | A delta is decoded once, and cut for all views by an index or a table. | [Owners](owners.md) do most of the cutting. |
+| [linear-sums](linear-sums.md) | A linear sum modulo a prime checks a reader's arrays and a source's cuts. | |
+| [sum-in-the-seal](sum-in-the-seal.md) | An extent's header has room for a linear sum, which nothing fills in yet. | |
+
+## Writers
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [commit-protocol](commit-protocol.md) | Only outcomes go through the log, and the leader is a state machine without I/O. | |
+| [one-snapshot](one-snapshot.md) | A rank keeps one snapshot, and compares, encodes and proves each extent in one pass. | |
+| [writer-memory](writer-memory.md) | The writer reaches its arrays and its snapshot through one trait. | |
+| [launches](launches.md) | Rank 0 draws a launch's id, and steps never fall within a launch. | |
+| [reopening-in-step](reopening-in-step.md) | Reopened ranks were put in step by counting publishes, and launches were told apart by their environment. | Superseded by [launches](launches.md). The code is gone. |
+| [replica-checksums](replica-checksums.md) | Every publish compares the replicas of a box. | |
+| [reverting](reverting.md) | A revert is a second number for the same extents. | |
+
+## Transfers
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [fan-out](fan-out.md) | Hosts relay in stripes, not along chains, with one request on each connection. | [Owners](owners.md) add a tier. |
+| [patch-transport](patch-transport.md) | Stores cut a patch for each view, and one request takes many. | Its separate scheduler is gone: see [owners](owners.md) and [takeover](takeover.md). |
+| [owners](owners.md) | One reader host takes each extent uncut, and cuts it for the others. | |
+| [takeover](takeover.md) | A host leaves a source only if that is far behind its peers. | |
+| [scale](scale.md) | Large rosters are split, and couriers carry the leader's long answers. | Its figures are for the data path of 0.2. |
+| [bulk-threads](bulk-threads.md) | Bulk sockets run on Tokio, not on threads of their own. | |
+| [scarce-places](scarce-places.md) | A paused trainer or a crowd can't take all of a node's places or descriptors. | |
+
+## Readers
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [patching-in-place](patching-in-place.md) | Readers patch their own arrays, and use a mirror only where they must. | |
+| [shared-memory](shared-memory.md) | Memory that others share is patched through a private copy. | |
+| [view-memory](view-memory.md) | The reader reaches its arrays through one trait. | |
+| [spill](spill.md) | A whole version that doesn't fit in memory goes through a file. | |
+| [short-calls](short-calls.md) | A call that times out keeps its work for the next call. | Its overruns of the timeout are superseded by [watches](watches.md). |
+| [watches](watches.md) | Calls with the same `after=` count as one, and none overruns its timeout. | |
+| [moving-on](moving-on.md) | A read that named no number leaves a version that can't be read. | |
+| [lapsed-holds](lapsed-holds.md) | A holder takes a lapsed hold again, and a cancelled read leaves one whole version. | The hour for every hold is superseded by [holds-and-leases](holds-and-leases.md). |
+| [holds-and-leases](holds-and-leases.md) | `hold()` never expires, and a read in progress has a lease that can yield. | |
+| [who-has-what](who-has-what.md) | The leader counts a reader only if it confirms during the call. | The voters' copies of the list are gone: see [whom-to-wait-for](whom-to-wait-for.md). |
+| [whom-to-wait-for](whom-to-wait-for.md) | `wait_applied` needs `count` or `names`, and the list of readers is a hint. | |
+
+## Stores
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [store-parts](store-parts.md) | The store is seven parts, each of which owns its state. | |
+| [disk-writes](disk-writes.md) | Extents are written with direct I/O, into prepared files. | The other variants are only in the history. |
+| [chains](chains.md) | Each delta is a file of its own that names its parent. | |
+| [chain-length](chain-length.md) | A chain is compacted after 8 to 32 deltas. | |
+| [room](room.md) | A store that is short of room compacts early. | |
+| [sticky-holders](sticky-holders.md) | An extent stays with the stores that have its chain. | |
+| [levelling](levelling.md) | Repair moves chains from full stores to empty ones. | |
+| [lists-of-sources](lists-of-sources.md) | An extent has a list of up to four holders. | |
+| [damage](damage.md) | A damaged file stays untouched, and damaged copies mend each other. | |
+| [parity](parity.md) | Each file has parity, and a commit first checks the files below its delta. | |
+| [surplus-copies](surplus-copies.md) | A moved copy is freed by an order that any later repair voids. | |
+| [freeing-on-proof](freeing-on-proof.md) | A store keeps the files below a gap in a chain. | |
+| [background-share](background-share.md) | Repair and the scrub get a share of a busy store's time. | |
+| [slow-disks](slow-disks.md) | A store times its own disk, and refuses work while that is slow. | |
+
+## The catalog and its voters
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [parts-of-a-voter](parts-of-a-voter.md) | A voter is one shared core, and a type for each rule. | |
+| [ageing](ageing.md) | Pins are indexed, and small writes to the log go to a file of blocks. | |
+| [leading-by-progress](leading-by-progress.md) | A leader steps down without waiting for its disk, and must carry large messages. | |
+| [broken-links](broken-links.md) | Processes keep learning who the voters are, and any voter passes calls on. | |
+| [voter-recovery](voter-recovery.md) | A voter treats every start as a possible rollback of its disk. | |
+| [old-catalogs](old-catalogs.md) | Calls carry stamps, and stores bear witness against an old catalog. | |
+| [named-reigns](named-reigns.md) | Each leader commits a random name, which stamps carry. | |
+| [one-id-one-process](one-id-one-process.md) | A voter's id counts at one address. | |
+| [forced-majority](forced-majority.md) | Version numbers leap after a forced majority. | Its rule for the survivor's last entries is superseded by [parked-commits](parked-commits.md). |
+| [parked-commits](parked-commits.md) | A forced majority parks the commits in doubt, for an operator to judge. | |
+| [restoring](restoring.md) | A restore from copies alone founds a new cluster. | |
+
+## Folders and machines
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [formatting](formatting.md) | Only `reshard format` makes a folder a store's or a voter's. | |
+| [lost-folders](lost-folders.md) | A voter sets a damaged log aside, and keeps its id. | A lost folder waits to be [formatted](formatting.md), and `--voter-id` belongs to `format`. |
+| [knowing-a-copy](knowing-a-copy.md) | Files' times of birth tell a copy, and a majority of copies waits. | Vouching and inode numbers are superseded by [formatting](formatting.md). |
+| [machine-identity](machine-identity.md) | A host is named by its kernel, and a folder needs locks that work. | Stores [no longer fall back](bugs/gvisor-restart-is-a-copy.md) on the boot id. |
+
+## Formats and security
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [tagged-wire](tagged-wire.md) | Messages and the catalog are CBOR with named fields, and errors have codes. | |
+| [catalog-format-2](catalog-format-2.md) | Each command has a format number, and old ones are converted on reading. | Superseded by [tagged-wire](tagged-wire.md). |
+| [types-and-timeouts](types-and-timeouts.md) | Golden files sample every variant, and one table has the timeouts. | Its copies of the stored types are superseded by [tagged-wire](tagged-wire.md). |
+| [credentials-and-tls](credentials-and-tls.md) | A credential is a key that the cluster has signed, and is checked offline. | |
+| [tls-records](tls-records.md) | What TLS costs for each byte, and the record layer that lowered it. | |
+| [scopes](scopes.md) | A credential's models are signed into it. | |
+| [revocations](revocations.md) | Every reply carries a fingerprint of the revoked list. | |
+
+## Python, PyTorch and engines
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [python-bindings](python-bindings.md) | Rust looks at every array again before each copy. It also covers threads and forks. | |
+| [pytorch-adapters](pytorch-adapters.md) | How DTensors become boxes, and how a replica gets one version. | Votes are [private](private-votes.md), and dicts have [a plain rule](dicts-and-modules.md). |
+| [loading-modules](loading-modules.md) | A module with load hooks is filled through `load_state_dict`. | |
+| [dicts-and-modules](dicts-and-modules.md) | A dict means its own tensors, and what `state_dict()` returned is refused. | |
+| [absent-ranks](absent-ranks.md) | Ranks met in the process group's store before a collective, so that timeouts held. | The meeting in the store is gone: votes use a [private group](private-votes.md). |
+| [ranks-in-the-same-call](ranks-in-the-same-call.md) | Subscribers were paired by their order. | Superseded by [private-votes](private-votes.md), but for its section on mismatches. |
+| [private-votes](private-votes.md) | Subscribers pair by name, and vote on a gloo group of their own. | |
+| [checkpoints](checkpoints.md) | The checkpoint back end saves in order, and gives what torch's files would. | |
+| [seeing-a-save-begin](seeing-a-save-begin.md) | The checkpoint writer notices a save when torch tests its truth value. | |
+| [checkpoint-names](checkpoint-names.md) | transformers' conversion of names is found by running it on stand-ins. | |
+| [checkpoint-folders](checkpoint-folders.md) | How `export` replaces a folder's checkpoint, and how `import` picks files. | An import fences only [by committing](bugs/import-fences-and-then-fails.md). |
+| [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core. |
+| [vllm-core](vllm-core.md) | vLLM's core sets the label, clears the caches, and serves while an update waits. | |
+| [trl-and-verl](trl-and-verl.md) | Each adapter is a subclass that chooses reshard's engine for vLLM. | |
+
+## Operating
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [observability](observability.md) | Reports of slow hosts ride on heartbeats. | |
+| [what-a-read-costs](what-a-read-costs.md) | Each reader counts the bytes that reach its view. | |
+| [unknown-is-not-sound](unknown-is-not-sound.md) | The status has a third state, for a copy that no store has reported. | |
+| [installing](installing.md) | The wheel is linked with Zig, for glibc 2.28. | |
+
+## Testing
+
+| Entry | Decision | Since then |
+|---|---|---|
+| [simulation](simulation.md) | The simulation runs the real client and node on a virtual clock. | |
+| [record-check](record-check.md) | One checker, written apart from the product, judges a record of calls. | |
+| [slow-parts](slow-parts.md) | A seccomp filter makes disks slow or hung. | |
+| [running-the-recipes](running-the-recipes.md) | A script runs the manual's recipes as they are written. | |
+| [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are gone: see [today's script](../docs/internals/testing.md#running-everything). |
+| [benchmark-data](benchmark-data.md) | The benchmark's data follows from position and version, and looks like an optimiser's work. | |
+
+## Measurements
+
+[Performance](../docs/reference/performance.md) has the current figures.
+
+| Entry | Subject | Since then |
+|---|---|---|
+| [earlier-measurements](earlier-measurements.md) | Releases 0.1 and 0.2 | That data path is gone. |
+| [uncapped-speed](uncapped-speed.md) | Whole versions over loopback, against other systems | |
+| [untuned-workloads](untuned-workloads.md) | Jobs of other shapes, and their worst gaps | [Owners](owners.md) narrowed the gap of `overlapping`. |
+| [real-size](real-size.md) | The first runs of 140 GB, on 96 machines | Continued in [owners](owners.md). |
+| [measurements-of-0.3](measurements-of-0.3.md) | Release 0.3 | It predates owners and dense deltas. |
+| [sparse-deadline](sparse-deadline.md) | The last second of a sparse sync, and lost packets | |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.4.0 cost together | The referee and the voters' copies of the list of readers are gone. |
