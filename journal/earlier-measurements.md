@@ -212,7 +212,7 @@ One 4 KiB tensor on three nodes (`reshard bench small-version --versions 201 --s
 read in a median of 4.6 ms, at commit `74696e9`. The 99th percentile is 5.4, 5.5 ms, for a target of 10. On a busy machine it
 was 22 ms.
 
-[Untuned workloads](../docs/reference/benchmark.md#untuned-workloads) with small models and four stores, at 375 Mbit/s and the earlier commit
+[Untuned workloads](../bench/README.md#untuned-workloads) with small models and four stores, at 375 Mbit/s and the earlier commit
 `1a9d27e` (`bench/scripts/workloads.py`):
 
 | Workload | Bound, s | Range of sync times, s | |

@@ -3,7 +3,7 @@
 ## The question
 
 Reshard was built around a few large jobs. To find what those hide, we wrote jobs of other shapes, ran them before
-changing anything, and fixed the worst gaps. [`docs/benchmark.md`](../docs/reference/benchmark.md#untuned-workloads) lists them.
+changing anything, and fixed the worst gaps. [`bench/README.md`](../bench/README.md#untuned-workloads) lists them.
 
 Figures are from an otherwise idle 32-core AMD EPYC VM with one virtual disk, three runs each, unless they say otherwise.
 "Before" is `fe870bd`, run alternately with the fixes. A range covers all runs. No run had a wrong byte or a failed read.

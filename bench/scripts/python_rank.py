@@ -1,4 +1,4 @@
-"""One rank of `reshard bench`, through the Python API. docs/reference/benchmark.md has the protocol.
+"""One rank of `reshard bench`, through the Python API. bench/README.md has the protocol.
 
 reshard bench halvard --rank-command "$(which python) $PWD/bench/scripts/python_rank.py"
 """
