@@ -1,4 +1,4 @@
-"""The manual's links lead somewhere."""
+"""The manual's links lead somewhere, and the journal's index is complete."""
 
 import re
 from pathlib import Path
@@ -31,3 +31,10 @@ def test_every_link_leads_to_a_file_and_a_heading():
             if not target.exists() or (anchor and anchor not in anchors(target)):
                 broken.append(f"{page.relative_to(ROOT)}: {path}#{anchor}")
     assert not broken, "\n".join(broken)
+
+
+def test_every_decision_has_a_row_in_the_journals_index():
+    listed = re.findall(r"^\| \[[^]]*\]\(([^)]*)\)", INDEX.read_text(), re.MULTILINE)
+    entries = {entry.name for entry in INDEX.parent.glob("*.md")} - {INDEX.name}
+    missing = sorted(entries - set(listed))
+    assert not missing, f"add a row to journal/README.md for {', '.join(missing)}"
