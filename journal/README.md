@@ -174,6 +174,6 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [untuned-workloads](untuned-workloads.md) | Jobs of other shapes, and their worst gaps | [Owners](owners.md) narrowed the gap of `overlapping`. |
 | [real-size](real-size.md) | The first runs of 140 GB, on 96 machines | Continued in [owners](owners.md). |
 | [measurements-of-0.3](measurements-of-0.3.md) | Release 0.3 | It predates owners and dense deltas. |
-| [measurements-of-0.4](measurements-of-0.4.md) | Release 0.4 | |
+| [measurements-of-0.4](measurements-of-0.4.md) | Release 0.4 beside the earlier ones, without reading back | |
 | [sparse-deadline](sparse-deadline.md) | The last second of a sparse sync, and lost packets | |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.4.0 cost together | The referee and the voters' copies of the list of readers are gone. |
