@@ -1,4 +1,4 @@
-//! How much disk and memory a job needs. `docs/operations/operations.md` explains the parts.
+//! How much disk and memory a job needs. `docs/operations/sizing.md` explains the parts.
 
 /// The most that a delta takes for each changed byte: the new value, and its place.
 const DELTA_BYTES_PER_CHANGED_BYTE: f64 = 1.25;

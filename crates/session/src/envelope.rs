@@ -82,7 +82,7 @@ impl CatalogReply {
     pub fn older(address: &str) -> Self {
         let message = format!(
             "the catalog at {address} is older than one that this process has seen, or has forked from it; if its \
-             voters were restored from a backup, see \"A node is restored from a backup\" in docs/operations/operations.md"
+             voters were restored from a backup, see \"A node is restored from a backup\" in docs/operations/backups.md"
         );
         Self::refusal(Error::unavailable(message).with_code(ErrorCode::OlderCatalog))
     }

@@ -1,4 +1,4 @@
-//! The recipes of `docs/operations/operations.md` that change who votes.
+//! The recipes of `docs/operations/` that change who votes.
 
 use std::time::Duration;
 
