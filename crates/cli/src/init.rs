@@ -41,7 +41,7 @@ pub fn init(args: InitArgs) -> Result<()> {
     let admin = create_cluster(&args.dir, &args.dir, args.voters, args.plain)?;
     args.format.announce(cluster_json(&args.dir, &admin), || {
         format!(
-            "{}\nStart this folder's voter with `reshard node --dir {:?} --voter \
+            "{}\nStart this folder's voter with `reshard node --dir {:?} --voter --store \
              --listen ADDRESS`,\nand the others with a copy of node.url, after `reshard format` on each folder.\n\
              The cluster opens once all {} are up.",
             cluster_text(&args.dir, &admin),

@@ -506,7 +506,7 @@ impl Catalog {
                 let held = self.extents().filter(|(_, placed)| placed.holders.contains(&node)).count();
                 if held > 0 {
                     return Err(Error::conflict(format!(
-                        "store {node} still holds {held} extents; drain it first"
+                        "store {node} still holds {held} extents; drain it first, or wait for repair if it is down"
                     )));
                 }
                 self.displaced.remove(&node);
