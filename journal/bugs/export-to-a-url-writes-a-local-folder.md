@@ -10,3 +10,5 @@ parser that refuses `SCHEME://`. A check in `export` alone was the smaller chang
 its own. `./s3://x` still names the local folder.
 
 **Test.** `a_url_is_never_taken_for_a_local_path` in `crates/cli/tests/export_targets.rs`.
+
+**Later.** `s3:/bucket/ckpt` still wrote the local folder, and it is what Python's `pathlib` makes of the URL. The parser now refuses `SCHEME:/`.

@@ -17,7 +17,8 @@ pub fn local_only(command: Command) -> Command {
 }
 
 fn local(path: PathBuf) -> Result<PathBuf, &'static str> {
-    match path.to_string_lossy().split_once("://") {
+    // One slash counts too, since Python's `pathlib` and other tools fold the two into one.
+    match path.to_string_lossy().split_once(":/") {
         Some((scheme, _)) if !scheme.contains('/') => {
             Err("that is a URL, and this takes a local path; write ./ before a path that only looks like one")
         }

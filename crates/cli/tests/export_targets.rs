@@ -22,8 +22,9 @@ fn with_a_version() -> Cluster {
 #[test]
 fn a_url_is_never_taken_for_a_local_path() {
     let cluster = with_a_version();
-    let commands: [&[&str]; 5] = [
+    let commands: [&[&str]; 6] = [
         &["export", "m", "s3://bucket/ckpt"],
+        &["export", "m", "s3:/bucket/ckpt"],
         &["export", "m", "gs://bucket/model.safetensors"],
         &["import", "m", "hf://team/model"],
         &["init", "--dir", "s3://bucket/cluster", "--voters", "127.0.0.1:1"],
