@@ -16,3 +16,5 @@
 
 A target with one file's bytes at two addresses is [refused on every path](../dicts-and-modules.md#files-that-are-mapped-twice), whatever the values. The tests are
 `python/tests/test_mapped_twice.py` and `test_a_target_that_is_one_file_mapped_twice_is_refused`.
+
+`dcp.load` was left: it copies one item at a time, so no read saw two mappings. It now checks all targets first. Only torch's default planner can be asked for its tensors twice, so a load with another isn't checked.

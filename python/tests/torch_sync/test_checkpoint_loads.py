@@ -121,3 +121,17 @@ def test_any_cast_and_sparse_tensors_load(store, model):
     dcp.load(state, storage_reader=CheckpointReader(store, model, cast=True))
     assert state["count"].tolist() == [3, 4]
     assert torch.equal(state["sparse"].to_dense(), torch.eye(3))
+
+
+def test_a_load_into_one_file_mapped_twice_is_refused(store, model, tmp_path):
+    def on_one_file(*halves: int) -> dict[str, torch.Tensor]:
+        mappings = (torch.from_file(str(tmp_path / "weights"), True, 128).view(2, 64) for _ in halves)
+        return {name: it[half] for name, it, half in zip("ab", mappings, halves, strict=True)}
+
+    saved = {"a": torch.full((64,), 3.0), "b": torch.full((64,), 4.0)}
+    dcp.save(saved, storage_writer=CheckpointWriter(store, model))
+    with pytest.raises(dcp.CheckpointException, match="mapped twice"):
+        dcp.load(twice := on_one_file(0, 0), storage_reader=CheckpointReader(store, model))
+    assert not twice["a"].any()
+    dcp.load(apart := on_one_file(0, 1), storage_reader=CheckpointReader(store, model))
+    assert [it[0] for it in apart.values()] == [3, 4]

@@ -23,6 +23,7 @@ from reshard._arguments import ASK_TIMEOUT, seconds, selector
 
 from .._devices import make_ready
 from .._dtypes import dtype_of
+from .._overlap import refuse_mapped_twice
 from .._values import assign, is_direct
 from . import items, pairing
 from .calls import done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
@@ -220,10 +221,13 @@ class CheckpointReader(StorageReader):
 
     def _check_targets(self, plan: LoadPlan, planner: LoadPlanner, metadata: Metadata) -> None:
         """Finds a mismatch before anything is loaded."""
+        targets = []
         for item in plan.items:
             saved = metadata.state_dict_metadata[item.storage_index.fqn]
             if isinstance(saved, TensorStorageMetadata):
-                self._check_target(item, planner.resolve_tensor(item), saved.properties.dtype)
+                targets.append(planner.resolve_tensor(item))
+                self._check_target(item, targets[-1], saved.properties.dtype)
+        refuse_mapped_twice(targets)
 
     def _check_target(self, item: ReadItem, target: torch.Tensor, dtype: torch.dtype) -> None:
         if target.shape != item.lengths:
