@@ -29,11 +29,18 @@ def patience(timeout: float | None) -> float | None:
 
 @contextlib.contextmanager
 def answered(outcome: str) -> Iterator[None]:
-    """Raise reshard's `Timeout` for a request's. `outcome` says what that leaves on the server."""
+    """Raise reshard's `Timeout` for a request's, and add the server's reason to a refusal.
+
+    `outcome` says what a timeout leaves on the server.
+    """
     try:
         yield
     except requests.Timeout as error:
         raise reshard.Timeout(f"vLLM hasn't answered in time, and {outcome}: {error}") from error
+    except requests.HTTPError as error:
+        if error.response is not None:
+            error.args = (f"{error}: {error.response.text}",)
+        raise
 
 
 def progress(client: object, version: int, timeout: float | None = None) -> list[dict[str, Any]]:

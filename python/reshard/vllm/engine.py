@@ -125,6 +125,12 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                 )
             if self.torn:
                 raise reshard.InvalidArgument("the last load failed halfway, so this update needs a version")
+            # vLLM would go on to accept the old label, which the caller means as the new model's number.
+            if self._loaded is None and (self.label or "").isdigit():
+                raise reshard.Conflict(
+                    f"nothing was loaded, and the engine has been initialised anew since version "
+                    f"{self.label}; call update_weights with a version first"
+                )
             return
         self._list(None)
         try:

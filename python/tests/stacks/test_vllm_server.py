@@ -285,7 +285,7 @@ def test_a_sleeping_engines_weights_are_left_alone(server, trainer, engine):
     try:
         version = engine.stage_weights()
         assert planned_for() == {None}
-        with pytest.raises(requests.HTTPError):
+        with pytest.raises(requests.HTTPError, match="call wake_up"):
             engine.send_weights()
         assert planned_for() == {None}
         server.post("wake_up")
@@ -322,6 +322,15 @@ def test_a_server_that_was_given_to_another_model_never_loads_that_ones_number(
         engine.send_weights()
     engine.send_weights()
     assert server.answers_as(trainer, PROMPT)
+
+
+def test_an_old_label_does_not_pass_for_a_number_of_the_next_model(server, model, trainer, engine):
+    loaded = engine.send_weights()
+    server.post("init_weight_transfer_engine", init_info={"model": f"{model}-other"})
+    server.post("start_weight_update")
+    with pytest.raises(requests.HTTPError):
+        server.post("finish_weight_update", weight_version=str(loaded))
+    assert engine.send_weights() == loaded + 1 and server.answers_as(trainer, PROMPT)
 
 
 def test_a_trainer_on_another_cluster_is_refused(server, model, trainer, engine, own_cluster):
