@@ -21,3 +21,19 @@ Initialisations go the same way: an unknown one counts as changing the base. Mer
 **Test.** `python/tests/torch_sync/test_adapter_configs.py`.
 
 **Cost.** A walk of the modules in each call, for models with adapters. It wasn't timed.
+
+## What an independent check added
+
+These still gave other logits, by 0.08 to 1.2, and no error. Each has a test in the same file.
+
+| Input | Cause | Rule |
+|---|---|---|
+| `lora_alpha` edited in the config after the layers were made, which is how one might obey the new error | A layer's scale was compared with the layer's own alpha. | A layer's alpha and scale must be ones that its config gives. |
+| The adapter deleted and added again with another alpha, under one `Publisher` | The config was read once. | Each publish compares the configs with those that were read. |
+| `alpha_pattern` with overlapping keys | The first match counts, but we sorted the keys, in exports too, and compared dicts. | Patterns keep their order, and it is compared. |
+| A norm that was unfrozen by hand, with `names="checkpoint"` | The adapter's checkpoint leaves it out. | A base parameter that requires a gradient must be saved with the adapter. |
+
+The first fix had also refused every AdaLoRA, whose scale is its alpha alone. `rank_pattern` is no longer compared: shapes show it, and AdaLoRA rewrites it as it trains.
+
+Matching each layer to its own entry of `alpha_pattern` would be exact, but needs the layer's path as PEFT saw it, before any wrapper. So an edit that only moves a value from one entry
+to another passes. So does an edit of another kind of adapter's config.

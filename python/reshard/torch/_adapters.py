@@ -29,7 +29,7 @@ OF_TRAINING = ("inference_mode", "runtime_config", "megatron_config", "megatron_
 #: These choose tensors, whose names and shapes are compared, and can say the same in many ways.
 OF_TENSORS = (
     *("target_modules", "target_parameters", "exclude_modules", "modules_to_save"),
-    *("layers_to_transform", "layers_pattern", "fan_in_fan_out"),
+    *("layers_to_transform", "layers_pattern", "rank_pattern", "fan_in_fan_out"),
 )
 INITIALISATION, OTHER_INITIALISATION = "init_lora_weights", "init_weights"
 #: What an initialisation did to the base weights is in a version that has them.
@@ -49,7 +49,7 @@ class Adapters:
         for path, owner in modules:
             configs = vars(owner).get("peft_config") or vars(owner).get("_peft_config")
             for name, config in configs.items() if isinstance(configs, dict) else ():
-                if not any(config is it for it in self._configs.values()):
+                if not any(config is it for it in self._named(name)):
                     (key,) = _names.unwrapped([_names.key_prefix(path) + name], module).values()
                     self._configs[key] = config
 
@@ -59,13 +59,17 @@ class Adapters:
     def files(self) -> dict[str, bytes | str]:
         """For a version that has the whole module."""
         settings = {key: _settings(it) for key, it in self._configs.items()}
-        return {ALL_CONFIGS: json.dumps(settings, indent=2, sort_keys=True)} if self else {}
+        return {ALL_CONFIGS: json.dumps(settings, indent=2)} if self else {}
+
+    def computed_with(self) -> dict[str, dict[str, Any]]:
+        """By adapter, the settings that decide its outputs."""
+        return {key: _computed_with(_settings(it), has_base=False) for key, it in self._configs.items()}
 
     def check_layers(self, *, may_be_merged: bool) -> None:
         """Refuse layers that don't compute what their tensors and their config say."""
         if not self or self._module is None:
             return
-        from peft.tuners.lora import LoraLayer
+        from peft.tuners.lora import LoraConfig, LoraLayer
         from peft.tuners.tuners_utils import BaseTunerLayer
 
         for path, layer in self._module.named_modules():
@@ -75,11 +79,12 @@ class Adapters:
                     "publish with merge_lora=True to a plain model"
                 )
             for name, scale in layer.scaling.items() if isinstance(layer, LoraLayer) else ():
-                rank = math.sqrt(layer.r[name]) if layer.use_rslora.get(name) else layer.r[name]
-                if not math.isclose(scale, layer.lora_alpha[name] / rank):
+                configs = (it for it in self._named(name) if isinstance(it, LoraConfig))
+                if not any(_gives_scale(it, layer.lora_alpha[name], layer.r[name], scale) for it in configs):
                     raise InvalidArgument(
                         f"layer {path!r} scales adapter {name!r} by {scale}, which isn't what its config "
-                        "says; undo set_scale, or publish with merge_lora=True to a plain model"
+                        "says; undo set_scale, or publish with merge_lora=True to a plain model. Editing a "
+                        "config changes no layer, so make the adapter anew for that"
                     )
 
     def check_base(self, active: Any) -> None:
@@ -111,8 +116,22 @@ class Adapters:
                     f"{_listed(ours, names)}; make the target with the trainer's config"
                 )
 
+    def _named(self, name: str) -> list[Any]:
+        """Several parts of a module may each have an adapter of one name."""
+        return [it for key, it in self._configs.items() if key.rpartition(".")[2] == name]
+
     def _paired(self, stored: Mapping[str, Any]) -> list[tuple[Any, dict[str, Any]]]:
         return [(config, dict(stored[key])) for key, config in self._configs.items() if key in stored]
+
+
+def _gives_scale(config: Any, alpha: float, rank: int, scale: float) -> bool:
+    """Whether a LoRA layer with this alpha, rank and scale can be one that the config made."""
+    if alpha not in (config.lora_alpha, *(config.alpha_pattern or {}).values()):
+        return False
+    if config.peft_type == "ADALORA":
+        # It divides by the rank as it computes.
+        return math.isclose(scale, alpha if alpha > 0 else rank)
+    return math.isclose(scale, alpha / (math.sqrt(rank) if config.use_rslora else rank))
 
 
 def _settings(config: Any) -> dict[str, Any]:
@@ -137,7 +156,9 @@ def _computed_with(settings: Mapping[str, Any], *, has_base: bool) -> dict[str, 
     kept = {name: it for name, it in settings.items() if name not in ignored and "dropout" not in name}
     if not has_base and (change := _change_of_base(settings)) is not None:
         kept |= {INITIALISATION: change} | {name: settings.get(name) for name in OF_BASE_WEIGHTS}
-    return {name: it for name, it in kept.items() if it}
+    # A layer gets the first of a pattern's entries that matches it, so their order counts.
+    in_order = {name for name, it in kept.items() if name.endswith("_pattern") and isinstance(it, dict)}
+    return {name: list(it.items()) if name in in_order else it for name, it in kept.items() if it}
 
 
 def _change_of_base(settings: Mapping[str, Any]) -> str | None:

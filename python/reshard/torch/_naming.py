@@ -121,6 +121,18 @@ def _plan(model: torch.nn.Module, forms: list[_Form]) -> _Plan:
     return plan
 
 
+def _refuse_trained_base(own: Mapping[str, tuple[Entry, torch.Tensor]], plan: _Plan, adapters: Any) -> None:
+    """A worker would keep the old values of a base weight that is trained, and not saved with the adapter."""
+    saved = {own[key][0].memory for places in plan.values() for key, _ in places}
+    for key, (entry, given) in own.items():
+        is_adapters = any(part in adapters for part in key.split("."))
+        if given.requires_grad and entry.locals and entry.memory not in saved and not is_adapters:
+            raise InvalidArgument(
+                f"parameter {key!r} requires a gradient, but the adapter's checkpoint leaves it out; freeze "
+                'it, list its module in modules_to_save, or use names="module" or merge_lora=True'
+            )
+
+
 class _RenamedScan(Scan):
     """It looks at the same tensors as any scan. Only its entries differ."""
 
@@ -150,9 +162,12 @@ class _RenamedScan(Scan):
             _Form(key, tuple(given.shape), given.dtype, entry.locals[0].cut if entry.locals else None)
             for key, (entry, given) in own.items()
         ]
+        plan = self._naming.plan(bare.module, forms)
+        if self.adapters and self._naming.publishes:
+            _refuse_trained_base(own, plan, bare.module.peft_config)
         return {
             name: self.entry(name, [Local(own[key][0].locals[0].position, cut) for key, cut in places])
-            for name, places in self._naming.plan(bare.module, forms).items()
+            for name, places in plan.items()
         }
 
     def declared_ties(self) -> Mapping[str, str]:

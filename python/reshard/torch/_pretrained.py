@@ -182,7 +182,8 @@ def _adapter_config(model: Any) -> str:
     if settings["task_type"] is None and _is_peft(model):
         kind = type(model.get_base_model())
         settings["auto_mapping"] = {"base_model_class": kind.__name__, "parent_library": kind.__module__}
-    return json.dumps(settings, indent=2, sort_keys=True, default=sorted)
+    # Only the outer keys are sorted, since a pattern's first match counts.
+    return json.dumps(dict(sorted(settings.items())), indent=2, default=sorted)
 
 
 def _active_adapter(model: Any) -> str:

@@ -199,7 +199,7 @@ class Publisher(ClosingAfterCommits):
         found = survey or resolve_source(self._source)
         if isinstance(found, torch.nn.Module | Mapping):
             scan = scan_of(found, self._scanner)
-            entries, self._has_adapters = self._entries(scan), bool(Adapters(scan.live))
+            entries, self._configs = self._entries(scan), Adapters(scan.live).computed_with()
             self._check_adapters(scan)
             return scan, entries
         # This refuses the options that need a module.
@@ -236,7 +236,14 @@ class Publisher(ClosingAfterCommits):
 
     def _check_adapters(self, scan: Scan) -> None:
         """Refuse a model that its tensors and their config wouldn't give another."""
-        adapters = Adapters(scan.live if self._has_adapters else None)
+        adapters = Adapters(scan.live if self._configs else None)
+        for key, settings in adapters.computed_with().items():
+            if self._configs.get(key, settings) != settings:
+                raise InvalidArgument(
+                    f"adapter {key!r} has had its config changed since the Publisher read it; make a new one "
+                    "on every rank",
+                    code="tensors_changed",
+                )
         if len(scan.adapters) == 1:
             adapters.check_base(scan.lone_adapter())
         adapters.check_layers(may_be_merged=bool(scan.adapters))

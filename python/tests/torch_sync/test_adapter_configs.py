@@ -1,5 +1,6 @@
 """After fetching an adapter, a model computes what the trainer's does, or the call has refused."""
 
+import copy
 import json
 
 import peft
@@ -149,3 +150,63 @@ def test_an_adapter_that_transformers_added_is_compared_too(store, model):
     publish(store, model, trained(adapted(lora_alpha=16)), names="checkpoint")
     assert_refused(store, model, worker, "checkpoint", "lora_alpha=16")
     assert_follows(store, model, adapted(), worker, "checkpoint")
+
+
+@both_names
+def test_a_pattern_keeps_its_order_since_its_first_match_counts(store, model, names):
+    pattern = {"self_attn.q_proj": 32, "q_proj": 2}
+    assert_follows(store, model, adapted(alpha_pattern=pattern), adapted(alpha_pattern=pattern), names)
+    worker = adapted(alpha_pattern=dict(reversed(pattern.items())))
+    assert_refused(store, model, worker, names, "alpha_pattern")
+
+
+@both_names
+@pytest.mark.parametrize("change", [{"lora_alpha": 16}, {"use_rslora": True}], ids=lambda it: next(iter(it)))
+def test_a_config_that_was_edited_after_its_layers_were_made_is_refused(store, model, names, change):
+    vars((edited := adapted()).peft_config["default"]).update(change)
+    with pytest.raises(InvalidArgument, match="Editing a config"):
+        Publisher(store, model, edited, names=names)
+    publish(store, model, trained(adapted(**change)), names=names)
+    assert_refused(store, model, edited, names, "Editing a config")
+
+
+@both_names
+@pytest.mark.parametrize("alpha", [8, 16])
+def test_an_adapter_that_is_made_anew_is_published_only_with_its_own_config(store, model, names, alpha):
+    with Publisher(store, model, trainer := adapted(), names=names) as publisher:
+        trainer.base_model.delete_adapter("default")
+        trainer.add_adapter("default", adapted(lora_alpha=alpha).peft_config["default"])
+        trainer.set_adapter("default")
+        if alpha == 8:
+            assert publisher.publish().wait() == 1
+        else:
+            with pytest.raises(InvalidArgument, match="make a new one") as raised:
+                publisher.publish()
+            assert raised.value.code == "tensors_changed"
+
+
+def test_a_trained_base_weight_that_the_adapter_lacks_is_refused(store, model):
+    (trainer := adapted()).get_base_model().model.norm.requires_grad_(True)
+    with pytest.raises(InvalidArgument, match=r"norm\.weight.*modules_to_save"):
+        Publisher(store, model, trainer, names="checkpoint")
+    assert_follows(store, model, trainer, adapted(), "module")
+    saving = {"modules_to_save": ["model.norm"], "bias": "all"}
+    (trainer := adapted(**saving)).add_adapter("other", peft.LoraConfig(target_modules=["k_proj"]))
+    trainer.set_requires_grad(["default", "other"])
+    assert_follows(store, model, trainer, adapted(**saving), "checkpoint")
+
+
+@both_names
+def test_two_adapters_may_have_one_config(store, model, names):
+    for it in (pair := (adapted(), adapted())):
+        it.add_adapter("reference", it.peft_config["default"])
+    assert_follows(store, model, *pair, names)
+
+
+@both_names
+def test_adalora_has_a_scale_of_its_own(store, model, names):
+    config = peft.AdaLoraConfig(lora_alpha=8, total_step=9, target_modules=["q_proj", "v_proj"])
+    trainer, worker = (peft.get_peft_model(build("llama", 1), copy.deepcopy(config)) for _ in range(2))
+    assert_follows(store, model, trainer.eval(), worker.eval(), names)
+    rescale(worker)
+    assert_refused(store, model, worker, names, "set_scale")
