@@ -97,7 +97,8 @@ def cross_with_equal_counts(store, model: str, is_made_later: bool) -> None:
     be_late(policy, is_odd_one())
     with pytest.raises(reshard.InvalidArgument, match=r"different calls.*'policy'.*'reference'"):
         (policy.subscriber if is_odd_one() else make() if is_made_later else reference).fetch(2)
-    assert policy.holds(1) and not weights.eq(2).any()
+    assert policy.holds(1) and weights.eq(0 if is_made_later else 1).all()
+    assert is_made_later or reference.version == 1
 
 
 @pytest.mark.parametrize("is_made_later", [False, True])

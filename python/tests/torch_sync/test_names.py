@@ -59,8 +59,10 @@ def test_any_wrapper_reads_any_other(store, model, training, as_dict):
     trainer = nn.Sequential(traits.linear(), traits.linear())
     wrapped = WRAPS[training](trainer)
     publish(store, model, dict(wrapped.state_dict()) if as_dict else wrapped)
+    # A dict reads only the names that it has, with or without its own wrappers' prefixes.
+    dicts = () if as_dict else (lambda it: dict(it.state_dict()),)
     for serving in WRAPS.values():
-        for view in (lambda it: it, lambda it: it.state_dict):
+        for view in (lambda it: it, lambda it: it.state_dict, *dicts):
             worker = nn.Sequential(traits.linear(), traits.linear())
             Subscriber(store, model, view(serving(worker))).fetch()
             assert same_bits(worker(X), trainer(X))
