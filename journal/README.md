@@ -158,6 +158,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 |---|---|---|
 | [simulation](simulation.md) | The simulation runs the real client and node on a virtual clock. | |
 | [record-check](record-check.md) | One checker, written apart from the product, judges a record of calls. | |
+| [check-of-adapters-and-votes](check-of-adapters-and-votes.md) | What an independent check tried on dicts, votes, launches, adapters and vLLM, and what it found. | |
 | [slow-parts](slow-parts.md) | A seccomp filter makes disks slow or hung. | |
 | [running-the-recipes](running-the-recipes.md) | A script runs the manual's recipes as they are written. | |
 | [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are gone: see [today's script](../docs/internals/testing.md#running-everything). |
