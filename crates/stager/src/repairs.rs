@@ -72,7 +72,7 @@ async fn follow_repairs(
         let current = session.resolve_same(model, &resolved.version, hold).await?;
         if lasted >= UNREADABLE_AFTER && means_another(selector, &current) {
             return Err(Error::not_found(format!(
-                "no store gives all of version {number} of model {model:?}, and another version has taken its place"
+                "no store gives all of version {number} of model {model:?}, and the call no longer means that version"
             )));
         }
         let current = current.manifest;
@@ -93,7 +93,7 @@ async fn follow_repairs(
 fn means_another(selector: &Selector, current: &Resolved) -> bool {
     match selector {
         Selector::Number(_) => false,
-        Selector::Latest | Selector::After(_) => current.newest > current.version.number,
+        Selector::Latest | Selector::After(_) => current.newest != current.version.number,
         Selector::Pin(pin) | Selector::Changed(pin, _) => !current.version.pins.contains(pin),
     }
 }

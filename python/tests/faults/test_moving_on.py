@@ -73,6 +73,25 @@ def test_only_a_read_by_number_stays_with_a_version_whose_stores_are_gone(make_c
         assert by_number.result() == 1
 
 
+def test_a_read_leaves_an_unreadable_version_that_is_removed(make_cluster):
+    cluster, store = start(make_cluster)
+    holders = strand(cluster, store, 1)
+    watchers = [open_reader(cluster, has_node)[0] for has_node in (False, True)]
+    latest, _ = open_reader(cluster, False)
+    for host in holders:
+        host.stop()
+    with ThreadPoolExecutor() as pool:
+        watches = [pool.submit(reader.fetch, after=0, timeout=PATIENCE) for reader in watchers]
+        refused = pool.submit(latest.fetch, timeout=PATIENCE)
+        await_holds(cluster, 3)
+        store.remove("m", 1)
+        with pytest.raises(reshard.NotFound):
+            refused.result()
+        until(lambda: cluster.status().get("holds") == [], "the watches to let go")
+        publish(store, "m", 2)
+        assert [watch.result() for watch in watches] == [2, 2]
+
+
 @pytest.mark.parametrize("has_node", [False, True])
 def test_a_fetch_moves_on_if_it_cannot_pull_what_its_arrays_lack(make_cluster, has_node):
     cluster, store = start(make_cluster)

@@ -226,7 +226,7 @@ impl Catalog {
         let model = self.model(model)?;
         let version = model.versions.get(&number).ok_or_else(|| model.no_version(number))?;
         let manifest = self.manifest((0..).zip(version.extents.iter().copied()));
-        let newest = model.newest().unwrap_or(number).max(number);
+        let newest = model.newest().unwrap_or(0);
         Ok(Resolved { version: model.info(version), manifest, newest })
     }
 

@@ -304,7 +304,7 @@ pub struct Resolved {
     pub version: VersionInfo,
     /// All its extents, in order.
     pub manifest: Manifest,
-    /// The model's newest version.
+    /// The newest version that a new reader can get, or 0. It is below this one if that has been removed.
     pub newest: u64,
 }
 

@@ -269,7 +269,7 @@ impl Stager {
         let resolved = &step.lease.resolved;
         let (number, lag) =
             (resolved.version.number, resolved.newest.saturating_sub(resolved.version.number));
-        if model.lag.lock().note(number, resolved.newest) {
+        if model.lag.lock().note(number, number + lag) {
             self.views_changed.notify_one();
         }
         model.views.lock().note_asking(waiter, lag);
