@@ -61,7 +61,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [view-memory](view-memory.md) | The reader reaches its arrays through one trait. | |
 | [spill](spill.md) | A whole version that doesn't fit in memory goes through a file. | |
 | [short-calls](short-calls.md) | A call that times out keeps its work for the next call. | Its overruns of the timeout are superseded by [watches](watches.md). |
-| [watches](watches.md) | Calls with the same `after=` count as one, and none overruns its timeout. | |
+| [watches](watches.md) | Calls with the same `after=` count as one, and none overruns its timeout. | Calls by number [count as one too](checking-launches-holds-and-watches.md#polls-by-number). |
 | [moving-on](moving-on.md) | A read that named no number leaves a version that can't be read. | |
 | [lapsed-holds](lapsed-holds.md) | A holder takes a lapsed hold again, and a cancelled read leaves one whole version. | The hour for every hold is superseded by [holds-and-leases](holds-and-leases.md). |
 | [holds-and-leases](holds-and-leases.md) | `hold()` never expires, and a read in progress has a lease that can yield. | |
@@ -159,6 +159,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [simulation](simulation.md) | The simulation runs the real client and node on a virtual clock. | |
 | [record-check](record-check.md) | One checker, written apart from the product, judges a record of calls. | |
 | [check-of-adapters-and-votes](check-of-adapters-and-votes.md) | What an independent check tried on dicts, votes, launches, adapters and vLLM, and what it found. | |
+| [checking-launches-holds-and-watches](checking-launches-holds-and-watches.md) | An independent check tried to break the rules for launches, holds, waits, watches and imports. | |
 | [slow-parts](slow-parts.md) | A seccomp filter makes disks slow or hung. | |
 | [running-the-recipes](running-the-recipes.md) | A script runs the manual's recipes as they are written. | |
 | [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are gone: see [today's script](../docs/internals/testing.md#running-everything). |

@@ -82,7 +82,8 @@ class Reader(Closing):
 
         A call that times out or is cancelled leaves its work running, and the next one with the same
         arguments continues it. With `after`, that call returns the finished work even if a newer version has
-        come since, unless this store has been told of it. Any other call asks the catalog again.
+        come since, unless this store has been told of it. With a number it returns the finished work too. Any
+        other call asks the catalog again.
 
         A failure leaves the arrays half written only in the rare cases that docs/guarantees.md lists, and
         `Reader.version` is then None.

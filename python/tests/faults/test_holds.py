@@ -81,9 +81,9 @@ def hold_and_read_through_a_tunnel(holders, voter, far) -> subprocess.Popen:
 
 
 def test_only_a_holders_own_death_ends_its_hold(make_cluster):
-    cluster = make_cluster(["catalog", "store", "store"] + ["stager"] * 6 + ["bare"] * 3)
+    cluster = make_cluster(["catalog", "store", "store"] + ["stager"] * 7 + ["bare"] * 3)
     stagers, (reset, far, bare) = cluster.of("stager"), cluster.of("bare")
-    same_address, clones, (small_disk, dying) = stagers[:2], stagers[2:4], stagers[4:]
+    same_address, clones, (small_disk, dying, stopping) = stagers[:2], stagers[2:4], stagers[4:]
     start_hosts(cluster, same_address, clones, small_disk)
     holders = Holders(cluster)
     holders.store.configure("m", retain=1, timeout=PATIENCE)
@@ -93,6 +93,8 @@ def test_only_a_holders_own_death_ends_its_hold(make_cluster):
     holders.add("cut off, and another stager has its node's address", Remote(same_address[0]))
     holders.add("cut off, and its node has a clone", Remote(clones[0]))
     holders.add("paused, and its node has died", Remote(dying)).process.send_signal(signal.SIGSTOP)
+    holders.add("removed, and its node has stopped", Remote(stopping)).process.send_signal(signal.SIGSTOP)
+    holders.store.remove("m", max(holders.cases), timeout=PATIENCE)
     tunnel = hold_and_read_through_a_tunnel(holders, cluster.hosts[0], far)
     hold_beside_a_full_disk_and_restart_the_node(holders, small_disk)
 
@@ -102,6 +104,7 @@ def test_only_a_holders_own_death_ends_its_hold(make_cluster):
     reset.run("nft -f -", f"table ip wall {{ chain i {{ {rule} }}; }}")
     cluster.cut([same_address[0], clones[0]])
     dying.stop()
+    stopping.stop(signal.SIGTERM)
     tunnel.kill()
     tunnel.wait()
     assert names(holders.store) == ["lives"]

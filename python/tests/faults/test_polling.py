@@ -1,11 +1,14 @@
 """A worker that polls, on a link where staging outlasts both a poll and the gap between versions."""
 
+import contextlib
+from functools import partial
+
 import numpy as np
 import pytest
 
 import reshard
 
-from .rig import PATIENCE, Remote, publish, shell
+from .rig import PATIENCE, Remote, publish, shell, until
 
 WORKER = """
 import asyncio
@@ -35,6 +38,11 @@ def test_a_loop_of_cancelled_reads_gets_a_version(make_cluster):
     assert answer.isdigit() and 0 < int(answer) <= version, answer
 
 
+def has_fetched(reader, **arguments):
+    with contextlib.suppress(reshard.Timeout):
+        return reader.fetch(**arguments)
+
+
 @pytest.mark.parametrize("has_node", [False, True])
 def test_no_poll_waits_for_a_slow_catalog(make_cluster, has_node):
     cluster = make_cluster(["catalog", "store", "store"], slow_disks=True).up()
@@ -43,9 +51,18 @@ def test_no_poll_waits_for_a_slow_catalog(make_cluster, has_node):
     reader = store.reader("m", [reshard.Shard("w", np.zeros(1024, np.int32))])
     # A hold takes this long, which is less than a poll once overran by.
     cluster.hosts[0].slow_file.write_text("300")
-    for arguments in [{}, {"version": 1}, {"version": "prod"}, {"version": "prod", "changed_from": 0}]:
+    for arguments in [{}, {"version": "prod"}, {"version": "prod", "changed_from": 0}]:
         with reader.stage(**arguments) as staged:
             staged._native.set_aside()
-        with pytest.raises(reshard.Timeout):
+        with pytest.raises(reshard.Timeout, match="give a longer timeout"):
             reader.fetch(**arguments, timeout=0.01)
         assert reader.fetch(**arguments) == 1
+    for arguments in [{"version": 1}, {"after": 0}]:
+        with reader.stage(**arguments) as staged:
+            staged._native.set_aside()
+        until(partial(has_fetched, reader, **arguments, timeout=0.01), "a short poll's version")
+    with reader.stage(after=0) as staged:
+        staged._native.set_aside()
+    publish(store, "m", 2)
+    with pytest.raises(reshard.Timeout, match="a store of its own"):
+        reader.fetch(after=0, timeout=0.1)

@@ -63,17 +63,12 @@ def poll(store, model: str) -> None:
         for version in range(1, VERSIONS + 1):
             if dist.get_rank() == version:
                 target["w"].zero_()
-            if dist.get_rank() == 0:
-                store.configure(model, retain=2 * VERSIONS)
-                assert store.revert(model, version) == VERSIONS + version
-            while subscriber.version != VERSIONS + version:
+            while subscriber.version != version:
                 assert time.monotonic() < deadline
                 dist.barrier()
                 try:
                     # One rank never has the time to stage in one call, and each of the others soon has.
-                    subscriber.fetch(
-                        after=VERSIONS + version - 1, timeout=0 if dist.get_rank() == version else 1
-                    )
+                    subscriber.fetch(version, timeout=0 if dist.get_rank() == version else 1)
                 except reshard.Timeout:
                     continue
             assert torch.equal(target["w"], weights(version))

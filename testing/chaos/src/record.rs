@@ -120,8 +120,9 @@ pub enum Call {
     },
     Latest(Result<Option<u64>>),
     Versions(Result<Vec<u64>>),
-    /// The first of a reader's calls with `after` this number is about to begin. The others continue it.
-    Watching(u64),
+    /// The first of a reader's calls with this `after` or this number is about to begin. The others continue it, until one
+    /// has read a version.
+    Watching(Selector),
     /// A stage, hold, info or get.
     Resolve {
         selector: Selector,

@@ -193,17 +193,18 @@ impl Worker {
         delay: impl AsyncFnOnce(&Self, &VersionInfo),
     ) -> Option<u64> {
         let mut question = self.begin();
-        if let Selector::After(after) = selector {
-            self.watch.called(after, question);
+        let is_watch = matches!(selector, Selector::After(_) | Selector::Number(_));
+        if is_watch {
+            self.watch.called(&selector, question);
         }
         let staged = match self.tenure {
             Tenure::Lease => self.reader.stage_leased(selector.clone(), timeout).await,
             _ => self.reader.stage(selector.clone(), timeout).await,
         };
-        if let (Selector::After(_), Ok(staged)) = (&selector, &staged) {
+        if let (true, Ok(staged)) = (is_watch, &staged) {
             // An earlier call may have taken the hold.
             self.process.tap.hold.set(Some(staged.hold_id()));
-            question = self.watch.question_for(staged.version().number);
+            question = self.watch.question_for(&selector, staged.version().number);
         }
         let holding = self.held(question, &selector, staged.as_ref().map(|staged| staged.version()))?;
         let staged = staged.ok()?;
@@ -214,7 +215,7 @@ impl Worker {
         // `Staged::apply` does the same, but on a thread of its own if it has to pull.
         let applied =
             staged.check(&destinations, DEADLINE).await.and_then(|checked| checked.write(&mut destinations));
-        self.judge(holding, staged.version(), before, applied)
+        self.judge(holding, staged.version(), before, applied).inspect(|_| self.watch.ended(&selector))
     }
 
     /// Reads straight from the stores, with a `delay` after taking the hold.

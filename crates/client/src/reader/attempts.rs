@@ -1,8 +1,9 @@
 //! Staging a version over as many calls as it takes. See `journal/watches.md`.
 //!
 //! A call that times out leaves its attempt running, and the next call with the same selector waits for that attempt.
-//! [`Selector::After`] is a *watch*, whose calls count as one, so that call takes what the attempt has found. With any
-//! other selector an answer must be no older than its call, which therefore asks the catalog again.
+//! The calls of a *watch* count as one, so that call takes what the attempt has staged. [`Selector::After`] is a watch, and so
+//! is a number, which never means another version. With any other selector an answer must be no older than its call,
+//! which therefore asks the catalog again.
 
 use std::{
     future::ready,
@@ -36,6 +37,10 @@ use crate::{
 const MOSTLY_CHANGED: f64 = 0.5;
 /// How many selectors a reader remembers whose attempts have given way.
 const SELECTORS_SPARED: usize = 4;
+const UNCONFIRMED: &str = ", while checking that an earlier call's work is still the answer; if that keeps happening, give \
+                           a longer timeout, use stage(wait=False), or poll with after=";
+const OVERTAKEN: &str = ", having dropped an earlier call's work because this store has since been told of a newer \
+                         version; if that keeps happening, use stage(wait=False), or give this reader a store of its own";
 
 /// The number of the call that began an attempt, and what the attempt gave.
 type Finished = (u64, Outcome);
@@ -50,6 +55,11 @@ enum Outcome {
 }
 
 impl Outcome {
+    /// Whether a later call must ask the catalog before it gives this. A number that was refused may have been committed since.
+    fn needs_confirming(&self, selector: &Selector) -> bool {
+        !is_watch(selector) || matches!((self, selector), (Self::Failed(..), Selector::Number(_)))
+    }
+
     fn has_less_than(&self, tenure: Tenure) -> bool {
         matches!(self, Self::Staged { stage, .. } if stage.hold.keeper.tenure() < tenure)
     }
@@ -80,7 +90,7 @@ fn keepable((call, outcome): Finished) -> Finished {
 }
 
 fn is_watch(selector: &Selector) -> bool {
-    matches!(selector, Selector::After(_))
+    matches!(selector, Selector::After(_) | Selector::Number(_))
 }
 
 /// One reader's attempts to stage.
@@ -130,14 +140,15 @@ impl Attempts {
     }
 
     /// Gives the staged version, with the hold that has confirmed it if that was needed. It may be dropped at any time.
-    /// It sets `is_confirming` once it asks the catalog about an earlier call's work.
+    /// If it can't give an earlier call's work as it is, it sets `setback` to the reason, for a timeout's message.
     pub async fn stage(
         &self,
         selector: &Selector,
         (preferred, tenure): (Option<u64>, Tenure),
-        is_confirming: &AtomicBool,
+        setback: &Mutex<&'static str>,
     ) -> Result<(Arc<Stage>, Option<Held>)> {
-        let (call, told) = (self.calls.fetch_add(1, Relaxed) + 1, self.stager.told());
+        let call = self.calls.fetch_add(1, Relaxed) + 1;
+        let told = if matches!(selector, Selector::After(_)) { self.stager.told() } else { 0 };
         let begin = |spent| self.begin(call, selector, (preferred, tenure), spent);
         let mut errand = match self.errands.resume(&self.source.session().environment, selector) {
             Some(earlier) if preferred.is_none() => {
@@ -151,14 +162,18 @@ impl Attempts {
         };
         let answer = loop {
             let (begun_in, outcome) = errand.await;
+            let is_unconfirmed = begun_in != call && outcome.needs_confirming(selector);
+            if is_unconfirmed {
+                *setback.lock() = UNCONFIRMED;
+            }
             errand = match outcome {
                 Outcome::LeftWithNode(took) => begin(took),
-                outcome if begun_in != call && !is_watch(selector) => {
-                    is_confirming.store(true, Relaxed);
+                outcome if is_unconfirmed => {
                     self.errand(call, selector, self.stager.clone().confirm(selector.clone(), outcome))
                 }
                 // Work that began after the client was told of a version is below it only if that version is gone.
                 Outcome::Staged { stage, .. } if stage.hold.version.number < told && stage.told < told => {
+                    *setback.lock() = OVERTAKEN;
                     begin(Duration::ZERO)
                 }
                 outcome if outcome.has_less_than(tenure) => self.errand(call, selector, outcome.kept(tenure)),

@@ -28,13 +28,11 @@ mod supply;
 mod whole;
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{Selector, Tenure, VersionInfo, limits::check_name};
@@ -46,9 +44,6 @@ pub use self::{
     staged::{Staged, Writing},
 };
 use crate::{Listing, Store, local::NodeError, memory::ViewMemory};
-
-const UNCONFIRMED: &str = ", while checking that an earlier call's work is still the answer; if that keeps happening, give \
-                           a longer timeout, or poll with after=";
 
 /// One worker's view of a model. Dropping it takes the view out of its host's demand.
 pub struct Reader {
@@ -116,7 +111,8 @@ impl Reader {
     ///
     /// If it times out or is dropped, staging goes on for a while, and the next call with this selector continues it.
     /// With [`Selector::After`] that call gives the staged version even if a newer one has come since, unless this
-    /// client has been told of that. With any other selector it asks the catalog again, within its timeout.
+    /// client has been told of that. With a number it gives that version even if it has been removed since. With any other
+    /// selector it asks the catalog again, within its timeout.
     ///
     /// Unless the selector is a number, it leaves a version that can't be read for the one that the selector means by then.
     /// The version that it returns stays held through an hour of this host's silence.
@@ -140,9 +136,9 @@ impl Reader {
     ) -> Result<Staged> {
         let (session, model) = (self.attempts.source.session(), &self.attempts.source.wanted.model);
         session.environment.check_running()?;
-        let is_confirming = AtomicBool::new(false);
-        let stage = self.attempts.stage(&selector, (preferred, tenure.min(Tenure::Hour)), &is_confirming);
-        let what = || self.describe(&selector) + if is_confirming.load(Relaxed) { UNCONFIRMED } else { "" };
+        let setback = Mutex::new("");
+        let stage = self.attempts.stage(&selector, (preferred, tenure.min(Tenure::Hour)), &setback);
+        let what = || self.describe(&selector) + *setback.lock();
         let staged = Staged::new(&self.attempts, session.within(timeout, what, stage).await?, timeout);
         session.marks.lock().note_returned(model, staged.version().number);
         Ok(staged)

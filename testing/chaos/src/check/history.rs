@@ -66,8 +66,8 @@ pub struct History<'a> {
     pub publishes: BTreeMap<Stamp, Publish<'a>>,
     pub versions: BTreeMap<u64, Version<'a>>,
     pub reverts: Vec<Revert>,
-    /// When each client began to watch for a version after some number.
-    watches: BTreeMap<(&'a str, u64), Time>,
+    /// The times at which each client began a watch with some selector.
+    watches: BTreeMap<(&'a str, Selector), BTreeSet<Time>>,
 }
 
 impl<'a> History<'a> {
@@ -95,10 +95,9 @@ impl<'a> History<'a> {
 
     /// The earliest time at which a call's answer may have been true. The calls of a reader's watch count as one.
     pub fn asked(&self, entry: &Entry, call: &Call) -> Time {
-        let Call::Resolve { selector: Selector::After(after), result: Ok(_) } = call else {
-            return entry.from;
-        };
-        self.watches.get(&(entry.who.as_str(), *after)).map_or(entry.from, |began| entry.from.min(*began))
+        let Call::Resolve { selector, result: Ok(_) } = call else { return entry.from };
+        let watches = self.watches.get(&(entry.who.as_str(), selector.clone()));
+        watches.and_then(|began| began.range(..=entry.from).next_back()).map_or(entry.from, |began| *began)
     }
 
     fn add(&mut self, entry: &'a Entry, call: &'a Call) {
@@ -124,7 +123,9 @@ impl<'a> History<'a> {
             Call::Published { stamp, result: Err(error) } if error.kind != ErrorKind::Timeout => {
                 self.publishes.entry(*stamp).or_default().refusals.insert(&entry.who, error);
             }
-            Call::Watching(after) => _ = self.watches.entry((&entry.who, *after)).or_insert(entry.from),
+            Call::Watching(selector) => {
+                self.watches.entry((&entry.who, selector.clone())).or_default().insert(entry.from);
+            }
             Call::Reverted { result: Ok(version), .. } => self.saw_revert(entry, *version, None),
             Call::Latest(Ok(Some(version))) => self.saw(entry, *version, None),
             Call::Versions(Ok(versions)) => {

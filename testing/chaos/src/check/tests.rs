@@ -172,7 +172,7 @@ fn only_a_watch_may_be_overtaken_and_only_since_it_began_and_unknown_to_its_clie
     let broken = |began, selector, told: Option<u64>| {
         let mut record = Record::good().call(250, Call::Versions(Ok(vec![2])));
         let others = record.0.len();
-        record = record.call(began, Call::Watching(0));
+        record = record.call(began, Call::Watching(Selector::After(0)));
         record = told.into_iter().fold(record, |record, latest| record.latest(280, latest));
         record = record.found(300, selector, 1, stamp(1, 0));
         record.0[others..].iter_mut().for_each(|entry| entry.who = "watcher".into());
@@ -183,8 +183,23 @@ fn only_a_watch_may_be_overtaken_and_only_since_it_began_and_unknown_to_its_clie
     assert_eq!(broken(230, Selector::After(0), None), [Rule::Order]);
     assert_eq!(broken(270, Selector::After(0), None), [Rule::Order, Rule::Kept]);
     assert_eq!(broken(150, Selector::Latest, None), [Rule::Order, Rule::Kept]);
-    let anothers = Record::good().call(150, Call::Watching(0));
+    let anothers = Record::good().call(150, Call::Watching(Selector::After(0)));
     assert_eq!(anothers.found(300, Selector::After(0), 1, stamp(1, 0)).broken(), [Rule::Order]);
+}
+
+#[test]
+fn an_earlier_watch_does_not_excuse_a_later_one() {
+    let broken = |starts: &[Time]| {
+        let mut record = Record::good();
+        let others = record.0.len();
+        record =
+            starts.iter().fold(record, |record, at| record.call(*at, Call::Watching(Selector::After(0))));
+        record = record.found(300, Selector::After(0), 1, stamp(1, 0));
+        record.0[others..].iter_mut().for_each(|entry| entry.who = "watcher".into());
+        record.broken()
+    };
+    assert_eq!(broken(&[150, 400]), []);
+    assert_eq!(broken(&[150, 230]), [Rule::Order]);
 }
 
 #[test]

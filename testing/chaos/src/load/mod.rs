@@ -94,8 +94,8 @@ struct Client {
     recorder: Recorder,
     random: fastrand::Rng,
     progress: fs::File,
-    /// The number after which its reader last asked for a version.
-    watched: std::cell::Cell<Option<u64>>,
+    /// The selectors of its reader's watches that haven't read a version yet.
+    watched: std::cell::RefCell<std::collections::BTreeSet<Selector>>,
 }
 
 impl Client {
@@ -104,6 +104,12 @@ impl Client {
     }
 
     fn record(&self, model: Model, from: Time, call: Call) -> Result<()> {
+        if let Call::Read { version, result: Ok(_), .. } = call {
+            self.watched.borrow_mut().retain(|selector| match *selector {
+                Selector::After(after) => version <= after,
+                _ => *selector != Selector::Number(version),
+            });
+        }
         self.recorder.write(from, Event::Call(model, call))
     }
 
@@ -166,12 +172,11 @@ impl Client {
 
     /// Records the start of a watch, unless a reader's call with this selector continues the last one.
     fn note_watch(&self, model: Model, selector: &Selector) -> Result<()> {
-        match *selector {
-            Selector::After(after) if self.watched.replace(Some(after)) != Some(after) => {
-                self.record(model, self.now(), Call::Watching(after))
-            }
-            _ => Ok(()),
+        let is_watch = matches!(selector, Selector::After(_) | Selector::Number(_));
+        if is_watch && self.watched.borrow_mut().insert(selector.clone()) {
+            self.record(model, self.now(), Call::Watching(selector.clone()))?;
         }
+        Ok(())
     }
 
     /// Reads into poisoned buffers, and records what they hold afterwards. Gives how the read ended.

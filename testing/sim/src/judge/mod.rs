@@ -203,17 +203,22 @@ impl Question {
     }
 }
 
-/// A reader's calls with the same [`Selector::After`]. Those that time out and the one that ends them count as one.
+/// A reader's calls with the same [`Selector::After`] or number. Those that time out and the one that ends them count as one.
 #[derive(Default)]
 pub struct Watch {
-    first: Option<(u64, Question)>,
+    firsts: BTreeMap<Selector, Question>,
     /// The highest latest that its client has been told, and when it asked for that.
     told: Option<(u64, Question)>,
 }
 
 impl Watch {
-    pub fn called(&mut self, after: u64, question: Question) {
-        self.first = self.first.filter(|(earlier, _)| *earlier == after).or(Some((after, question)));
+    pub fn called(&mut self, selector: &Selector, question: Question) {
+        self.firsts.entry(selector.clone()).or_insert(question);
+    }
+
+    /// Notes that a call has read its version, so that the next one begins afresh.
+    pub fn ended(&mut self, selector: &Selector) {
+        self.firsts.remove(selector);
     }
 
     pub fn told(&mut self, latest: u64, question: Question) {
@@ -222,8 +227,11 @@ impl Watch {
 
     /// The question that this number must be a right answer to. One below the client's latest is right only if it has
     /// been the newest since, because those above it were removed.
-    pub fn question_for(&self, number: u64) -> Question {
-        let (_, first) = self.first.expect("it has been called");
+    pub fn question_for(&self, selector: &Selector, number: u64) -> Question {
+        let first = self.firsts[selector];
+        if *selector == Selector::Number(number) {
+            return first;
+        }
         if number < order::newest_seen(first.model) {
             note("watch overtaken", number);
         }

@@ -1,4 +1,4 @@
-//! A poll keeps its timeout. A loop of them with `after` makes progress, and any other call's answer is as fresh as ever.
+//! A poll keeps its timeout. A loop of them with `after` or a number makes progress, and any other call's answer is as fresh as ever.
 
 use std::time::{Duration, Instant};
 
@@ -99,7 +99,7 @@ async fn a_call_never_returns_what_was_right_only_for_an_earlier_one() {
             assert_eq!(fetch_within(&mut worker, selector, WAIT).await, Ok(newer));
             worker.assert_holds(&job, newer);
         }
-        // Neither a refusal nor a version outlasts its cause.
+        // A refusal doesn't outlast its cause, and a removed version is refused once a call has returned it.
         let next = Selector::Number(job.newest() + 1);
         assert_eq!(
             fetch_within(&mut worker, next.clone(), WAIT).await.unwrap_err().kind,
@@ -109,6 +109,7 @@ async fn a_call_never_returns_what_was_right_only_for_an_earlier_one() {
         let version = job.step().await;
         leave_finished(&worker, &next).await;
         job.store.remove(MODEL, Some(version), WAIT).await.unwrap();
+        assert_eq!(fetch_within(&mut worker, next.clone(), WAIT).await, Ok(version));
         assert_eq!(fetch_within(&mut worker, next, WAIT).await.unwrap_err().kind, ErrorKind::NotFound);
     }
 }
@@ -149,6 +150,23 @@ async fn a_watch_succeeds_although_a_version_comes_between_any_two_calls() {
             let version = poll(fetch).await.unwrap();
             assert!(version > after);
             worker.assert_holds(&job, version);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_poll_by_number_succeeds_although_its_client_is_told_of_newer_versions() {
+    let mut job = Job::launch(8, &[]).await;
+    for mut worker in Worker::pair(&job, columns).await {
+        for is_dense in [false, true] {
+            let number = if is_dense { job.dense_step().await } else { job.step().await };
+            let fetch = async || {
+                job.step().await;
+                worker.store.latest(MODEL, WAIT).await?;
+                fetch_briefly(&mut worker, Selector::Number(number)).await
+            };
+            assert_eq!(poll(fetch).await, Ok(number));
+            worker.assert_holds(&job, number);
         }
     }
 }
