@@ -30,6 +30,7 @@ class Load:
         self.acknowledged = 0
         self.reads = 0
         self.reader_url = None  # That of the cluster which acknowledged the last version.
+        self.may_fall = False  # Whether the next restore has nothing that tells of the last numbers.
         self.errors = []
         self.wrong = []
         self.stopping = threading.Event()
@@ -57,7 +58,7 @@ class Load:
                     reader_url, is_first = self.site.url("reader"), True
                 writer = writer or store.writer(MODEL, [reshard.Shard("w", weights)], timeout=WAIT_SECONDS)
                 version = writer.publish(timeout=WAIT_SECONDS).wait(WAIT_SECONDS)
-                if version <= self.acknowledged and not is_first:
+                if version <= self.acknowledged and not (is_first and self.may_fall):
                     self.wrong.append(f"version {version} was acknowledged after {self.acknowledged}")
                 self._note(version, step)
                 self.acknowledged, self.reader_url, is_first = version, reader_url, False

@@ -500,6 +500,7 @@ def a_backup_from_before_two_restores_is_restored_onto_new_disks_then_the_leader
     site.shell(guide("Taking a backup")[0])
     # On new disks nothing tells of the first two.
     for era, has_new_disks in (1, False), (2, False), (1, True):
+        load.may_fall = has_new_disks
         if has_new_disks:
             for host in HOSTS[:10]:
                 site.lose_disk(host)

@@ -20,7 +20,8 @@ use std::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 pub(crate) use check::Roles;
 use check::{Checked, Place, check};
-pub use format::{Formatted, Order, Source, format, relabel, retire};
+pub use format::{Formatted, Order, Source, format, retire};
+pub(crate) use format::{adopt, relabel, relabel_late_extents};
 use label::{Label, Part};
 use parking_lot::Mutex;
 use record::{FORMAT, Found, Record, is_garbled};
@@ -61,7 +62,7 @@ impl Folder {
 
     /// Opens the folder for a node with these roles. The inner error says what the node must wait for.
     pub fn open_as(dir: &Path, cluster: u64, roles: Roles) -> Result<Result<Self>> {
-        format::adopt(dir, cluster)?;
+        adopt(dir, cluster)?;
         if !roles.voter && !roles.store {
             return Self::open(dir)?.join(cluster).map(Ok);
         }

@@ -31,7 +31,7 @@ use std::{
 
 use catalog::{CatalogServer, CurrentVoter};
 use folder::{Folder, Roles};
-pub use folder::{Formatted, Order, Source, format, relabel, retire};
+pub use folder::{Formatted, Order, Source, format, retire};
 use futures::{FutureExt, future::OptionFuture};
 use heartbeat::Pulse;
 pub use http::HttpConfig;

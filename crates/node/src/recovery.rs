@@ -9,11 +9,14 @@ use crate::{
     Roles,
     catalog::Replicated,
     folder::{self, Folder},
-    relabel, seen,
+    seen,
 };
 
 /// Makes the stopped voter in `dir` the only one. `lost` has the id or the address of each other voter.
 pub fn force_majority(dir: &Path, lost: &[String]) -> Result<()> {
+    // Saving the record ends an earlier release's folder's one chance to label itself.
+    let cluster = Folder::open(dir)?.recorded_cluster();
+    cluster.map_or(Ok(()), |cluster| folder::adopt(dir, cluster))?;
     let folder = Folder::open(dir)?;
     // `reshard format --restored` would afterwards take the forced log for one more copy.
     if let Some(cluster) = folder.labelled_cluster().filter(|_| folder.has_log()) {
@@ -59,7 +62,7 @@ impl Restoration {
         }
         drop(folder);
         // The label comes first, so that a log which needs no original can never lead in the old cluster.
-        relabel(dir, self.into)?;
+        folder::relabel(dir, self.from, self.into)?;
         force(&Folder::open(dir)?, Force::Restore)?;
         seen::forget_all(dir).context(|| format!("cannot write in {dir:?}"))
     }
@@ -68,7 +71,8 @@ impl Restoration {
     pub fn join(self, dir: &Path) -> Result<bool> {
         let folder = self.open(dir)?;
         if folder.labelled_cluster() == Some(self.into) {
-            return Ok(false);
+            drop(folder);
+            return folder::relabel_late_extents(dir, self.from);
         }
         if folder.id == self.founder {
             return Err(Error::conflict(format!(
@@ -81,7 +85,7 @@ impl Restoration {
         }
         seen::forget_all(dir).context(|| format!("cannot write in {dir:?}"))?;
         drop(folder);
-        relabel(dir, self.into).map(|_| true)
+        folder::relabel(dir, self.from, self.into).map(|_| true)
     }
 
     /// The new cluster would free the extents of any third one.

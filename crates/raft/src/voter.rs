@@ -9,6 +9,7 @@ use std::{
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::RwLock;
 use reshard_base::{Context, Era, Error, NodeId, Result, Sighting, Stamp, random_u64, wire::decode};
+use reshard_net::shown;
 use reshard_net::{Connection, Endpoint};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -68,9 +69,10 @@ pub struct VoterInfo {
 /// Makes `dir` the folder of the voter that founds the cluster, from the addresses in its URL. It may have a log on which no
 /// voter has run, as an interrupted call leaves one.
 pub fn found(dir: &Path) -> Result<()> {
+    let name = shown(dir);
     let is_unused = || matches!(inspect(dir), Ok(LogState::Sound(log)) if log.author.is_none());
-    if dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? && !is_unused() {
-        return Err(Error::conflict(format!("{dir:?} already belongs to a voter")));
+    if dir.join(DATABASE).try_exists().context(|| format!("cannot read {name:?}"))? && !is_unused() {
+        return Err(Error::conflict(format!("{name:?} already belongs to a voter")));
     }
     Files::open(dir)?.0.commit([founder_mark()])
 }
@@ -78,8 +80,9 @@ pub fn found(dir: &Path) -> Result<()> {
 /// Makes the stopped voter `id` the only one. Commands that only the lost voters had are gone, and those voters can come
 /// back only without their logs. `seen` is the last era that its node knows.
 pub fn force_majority<M: Machine>(dir: &Path, id: NodeId, seen: Era, how: Force) -> Result<()> {
-    if !dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? {
-        return Err(Error::not_found(format!("{dir:?} has no Raft log")));
+    let name = shown(dir);
+    if !dir.join(DATABASE).try_exists().context(|| format!("cannot read {name:?}"))? {
+        return Err(Error::not_found(format!("{name:?} has no Raft log")));
     }
     let (mut files, records) = Files::open(dir)?;
     let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -87,9 +90,9 @@ pub fn force_majority<M: Machine>(dir: &Path, id: NodeId, seen: Era, how: Force)
         contents.force(&RwLock::new(M::default()), id.0, contents.next_era(seen, now_us), how)
     };
     let changes = stopped_contents(dir, &files, records, id.0).and_then(force);
-    files.commit(changes.context(|| format!("cannot force a majority in {dir:?}"))?)?;
+    files.commit(changes.context(|| format!("cannot force a majority in {name:?}"))?)?;
     if files.is_copy {
-        origin::renew(dir).context(|| format!("cannot write in {dir:?}"))?;
+        origin::renew(dir).context(|| format!("cannot write in {name:?}"))?;
     }
     Ok(())
 }

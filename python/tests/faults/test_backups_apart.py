@@ -62,5 +62,10 @@ def test_a_forced_copy_within_reach_does_not_stop_two_of_three_voters(make_clust
     real[0].stop()
     until(lambda: answers(cluster.url, 5), "the two real voters to go on")
     heal()
-    until(lambda: "still had one" in spare[0].log.read_text(), "the copy to give way")
+
+    def has_given_way():
+        assert answers(cluster.url, 10), "the real catalog has stopped"
+        return "still had one" in spare[0].log.read_text()
+
+    until(has_given_way, "the copy to give way")
     assert publish(cluster.connect(), "m", 8) == 2

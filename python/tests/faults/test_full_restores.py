@@ -184,6 +184,34 @@ def test_a_restore_takes_no_wrong_folder_and_never_repeats_itself(make_cluster):
     assert cluster.up().connect().get("m", "w", number, timeout=PATIENCE)[0] == 8
 
 
+def test_a_store_whose_extents_come_after_the_restore_waits_and_joins_with_them(make_cluster):
+    cluster = make_cluster(["voter", "store"]).up()
+    voter, store = cluster.hosts
+    assert publish(cluster.connect(), "m", 7) == 1
+    back_up(cluster)
+    for host in cluster.hosts:
+        shell(f"cd {host.folder}; mv extents ../late-{host.folder.name}; mkdir extents")
+    urls = cluster.folder / "new-urls"
+    cluster.offline("restore", "--dir", voter.folder, "--urls", urls, "--voters", voter.address)
+    ticket = (urls / "restore.id").read_text()
+    shell(f"mv {urls}/* {cluster.folder}")
+    cluster.url = (cluster.folder / "admin.url").read_text().strip()
+
+    def join(host):
+        return cluster.offline("restore", "--dir", host.folder, "--join", ticket, "--json")
+
+    assert join(store).returncode == 0
+    for host in cluster.hosts:
+        host.start(formats=False)
+        host.await_waiting("has no label")
+        host.stop()
+        (host.folder / "extents/5-1.extent").touch()
+        assert "another cluster" in join(host).stderr
+        shell(f"cd {host.folder}; rm -r extents; mv ../late-{host.folder.name} extents")
+        assert [json.loads(join(host).stdout)["changed"] for _ in range(2)] == [True, False]
+    assert cluster.up().connect().get("m", "w", 1, timeout=PATIENCE)[0] == 7
+
+
 def test_numbers_go_on_from_the_floor_that_is_shown_after_a_force(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"]).up()
     voter, backup = cluster.hosts[0], cluster.folder / "backup"

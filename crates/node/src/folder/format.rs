@@ -235,6 +235,23 @@ impl Stopped {
         self.folder.write(Label { is_retired: false, ..folder })
     }
 
+    /// The extents, unless they have neither a label nor files, and so may be the mount point of a disk that comes later.
+    fn present_extents(&self) -> Result<Option<&Place>> {
+        let Some(place) = self.inner.iter().find(|place| place.part == Part::Extents) else {
+            return Ok(None);
+        };
+        Ok((place.label().is_some() || place.has_files()?).then_some(place))
+    }
+
+    /// Gives the files of extents that are present to the cluster `into`, and says whether there are such extents.
+    fn rename_extents(&self, from: u64, into: u64) -> Result<bool> {
+        let Some(Place { dir, .. }) = self.present_extents()? else { return Ok(false) };
+        // The new cluster would free the files of any third one.
+        extents::check_cluster(dir, into).or_else(|_| extents::check_cluster(dir, from))?;
+        extents::rename_for(dir, into).context(|| format!("cannot rename the files in {:?}", dir.name()))?;
+        Ok(true)
+    }
+
     /// Makes the log count as a copy until it has caught up, whatever becomes of its own mark.
     fn disown_log(&self) -> Result<bool> {
         let Some(log) = self.log()? else { return Ok(false) };
@@ -335,21 +352,30 @@ pub fn retire(dir: &Path) -> Result<NodeId> {
 }
 
 /// Gives a stopped node's folder, or a copy of it, to another cluster. The node keeps its id and its files. Its log counts
-/// as a copy.
-pub fn relabel(dir: &Path, cluster: u64) -> Result<NodeId> {
+/// as a copy. Extents that aren't there get no label, so a store waits for them.
+pub(crate) fn relabel(dir: &Path, from: u64, into: u64) -> Result<NodeId> {
     let mut stopped = Stopped::open(dir)?;
+    let has_extents = stopped.rename_extents(from, into)?;
     let has_restored_log = stopped.disown_log()?;
     let id = stopped.choose_id(&stopped.log_use()?, None)?;
-    for place in stopped.inner.iter().filter(|place| place.part == Part::Extents) {
-        let renamed = extents::rename_for(&place.dir, cluster);
-        renamed.context(|| format!("cannot rename the files in {:?}", place.dir.name()))?;
+    Record { cluster: Some(into), ..Record::new(id) }.save(&stopped.folder.dir.path())?;
+    let label = Label { has_restored_log, ..Label::new(into, id) };
+    stopped.label_all(label, |place| place.part == Part::Extents && !has_extents).map(|()| id)
+}
+
+/// Does the same for extents that have come after [`relabel`], and says whether there were any.
+pub(crate) fn relabel_late_extents(dir: &Path, from: u64) -> Result<bool> {
+    let mut stopped = Stopped::open(dir)?;
+    let Some(label) = stopped.folder.label().cloned() else { return Ok(false) };
+    if stopped.present_extents()?.is_none_or(|place| place.belongs_to(&label)) {
+        return Ok(false);
     }
-    Record { cluster: Some(cluster), ..Record::new(id) }.save(&stopped.folder.dir.path())?;
-    stopped.label_all(Label { has_restored_log, ..Label::new(cluster, id) }, |_| false).map(|()| id)
+    stopped.rename_extents(from, label.cluster)?;
+    stopped.label_all(label, |place| place.part != Part::Extents).map(|()| true)
 }
 
 /// Labels those parts of `dir` that hold the files of a release without labels. It writes nothing in any other folder.
-pub(super) fn adopt(dir: &Path, cluster: u64) -> Result<()> {
+pub(crate) fn adopt(dir: &Path, cluster: u64) -> Result<()> {
     let Some(folder) = Place::open(dir, Part::Folder)? else { return Ok(()) };
     let is_unlabelled = |part: &&Part| folder.label().is_none_or(|label| !label.parts.contains_key(part));
     let may_be_old = folder.found.is_some() || fs::exists(dir.join(record::FILE)).unwrap_or(true);

@@ -135,13 +135,22 @@ fn an_earlier_releases_parts_label_themselves_whenever_they_come_unless_they_are
 }
 
 #[test]
+fn an_earlier_releases_folder_labels_itself_even_if_a_force_comes_first() {
+    let home = Home::new();
+    home.run(r#"rm a/*.label a/*/*.label; echo '{"format":3,"id":9,"cluster":7,"revoked":[]}' >a/node.json"#);
+    let refusal = crate::force_majority(&home.path("a"), &[]).unwrap_err();
+    assert!(refusal.message.contains("a/catalog"), "{refusal}");
+    assert_eq!(home.wait("a"), "");
+}
+
+#[test]
 fn another_cluster_gets_a_folder_only_by_relabelling() {
     let (home, order) =
         (Home::new(), Order { source: Source::Restored, lose_data: true, ..Order::default() });
     let dir = home.path("a");
     assert!(format(&dir, 800, &order).is_err() && Folder::open_as(&dir, 800, BOTH).is_err());
     let id = Folder::open(&dir).unwrap().id;
-    assert_eq!([(); 2].map(|()| relabel(&dir, 800).unwrap()), [id; 2]);
+    assert_eq!([(); 2].map(|()| relabel(&dir, CLUSTER, 800).unwrap()), [id; 2]);
     assert!(Folder::open_as(&dir, 800, BOTH).unwrap().is_ok() && dir.join("extents/800-1.extent").exists());
 }
 
