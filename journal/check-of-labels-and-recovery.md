@@ -53,7 +53,7 @@ lead on its word. The same goes for an old original that lies below a disk. The 
 |---|---|
 | The recipes' load let the first number after any restore be lower than the last | Looser than the rule. It now allows that only on new disks. |
 | A forced copy within reach of two voters: the catalog was no longer watched while they met | Looser. It is watched again, with the earlier limit. |
-| A client follows a moved voter: the limit went from 5 s to the rig's patience | Accepted. It was an expected failure, and the rule names no time. |
+| A client follows a moved voter: the limit went from 5 s to the rig's patience | The limit is accepted: it was an expected failure, and the rule names no time. The test [failed 2 of 9 runs](bugs/moving-every-voter-strands-the-cluster.md#a-stager-that-knows-no-store), and its start is changed. |
 | Raft's simulated history, and the chaos checker of commits | As strict: what a force had to keep must now be kept or parked. The chaos checker has lost an exception. |
 | Forced entries, copied and lost folders, foreign extents, revocations, stored formats | As strict, apart from what the rules change |
 | Late and absent disks, full restores | Compared by name, and read in part. The deleted cases tested the deleted guesses. |

@@ -24,3 +24,9 @@ dead address among the candidates slows the search after an ordinary failover. T
 The leader names four stores that don't vote to any caller whose list is over 30 s old. When every voter that a process knows is silent, it asks those stores for the voters, every 2 s and in the background.
 They never become candidates for the leader, so a dead one slows no failover. Taking the stores from manifests was the first idea, but an idle stager has read none, and long answers come by hash through a courier.
 `test_a_stager_and_a_client_without_a_node_follow_a_voter_that_has_moved` checks it. If every store moves too, nobody is left to ask.
+
+## A stager that knows no store
+
+That test failed 2 of 9 runs. In the log that was read, the voter had led for 0.4 s before it moved, and heartbeats are 0.5 s apart. A stager whose only heartbeat
+comes before any store has registered knows no store to ask, and no rule can help it. The test now starts the stager after the stores, with the same assertions,
+and passed 12 of 12 runs. The manual states the limit.

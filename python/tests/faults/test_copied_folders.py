@@ -139,7 +139,9 @@ def test_running_stores_and_their_clients_follow_when_every_voter_moves(make_clu
 
 
 def test_a_stager_and_a_client_without_a_node_follow_a_voter_that_has_moved(make_cluster):
-    cluster = make_cluster(["catalog", "store", "store", "bare", "stager"]).up()
+    cluster = make_cluster(["catalog", "store", "store", "bare", "stager"])
+    # The stager can ask only the stores that were there when it last heard from the leader.
+    cluster.up(cluster.of("catalog", "store")).up(cluster.of("stager"))
     old, new, client = cluster.hosts[0], cluster.hosts[3], cluster.connect()
     assert publish(client, "m", 7) == 1
     move(old, new)
