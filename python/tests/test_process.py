@@ -172,6 +172,26 @@ def test_after_a_fork_inherited_handles_fail_and_the_parents_work(cluster, model
     assert finish(start(script, model)) == (0, "True\n" * 7 + "8.0\n0 1 2\n", "")
 
 
+def test_a_process_exits_cleanly_while_daemon_threads_are_in_calls(cluster, model):
+    script = """
+        store.writer(model, shards).publish().wait()
+        busy = threading.Barrier(21)
+        def keep_reading():
+            busy.wait()
+            while True:
+                store.get(model, "w")
+        def wait_for_ever():
+            busy.wait()
+            store.hold(model, after=10**6)
+        for target in [keep_reading] * 4 + [wait_for_ever] * 16:
+            threading.Thread(target=target, daemon=True).start()
+        busy.wait()
+        store.get(model, "w")
+    """
+    # Python ends such a thread only if it asks for the GIL late in the exit.
+    assert [finish(start(script, model))[0] for _ in range(8)] == [0] * 8
+
+
 def test_children_forked_from_a_busy_parent_can_connect(cluster, model):
     script = """
         import signal

@@ -1,6 +1,7 @@
 """A folder that a node can't list is not an empty one."""
 
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -8,7 +9,6 @@ import pytest
 import reshard
 
 from .rig import HERE, PATIENCE, Remote, publish, shell, until
-from .test_holds import check_first_hold_outlasts
 
 
 def restart_unable_to_list(host, folder):
@@ -31,7 +31,15 @@ def test_a_node_that_cannot_list_its_readers_claims_ends_none_of_their_holds(mak
     holders[0].process.send_signal(signal.SIGSTOP)
     restart_unable_to_list(host, f"{host.socket}.holds")
     until(lambda: host.log.read_text().count("has started") == 2, "the node")
-    check_first_hold_outlasts(cluster, holders[1])
+
+    def held():
+        return {it["version"] for it in until(cluster.status, "a status")["holds"]}
+
+    # The second holder has its lifeline by then, and its hold ends later than the first would.
+    time.sleep(7)
+    holders[1].process.kill()
+    until(lambda: 2 not in held(), "the dead holder's hold to end")
+    assert 1 in held()
 
 
 def test_a_version_is_not_called_lost_while_its_holders_cannot_list_their_files(make_cluster):
