@@ -58,3 +58,5 @@ Both now say in their `Timeout` what to write instead. Before, the second said n
 - `abandon` gives no step either. In place of a launch's first publish, it leaves the first steps unequal unless the ranks retry that step.
 - A holder without a node that dies within 30 s before an election leaves its hold, which fails `status --check` until `reshard release`.
 - A `Timeout` can quote a connection's last failure long after it has passed, such as "knows no leader".
+- `reshard chaos` reports leaked shared memory if its binary lies on a tmpfs, since the kernel then counts the program's own pages as shared. One run failed that way, with 26 MB. An idle node
+  showed 24 MB from a tmpfs and none from a disk, and the same seed passed from a disk.
