@@ -4,10 +4,10 @@
 #![forbid(unsafe_code)]
 
 mod code;
+mod creator;
 mod error;
 mod hash;
 mod id;
-mod owner;
 mod scope;
 mod secrets;
 mod stamp;
@@ -15,10 +15,10 @@ pub mod timing;
 pub mod wire;
 
 pub use code::ErrorCode;
+pub use creator::Creator;
 pub use error::{Context, Error, ErrorKind, Result};
 pub use hash::{Checksum, Hash, checksum};
 pub use id::{NodeId, random_u64};
-pub use owner::Owner;
 pub use scope::{MAX_SCOPE_BYTES, Scope, fits_pattern};
 pub use secrets::hide_credentials;
 pub use stamp::{BareSighting, Era, Line, Reign, Sighting, Stamp};

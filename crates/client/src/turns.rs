@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use reshard_base::Owner;
+use reshard_base::Creator;
 use reshard_session::Environment;
 
 use crate::memory::ViewMemory;
@@ -28,7 +28,7 @@ pub(crate) struct Turns {
 #[derive(Default)]
 struct Ledger {
     /// A forked child inherits its parent's, which never end there.
-    taken: Vec<(Owner, Spans)>,
+    taken: Vec<(Creator, Spans)>,
     watches: Vec<Weak<Watch>>,
 }
 
@@ -52,11 +52,11 @@ impl Turns {
     /// Blocks until no other turn reaches into these arrays. The caller won't write them.
     pub fn to_read(&self, memory: &dyn ViewMemory) -> Turn<'_> {
         let (spans, mut ledger) = (memory.spans(), self.ledger.lock());
-        ledger.taken.retain(|(owner, _)| owner.is_current());
+        ledger.taken.retain(|(creator, _)| creator.is_current());
         while ledger.taken.iter().any(|(_, other)| meet(other, &spans)) {
             self.turn_ended.wait(&mut ledger);
         }
-        ledger.taken.push((Owner::current(), spans.clone()));
+        ledger.taken.push((Creator::current(), spans.clone()));
         Turn { turns: self, spans }
     }
 

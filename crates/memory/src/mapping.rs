@@ -9,7 +9,7 @@ use std::{
     sync::atomic::{AtomicU8, Ordering::Relaxed},
 };
 
-use reshard_base::{Context, Error, Owner, Result};
+use reshard_base::{Context, Creator, Error, Result};
 use rustix::{
     fs::{self, MemfdFlags, SealFlags},
     mm::{self, MapFlags, ProtFlags},
@@ -31,7 +31,7 @@ struct Region {
     len: usize,
     /// The addresses to unmap. Those that alignment skipped are never accessible, and cost no memory.
     reserved: Range<usize>,
-    owner: Owner,
+    creator: Creator,
 }
 
 // SAFETY: a region is plain memory that belongs to no thread.
@@ -41,7 +41,8 @@ unsafe impl Sync for Region {}
 
 impl Region {
     fn map(len: usize, protection: ProtFlags, file: Option<BorrowedFd<'_>>) -> io::Result<Self> {
-        let mut region = Self { start: NonNull::dangling(), len, reserved: 0..0, owner: Owner::current() };
+        let mut region =
+            Self { start: NonNull::dangling(), len, reserved: 0..0, creator: Creator::current() };
         if len == 0 {
             return Ok(region);
         }
@@ -84,7 +85,7 @@ impl Region {
 impl Drop for Region {
     fn drop(&mut self) {
         // A forked child doesn't have the mapping, and may have put something else in its place.
-        if !self.reserved.is_empty() && self.owner.is_current() {
+        if !self.reserved.is_empty() && self.creator.is_current() {
             let base = ptr::with_exposed_provenance_mut(self.reserved.start);
             // SAFETY: the reservation is ours, and no borrow of it outlives the region.
             let _ = unsafe { mm::munmap(base, self.reserved.len()) };
@@ -212,7 +213,7 @@ impl fmt::Debug for Memory {
     }
 }
 
-/// A read-only view of another process's [`Memory::shared`]. The owner's writes show through.
+/// A read-only view of another process's [`Memory::shared`]. The creator's writes show through.
 pub struct Mapping(Region);
 
 impl Mapping {

@@ -16,7 +16,7 @@ use std::{
 };
 
 use libc::c_int;
-use reshard_base::{Error, Owner, Result};
+use reshard_base::{Creator, Error, Result};
 use rustix::{
     io::Errno,
     net::{
@@ -88,7 +88,7 @@ pub(crate) struct Socket {
     registration: Option<AsyncFd<RawFd>>,
     fd: SocketFd,
     kind: Kind,
-    owner: Owner,
+    creator: Creator,
     low_water: usize,
     /// Whether others have descriptors that are meant to keep it open.
     is_shared: bool,
@@ -150,7 +150,7 @@ pub(crate) fn unix_address(path: &Path) -> Result<SocketAddrUnix> {
 
 impl Socket {
     fn new(fd: SocketFd, kind: Kind) -> Self {
-        Self { registration: None, fd, kind, owner: Owner::current(), low_water: 1, is_shared: false }
+        Self { registration: None, fd, kind, creator: Creator::current(), low_water: 1, is_shared: false }
     }
 
     pub fn tcp(fd: SocketFd, peer: SocketAddr, meter: &Arc<Meter>) -> io::Result<Self> {
@@ -253,7 +253,7 @@ impl Link for Socket {
     }
 
     fn is_quiet(&self) -> bool {
-        self.owner.is_current() && net::recv(&self.fd, &mut [0; 1], RecvFlags::PEEK) == Err(Errno::AGAIN)
+        self.creator.is_current() && net::recv(&self.fd, &mut [0; 1], RecvFlags::PEEK) == Err(Errno::AGAIN)
     }
 
     fn queued_bytes(&self) -> io::Result<(u64, u64)> {
@@ -352,7 +352,7 @@ impl Link for Socket {
     }
 
     fn discard_unsent_on_close(&self) {
-        if self.owner.is_current() {
+        if self.creator.is_current() {
             // Failing costs only the bandwidth of an ordinary close.
             let _ = sockopt::set_socket_linger(&self.fd, Some(Duration::ZERO));
         }
@@ -386,7 +386,7 @@ impl Link for Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        if !self.owner.is_current() {
+        if !self.creator.is_current() {
             // The epoll instance is shared with the parent, which is still waiting on this socket.
             std::mem::forget(self.registration.take());
         } else if !self.is_shared {

@@ -13,7 +13,7 @@ use rustix::{
     pipe::{self, IoSliceRaw, PipeFlags, SpliceFlags},
 };
 
-use reshard_base::Owner;
+use reshard_base::Creator;
 
 /// Each thread that sends has one pipe. It counts towards `fs.pipe-user-pages-soft`, usually 64 MiB.
 const PIPE_BYTES: usize = 256 << 10;
@@ -22,7 +22,7 @@ const PIPE_BYTES: usize = 256 << 10;
 struct Pipe {
     read: OwnedFd,
     write: OwnedFd,
-    owner: Owner,
+    creator: Creator,
 }
 
 thread_local! {
@@ -33,7 +33,7 @@ impl Pipe {
     fn new() -> Option<Self> {
         let (read, write) = pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
         pipe::fcntl_setpipe_size(&write, PIPE_BYTES).ok()?;
-        Some(Self { read, write, owner: Owner::current() })
+        Some(Self { read, write, creator: Creator::current() })
     }
 }
 
@@ -54,7 +54,7 @@ pub(crate) fn try_splice(socket: BorrowedFd<'_>, bytes: &[u8]) -> Option<io::Res
     if !ignores_sigpipe() {
         return None;
     }
-    let pipe = PIPE.take().filter(|pipe| pipe.owner.is_current()).or_else(Pipe::new)?;
+    let pipe = PIPE.take().filter(|pipe| pipe.creator.is_current()).or_else(Pipe::new)?;
     // SAFETY: this is the pipe's writing end, so the kernel only reads the bytes.
     let taken =
         unsafe { pipe::vmsplice(&pipe.write, &[IoSliceRaw::from_slice(bytes)], SpliceFlags::NONBLOCK) };

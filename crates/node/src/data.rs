@@ -82,7 +82,7 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             reply(connection, DataResponse::Done, &[]).await
         }
         ReadExtent { id, digest } => store(node, None)?.server.send_extent(connection, id, digest).await,
-        Lineage(state) => store(node, None)?.server.send_ancestry(connection, state).await,
+        Ancestry(state) => store(node, None)?.server.send_ancestry(connection, state).await,
         ReadDelta(link) => store(node, None)?.server.send_delta(connection, link).await,
         ReadChunkScraps { seal, chunk, skip } => {
             store(node, None)?.server.send_chunk_scraps(connection, seal, chunk, skip).await

@@ -146,7 +146,7 @@ impl Needs {
                 let base = base.as_ref().map(|descent| descent.base.publish);
                 needs(Writer, base.into_iter().chain([seal.id.publish]).map(|it| Subject::Group(it.group)))
             }
-            Confirm { .. } | Witness | Repair { .. } | Survey { .. } | Lineage(_) => {
+            Confirm { .. } | Witness | Repair { .. } | Survey { .. } | Ancestry(_) => {
                 needs(Node, [Subject::Cluster])
             }
             ReadExtent { .. }

@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 use crate::{
     error::{invalid, raise},
-    memory::{Geometry, Owner, find},
+    memory::{Geometry, Lender, find},
     wait::{seconds, take_turn},
 };
 
@@ -178,21 +178,21 @@ impl Arrays {
         spans.get(next).is_some_and(|span| span.start < addresses.end)
     }
 
-    /// Checks that no array has changed, and keeps their memory in place until the owners are dropped.
-    pub fn lock<'py>(&self, py: Python<'py>) -> PyResult<(Locked<'_>, Vec<Owner<'py>>)> {
+    /// Checks that no array has changed, and keeps their memory in place until the lenders are dropped.
+    pub fn lock<'py>(&self, py: Python<'py>) -> PyResult<(Locked<'_>, Vec<Lender<'py>>)> {
         let writable = matches!(self.pointers, Pointers::Destinations(_));
         let check = |(shard, seen): (&Shard, &Seen)| {
             seen.check(py, shard.dtype, writable).map_err(|error| about(py, &shard.name, error))
         };
-        let owners =
+        let lenders =
             without_gc(py, || self.shards.iter().zip(&self.seen).map(check).collect::<PyResult<_>>())?;
-        Ok((Locked(&self.pointers), owners))
+        Ok((Locked(&self.pointers), lenders))
     }
 
-    /// Refuses a write that went to memory which an array has left meanwhile. `owners` are from [`Self::lock`].
-    pub fn check_unmoved(&self, owners: &[Owner<'_>]) -> PyResult<()> {
-        for (shard, owner) in self.shards.iter().zip(owners) {
-            if owner.has_moved()? {
+    /// Refuses a write that went to memory which an array has left meanwhile. `lenders` are from [`Self::lock`].
+    pub fn check_unmoved(&self, lenders: &[Lender<'_>]) -> PyResult<()> {
+        for (shard, lender) in self.shards.iter().zip(lenders) {
+            if lender.has_moved()? {
                 return Err(invalid(format!(
                     "tensor {:?}: another thread replaced its storage during the read, so it may have parts of two \
                      versions: pass the current arrays to rebind(), and read again",
@@ -216,7 +216,7 @@ fn without_gc<T>(_: Python<'_>, work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Pointers that are valid while the owners that came with them live.
+/// Pointers that are valid while the lenders that came with them live.
 pub struct Locked<'a>(&'a Pointers);
 
 impl<'a> Locked<'a> {
@@ -240,7 +240,7 @@ impl<'a> Locked<'a> {
 }
 
 impl Seen {
-    fn check<'py>(&self, py: Python<'py>, dtype: DType, writable: bool) -> PyResult<Owner<'py>> {
+    fn check<'py>(&self, py: Python<'py>, dtype: DType, writable: bool) -> PyResult<Lender<'py>> {
         let found = find(self.array.bind(py), dtype.size(), writable)?;
         let (was, is) = (&self.geometry, &found.geometry);
         let change = if !found.dtype.is(&self.dtype) && !found.dtype.eq(&self.dtype)? {
@@ -254,7 +254,7 @@ impl Seen {
         } else if writable && !found.writable {
             "it was made read-only".to_owned()
         } else {
-            return Ok(found.owner);
+            return Ok(found.lender);
         };
         Err(invalid(format!("{change} since it was given: pass the current arrays to rebind()")))
     }
@@ -268,7 +268,7 @@ fn examine((shard, dtype, store_as): &Entry<'_>, read_only: Option<&ReadOnly>) -
     let rest = || {
         let (dtype, array) = (parse(dtype)?, shard.getattr(intern!(py, "array"))?);
         let found = find(&array, dtype.size(), read_only.is_some())?;
-        let is_foreign = read_only.is_some() && found.owner.may_be_read_only()?;
+        let is_foreign = read_only.is_some() && found.lender.may_be_read_only()?;
         if let Some(read_only) = read_only
             && (!found.writable || is_foreign && found.geometry.reaches(read_only, dtype.size()))
         {

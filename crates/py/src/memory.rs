@@ -32,12 +32,12 @@ pub struct Found<'py> {
     pub geometry: Geometry,
     pub dtype: Bound<'py, PyAny>,
     pub writable: bool,
-    pub owner: Owner<'py>,
+    pub lender: Lender<'py>,
 }
 
 /// Keeps an array's memory in place until it is dropped.
 #[allow(dead_code, reason = "the fields do their work by existing")]
-pub enum Owner<'py> {
+pub enum Lender<'py> {
     /// NumPy refuses to resize an array that has a weak reference, even with `refcheck=False`.
     Ndarray(Bound<'py, PyWeakrefReference>),
     /// An `mmap` or a `bytearray` can't be closed or resized while it is exported.
@@ -48,7 +48,7 @@ pub enum Owner<'py> {
     Object(Bound<'py, PyAny>),
 }
 
-impl Owner<'_> {
+impl Lender<'_> {
     /// Whether the array has been given other memory while this kept the old.
     pub fn has_moved(&self) -> PyResult<bool> {
         match self {
@@ -80,29 +80,29 @@ pub fn find<'py>(array: &Bound<'py, PyAny>, element_bytes: usize, writes: bool) 
     Ok(found)
 }
 
-/// An array, and the addresses that its owner has, if those can be known.
+/// An array, and the addresses that its lender has, if those can be known.
 type Allocated<'py> = (Found<'py>, Option<Range<usize>>);
 
 fn find_ndarray<'py>(array: &Bound<'py, PyUntypedArray>, writes: bool) -> PyResult<Allocated<'py>> {
     let Header { address, flags, .. } = header(array);
     let geometry = Geometry { address, size: array.shape().into(), strides: array.strides().into() };
-    let (owner, allocation) = owner_of(array.clone(), writes)?;
+    let (lender, allocation) = owner_of(array.clone(), writes)?;
     let writable = flags & NPY_ARRAY_WRITEABLE != 0;
-    Ok((Found { geometry, dtype: array.dtype().into_any(), writable, owner }, allocation))
+    Ok((Found { geometry, dtype: array.dtype().into_any(), writable, lender }, allocation))
 }
 
 /// A view isn't told when the array that it is based on moves.
 fn owner_of(
     mut array: Bound<'_, PyUntypedArray>,
     writes: bool,
-) -> PyResult<(Owner<'_>, Option<Range<usize>>)> {
+) -> PyResult<(Lender<'_>, Option<Range<usize>>)> {
     loop {
         let Header { address, flags, base } = header(&array);
         if flags & NPY_ARRAY_OWNDATA != 0 {
             let bytes = array.len() * numpy::PyArrayDescrMethods::itemsize(&array.dtype());
-            return Ok((Owner::Ndarray(PyWeakrefReference::new(&array)?), Some(address..address + bytes)));
+            return Ok((Lender::Ndarray(PyWeakrefReference::new(&array)?), Some(address..address + bytes)));
         }
-        let Some(base) = base else { return Ok((Owner::Object(array.into_any()), None)) };
+        let Some(base) = base else { return Ok((Lender::Object(array.into_any()), None)) };
         let torch = torch(base.py())?;
         let base = dlpack::exported(&base, torch.as_ref())?.unwrap_or(base);
         if let Some(base) = array_behind(&base) {
@@ -110,17 +110,17 @@ fn owner_of(
             continue;
         }
         if torch.is_some_and(|torch| is_tensor(&base, &torch)) {
-            let (owner, allocation) = storage_of(&base, writes)?;
-            return Ok((owner, Some(allocation)));
+            let (lender, allocation) = storage_of(&base, writes)?;
+            return Ok((lender, Some(allocation)));
         }
         // SAFETY: `base` is a live object, and the GIL is held.
         if unsafe { ffi::PyObject_CheckBuffer(base.as_ptr()) } == 0 {
-            return Ok((Owner::Object(base), None));
+            return Ok((Lender::Object(base), None));
         }
         let buffer = PyUntypedBuffer::get(&base)?;
         let start = buffer.buf_ptr() as usize;
         let allocation = buffer.is_c_contiguous().then(|| start..start + buffer.len_bytes());
-        return Ok((Owner::Buffer(buffer), allocation));
+        return Ok((Lender::Buffer(buffer), allocation));
     }
 }
 
@@ -152,13 +152,13 @@ fn is_tensor(object: &Bound<'_, PyAny>, torch: &Bound<'_, PyAny>) -> bool {
     class.is_ok_and(|class| object.get_type().mro().iter().any(|base| base.is(&class)))
 }
 
-fn storage_of<'py>(tensor: &Bound<'py, PyAny>, writes: bool) -> PyResult<(Owner<'py>, Range<usize>)> {
+fn storage_of<'py>(tensor: &Bound<'py, PyAny>, writes: bool) -> PyResult<(Lender<'py>, Range<usize>)> {
     let storage = tensor.call_method0(intern!(tensor.py(), "untyped_storage"))?;
     if let Some(torch) = torch(tensor.py())? {
         origins::check(&storage, &torch, writes)?;
     }
     let (allocation, loan) = Loan::take(&storage)?;
-    Ok((Owner::Storage(storage, loan), allocation))
+    Ok((Lender::Storage(storage, loan), allocation))
 }
 
 struct Header<'py> {
@@ -182,7 +182,7 @@ fn find_tensor<'py>(
     writes: bool,
 ) -> PyResult<Allocated<'py>> {
     let py = tensor.py();
-    let (owner, allocation) = storage_of(tensor, writes)?;
+    let (lender, allocation) = storage_of(tensor, writes)?;
     let dims = |tuple: Bound<'py, PyAny>| -> PyResult<Dims<usize>> {
         tuple.cast::<PyTuple>()?.iter_borrowed().map(|len| len.extract()).collect()
     };
@@ -193,7 +193,7 @@ fn find_tensor<'py>(
         strides: strides.iter().map(|stride| stride.wrapping_mul(element_bytes) as isize).collect(),
     };
     let dtype = tensor.getattr(intern!(py, "dtype"))?;
-    Ok((Found { geometry, dtype, writable: true, owner }, Some(allocation)))
+    Ok((Found { geometry, dtype, writable: true, lender }, Some(allocation)))
 }
 
 impl Geometry {

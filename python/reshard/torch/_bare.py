@@ -87,18 +87,18 @@ def with_tensors(live: Module, path: str, tensor_of: Callable[[str], torch.Tenso
 
     The modules that have no tensor in them, which are half of a LoRA layer's, are shared.
     """
-    twin = _shallow_copy(live)
+    clone = _shallow_copy(live)
     for name, parameter in live._parameters.items():
         tensor = None if parameter is None else tensor_of(_names.key_prefix(path) + name)
         if tensor is not None:
-            twin._parameters[name] = torch.nn.Parameter(tensor, requires_grad=False)
+            clone._parameters[name] = torch.nn.Parameter(tensor, requires_grad=False)
     for name in live._buffers:
         if (tensor := tensor_of(_names.key_prefix(path) + name)) is not None:
-            twin._buffers[name] = tensor
+            clone._buffers[name] = tensor
     for name, child in live._modules.items():
         if child is not None and _has_tensors(child):
-            twin._modules[name] = with_tensors(child, f"{path}.{name}", tensor_of)
-    return twin
+            clone._modules[name] = with_tensors(child, f"{path}.{name}", tensor_of)
+    return clone
 
 
 def _has_tensors(module: Module | None) -> bool:
@@ -109,10 +109,10 @@ def _has_tensors(module: Module | None) -> bool:
 
 def _shallow_copy(live: Module) -> Module:
     own_class: Any = next(it for it in type(live).__mro__ if not issubclass(it, FSDPModule))
-    twin: Module = object.__new__(own_class)
+    clone: Module = object.__new__(own_class)
     # The hooks' ordered dicts are many, and stay shared, since nothing here changes them.
-    vars(twin).update(
+    vars(clone).update(
         {name: it.copy() if type(it) in (dict, list) else it for name, it in vars(live).items()}
     )
-    vars(twin).update(_modules=dict(live._modules), _parameters=dict(live._parameters))
-    return twin
+    vars(clone).update(_modules=dict(live._modules), _parameters=dict(live._parameters))
+    return clone

@@ -40,8 +40,8 @@ _gathered: weakref.WeakKeyDictionary[torch.UntypedStorage, _Gathered] = weakref.
 
 
 def at_rest(root: Module) -> Module:
-    """A twin of the module that has the shards, and none of FSDP2's hooks. The module is left alone."""
-    return _twin(root, shards) if (shards := shards_by_module()) else root
+    """A clone of the module that has the shards, and none of FSDP2's hooks. The module is left alone."""
+    return _clone(root, shards) if (shards := shards_by_module()) else root
 
 
 def shards_by_module() -> Shards:
@@ -114,19 +114,19 @@ def _shard(parameter: Any, registered: torch.Tensor | None) -> torch.Tensor:
     return registered if is_shard and registered is not None else known
 
 
-def _twin(live: Module, shards: Mapping[int, Mapping[str, Any]]) -> Module:
-    children = {name: it if it is None else _twin(it, shards) for name, it in live._modules.items()}
+def _clone(live: Module, shards: Mapping[int, Mapping[str, Any]]) -> Module:
+    children = {name: it if it is None else _clone(it, shards) for name, it in live._modules.items()}
     own = shards.get(id(live))
     if own is None and all(it is live._modules[name] for name, it in children.items()):
         return live
-    twin = object.__new__(type(live))
-    vars(twin).update(vars(live), _modules=children)
+    clone = object.__new__(type(live))
+    vars(clone).update(vars(live), _modules=children)
     if own is not None:
-        vars(twin)["_parameters"] = {name: own.get(name, it) for name, it in live._parameters.items()}
+        vars(clone)["_parameters"] = {name: own.get(name, it) for name, it in live._parameters.items()}
         for table in HOOK_TABLES:
             hooks = list(vars(live)[table].items())
-            vars(twin)[table] = OrderedDict(it for it in hooks if not origin(it[1]).startswith(FSDP2_CODE))
-    return twin
+            vars(clone)[table] = OrderedDict(it for it in hooks if not origin(it[1]).startswith(FSDP2_CODE))
+    return clone
 
 
 def _form(tensor: Any) -> object:

@@ -37,7 +37,7 @@ class Keys(NamedTuple):
     #: By the names in the version.
     read: dict[str, Entry]
     #: Names in `read` that are stored apart from another, although the target ties them: {name: other}.
-    twins: dict[str, str]
+    ties: dict[str, str]
     #: The keys of the target's state dict that get values.
     filled: set[str]
     missing: list[str]
@@ -74,16 +74,16 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
     for spelling in scan.other_spellings(own) if len(names) < len(own) else ():
         names = max(names, {key: it for key, it in spelling.items() if it in stored}, key=len)
     read: dict[str, Entry] = {}
-    twins: dict[str, str] = {}
+    ties: dict[str, str] = {}
     by_memory: dict[Hashable, str] = {}
     for key, name in {**names, **offered}.items():
         first = by_memory.setdefault(entries[key].memory, name)
         if first == name:
             read[name] = entries[key]
             if (transpose := by_memory.get(entries[key].transposed_memory(), name)) != name:
-                twins[name] = transpose
+                ties[name] = transpose
         elif info is not None and _tensor_of(info, name) != _tensor_of(info, first):
-            read[name], twins[name] = entries[key], first
+            read[name], ties[name] = entries[key], first
     filled = {key for key, entry in entries.items() if entry.memory in by_memory}
     paired = set(names.values())
     missing = [name for key, name in own.items() if key not in filled]
@@ -97,7 +97,7 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
     if scan.live is not None:
         allowed = scan.may_lack(missing) | _pretrained.passed_over(unwrapped(scan.live), unexpected)
         missing, unexpected = ([it for it in keys if it not in allowed] for keys in (missing, unexpected))
-    return Keys(read, twins, filled, missing, unexpected)
+    return Keys(read, ties, filled, missing, unexpected)
 
 
 def _with_declared_ties(scan: Scan, entries: Mapping[str, Entry], info: Info) -> Mapping[str, Entry]:

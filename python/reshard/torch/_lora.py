@@ -153,14 +153,14 @@ class _Layer:
                 return bases.get(key)
             return factors[key] if box is None else self._factor_for(box, key, factors[key])
 
-        twin = with_tensors(self._live, self._path, tensor_of)
+        clone = with_tensors(self._live, self._path, tensor_of)
         # This follows the layer's forward pass, which adds nothing to a weight that has any adapter in it.
         if self.unmerges:
-            twin.unmerge()
-        elif twin.active_adapters and not (twin.merged or twin.disable_adapters):
-            twin.merge(adapter_names=list(twin.active_adapters))
+            clone.unmerge()
+        elif clone.active_adapters and not (clone.merged or clone.disable_adapters):
+            clone.merge(adapter_names=list(clone.active_adapters))
         merged = {
-            key: getattr(twin.get_base_layer(), key.removeprefix(self._base_prefix)) for key in self.keys
+            key: getattr(clone.get_base_layer(), key.removeprefix(self._base_prefix)) for key in self.keys
         }
         return merged if box else {key: _own_part(it, _cut(state[key])) for key, it in merged.items()}
 

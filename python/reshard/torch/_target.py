@@ -106,7 +106,7 @@ class Target:
         self._matched: Info | None = None
         #: The version that is already in the host buffers.
         self._preloaded: Staged | None = None
-        #: The version and the twins that `_check_ties` last found equal.
+        #: The version and the ties that `_check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
         look = Look(lasting(state, resolve(state)), strict, scanner, None)
         self._bind(look, None)
@@ -161,7 +161,7 @@ class Target:
                 return staged
             if look.loader is None and not self._adapters:
                 keys = match(look.scan, self._entries, staged.info, {})
-                if keys.read == self.keys.read and keys.twins == self.keys.twins:
+                if keys.read == self.keys.read and keys.ties == self.keys.ties:
                     self.keys, self._matched = keys, staged.info
                     return staged
             with staged:
@@ -178,17 +178,17 @@ class Target:
 
     def _check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
-        if self._tied == (staged.version, self.keys.twins):
+        if self._tied == (staged.version, self.keys.ties):
             return
-        for names in self.keys.twins.items():
-            twin, first = (self.keys.read[name] for name in names)
-            for locals_ in zip(twin.locals, first.locals, strict=True):
+        for names in self.keys.ties.items():
+            tied, first = (self.keys.read[name] for name in names)
+            for locals_ in zip(tied.locals, first.locals, strict=True):
                 rooms = []
                 for name, (position, cut) in zip(names, locals_, strict=True):
                     _, _, _, shape, _, dtype, _ = look.scan.fingerprint[position]
                     rooms.append(torch.zeros(shape, dtype=dtype, device="cpu"))
                     staged.copy(shards_of(name, rooms[-1], cut, self._options(name)), timeout)
-                if twin.memory != first.memory:
+                if tied.memory != first.memory:
                     rooms[0] = rooms[0].t().clone(memory_format=torch.contiguous_format)
                 if not torch.equal(*(room.view(-1).view(torch.uint8) for room in rooms)):
                     raise InvalidArgument(
@@ -196,7 +196,7 @@ class Target:
                         f"version {staged.version} of model {self._model!r}; untie them in the target, "
                         "as with tie_word_embeddings=False, or tie them in the trainer"
                     )
-        self._tied = staged.version, self.keys.twins
+        self._tied = staged.version, self.keys.ties
 
     def preload(self, staged: Staged, timeout: float | None) -> None:
         """Do the part of applying that the target's tensors don't notice."""
@@ -295,7 +295,7 @@ class Target:
         file = ALL_CONFIGS if lone_adapter is None else ONE_CONFIG
         # The config is staged with the tensors, so it takes no further round trip.
         config = _room_for(file, info) if adapters and info is not None else None
-        binding = Binding(look.scan, keys.read, self._options, old, keys.twins, [config] if config else [])
+        binding = Binding(look.scan, keys.read, self._options, old, keys.ties, [config] if config else [])
         binding.refuse_overlap(look.scan)
         if reader is not None and old is not None and not binding.differences(old):
             reader.rebind(binding.shards)

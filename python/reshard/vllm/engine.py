@@ -31,9 +31,9 @@ from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
 from . import _fit, _packing, _reload
 from ._errand import Errand, Steps, aside
+from ._fingerprint import fingerprint_of
 from ._follower import Follower
 from ._load import Load
-from ._stamp import stamp_of
 from ._worker import extend_worker, of_all_ranks
 
 
@@ -58,13 +58,13 @@ class InitInfo(WeightTransferInitInfo):
 class UpdateInfo(WeightTransferUpdateInfo):
     """A number and never "the latest", since replicas don't confer and must all load the same version.
 
-    With `model`, the update fails if the engine has meanwhile been told to read another. With `stamp`,
+    With `model`, the update fails if the engine has meanwhile been told to read another. With `fingerprint`,
     which a trainer's engine gives, it fails if the workers have another version of that number.
     """
 
     version: int
     model: str | None = None
-    stamp: str | None = None
+    fingerprint: str | None = None
 
 
 class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
@@ -179,7 +179,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._was_dropped = False
         self._release()
         try:
-            yield from self._receive(natural("version", update.version), update.model, update.stamp)
+            yield from self._receive(natural("version", update.version), update.model, update.fingerprint)
         except Exception:
             yield from self._thaw()
             raise
@@ -216,14 +216,14 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                 'the engine\'s weights are asleep; call wake_up(tags=["weights"]) before an update'
             )
 
-    def _receive(self, version: int, model: str | None, stamp: str | None) -> Steps[None]:
+    def _receive(self, version: int, model: str | None, fingerprint: str | None) -> Steps[None]:
         store, init = self._connected()
         if model not in (None, init.model):
             raise reshard.Conflict(f"the update is of model {model!r}, but this engine reads {init.model!r}")
         self._check_awake()
         deadline, follower = Deadline(init.timeout, TRANSFER_TIMEOUT), self._follower
         staged = (yield from aside(lambda: follower.freeze(version))) if follower else None
-        if staged is not None and stamp not in (None, stamp_of(staged)):
+        if staged is not None and fingerprint not in (None, fingerprint_of(staged)):
             yield from aside(self._drop_load())
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
@@ -232,7 +232,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             return
         held = yield from aside(lambda: store.lease(init.model, version, timeout=deadline.left()))
         try:
-            if stamp not in (None, stamp_of(held.info)):
+            if fingerprint not in (None, fingerprint_of(held.info)):
                 raise reshard.Conflict(
                     f"version {version} of model {init.model!r} in {store!r} is not the one that the trainer "
                     "has published; start vLLM with the trainer's cluster in $RESHARD_URL"

@@ -24,10 +24,10 @@ from reshard.torch._state import refuse_state_dict
 from reshard.torch._team import Call, Team
 
 from . import _buffers, _questions
+from ._fingerprint import fingerprint_of
 from ._polling import pause_after
 from ._renaming import with_checkpoints_names
 from ._sources import module_of, publishable, whole_buffers
-from ._stamp import stamp_of
 
 T = TypeVar("T")
 
@@ -75,7 +75,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._sends = 0
         self._staged: int | None = None
         #: That of the version which the sender has last staged.
-        self._stamp: str | None = None
+        self._fingerprint: str | None = None
         #: Whether the workers have planned for this publisher's tensors, as far as the sender knows.
         self._prepared = False
         #: What the workers said when the sender last staged.
@@ -230,7 +230,9 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
     @_questions.answered("keeps its weights")
     def _stage(self, version: int) -> None:
         start, deadline = time.monotonic(), Deadline(self._init.timeout, TRANSFER_TIMEOUT)
-        self._stamp = stamp_of(self._store.info(self._init.model, version, timeout=deadline.left()))
+        self._fingerprint = fingerprint_of(
+            self._store.info(self._init.model, version, timeout=deadline.left())
+        )
         workers = self._seen = self._survey(version)
         # A server that has restarted, or that another trainer has used, reads no model or another.
         if not self._prepared or any(it["model"] != self._init.model for it in workers):
@@ -246,7 +248,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     @_questions.answered("may still load the version, so send again")
     def _update(self, version: int) -> None:
-        update = {"version": version, "model": self._init.model, "stamp": self._stamp}
+        update = {"version": version, "model": self._init.model, "fingerprint": self._fingerprint}
         try:
             self.client.start_weight_update()
         except requests.Timeout:

@@ -52,20 +52,20 @@ def test_a_store_whose_disk_has_turned_read_only_is_named_and_is_not_ready(make_
 
 def test_a_stopping_store_saves_its_memory_after_a_passing_error(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"])
-    _, store, twin = cluster.hosts
+    _, store, partner = cluster.hosts
     extents = store.folder / "extents"
     shell(f"mkdir -m 700 {store.folder} {extents}; mount -t tmpfs -o mode=700 none {extents}")
     client = cluster.up().connect()
     client.configure("m", durability="memory")
     publish(client, "m", 1)
     shell(f"mount -o remount,bind,ro {extents}")
-    twin.stop()
+    partner.stop()
     store.node.terminate()
     until(lambda: "can't save" in store.log.read_text(), "the error")
     shell(f"mount -o remount,bind,rw {extents}")
     store.node.wait(PATIENCE)
     assert list(extents.glob("*.extent"))
-    assert cluster.up([store, twin]).connect().get("m", "w", timeout=PATIENCE)[0] == 1
+    assert cluster.up([store, partner]).connect().get("m", "w", timeout=PATIENCE)[0] == 1
 
 
 def fill_until_its_voter_fails(victim, client):
@@ -82,7 +82,7 @@ def fill_until_its_voter_fails(victim, client):
 
 def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
     cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
-    victim, twin = cluster.hosts[0], cluster.hosts[3]
+    victim, partner = cluster.hosts[0], cluster.hosts[3]
     shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=64m,mode=700 none {victim.folder}")
     client = cluster.up().connect()
     until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
@@ -90,25 +90,25 @@ def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
     publish(client, "m", 7)
     fill_until_its_voter_fails(victim, client)
     until(lambda: victim.address in str(cluster.status().get("problems")), "the status to name it")
-    twin.stop()
+    partner.stop()
     assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 7
     assert victim.node.poll() is None
 
     (victim.folder / "filler").unlink()
-    cluster.up([twin])
+    cluster.up([partner])
     assert publish(client, "m", 8) == 2
 
 
 def test_a_voter_returns_with_little_room_and_its_node_keeps_its_versions_in_memory(make_cluster):
     cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
-    victim, twin = cluster.hosts[0], cluster.hosts[3]
+    victim, partner = cluster.hosts[0], cluster.hosts[3]
     shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=128m,mode=700 none {victim.folder}")
     client = cluster.up().connect()
     until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
     client.configure("m", durability="memory")
     publish(client, "m", 7, size=4 << 20)
     fill_until_its_voter_fails(victim, client)
-    twin.stop()
+    partner.stop()
 
     shell(f"truncate -s -8M {victim.folder}/filler")
     until(lambda: "has room, so" in victim.log.read_text(), "the voter to start")

@@ -94,14 +94,14 @@ def test_a_node_starts_while_its_voters_log_gives_an_io_error(make_cluster):
 def test_a_store_serves_while_its_voters_thin_disk_is_full(make_cluster):
     cluster = make_cluster(["voter", "catalog", "catalog", "store"])
     client, _ = fail_a_sync(cluster)
-    voter, other, _, twin = cluster.hosts
+    voter, other, _, partner = cluster.hosts
     restart(voter)
     assert not cluster.is_healthy()
-    twin.stop()
+    partner.stop()
     assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 1
 
     (cluster.folder / "pool/filler").unlink()
-    cluster.up([twin])
+    cluster.up([partner])
     # The catalog now needs the voter that has returned.
     other.stop()
     assert publish(client, "m", 2) == 2
@@ -110,7 +110,7 @@ def test_a_store_serves_while_its_voters_thin_disk_is_full(make_cluster):
 @needs_loop
 def test_a_node_that_restarts_for_its_voter_has_nothing_only_in_memory(make_cluster):
     cluster = make_cluster(["voter", "catalog", "catalog", "store"])
-    voter, twin, disk = cluster.hosts[0], cluster.hosts[3], cluster.folder / "disk"
+    voter, partner, disk = cluster.hosts[0], cluster.hosts[3], cluster.folder / "disk"
     # With a disk of its own, the store takes the version however it keeps it.
     shell(f"mkdir {disk}; mount -t tmpfs -o size=64m,mode=700 none {disk}")
     shell(f"rm -r {voter.folder}/extents; ln -s {disk} {voter.folder}/extents")
@@ -119,13 +119,13 @@ def test_a_node_that_restarts_for_its_voter_has_nothing_only_in_memory(make_clus
     until(lambda: "whose log says why" in str(cluster.status().get("problems")), "status to name it")
     client.configure("n", durability="memory", timeout=PATIENCE)
     publish(client, "n", 7, size=4 << 20)
-    twin.stop()
+    partner.stop()
 
     starts = voter.log.read_text().count("has started")
     shell(f"! cat /dev/zero >{disk}/filler")
     (cluster.folder / "pool/filler").unlink()
     until(lambda: voter.log.read_text().count("has started") > starts, "the restart")
-    assert (cluster.up([twin]).connect().get("n", "w", timeout=PATIENCE) == 7).all()
+    assert (cluster.up([partner]).connect().get("n", "w", timeout=PATIENCE) == 7).all()
 
 
 @needs_loop

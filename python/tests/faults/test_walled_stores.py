@@ -9,8 +9,8 @@ WALL = (
 
 def test_the_copies_of_a_store_that_takes_no_connections_are_made_elsewhere(make_cluster):
     cluster = make_cluster(["catalog"] + ["store"] * 3)
-    voter, walled, twin, spare = cluster.hosts
-    assert publish(cluster.up([voter, walled, twin]).connect(), "m", 7) == 1
+    voter, walled, partner, spare = cluster.hosts
+    assert publish(cluster.up([voter, walled, partner]).connect(), "m", 7) == 1
     walled.run("nft -f -", WALL)
     spare.start()
 
@@ -20,7 +20,7 @@ def test_the_copies_of_a_store_that_takes_no_connections_are_made_elsewhere(make
 
     until(is_repaired, "a second copy within reach")
     until(lambda: "the leader can't connect to this store" in walled.log.read_text(), "the store to hear")
-    twin.stop()
+    partner.stop()
     assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 7
     walled.run("nft delete table ip wall")
-    cluster.up([twin])
+    cluster.up([partner])

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     extents::{Chains, Extent, Publish},
-    models::{Model, Region, Stamp},
+    models::{Edition, Model, Region},
 };
 
 const SUFFIX: &str = "record";
@@ -108,14 +108,14 @@ pub enum Call {
         result: Result<()>,
     },
     Publishing {
-        stamp: Stamp,
+        edition: Edition,
         rank: u32,
         version: Option<u64>,
         pin: Option<String>,
     },
     /// An error other than a timeout says that this publish will never be a version.
     Published {
-        stamp: Stamp,
+        edition: Edition,
         result: Result<u64>,
     },
     Latest(Result<Option<u64>>),
@@ -200,8 +200,8 @@ pub struct Found {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Origin {
     pub run: String,
-    /// From the version's `meta`; `None` if that isn't a stamp.
-    pub stamp: Option<Stamp>,
+    /// From the version's `meta`; `None` if that isn't an edition.
+    pub edition: Option<Edition>,
     pub publish: Publish,
     pub durability: Durability,
     #[serde(default)]

@@ -88,7 +88,7 @@ fn from_node(request: &DataRequest) -> Gets {
     match request {
         Stats | Voters | Keep(_) | Stage { .. } | Ping | Release => Gets::Answer,
         Layout(_) | Answer(_) => Gets::Absence,
-        Put { .. } | Confirm { .. } | Repair { .. } | Lineage(_) | ReadDelta(_) | ReadScraps { .. } => {
+        Put { .. } | Confirm { .. } | Repair { .. } | Ancestry(_) | ReadDelta(_) | ReadScraps { .. } => {
             Gets::Refusal
         }
         Witness
@@ -244,7 +244,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         Confirm { store, publish, extents: vec![], durability, occasion: message::Occasion::Revert },
         Witness,
         Repair { store, order },
-        Lineage(state),
+        Ancestry(state),
         ReadDelta(link()),
         ReadScraps { link: link(), skip: 0 },
         Survey { id, digest },

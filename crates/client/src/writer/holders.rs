@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use reshard_base::NodeId;
 use reshard_proto::{
     Durability, Peer, PublishId,
-    message::{Base, Lineage},
+    message::{Base, Predecessor},
     placement::{Shift, StoreEntry, Stores},
 };
 use tokio::time::Instant;
@@ -37,7 +37,7 @@ pub(super) struct Outlook {
 }
 
 impl Outlook {
-    pub fn new(stores: Stores, durability: Durability, lineage: Option<Lineage>) -> Self {
+    pub fn new(stores: Stores, durability: Durability, predecessor: Option<Predecessor>) -> Self {
         let mut outlook = Self {
             stores: Arc::new(stores),
             durability,
@@ -48,13 +48,13 @@ impl Outlook {
             parents: BTreeMap::new(),
             committed: None,
         };
-        outlook.follow(lineage);
+        outlook.follow(predecessor);
         outlook
     }
 
     /// Takes the leader's word for where the chains are, unless it speaks of another publish than this rank's last.
-    pub fn follow(&mut self, lineage: Option<Lineage>) {
-        let Some(Lineage { publish, manifest }) = lineage else { return };
+    pub fn follow(&mut self, predecessor: Option<Predecessor>) {
+        let Some(Predecessor { publish, manifest }) = predecessor else { return };
         if self.committed.is_some_and(|committed| committed != publish) {
             return;
         }

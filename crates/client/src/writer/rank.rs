@@ -84,7 +84,7 @@ impl Rank {
             is_standby,
         };
         let response = open(store.session(), opening).await?;
-        let Opened { group, layout, turn, stores, durability, footing, lineage } =
+        let Opened { group, layout, turn, stores, durability, footing, predecessor } =
             expect!(response, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
@@ -103,7 +103,7 @@ impl Rank {
             layout,
             turn,
             spread: u32::from(checksum(model.as_bytes()) as u16),
-            outlook: Mutex::new(Outlook::new(stores, durability, lineage)),
+            outlook: Mutex::new(Outlook::new(stores, durability, predecessor)),
             group,
             seat,
             declared,
@@ -165,10 +165,10 @@ impl Rank {
             let request = CatalogRequest::Attend { group: self.group, rank: self.rank, stores, own_store };
             let response = self.session.call(&request).await;
             match response {
-                Ok(CatalogResponse::Attended { stores, durability, lineage, shifts }) => {
+                Ok(CatalogResponse::Attended { stores, durability, predecessor, shifts }) => {
                     let mut outlook = self.outlook.lock();
                     (outlook.durability, outlook.shifts) = (durability, shifts);
-                    outlook.follow(lineage);
+                    outlook.follow(predecessor);
                     stores.into_iter().for_each(|stores| outlook.set_stores(stores));
                 }
                 Ok(_) => return self.ended.get_or_init(unexpected_answer).clone(),

@@ -8,12 +8,12 @@ mod answers;
 mod callbacks;
 mod consensus;
 mod direct_reads;
+mod duplicate_ids;
 mod fencing;
 mod health;
 mod lead;
 mod passing;
 mod revocations;
-mod twins;
 mod witness;
 
 use std::{
@@ -120,7 +120,7 @@ pub(crate) struct CatalogServer {
     answers: answers::Answers,
     fences: fencing::Fences,
     credentials: revocations::VoterCredentials,
-    twins: twins::Twins,
+    duplicate_ids: duplicate_ids::DuplicateIds,
     callbacks: Arc<callbacks::Callbacks>,
     witness: witness::Witness,
 }
@@ -155,7 +155,7 @@ impl CatalogServer {
         let (inputs, receiver) = mpsc::unbounded_channel();
         let traffic = Arc::<Traffic>::default();
         let routes = Arc::new(passing::Routes::new(session.clone(), traffic.clone()));
-        let twins = twins::Twins::new(voter.clone(), routes.clone());
+        let duplicate_ids = duplicate_ids::DuplicateIds::new(voter.clone(), routes.clone());
         let witness = witness::Witness::new(voter.clone(), routes.clone(), address.clone());
         let lead = lead::run(session.environment.clone(), voter.clone(), routes.clone(), receiver);
         let callbacks = Arc::new(callbacks::Callbacks::new(routes.clone()));
@@ -174,7 +174,7 @@ impl CatalogServer {
                 answers,
                 fences,
                 credentials,
-                twins,
+                duplicate_ids,
                 callbacks,
                 witness,
             },
@@ -296,7 +296,7 @@ impl CatalogServer {
         if let CatalogRequest::Heartbeat(beat) = &request
             && access.covers(Role::Node)
         {
-            if let Err(error) = connection.working(Box::pin(self.twins.check(beat))).await? {
+            if let Err(error) = connection.working(Box::pin(self.duplicate_ids.check(beat))).await? {
                 return refused(error);
             }
             self.routes.note(&beat.peer.address, through.as_deref());

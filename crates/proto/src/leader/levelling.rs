@@ -13,7 +13,7 @@ use std::{
 
 use reshard_base::{Hash, NodeId};
 
-use super::{Step, lineage::VERSIONS_SEARCHED, nodes::Nodes};
+use super::{Step, nodes::Nodes, predecessor::VERSIONS_SEARCHED};
 use crate::{
     ExtentId, Holders, PublishId, Time,
     catalog::{Catalog, Model, NewGroup, Version},

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use reshard_base::{Error, Result};
 use reshard_plan::{Declaration, Layout, MAX_EXTENT_BYTES};
 
-use super::{Action, Call, Pending, Step, durability, lineage, nodes::Nodes};
+use super::{Action, Call, Pending, Step, durability, nodes::Nodes, predecessor};
 use crate::{
     GroupPhase, GroupStatus, Time,
     catalog::{Catalog, Command, NewGroup, Outcome},
@@ -294,6 +294,6 @@ fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResp
         stores,
         durability,
         footing: sealed.footing,
-        lineage: lineage::of(step.catalog, sealed, rank),
+        predecessor: predecessor::of(step.catalog, sealed, rank),
     }))
 }

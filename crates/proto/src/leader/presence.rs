@@ -14,7 +14,7 @@ use reshard_base::{
 };
 
 use super::{
-    Call, Pending, Step, durability, levelling::Levelling, lineage, nodes::Nodes, publishing::Publishes,
+    Call, Pending, Step, durability, levelling::Levelling, nodes::Nodes, predecessor, publishing::Publishes,
 };
 use crate::{
     ExtentId, Inventory, PublishId, Time,
@@ -181,7 +181,7 @@ impl Presence {
                 Ok((group, None)) => Ok(CatalogResponse::Attended {
                     stores: (attendee.stores != epoch).then(|| stores.clone()),
                     durability: durability(catalog, &group.sealed.model),
-                    lineage: lineage::of(catalog, &group.sealed, attendee.rank),
+                    predecessor: predecessor::of(catalog, &group.sealed, attendee.rank),
                     shifts: levelling.shifts_of(&group.sealed, attendee.rank),
                 }),
             };

@@ -15,8 +15,8 @@ use reshard_base::{ErrorKind, NodeId, Result, timing::REPAIR_OVERDUE_AFTER};
 use super::{
     Action, Pending, Step,
     levelling::Levelling,
-    lineage::{self, Chain},
     nodes::{Has, Nodes, Source},
+    predecessor::{self, Chain},
 };
 use crate::{
     ExtentId, Holders, Peer, Placed, Time,
@@ -291,7 +291,7 @@ impl Repair {
             // A holder that runs gets its own copy back. Otherwise a store that has the chain takes its place, if any does.
             _ => [from]
                 .into_iter()
-                .chain(lineage::other_holders(catalog, extent))
+                .chain(predecessor::other_holders(catalog, extent))
                 .find(is_best)
                 .or_else(emptiest),
         }?;

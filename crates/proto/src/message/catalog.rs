@@ -149,7 +149,7 @@ pub enum CatalogResponse {
     Attended {
         stores: Option<Stores>,
         durability: Durability,
-        lineage: Option<Lineage>,
+        predecessor: Option<Predecessor>,
         /// The rank's extents whose chains should change stores, by index.
         shifts: BTreeMap<u32, Shift>,
     },
@@ -257,12 +257,12 @@ pub struct Opened {
     /// Whether the ranks are in step.
     pub footing: Footing,
     /// What the rank can build on.
-    pub lineage: Option<Lineage>,
+    pub predecessor: Option<Predecessor>,
 }
 
 /// One rank's extents in the model's newest version, which has the layout of the rank's group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage {
+pub struct Predecessor {
     /// The publish that made the version.
     pub publish: PublishId,
     /// The rank's extents, with their holders as they are now.

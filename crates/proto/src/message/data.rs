@@ -59,8 +59,8 @@ pub enum DataRequest {
     /// answered and part of the extent is in none, and `Conflict` that a source which may have it didn't answer.
     /// Any other error is this store's own.
     Repair { store: NodeId, order: RepairOrder },
-    /// Answered with `Lineage`: what the store has of this state and of those before it, newest first.
-    Lineage(State),
+    /// Answered with `Ancestry`: what the store has of this state and of those before it, newest first.
+    Ancestry(State),
     /// Answered with `Done`, then the delta, from any file that has it right.
     ReadDelta(Link),
     /// Answered with `Scraps`, then what a damaged file gives in the delta's place. A file that has lost its name may be
@@ -139,7 +139,7 @@ pub enum DataResponse {
         file_bytes: u64,
     },
     Extent(Seal),
-    Lineage(Vec<Ancestor>),
+    Ancestry(Vec<Ancestor>),
     Remains(Remains),
     /// See [`Scraps`](crate::salvage::Scraps).
     Scraps {

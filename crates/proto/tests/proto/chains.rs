@@ -5,7 +5,7 @@ use std::ops::Range;
 use reshard_base::{Hash, NodeId};
 use reshard_proto::{
     ExtentId, Inventory, PublishId,
-    message::{CatalogRequest, CatalogResponse, Cursor, Lineage},
+    message::{CatalogRequest, CatalogResponse, Cursor, Predecessor},
 };
 
 use crate::rig::{FIRST, MODEL, Rig, closing, heartbeat, opening, register};
@@ -46,8 +46,8 @@ fn lose_store_1(rig: &mut Rig) {
 /// The publish, and each extent's index and holders.
 type Summary = (PublishId, Vec<(u32, [u64; 2])>);
 
-fn summary(lineage: Option<Lineage>) -> Option<Summary> {
-    let Lineage { publish, manifest } = lineage?;
+fn summary(predecessor: Option<Predecessor>) -> Option<Summary> {
+    let Predecessor { publish, manifest } = predecessor?;
     let id = |at: u32| manifest.stores[at as usize].id.0;
     Some((
         publish,
@@ -93,8 +93,10 @@ fn a_rank_hears_at_once_that_repair_has_moved_its_extent() {
     assert_eq!(rig.reply(call), None);
     rig.answer(3, Ok(()));
     rig.tick(1);
-    let Some(Ok(CatalogResponse::Attended { lineage, .. })) = rig.reply(call) else { panic!("no answer") };
-    assert_eq!(summary(lineage), Some((FIRST, vec![(0, [3, 2])])));
+    let Some(Ok(CatalogResponse::Attended { predecessor, .. })) = rig.reply(call) else {
+        panic!("no answer")
+    };
+    assert_eq!(summary(predecessor), Some((FIRST, vec![(0, [3, 2])])));
 }
 
 #[test]
@@ -108,11 +110,11 @@ fn a_relaunched_rank_is_told_of_its_own_extents_if_the_layout_is_the_same() {
         let token = |rank| u64::from(world_size * 10 + rank);
         let calls: Vec<_> =
             (0..world_size).map(|rank| rig.send(opening(run, rank, world_size, token(rank)))).collect();
-        let lineage = |call| match rig.reply(call) {
-            Some(Ok(CatalogResponse::Opened(opened))) => summary(opened.lineage),
+        let predecessor = |call| match rig.reply(call) {
+            Some(Ok(CatalogResponse::Opened(opened))) => summary(opened.predecessor),
             other => panic!("{other:?}"),
         };
-        calls.into_iter().map(lineage).collect::<Vec<_>>()
+        calls.into_iter().map(predecessor).collect::<Vec<_>>()
     };
     assert_eq!(relaunch("b", 2), [Some((FIRST, vec![(0, [1, 2])])), Some((FIRST, vec![(1, [2, 3])]))]);
     assert_eq!(relaunch("c", 3), [None, None, None]);

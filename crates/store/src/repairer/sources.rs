@@ -115,11 +115,11 @@ impl<'a> Sources<'a> {
             ancestor.link.as_ref().is_none_or(fits)
         };
         let pick = |response| match response {
-            DataResponse::Lineage(ancestry) if ancestry.iter().all(is_valid) => Some(ancestry),
+            DataResponse::Ancestry(ancestry) if ancestry.iter().all(is_valid) => Some(ancestry),
             _ => None,
         };
         let mut ancestries = Ancestries::new();
-        for (source, ancestry) in self.ask_all(DataRequest::Lineage(state), pick).await {
+        for (source, ancestry) in self.ask_all(DataRequest::Ancestry(state), pick).await {
             ancestry
                 .into_iter()
                 .for_each(|known| ancestries.entry(known.state).or_default().push((source, known)));

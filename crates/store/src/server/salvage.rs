@@ -20,7 +20,7 @@ impl Server {
     /// Sends what this store has of a state and its ancestors.
     pub async fn send_ancestry(&self, connection: &mut Connection, state: State) -> Served {
         let ancestry = self.chains.index.lock().ancestry(state);
-        reply(connection, DataResponse::Lineage(ancestry), &[]).await
+        reply(connection, DataResponse::Ancestry(ancestry), &[]).await
     }
 
     /// Sends a delta, from whichever file has it right.

@@ -247,7 +247,7 @@ class CheckpointReader(StorageReader):
             planner.load_bytes(item, io.BytesIO(items.bytes_of(_filled(room, staged))))
             return
         target = planner.resolve_tensor(item)
-        # A sparse or quantised tensor would not see all of a copy into its detached twin.
+        # A sparse or quantised tensor would not see all of a copy into its detached clone.
         if items.is_dense(target):
             target = target.detach()
         if room.name == name and _is_plain(target) and target.dtype == room.array.dtype:

@@ -67,9 +67,9 @@ class _Stager(StateDictStager):
 
     def _copy_sharded(self, tensor: ShardedTensor, memo: dict[int, Any]) -> ShardedTensor:
         """Its constructors make collective calls, or refuse shards that have left their device."""
-        twin = ShardedTensor._make_wrapper_subclass(type(tensor), tensor.size(), dtype=tensor.dtype)
-        vars(twin).update(vars(tensor), _local_shards=self.copy(tensor.local_shards(), memo))
-        return twin
+        clone = ShardedTensor._make_wrapper_subclass(type(tensor), tensor.size(), dtype=tensor.dtype)
+        vars(clone).update(vars(tensor), _local_shards=self.copy(tensor.local_shards(), memo))
+        return clone
 
 
 class _TensorFinder(pickle.Pickler):

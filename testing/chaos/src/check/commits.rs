@@ -4,7 +4,7 @@ use reshard_client::Selector;
 
 use super::{History, Judge, forced::has_leapt, history::Publish};
 use crate::{
-    models::{Model, Stamp},
+    models::{Edition, Model},
     record::{Call, Found, Time},
     report::Rule,
 };
@@ -16,15 +16,15 @@ pub fn check(judge: &mut Judge, history: &mut History) {
     let mut previous = None;
     for number in Vec::from_iter(history.versions.keys().copied()) {
         let version = &history.versions[&number];
-        let (stamps, began): (Vec<_>, Vec<_>) = origins(history, number).into_iter().unzip();
-        let flaw = match (stamps.as_slice(), version.claims.len()) {
+        let (editions, began): (Vec<_>, Vec<_>) = origins(history, number).into_iter().unzip();
+        let flaw = match (editions.as_slice(), version.claims.len()) {
             ([], _) if version.is_revert => Some("no revert that was asked for can be it".to_owned()),
             ([], _) => Some("no publish that every rank had begun can be it".to_owned()),
             (_, 0) => None,
-            ([stamp, ..], 1) if version.is_revert => (history.publishes[stamp].numbers.contains(&number))
-                .then(|| format!("it is both a revert and {stamp:?}")),
-            ([stamp], 1) => flaw(history, number, *stamp, previous.replace(*stamp))
-                .map(|it| format!("it is {stamp:?}, {it}")),
+            ([edition, ..], 1) if version.is_revert => (history.publishes[edition].numbers.contains(&number))
+                .then(|| format!("it is both a revert and {edition:?}")),
+            ([edition], 1) => flaw(history, number, *edition, previous.replace(*edition))
+                .map(|it| format!("it is {edition:?}, {it}")),
             _ => Some(format!("it is several publishes: {:?}", version.claims)),
         };
         if let Some(flaw) = flaw {
@@ -36,7 +36,7 @@ pub fn check(judge: &mut Judge, history: &mut History) {
             );
         }
         let version = history.versions.get_mut(&number).expect("listed above");
-        (version.began, version.stamps) = (began.into_iter().min().unwrap_or(version.began), stamps);
+        (version.began, version.editions) = (began.into_iter().min().unwrap_or(version.began), editions);
     }
     for (entry, call) in &history.calls {
         if let Call::Resolve { selector, result: Ok(found) } = call
@@ -53,22 +53,22 @@ pub fn check(judge: &mut Judge, history: &mut History) {
 }
 
 /// The contents that a version can have, each with the earliest time at which it can have committed with them.
-fn origins(history: &History, number: u64) -> Vec<(Stamp, Time)> {
+fn origins(history: &History, number: u64) -> Vec<(Edition, Time)> {
     let version = &history.versions[&number];
     let is_as_claimed =
-        |(stamp, _): &(Stamp, Time)| version.claims.is_empty() || version.claims.contains(stamp);
+        |(edition, _): &(Edition, Time)| version.claims.is_empty() || version.claims.contains(edition);
     let reverted = history.reverted_contents(number).filter(is_as_claimed);
     if version.is_revert {
         return reverted.collect();
     }
     if !version.claims.is_empty() {
-        return version.claims.iter().map(|stamp| (*stamp, history.publishes[stamp].began)).collect();
+        return version.claims.iter().map(|edition| (*edition, history.publishes[edition].began)).collect();
     }
     let unheard = history.unheard_of(number).filter(|(_, publish)| {
         !history.before(version.first_seen.to, publish.began) && may_have_number(publish, number)
     });
     let published = unheard.chain(history.renumbered_as(number));
-    published.map(|(stamp, publish)| (stamp, publish.began)).chain(reverted).collect()
+    published.map(|(edition, publish)| (edition, publish.began)).chain(reverted).collect()
 }
 
 /// A publish gets the number that it asked for.
@@ -76,13 +76,14 @@ fn may_have_number(publish: &Publish, number: u64) -> bool {
     publish.wanted.is_none_or(|wanted| wanted == number)
 }
 
-fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -> Option<String> {
-    let publish = &history.publishes[&stamp];
+fn flaw(history: &History, number: u64, edition: Edition, previous: Option<Edition>) -> Option<String> {
+    let publish = &history.publishes[&edition];
     let is_fenced_by = |(newer, launch): (&u64, &super::history::Launch)| {
-        history.fences(*newer, stamp.launch)
+        history.fences(*newer, edition.launch)
             && launch.opened.is_some_and(|opened| history.before(opened, publish.began))
     };
-    let before = stamp.step.checked_sub(1).and_then(|step| history.publishes.get(&Stamp { step, ..stamp }));
+    let before =
+        edition.step.checked_sub(1).and_then(|step| history.publishes.get(&Edition { step, ..edition }));
     // A commit that a forced majority lost may be refused, or made again, for the ranks that hadn't heard of it.
     let first_known = publish.numbers.iter().map(|it| history.versions[it].first_seen.to).min();
     let may_be_lost = first_known.is_some_and(|known| history.may_be_forgotten(publish.began, known));
@@ -100,7 +101,7 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
     let is_renumbered_rightly = numbers.all(|(first, second)| may_be_lost && has_leapt(*first, *second));
     // A number that a later force gave to the step before says nothing about their order.
     let last_number = |before: &Publish| before.numbers.iter().copied().rfind(|it| !has_leapt(number, *it));
-    if !history.is_whole(stamp) {
+    if !history.is_whole(edition) {
         Some(format!("which only ranks {:?} began", publish.ranks))
     } else if let Some(error) = publish.refusals.values().next().filter(|_| !may_be_lost) {
         Some(format!("and a rank was told that this failed: {:?}", error.message))
@@ -111,7 +112,7 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
     } else if !may_skip && before.is_some_and(|it| !follows(it)) {
         Some("and a number was skipped that nobody asked to skip".into())
     } else if history.launches.iter().any(is_fenced_by)
-        || previous.is_some_and(|previous| history.fences(previous.launch, stamp.launch))
+        || previous.is_some_and(|previous| history.fences(previous.launch, edition.launch))
     {
         Some("and a newer group had fenced its launch".into())
     } else {
@@ -122,8 +123,8 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
 fn is_as_asked(history: &History, selector: &Selector, found: &Found) -> bool {
     let is_from_its_run = found.origin.as_ref().is_none_or(|origin| {
         origin
-            .stamp
-            .and_then(|stamp| history.launches.get(&stamp.launch))
+            .edition
+            .and_then(|edition| history.launches.get(&edition.launch))
             .is_some_and(|it| it.run == origin.run)
     });
     is_from_its_run

@@ -7,7 +7,7 @@ use reshard_base::checksum;
 use super::{History, Judge, kept::Keeping};
 use crate::{
     extents::{Extent, Publish},
-    models::{Model, Region, Stamp, tally},
+    models::{Edition, Model, Region, tally},
     record::{Call, Entry, Event, Time},
     report::Rule,
 };
@@ -38,7 +38,7 @@ pub fn check_reads(judge: &mut Judge, history: &History) {
         }
     }
     for (number, reads) in reads {
-        let stamps = history.versions.get(&number).map_or(&[][..], |version| &version.stamps);
+        let editions = history.versions.get(&number).map_or(&[][..], |version| &version.editions);
         let mut expected = HashMap::<&Region, Vec<u64>>::new();
         for (entry, regions, sums) in reads {
             judge.report.checked.reads += 1;
@@ -46,7 +46,7 @@ pub fn check_reads(judge: &mut Judge, history: &History) {
                 judge.report.checked.read_bytes += model.shard(region).bytes();
                 let right = expected
                     .entry(region)
-                    .or_insert_with(|| stamps.iter().map(|it| sum(model, *it, region)).collect());
+                    .or_insert_with(|| editions.iter().map(|it| sum(model, *it, region)).collect());
                 if sums.get(at).is_some_and(|sum| right.contains(sum)) {
                     continue;
                 }
@@ -67,15 +67,15 @@ pub fn check_reads(judge: &mut Judge, history: &History) {
     }
 }
 
-fn sum(model: Model, stamp: Stamp, region: &Region) -> u64 {
-    checksum(&model.bytes(stamp, region))
+fn sum(model: Model, edition: Edition, region: &Region) -> u64 {
+    checksum(&model.bytes(edition, region))
 }
 
 fn whose(history: &History, number: u64, region: &Region, got: u64) -> Option<u64> {
     let mut suspects =
         history.versions.range(number.saturating_sub(SUSPECTS)..number.saturating_add(SUSPECTS));
-    let found =
-        suspects.find(|(_, it)| it.stamps.iter().any(|stamp| sum(history.model, *stamp, region) == got));
+    let found = suspects
+        .find(|(_, it)| it.editions.iter().any(|edition| sum(history.model, *edition, region) == got));
     found.map(|(number, _)| *number)
 }
 
@@ -144,10 +144,11 @@ impl Survey<'_> {
     }
 }
 
-/// Whether the extents with this name may be those of `stamp`, rather than those of a step with the same bytes.
-fn may_be(history: &History, stamp: Stamp, id: Publish) -> bool {
-    let ids = &history.publishes[&stamp].ids;
-    let mut launch = history.publishes.range(Stamp { step: 0, ..stamp }..=Stamp { step: u32::MAX, ..stamp });
+/// Whether the extents with this name may be those of `edition`, rather than those of a step with the same bytes.
+fn may_be(history: &History, edition: Edition, id: Publish) -> bool {
+    let ids = &history.publishes[&edition].ids;
+    let mut launch =
+        history.publishes.range(Edition { step: 0, ..edition }..=Edition { step: u32::MAX, ..edition });
     ids.contains(&id) || (ids.is_empty() && !launch.any(|(_, other)| other.ids.contains(&id)))
 }
 
@@ -161,14 +162,14 @@ pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
         for (number, why) in claims.into_iter().filter(|(number, _)| history.is_on_disk(Some(*number))) {
             let Some(version) = history.versions.get(&number) else { continue };
             let mut found = Vec::new();
-            for stamp in version.stamps.iter().copied() {
-                let parts = || model.whole().into_iter().map(|region| tally(&model.bytes(stamp, &region)));
-                let total = tallies.entry(stamp).or_insert_with(|| parts().fold(0, u64::wrapping_add));
+            for edition in version.editions.iter().copied() {
+                let parts = || model.whole().into_iter().map(|region| tally(&model.bytes(edition, &region)));
+                let total = tallies.entry(edition).or_insert_with(|| parts().fold(0, u64::wrapping_add));
                 let alike = survey.copies.get(total).into_iter().flatten();
-                found.extend(alike.filter(|copies| may_be(history, stamp, copies.publish)));
+                found.extend(alike.filter(|copies| may_be(history, edition, copies.publish)));
             }
             let stored_from =
-                version.stamps.iter().filter_map(|stamp| history.publishes[stamp].first_began).min();
+                version.editions.iter().filter_map(|edition| history.publishes[edition].first_began).min();
             // The holders confirm a revert, so no earlier harm excuses it.
             let stored_from = if version.is_revert { Some(version.began) } else { stored_from };
             judge.report.checked.versions_on_disk += 1;

@@ -47,9 +47,9 @@ fn is_fair(history: &History, entry: &Entry, call: &Call, error: &Error) -> bool
         (ErrorKind::Conflict, Call::Latest(_) | Call::Versions(_) | Call::Resolve { .. }) => {
             history.awaits_commit_since_forced(entry)
         }
-        (ErrorKind::InvalidArgument, Call::Published { stamp, .. }) => {
+        (ErrorKind::InvalidArgument, Call::Published { edition, .. }) => {
             // Ranks that give `step` and skip nothing must be put back in step, so they get no such error.
-            let out_of_step = match (history.model, Manner::of(stamp.launch)) {
+            let out_of_step = match (history.model, Manner::of(edition.launch)) {
                 (Model::Adapter, Manner::Plain) => error.message.contains("`step=`"),
                 (Model::Adapter, Manner::Careless) => error.message.contains("disagree on `step`"),
                 _ => false,

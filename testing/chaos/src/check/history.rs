@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     extents,
-    models::{Model, Stamp},
+    models::{Edition, Model},
     record::{Call, Entry, Event, Found, Origin, Time},
 };
 
@@ -44,9 +44,9 @@ pub struct Version<'a> {
     /// The first call that returned its number.
     pub first_seen: &'a Entry,
     /// The publishes that clients were told it is.
-    pub claims: BTreeSet<Stamp>,
+    pub claims: BTreeSet<Edition>,
     /// The publishes that it can be. There is one, unless nobody heard more than its number.
-    pub stamps: Vec<Stamp>,
+    pub editions: Vec<Edition>,
     /// It can't have committed before this.
     pub began: Time,
     /// Whether a client was told that a revert made it.
@@ -63,7 +63,7 @@ pub struct History<'a> {
     pub releases: Vec<&'a Entry>,
     pub calls: Vec<(&'a Entry, &'a Call)>,
     pub launches: BTreeMap<u64, Launch<'a>>,
-    pub publishes: BTreeMap<Stamp, Publish<'a>>,
+    pub publishes: BTreeMap<Edition, Publish<'a>>,
     pub versions: BTreeMap<u64, Version<'a>>,
     pub reverts: Vec<Revert>,
     /// The times at which each client began a watch with some selector.
@@ -110,8 +110,8 @@ impl<'a> History<'a> {
                 // Ranks that recover from a failure open several groups.
                 launch.opened = launch.opened.max(result.is_ok().then_some(entry.to));
             }
-            Call::Publishing { stamp, rank, version, pin } => {
-                let publish = self.publishes.entry(*stamp).or_default();
+            Call::Publishing { edition, rank, version, pin } => {
+                let publish = self.publishes.entry(*edition).or_default();
                 publish.ranks.insert(*rank);
                 publish.refusals.remove(entry.who.as_str());
                 publish.began = publish.began.max(entry.from);
@@ -119,9 +119,9 @@ impl<'a> History<'a> {
                 publish.wanted = publish.wanted.or(*version);
                 publish.pin = publish.pin.or(pin.as_deref());
             }
-            Call::Published { stamp, result: Ok(version) } => self.saw(entry, *version, Some(*stamp)),
-            Call::Published { stamp, result: Err(error) } if error.kind != ErrorKind::Timeout => {
-                self.publishes.entry(*stamp).or_default().refusals.insert(&entry.who, error);
+            Call::Published { edition, result: Ok(version) } => self.saw(entry, *version, Some(*edition)),
+            Call::Published { edition, result: Err(error) } if error.kind != ErrorKind::Timeout => {
+                self.publishes.entry(*edition).or_default().refusals.insert(&entry.who, error);
             }
             Call::Watching(selector) => {
                 self.watches.entry((&entry.who, selector.clone())).or_default().insert(entry.from);
@@ -133,11 +133,13 @@ impl<'a> History<'a> {
             }
             Call::Resolve { result: Ok(Found { version, origin }), .. } => {
                 match origin {
-                    Some(Origin { stamp, is_revert: true, .. }) => self.saw_revert(entry, *version, *stamp),
-                    _ => self.saw(entry, *version, origin.as_ref().and_then(|origin| origin.stamp)),
+                    Some(Origin { edition, is_revert: true, .. }) => {
+                        self.saw_revert(entry, *version, *edition)
+                    }
+                    _ => self.saw(entry, *version, origin.as_ref().and_then(|origin| origin.edition)),
                 }
-                if let Some(Origin { stamp: Some(stamp), publish, durability, .. }) = origin {
-                    self.publishes.entry(*stamp).or_default().ids.insert(*publish);
+                if let Some(Origin { edition: Some(edition), publish, durability, .. }) = origin {
+                    self.publishes.entry(*edition).or_default().ids.insert(*publish);
                     let version = self.versions.get_mut(version).expect("it was just seen");
                     version.said_on_disk |= *durability == Durability::Disk;
                 }
@@ -146,23 +148,23 @@ impl<'a> History<'a> {
         }
     }
 
-    fn saw(&mut self, entry: &'a Entry, number: u64, stamp: Option<Stamp>) {
+    fn saw(&mut self, entry: &'a Entry, number: u64, edition: Option<Edition>) {
         let new = Version {
             first_seen: entry,
             claims: BTreeSet::new(),
-            stamps: Vec::new(),
+            editions: Vec::new(),
             began: Time::MIN,
             is_revert: false,
             said_on_disk: false,
         };
-        self.versions.entry(number).or_insert(new).claims.extend(stamp);
-        if let Some(stamp) = stamp {
-            self.publishes.entry(stamp).or_default().numbers.insert(number);
+        self.versions.entry(number).or_insert(new).claims.extend(edition);
+        if let Some(edition) = edition {
+            self.publishes.entry(edition).or_default().numbers.insert(number);
         }
     }
 
     /// A revert has a publish's contents, and isn't one of that publish's numbers.
-    fn saw_revert(&mut self, entry: &'a Entry, number: u64, contents: Option<Stamp>) {
+    fn saw_revert(&mut self, entry: &'a Entry, number: u64, contents: Option<Edition>) {
         self.saw(entry, number, None);
         let version = self.versions.get_mut(&number).expect("it was just seen");
         version.is_revert = true;
@@ -200,9 +202,9 @@ impl<'a> History<'a> {
         })
     }
 
-    pub fn is_whole(&self, stamp: Stamp) -> bool {
-        let size = self.launches.get(&stamp.launch).map(|launch| launch.world_size as usize);
-        self.publishes.get(&stamp).is_some_and(|publish| size == Some(publish.ranks.len()))
+    pub fn is_whole(&self, edition: Edition) -> bool {
+        let size = self.launches.get(&edition.launch).map(|launch| launch.world_size as usize);
+        self.publishes.get(&edition).is_some_and(|publish| size == Some(publish.ranks.len()))
     }
 
     /// Whether `newer` began to open after `older` had opened, and so fenced it by opening.
@@ -216,14 +218,14 @@ impl<'a> History<'a> {
 
     /// The publishes that may have been made again under this number. They committed in the lapse of a force, and
     /// come before every publish that began after it.
-    pub fn renumbered_as(&self, number: u64) -> impl Iterator<Item = (Stamp, &Publish<'a>)> {
+    pub fn renumbered_as(&self, number: u64) -> impl Iterator<Item = (Edition, &Publish<'a>)> {
         let seen = self.versions[&number].first_seen.to;
         let lapse = self
             .lapses
             .iter()
             .rfind(|lapse| lapse.to < seen)
             .filter(|lapse| self.versions.range(..number).all(|(_, version)| version.began <= lapse.to));
-        self.publishes.iter().map(|(stamp, publish)| (*stamp, publish)).filter(move |(_, publish)| {
+        self.publishes.iter().map(|(edition, publish)| (*edition, publish)).filter(move |(_, publish)| {
             lapse.zip(publish.numbers.first()).is_some_and(|(lapse, first)| {
                 has_leapt(*first, number) && lapse.overlaps(publish.began, self.versions[first].first_seen.to)
             })
@@ -231,13 +233,15 @@ impl<'a> History<'a> {
     }
 
     /// The publishes that may have committed with nobody hearing of it, after every version below `number`.
-    pub fn unheard_of(&self, number: u64) -> impl Iterator<Item = (Stamp, &Publish<'a>)> {
+    pub fn unheard_of(&self, number: u64) -> impl Iterator<Item = (Edition, &Publish<'a>)> {
         let previous = self.versions.range(..number).rev().find_map(|(_, version)| version.claims.first());
-        self.publishes.iter().map(|(stamp, publish)| (*stamp, publish)).filter(move |(stamp, publish)| {
-            publish.numbers.is_empty()
-                && publish.refusals.is_empty()
-                && self.is_whole(*stamp)
-                && previous.is_none_or(|previous| !self.fences(previous.launch, stamp.launch))
-        })
+        self.publishes.iter().map(|(edition, publish)| (*edition, publish)).filter(
+            move |(edition, publish)| {
+                publish.numbers.is_empty()
+                    && publish.refusals.is_empty()
+                    && self.is_whole(*edition)
+                    && previous.is_none_or(|previous| !self.fences(previous.launch, edition.launch))
+            },
+        )
     }
 }

@@ -40,7 +40,7 @@ impl<'a> Keeping<'a> {
     pub fn new(history: &'a History<'a>) -> Self {
         let (mut claims, mut pins, mut removals) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (number, version) in history.versions.iter().filter(|(_, version)| !version.is_revert) {
-            let pin = version.claims.first().and_then(|stamp| history.publishes[stamp].pin);
+            let pin = version.claims.first().and_then(|edition| history.publishes[edition].pin);
             pins.extend(pin.map(|pin| (pin, (*number, version.first_seen.to..Time::MAX))));
         }
         let (mut unpins, mut holds) = (BTreeMap::new(), BTreeMap::new());

@@ -4,7 +4,7 @@ use reshard_base::ErrorKind;
 
 use super::History;
 use crate::{
-    models::Stamp,
+    models::Edition,
     record::{Call, Entry, SECOND, Time},
 };
 
@@ -55,11 +55,11 @@ impl History<'_> {
 
     /// The contents that reverts can have given a version, each with the time of that call. The versions before it
     /// must have been worked out.
-    pub fn reverted_contents(&self, number: u64) -> impl Iterator<Item = (Stamp, Time)> {
+    pub fn reverted_contents(&self, number: u64) -> impl Iterator<Item = (Edition, Time)> {
         let reverts = self.reverts_as(number, Time::MIN, self.versions[&number].first_seen.to);
         reverts.into_iter().flat_map(|revert| {
-            let stamps = self.versions.get(&revert.to).into_iter().flat_map(|original| &original.stamps);
-            stamps.map(|stamp| (*stamp, revert.began))
+            let editions = self.versions.get(&revert.to).into_iter().flat_map(|original| &original.editions);
+            editions.map(|edition| (*edition, revert.began))
         })
     }
 

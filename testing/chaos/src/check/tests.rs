@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     extents::{Chains, Extent},
-    models::{Model, Stamp, tally},
+    models::{Edition, Model, tally},
     record::{Call, Entry, Event, Found, Origin, Time, Way},
     report::Rule,
 };
@@ -24,8 +24,8 @@ const MODEL: Model = Model::Value;
 /// The extents of a publish.
 const ALL: &[usize] = &[0, 1, 2, 3, 4];
 
-fn stamp(launch: u64, step: u32) -> Stamp {
-    Stamp { launch, step }
+fn edition(launch: u64, step: u32) -> Edition {
+    Edition { launch, step }
 }
 
 /// A record in which everything takes 5 ns.
@@ -36,8 +36,8 @@ impl Record {
     /// Two ranks commit version 1 at 100 and version 2 at 200, and each is read.
     fn good() -> Self {
         let opened = Self::default().open(10, 1);
-        let first = opened.commit(100, stamp(1, 0), 1).read(120, 1, stamp(1, 0));
-        first.commit(200, stamp(1, 1), 2).read(220, 2, stamp(1, 1))
+        let first = opened.commit(100, edition(1, 0), 1).read(120, 1, edition(1, 0));
+        first.commit(200, edition(1, 1), 2).read(220, 2, edition(1, 1))
     }
 
     fn event(mut self, from: Time, event: Event) -> Self {
@@ -54,19 +54,19 @@ impl Record {
         self.call(at, open(0)).call(at, open(1))
     }
 
-    fn begin(self, at: Time, stamp: Stamp, rank: u32) -> Self {
-        self.call(at, Call::Publishing { stamp, rank, version: None, pin: None })
+    fn begin(self, at: Time, edition: Edition, rank: u32) -> Self {
+        self.call(at, Call::Publishing { edition, rank, version: None, pin: None })
     }
 
-    fn unanswered(self, at: Time, stamp: Stamp) -> Self {
-        self.begin(at, stamp, 0).begin(at, stamp, 1)
+    fn unanswered(self, at: Time, edition: Edition) -> Self {
+        self.begin(at, edition, 0).begin(at, edition, 1)
     }
 
-    fn commit(self, at: Time, stamp: Stamp, version: u64) -> Self {
-        self.unanswered(at, stamp).call(at, Call::Published { stamp, result: Ok(version) })
+    fn commit(self, at: Time, edition: Edition, version: u64) -> Self {
+        self.unanswered(at, edition).call(at, Call::Published { edition, result: Ok(version) })
     }
 
-    fn read(self, at: Time, version: u64, bytes_of: Stamp) -> Self {
+    fn read(self, at: Time, version: u64, bytes_of: Edition) -> Self {
         let sums = MODEL.whole().iter().map(|region| checksum(&MODEL.bytes(bytes_of, region))).collect();
         self.call(at, Call::Read { version, regions: MODEL.whole(), result: Ok(sums) })
     }
@@ -75,10 +75,10 @@ impl Record {
         self.call(at, Call::Latest(Ok(Some(version))))
     }
 
-    fn found(self, at: Time, selector: Selector, version: u64, stamp: Stamp) -> Self {
-        let (publish, durability) = ((stamp.launch, stamp.step.into()), Durability::Disk);
+    fn found(self, at: Time, selector: Selector, version: u64, edition: Edition) -> Self {
+        let (publish, durability) = ((edition.launch, edition.step.into()), Durability::Disk);
         let origin =
-            Some(Origin { run: "run".into(), stamp: Some(stamp), publish, durability, is_revert: false });
+            Some(Origin { run: "run".into(), edition: Some(edition), publish, durability, is_revert: false });
         self.call(at, Call::Resolve { selector, result: Ok(Found { version, origin }) })
     }
 
@@ -91,12 +91,12 @@ impl Record {
         self
     }
 
-    /// Each node has these extents of `stamp`, which has one for each tensor.
-    fn survey(self, at: Time, stamp: Stamp, nodes: &[&[usize]]) -> Self {
+    /// Each node has these extents of `edition`, which has one for each tensor.
+    fn survey(self, at: Time, edition: Edition, nodes: &[&[usize]]) -> Self {
         let extent = |index: &usize| Extent {
-            publish: (stamp.launch, stamp.step.into()),
+            publish: (edition.launch, edition.step.into()),
             index: *index as u64,
-            tally: tally(&MODEL.bytes(stamp, &MODEL.whole()[*index])),
+            tally: tally(&MODEL.bytes(edition, &MODEL.whole()[*index])),
         };
         nodes.iter().enumerate().fold(self, |record, (node, indices)| {
             let extents = indices.iter().map(extent).collect();
@@ -147,8 +147,8 @@ fn a_good_record_passes_and_an_idle_one_does_not() {
 
 #[test]
 fn bytes_of_another_step_or_launch_are_rejected() {
-    assert_eq!(Record::good().read(300, 2, stamp(1, 0)).broken(), [Rule::Bytes]);
-    assert_eq!(Record::good().read(300, 2, stamp(2, 1)).broken(), [Rule::Bytes]);
+    assert_eq!(Record::good().read(300, 2, edition(1, 0)).broken(), [Rule::Bytes]);
+    assert_eq!(Record::good().read(300, 2, edition(2, 1)).broken(), [Rule::Bytes]);
     assert_eq!(Record::good().call(300, Call::Scribbled).broken(), [Rule::Bytes]);
 }
 
@@ -174,7 +174,7 @@ fn only_a_watch_may_be_overtaken_and_only_since_it_began_and_unknown_to_its_clie
         let others = record.0.len();
         record = record.call(began, Call::Watching(Selector::After(0)));
         record = told.into_iter().fold(record, |record, latest| record.latest(280, latest));
-        record = record.found(300, selector, 1, stamp(1, 0));
+        record = record.found(300, selector, 1, edition(1, 0));
         record.0[others..].iter_mut().for_each(|entry| entry.who = "watcher".into());
         record.broken()
     };
@@ -184,7 +184,7 @@ fn only_a_watch_may_be_overtaken_and_only_since_it_began_and_unknown_to_its_clie
     assert_eq!(broken(270, Selector::After(0), None), [Rule::Order, Rule::Kept]);
     assert_eq!(broken(150, Selector::Latest, None), [Rule::Order, Rule::Kept]);
     let anothers = Record::good().call(150, Call::Watching(Selector::After(0)));
-    assert_eq!(anothers.found(300, Selector::After(0), 1, stamp(1, 0)).broken(), [Rule::Order]);
+    assert_eq!(anothers.found(300, Selector::After(0), 1, edition(1, 0)).broken(), [Rule::Order]);
 }
 
 #[test]
@@ -194,7 +194,7 @@ fn an_earlier_watch_does_not_excuse_a_later_one() {
         let others = record.0.len();
         record =
             starts.iter().fold(record, |record, at| record.call(*at, Call::Watching(Selector::After(0))));
-        record = record.found(300, Selector::After(0), 1, stamp(1, 0));
+        record = record.found(300, Selector::After(0), 1, edition(1, 0));
         record.0[others..].iter_mut().for_each(|entry| entry.who = "watcher".into());
         record.broken()
     };
@@ -204,25 +204,25 @@ fn an_earlier_watch_does_not_excuse_a_later_one() {
 
 #[test]
 fn a_commit_that_nobody_was_told_of_may_show_but_never_goes_back() {
-    let unanswered = || Record::good().unanswered(300, stamp(1, 2));
+    let unanswered = || Record::good().unanswered(300, edition(1, 2));
     assert_eq!(unanswered().latest(400, 2).broken(), []);
-    assert_eq!(unanswered().latest(400, 3).read(410, 3, stamp(1, 2)).broken(), []);
+    assert_eq!(unanswered().latest(400, 3).read(410, 3, edition(1, 2)).broken(), []);
     assert_eq!(unanswered().latest(400, 3).latest(500, 2).broken(), [Rule::Order]);
 }
 
 #[test]
 fn a_version_that_was_not_published_whole_is_rejected() {
     assert_eq!(Record::good().latest(300, 3).broken(), [Rule::Commits]);
-    let half = || Record::good().begin(300, stamp(1, 2), 0);
+    let half = || Record::good().begin(300, edition(1, 2), 0);
     assert_eq!(half().latest(400, 3).broken(), [Rule::Commits]);
-    assert_eq!(half().found(400, Selector::Latest, 3, stamp(1, 2)).broken(), [Rule::Commits]);
-    let early = Record::good().found(250, Selector::Latest, 3, stamp(1, 2)).commit(300, stamp(1, 2), 3);
+    assert_eq!(half().found(400, Selector::Latest, 3, edition(1, 2)).broken(), [Rule::Commits]);
+    let early = Record::good().found(250, Selector::Latest, 3, edition(1, 2)).commit(300, edition(1, 2), 3);
     assert_eq!(early.broken(), [Rule::Order]);
 }
 
 #[test]
 fn a_publish_that_was_refused_or_fenced_may_not_commit() {
-    let refusal = Call::Published { stamp: stamp(1, 1), result: Err(Error::conflict("fenced")) };
+    let refusal = Call::Published { edition: edition(1, 1), result: Err(Error::conflict("fenced")) };
     assert_eq!(Record::good().call(210, refusal).broken(), [Rule::Commits]);
     assert_eq!(Record::good().open(150, 2).broken(), [Rule::Commits]);
     assert_eq!(Record::good().open(198, 2).broken(), []);
@@ -230,9 +230,9 @@ fn a_publish_that_was_refused_or_fenced_may_not_commit() {
 
 #[test]
 fn a_number_names_one_publish_and_a_publish_has_one_number() {
-    assert_eq!(Record::good().commit(300, stamp(1, 2), 2).broken(), [Rule::Commits]);
-    assert_eq!(Record::good().found(300, Selector::Latest, 3, stamp(1, 1)).broken(), [Rule::Commits]);
-    assert_eq!(Record::good().found(300, Selector::Number(1), 2, stamp(1, 1)).broken(), [Rule::Commits]);
+    assert_eq!(Record::good().commit(300, edition(1, 2), 2).broken(), [Rule::Commits]);
+    assert_eq!(Record::good().found(300, Selector::Latest, 3, edition(1, 1)).broken(), [Rule::Commits]);
+    assert_eq!(Record::good().found(300, Selector::Number(1), 2, edition(1, 1)).broken(), [Rule::Commits]);
 }
 
 #[test]
@@ -267,14 +267,14 @@ fn a_pin_keeps_its_version_until_it_is_removed() {
     let pinned = || Record::good().call(130, Call::Pinned { name: "p".into(), version: 1 });
     let by_pin = || Selector::Pin("p".into());
     assert_eq!(pinned().missing(300, by_pin()).broken(), [Rule::Kept]);
-    assert_eq!(pinned().found(300, by_pin(), 2, stamp(1, 1)).broken(), [Rule::Kept]);
+    assert_eq!(pinned().found(300, by_pin(), 2, edition(1, 1)).broken(), [Rule::Kept]);
     assert_eq!(pinned().call(290, Call::Unpinning("p".into())).missing(300, by_pin()).broken(), []);
 }
 
 #[test]
 fn a_deleted_version_may_not_come_back() {
     let list = |record: Record, at, versions: &[u64]| record.call(at, Call::Versions(Ok(versions.to_vec())));
-    let first = |record: Record, at| record.found(at, Selector::Number(1), 1, stamp(1, 0));
+    let first = |record: Record, at| record.found(at, Selector::Number(1), 1, edition(1, 0));
     for proof in [Call::Versions(Ok(vec![2])), Call::Removed(1)] {
         let deleted = || Record::good().call(300, proof.clone());
         assert_eq!(first(list(deleted(), 302, &[1, 2]), 302).broken(), []);
@@ -286,7 +286,7 @@ fn a_deleted_version_may_not_come_back() {
 #[test]
 fn a_removed_pin_may_not_come_back() {
     let unpinned = || Record::good().call(300, Call::Unpinned("p".into()));
-    let by_pin = |at| unpinned().found(at, Selector::Pin("p".into()), 1, stamp(1, 0));
+    let by_pin = |at| unpinned().found(at, Selector::Pin("p".into()), 1, edition(1, 0));
     assert_eq!(by_pin(302).broken(), []);
     assert_eq!(by_pin(400).broken(), [Rule::Kept]);
     assert_eq!(unpinned().call(400, Call::Unpinned("p".into())).broken(), [Rule::Kept]);
@@ -295,18 +295,18 @@ fn a_removed_pin_may_not_come_back() {
 #[test]
 fn numbers_are_listed_in_order_and_skipped_only_on_request() {
     assert_eq!(Record::good().call(300, Call::Versions(Ok(vec![2, 1, 2]))).broken(), [Rule::Order]);
-    let skipped = || Record::good().commit(300, stamp(1, 2), 5);
+    let skipped = || Record::good().commit(300, edition(1, 2), 5);
     assert_eq!(skipped().broken(), [Rule::Commits]);
-    let request = Call::Publishing { stamp: stamp(1, 2), rank: 0, version: Some(5), pin: None };
+    let request = Call::Publishing { edition: edition(1, 2), rank: 0, version: Some(5), pin: None };
     assert_eq!(skipped().call(300, request).broken(), []);
 }
 
 #[test]
 fn every_extent_must_be_on_two_nodes_unless_one_was_just_harmed() {
-    let (newest, all) = (stamp(1, 1), ALL);
+    let (newest, all) = (edition(1, 1), ALL);
     assert_eq!(Record::good().survey(300, newest, &[all, &[0, 1], &[2, 3, 4]]).broken(), []);
     assert_eq!(Record::good().survey(300, newest, &[all, &[0, 1, 2, 3]]).broken(), [Rule::Copies]);
-    assert_eq!(Record::good().survey(300, stamp(1, 0), &[all, all]).broken(), [Rule::Copies]);
+    assert_eq!(Record::good().survey(300, edition(1, 0), &[all, all]).broken(), [Rule::Copies]);
     let harmed = |at| Record::good().event(at, Event::Harm);
     assert_eq!(harmed(250).survey(300, newest, &[all]).broken(), []);
     assert_eq!(harmed(250).survey(300, newest, &[&[0, 1, 2, 3]]).broken(), [Rule::Copies]);
@@ -316,7 +316,7 @@ fn every_extent_must_be_on_two_nodes_unless_one_was_just_harmed() {
 
 #[test]
 fn an_idle_step_is_not_found_in_the_files_of_the_step_before() {
-    let (busy, idle) = (stamp(1, 8), stamp(1, 9));
+    let (busy, idle) = (edition(1, 8), edition(1, 9));
     assert!(MODEL.whole().iter().all(|region| MODEL.bytes(busy, region) == MODEL.bytes(idle, region)));
     let record = || {
         let first = Record::default().open(10, 1).commit(100, busy, 1).found(110, Selector::Latest, 1, busy);
@@ -329,9 +329,9 @@ fn an_idle_step_is_not_found_in_the_files_of_the_step_before() {
 #[test]
 fn a_version_that_is_said_to_be_on_disk_must_be_there_whatever_its_model_began_with() {
     let record =
-        || Record::default().open(10, 1).commit(100, stamp(1, 0), 1).survey(300, stamp(2, 0), &[ALL]);
+        || Record::default().open(10, 1).commit(100, edition(1, 0), 1).survey(300, edition(2, 0), &[ALL]);
     assert!(!record().of(Model::Scratch).broken().contains(&Rule::Copies));
-    let said = record().found(110, Selector::Latest, 1, stamp(1, 0));
+    let said = record().found(110, Selector::Latest, 1, edition(1, 0));
     assert!(said.of(Model::Scratch).broken().contains(&Rule::Copies));
 }
 
@@ -372,7 +372,7 @@ fn a_forced_majority_may_lose_only_the_commits_of_its_lapse() {
     assert_eq!(Record::good().forced(210, 250).latest(300, 1).broken(), [Rule::Order]);
     assert_eq!(Record::good().forced(190, 250).latest(230, 1).broken(), [Rule::Order]);
     assert_eq!(Record::good().forced(190, 250).call(300, Call::Latest(Ok(None))).broken(), [Rule::Order]);
-    let carried_on = || Record::good().forced(190, 250).open(300, 2).commit(310, stamp(2, 0), 9);
+    let carried_on = || Record::good().forced(190, 250).open(300, 2).commit(310, edition(2, 0), 9);
     assert_eq!(carried_on().latest(400, 9).broken(), []);
     assert_eq!(carried_on().latest(400, 1).broken(), [Rule::Order]);
 }
@@ -380,9 +380,12 @@ fn a_forced_majority_may_lose_only_the_commits_of_its_lapse() {
 #[test]
 fn a_forced_majority_may_skip_numbers_but_not_reuse_one_or_lower_a_clients_latest() {
     let forced = || Record::good().forced(190, 250);
-    assert_eq!(forced().commit(300, stamp(1, 2), 9).broken(), []);
-    assert_eq!(forced().commit(300, stamp(1, 2), 9).commit(400, stamp(1, 3), 12).broken(), [Rule::Commits]);
-    assert_eq!(forced().open(300, 2).commit(310, stamp(2, 0), 2).broken(), [Rule::Commits]);
+    assert_eq!(forced().commit(300, edition(1, 2), 9).broken(), []);
+    assert_eq!(
+        forced().commit(300, edition(1, 2), 9).commit(400, edition(1, 3), 12).broken(),
+        [Rule::Commits]
+    );
+    assert_eq!(forced().open(300, 2).commit(310, edition(2, 0), 2).broken(), [Rule::Commits]);
     let mut record = forced().latest(230, 2).latest(300, 1);
     record.0.iter_mut().for_each(|entry| entry.who = "one".into());
     assert_eq!(record.broken(), [Rule::Order]);
@@ -392,21 +395,24 @@ fn a_forced_majority_may_skip_numbers_but_not_reuse_one_or_lower_a_clients_lates
 fn only_a_commit_in_the_lapse_of_a_forced_majority_may_get_a_second_number() {
     const LEAPT: u64 = BAND + 1;
     let renumbered = |from, number| {
-        let record = Record::good().commit(230, stamp(1, 2), 3).forced(from, 250);
-        record.found(300, Selector::Latest, number, stamp(1, 1))
+        let record = Record::good().commit(230, edition(1, 2), 3).forced(from, 250);
+        record.found(300, Selector::Latest, number, edition(1, 1))
     };
     assert_eq!(renumbered(190, LEAPT).broken(), []);
     assert!(renumbered(210, LEAPT).broken().contains(&Rule::Commits));
     assert!(renumbered(190, 9).broken().contains(&Rule::Commits));
-    let swapped = renumbered(190, LEAPT + 1).found(290, Selector::Latest, LEAPT, stamp(1, 2));
+    let swapped = renumbered(190, LEAPT + 1).found(290, Selector::Latest, LEAPT, edition(1, 2));
     assert!(swapped.broken().contains(&Rule::Commits));
     // Nobody heard more of it than its number.
     let unnamed = |from| Record::good().forced(from, 250);
-    assert_eq!(unnamed(190).latest(300, LEAPT).read(310, LEAPT, stamp(1, 1)).broken(), []);
-    assert_eq!(unnamed(190).latest(300, LEAPT).read(310, LEAPT, stamp(1, 0)).broken(), [Rule::Bytes]);
+    assert_eq!(unnamed(190).latest(300, LEAPT).read(310, LEAPT, edition(1, 1)).broken(), []);
+    assert_eq!(unnamed(190).latest(300, LEAPT).read(310, LEAPT, edition(1, 0)).broken(), [Rule::Bytes]);
     assert_eq!(unnamed(210).latest(300, LEAPT).broken(), [Rule::Commits]);
     assert_eq!(unnamed(190).latest(300, 9).broken(), [Rule::Commits]);
-    assert_eq!(unnamed(190).commit(300, stamp(1, 2), LEAPT).latest(400, LEAPT + 1).broken(), [Rule::Commits]);
+    assert_eq!(
+        unnamed(190).commit(300, edition(1, 2), LEAPT).latest(400, LEAPT + 1).broken(),
+        [Rule::Commits]
+    );
 }
 
 #[test]
@@ -428,7 +434,7 @@ fn a_forced_majority_may_undo_only_the_pins_and_deletions_of_its_lapse() {
 #[test]
 fn a_lower_latest_is_refused_only_until_the_first_commit_after_a_forced_majority() {
     let refused = |record: Record, at| record.call(at, Call::Latest(Err(Error::conflict("lower")))).broken();
-    let forced = || Record::good().forced(190, 250).commit(400, stamp(1, 2), 9);
+    let forced = || Record::good().forced(190, 250).commit(400, edition(1, 2), 9);
     assert_eq!(refused(Record::good(), 300), [Rule::Errors]);
     assert_eq!(refused(forced(), 230), [Rule::Errors]);
     assert_eq!(refused(forced(), 300), []);

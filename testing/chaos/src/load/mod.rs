@@ -161,10 +161,10 @@ impl Client {
     ) -> Result<Option<T>> {
         let (from, outcome) = (self.now(), call(selector.clone()).await);
         let result = outcome.as_ref().map(version).map_err(Clone::clone).map(|info| {
-            let stamp = info.meta.as_deref().and_then(|meta| serde_json::from_str(meta).ok());
+            let edition = info.meta.as_deref().and_then(|meta| serde_json::from_str(meta).ok());
             let publish = (info.publish.group, info.publish.sequence);
             let (durability, is_revert) = (info.durability, info.reverted_to.is_some());
-            let origin = Origin { run: info.run.clone(), stamp, publish, durability, is_revert };
+            let origin = Origin { run: info.run.clone(), edition, publish, durability, is_revert };
             Found { version: info.number, origin: Some(origin) }
         });
         self.record(model, from, Call::Resolve { selector, result }).map(|()| outcome.ok())

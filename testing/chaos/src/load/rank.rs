@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Client, Mark, TIMEOUT};
 use crate::{
-    models::{Cut, Model, Stamp},
+    models::{Cut, Edition, Model},
     record::{Call, Time},
 };
 
@@ -50,31 +50,32 @@ impl Client {
         let Some(mut writer) = self.open(&job).await? else { return Ok(()) };
         let Rank { model, launch, cut, .. } = job;
         let (regions, rank, world_size) = (model.regions(cut), cut.piece, cut.pieces);
-        let (mut buffers, mut stamp, mut failures) = (model.buffers(&regions), Stamp { launch, step: 0 }, 0);
+        let (mut buffers, mut edition, mut failures) =
+            (model.buffers(&regions), Edition { launch, step: 0 }, 0);
         while failures < MAX_FAILURES {
-            regions.iter().zip(&mut buffers).for_each(|(region, buffer)| model.fill(stamp, region, buffer));
-            let options = self.options(model, stamp, rank).await?;
+            regions.iter().zip(&mut buffers).for_each(|(region, buffer)| model.fill(edition, region, buffer));
+            let options = self.options(model, edition, rank).await?;
             let (from, version, pin) = (self.now(), options.version, options.pin.clone());
-            self.record(model, from, Call::Publishing { stamp, rank, version, pin })?;
+            self.record(model, from, Call::Publishing { edition, rank, version, pin })?;
             let sources = Sources::contiguous(buffers.iter().map(Vec::as_slice));
             writer.vouch();
             let commit = writer.publish(&sources, options, TIMEOUT).await;
             self.mark(Mark::LastTransferBegan)?;
             // The arrays are the trainer's again as soon as `publish` returns.
             buffers.iter_mut().for_each(|buffer| buffer.fill(0));
-            match self.await_outcome(model, stamp, from, commit).await? {
+            match self.await_outcome(model, edition, from, commit).await? {
                 true => self.note_progress()?,
                 false => failures += 1,
             }
             self.pause(model.spec().pause_ms / u64::from(world_size.min(2))).await;
-            stamp.step += 1;
+            edition.step += 1;
         }
         Ok(())
     }
 
     /// Only rank 0 gives `meta`, and `step` is a label that never changes, so that no disagreement can stop a mix of steps or
     /// launches from committing.
-    async fn options(&mut self, model: Model, stamp: Stamp, rank: u32) -> Result<PublishOptions> {
+    async fn options(&mut self, model: Model, edition: Edition, rank: u32) -> Result<PublishOptions> {
         let plain = PublishOptions { step: Some(0), ..Default::default() };
         if self.one_in(500) {
             return Ok(PublishOptions { meta: Some(NOT_JSON.into()), ..plain });
@@ -83,15 +84,15 @@ impl Client {
         }
         let version = if self.one_in(30) { self.latest(model).await?.map(|latest| latest + 3) } else { None };
         let pinned = model.spec().durability == Durability::Disk && self.one_in(40);
-        let pin = pinned.then(|| format!("step-{}-of-{:x}", stamp.step, stamp.launch));
-        Ok(PublishOptions { version, pin, meta: serde_json::to_string(&stamp).ok(), ..plain })
+        let pin = pinned.then(|| format!("step-{}-of-{:x}", edition.step, edition.launch));
+        Ok(PublishOptions { version, pin, meta: serde_json::to_string(&edition).ok(), ..plain })
     }
 
     /// Gives whether the publish committed.
     pub(super) async fn await_outcome(
         &self,
         model: Model,
-        stamp: Stamp,
+        edition: Edition,
         from: Time,
         commit: Result<Commit>,
     ) -> Result<bool> {
@@ -100,7 +101,7 @@ impl Client {
                 Ok(commit) => commit.wait(TIMEOUT).await,
                 Err(error) => Err(error.clone()),
             };
-            self.record(model, from, Call::Published { stamp, result: result.clone() })?;
+            self.record(model, from, Call::Published { edition, result: result.clone() })?;
             match result {
                 Err(error) if error.kind == ErrorKind::Timeout && commit.is_ok() => {
                     tokio::time::sleep(super::TEND_EVERY).await

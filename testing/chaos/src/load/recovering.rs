@@ -11,7 +11,7 @@ use super::{
     rank::{NOT_JSON, Rank},
 };
 use crate::{
-    models::Stamp,
+    models::Edition,
     record::{Call, Time},
 };
 
@@ -50,32 +50,32 @@ impl Client {
         let Some(mut writer) = self.open(&job).await? else { return Ok(()) };
         let (manner, mut buffers) = (Manner::of(job.launch), model.buffers(&regions));
         let (mut steps, mut retry, mut failures) = (0.., None, 0);
-        let mut unheard: Option<(Stamp, Time, Commit)> = None;
+        let mut unheard: Option<(Edition, Time, Commit)> = None;
         while let Some(step) = retry.take().or_else(|| steps.next()) {
             self.pause(model.spec().pause_ms).await;
             if manner == Manner::Careless && self.one_in(SKIP_ONE_IN) {
                 continue;
             }
-            let stamp = Stamp { launch: job.launch, step };
-            regions.iter().zip(&mut buffers).for_each(|(region, buffer)| model.fill(stamp, region, buffer));
-            let (from, options) = (self.now(), self.recovering_options(stamp, rank));
-            self.record(model, from, Call::Publishing { stamp, rank, version: None, pin: None })?;
+            let edition = Edition { launch: job.launch, step };
+            regions.iter().zip(&mut buffers).for_each(|(region, buffer)| model.fill(edition, region, buffer));
+            let (from, options) = (self.now(), self.recovering_options(edition, rank));
+            self.record(model, from, Call::Publishing { edition, rank, version: None, pin: None })?;
             let sources = Sources::contiguous(buffers.iter().map(Vec::as_slice));
             let published = writer.publish(&sources, options, TIMEOUT).await;
-            if let Some((stamp, from, commit)) = unheard.take()
-                && self.await_outcome(model, stamp, from, Ok(commit)).await?
+            if let Some((edition, from, commit)) = unheard.take()
+                && self.await_outcome(model, edition, from, Ok(commit)).await?
             {
                 self.note_progress()?;
                 failures = 0;
             }
             let error = match published {
                 Ok(commit) => {
-                    unheard = Some((stamp, from, commit));
+                    unheard = Some((edition, from, commit));
                     continue;
                 }
                 Err(error) => error,
             };
-            self.await_outcome(model, stamp, from, Err(error)).await?;
+            self.await_outcome(model, edition, from, Err(error)).await?;
             drop(writer);
             failures += 1;
             if failures == MAX_FAILURES_IN_A_ROW {
@@ -89,12 +89,12 @@ impl Client {
     }
 
     /// Only rank 0 gives `meta`, so that it can't reveal that the ranks are out of step.
-    fn recovering_options(&mut self, stamp: Stamp, rank: u32) -> PublishOptions {
+    fn recovering_options(&mut self, edition: Edition, rank: u32) -> PublishOptions {
         let meta = match self.one_in(FAIL_ONE_IN) {
             true => Some(NOT_JSON.into()),
-            false => serde_json::to_string(&stamp).ok().filter(|_| rank == 0),
+            false => serde_json::to_string(&edition).ok().filter(|_| rank == 0),
         };
-        let step = (Manner::of(stamp.launch) != Manner::Plain).then_some(stamp.step.into());
+        let step = (Manner::of(edition.launch) != Manner::Plain).then_some(edition.step.into());
         PublishOptions { meta, step, ..Default::default() }
     }
 }

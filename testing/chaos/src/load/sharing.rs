@@ -20,7 +20,7 @@ impl Client {
     /// succeeds, the memory must hold that version.
     pub(super) async fn share_memory(&mut self, model: Model, cut: Cut) -> Result<()> {
         let [mut ours, mut theirs] = Arrays::shared(model, &model.regions(cut))?;
-        let (reader, twin) = (self.open_reader(&ours).await?, self.open_reader(&theirs).await?);
+        let (reader, partner) = (self.open_reader(&ours).await?, self.open_reader(&theirs).await?);
         let mut last = 0;
         loop {
             let Some(ready) = self.stage_next(&reader, model, Habit::Sharing, last).await? else {
@@ -28,7 +28,7 @@ impl Client {
                 continue;
             };
             last = ready.staged.version().number;
-            let stage = async |selector| twin.stage(selector, TIMEOUT).await;
+            let stage = async |selector| partner.stage(selector, TIMEOUT).await;
             let Some(same) = self.resolve(model, Selector::Number(last), stage, Staged::version).await?
             else {
                 continue;

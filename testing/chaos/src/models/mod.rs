@@ -49,7 +49,7 @@ const HOT: usize = 4;
 
 /// One publish: the `step`-th of a launch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct Edition {
     pub launch: u64,
     pub step: u32,
 }
@@ -151,17 +151,17 @@ impl Model {
         regions.iter().map(|region| vec![0; self.shard(region).bytes() as usize]).collect()
     }
 
-    /// The bytes that `stamp` writes to `region`, row-major.
-    pub fn bytes(self, stamp: Stamp, region: &Region) -> Vec<u8> {
+    /// The bytes that `edition` writes to `region`, row-major.
+    pub fn bytes(self, edition: Edition, region: &Region) -> Vec<u8> {
         let mut bytes = vec![0; self.shard(region).bytes() as usize];
-        self.fill(stamp, region, &mut bytes);
+        self.fill(edition, region, &mut bytes);
         bytes
     }
 
-    pub fn fill(self, stamp: Stamp, region: &Region, bytes: &mut [u8]) {
+    pub fn fill(self, edition: Edition, region: &Region, bytes: &mut [u8]) {
         let tensor = &self.tensors()[region.tensor];
-        let step = if region.tensor == FROZEN { 0 } else { stamp.step };
-        let weights = Weights::new(self, region.tensor, Stamp { step, ..stamp });
+        let step = if region.tensor == FROZEN { 0 } else { edition.step };
+        let weights = Weights::new(self, region.tensor, Edition { step, ..edition });
         let row_bytes = (region.columns.end - region.columns.start) as usize * tensor.dtype.size();
         for (row, bytes) in region.rows.clone().zip(bytes.chunks_exact_mut(row_bytes)) {
             let first = (row * tensor.columns + region.columns.start) as u32;
@@ -194,10 +194,10 @@ mod tests {
 
     #[test]
     fn the_pieces_of_any_cut_tally_to_the_whole() {
-        let (model, stamp) = (Model::Value, Stamp { launch: 7, step: 2 });
+        let (model, edition) = (Model::Value, Edition { launch: 7, step: 2 });
         let sum = |regions: Vec<Region>| {
             let split = regions.iter().filter(|region| region.tensor != REPLICATED);
-            split.map(|region| tally(&model.bytes(stamp, region))).fold(0, u64::wrapping_add)
+            split.map(|region| tally(&model.bytes(edition, region))).fold(0, u64::wrapping_add)
         };
         let pieces = (0..3).flat_map(|piece| model.regions(Cut { by_columns: 0b10011, piece, pieces: 3 }));
         assert_eq!(sum(pieces.collect()), sum(model.whole()));

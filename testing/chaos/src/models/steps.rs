@@ -4,7 +4,7 @@
 //! again. In most launches one element in eight is *active*: it differs between launches, and changes in turn with the
 //! others. The rest change only at dense steps, and most launches share them, as if they had loaded the same checkpoint.
 
-use super::{HOT, Model, Stamp};
+use super::{Edition, HOT, Model};
 
 /// The share of elements that is active is counted in these parts.
 const EIGHTHS: u32 = 8;
@@ -70,7 +70,7 @@ impl Temper {
 }
 
 impl Weights {
-    pub fn new(model: Model, tensor: usize, Stamp { launch, step }: Stamp) -> Self {
+    pub fn new(model: Model, tensor: usize, Edition { launch, step }: Edition) -> Self {
         let temper = Temper::of(launch);
         // A mix of two steps must show in the model whose ranks get out of step, so it is never idle.
         let tick = if model == Model::Adapter { step } else { step - step / IDLE_EVERY };
@@ -120,10 +120,10 @@ mod tests {
         (0..).filter(move |launch| wanted(&Temper::of(*launch)))
     }
 
-    fn changed_share(tensor: usize, stamps: [(u64, u32); 2]) -> f64 {
+    fn changed_share(tensor: usize, editions: [(u64, u32); 2]) -> f64 {
         let region = &Model::Policy.whole()[tensor];
         let [first, second] =
-            stamps.map(|(launch, step)| Model::Policy.bytes(Stamp { launch, step }, region));
+            editions.map(|(launch, step)| Model::Policy.bytes(Edition { launch, step }, region));
         let size = Model::Policy.shard(region).dtype.size();
         let changed = first.chunks(size).zip(second.chunks(size)).filter(|(a, b)| a != b).count();
         changed as f64 / (first.len() / size) as f64

@@ -189,7 +189,7 @@ impl Run<'_> {
                 continue;
             };
             let id = ExtentId { publish: info.version.publish, index: entry.index };
-            for Ancestor { state, whole, .. } in self.lineage(host, State { id, digest: entry.digest })? {
+            for Ancestor { state, whole, .. } in self.ancestry(host, State { id, digest: entry.digest })? {
                 if (state.id.publish.group, state.id.publish.sequence) == extent.publish {
                     return Ok(true);
                 }
@@ -201,16 +201,16 @@ impl Run<'_> {
         Ok(false)
     }
 
-    fn lineage(&self, host: usize, state: State) -> Result<Vec<Ancestor>> {
+    fn ancestry(&self, host: usize, state: State) -> Result<Vec<Ancestor>> {
         let cluster = &self.bed.cluster;
         self.bed.runtime.block_on(async {
             let (endpoint, address) = (Endpoint::new(cluster.url()?)?, Address::Unix(cluster.socket(host)));
             let mut connection = endpoint.connect(&address, Lane::Data, ASK_WITHIN).await?;
-            let answer: Result<DataResponse> = connection.call(&DataRequest::Lineage(state)).await?;
+            let answer: Result<DataResponse> = connection.call(&DataRequest::Ancestry(state)).await?;
             match answer? {
-                DataResponse::Lineage(lineage) => Ok(lineage),
+                DataResponse::Ancestry(ancestry) => Ok(ancestry),
                 other => {
-                    Err(Error::unavailable(format!("{} answers {other:?} for a lineage", host_name(host))))
+                    Err(Error::unavailable(format!("{} answers {other:?} for a ancestry", host_name(host))))
                 }
             }
         })

@@ -9,8 +9,8 @@ impl Record {
     }
 
     /// The latest is found, and says that it is a revert with these contents.
-    fn found_revert(self, at: Time, version: u64, stamp: Stamp) -> Self {
-        let mut record = self.found(at, Selector::Latest, version, stamp);
+    fn found_revert(self, at: Time, version: u64, edition: Edition) -> Self {
+        let mut record = self.found(at, Selector::Latest, version, edition);
         if let Event::Call(_, Call::Resolve { result: Ok(found), .. }) =
             &mut record.0.last_mut().unwrap().event
         {
@@ -24,39 +24,39 @@ impl Record {
     }
 
     fn followed(self, at: Time, version: u64) -> Self {
-        self.found(at, Selector::Changed(MOVING_PIN.into(), 0), version, stamp(1, version as u32 - 1))
+        self.found(at, Selector::Changed(MOVING_PIN.into(), 0), version, edition(1, version as u32 - 1))
     }
 }
 
 #[test]
 fn a_revert_has_the_contents_that_were_asked_for_under_one_new_number() {
-    let (reverted, first) = (|| Record::good().revert(300, 1, Ok(3)), stamp(1, 0));
+    let (reverted, first) = (|| Record::good().revert(300, 1, Ok(3)), edition(1, 0));
     assert_eq!(
-        reverted().found_revert(310, 3, first).read(320, 3, first).commit(400, stamp(1, 2), 4).broken(),
+        reverted().found_revert(310, 3, first).read(320, 3, first).commit(400, edition(1, 2), 4).broken(),
         []
     );
-    assert_eq!(reverted().read(320, 3, stamp(1, 1)).broken(), [Rule::Bytes]);
-    assert_eq!(reverted().found_revert(310, 3, stamp(1, 1)).broken(), [Rule::Commits]);
+    assert_eq!(reverted().read(320, 3, edition(1, 1)).broken(), [Rule::Bytes]);
+    assert_eq!(reverted().found_revert(310, 3, edition(1, 1)).broken(), [Rule::Commits]);
     assert_eq!(reverted().found_revert(310, 4, first).broken(), [Rule::Commits]);
-    assert_eq!(reverted().commit(400, stamp(1, 2), 5).broken(), [Rule::Commits]);
-    assert_eq!(reverted().commit(400, stamp(1, 2), 3).broken(), [Rule::Commits]);
+    assert_eq!(reverted().commit(400, edition(1, 2), 5).broken(), [Rule::Commits]);
+    assert_eq!(reverted().commit(400, edition(1, 2), 3).broken(), [Rule::Commits]);
     assert_eq!(reverted().latest(310, 2).broken(), [Rule::Order]);
 }
 
 #[test]
 fn a_revert_may_commit_unheard_but_not_once_it_is_refused() {
-    let goes_on = |error| Record::good().revert(300, 1, Err(error)).commit(400, stamp(1, 2), 4).broken();
+    let goes_on = |error| Record::good().revert(300, 1, Err(error)).commit(400, edition(1, 2), 4).broken();
     assert_eq!(goes_on(Error::timeout("late")), []);
     assert_eq!(goes_on(Error::not_found("gone")), [Rule::Commits]);
     let unheard = Record::good().call(300, Call::Reverting(1)).latest(310, 3);
-    assert_eq!(unheard.read(320, 3, stamp(1, 0)).broken(), []);
+    assert_eq!(unheard.read(320, 3, edition(1, 0)).broken(), []);
 }
 
 #[test]
 fn a_revert_after_a_loss_has_two_copies_again() {
     let harmed = || Record::good().event(250, Event::Harm).revert(300, 2, Ok(3)).latest(500, 3);
-    assert_eq!(harmed().survey(400, stamp(1, 1), &[ALL, ALL]).broken(), []);
-    assert_eq!(harmed().survey(400, stamp(1, 1), &[ALL]).broken(), [Rule::Copies]);
+    assert_eq!(harmed().survey(400, edition(1, 1), &[ALL, ALL]).broken(), []);
+    assert_eq!(harmed().survey(400, edition(1, 1), &[ALL]).broken(), [Rule::Copies]);
 }
 
 #[test]

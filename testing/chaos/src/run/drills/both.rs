@@ -115,8 +115,8 @@ fn places_in<'a>(
     // The deltas of the shorter chain are the last of the longer, which can also rebuild the shorter's base.
     copies.sort_by_key(|parts| parts.len());
     let [short, long] = copies;
-    let twin = |part: &Part| long[1..].iter().find(|other| other.publish == part.publish);
-    let mut deltas = Vec::from_iter(short[1..].iter().filter_map(|part| Some((part, twin(part)?))));
+    let partner = |part: &Part| long[1..].iter().find(|other| other.publish == part.publish);
+    let mut deltas = Vec::from_iter(short[1..].iter().filter_map(|part| Some((part, partner(part)?))));
     random.shuffle(&mut deltas);
     let mut chunks = Vec::from_iter(short[0].body.clone().step_by(CHUNK_BYTES));
     random.shuffle(&mut chunks);

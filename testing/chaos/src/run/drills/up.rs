@@ -16,7 +16,7 @@ use serde::Deserialize;
 use super::{Run, Step};
 use crate::{
     load::RECOVER_WITHIN,
-    models::{Model, Stamp},
+    models::{Edition, Model},
     record::Event,
     run::{disk, recovery::ASK_WITHIN},
 };
@@ -38,17 +38,17 @@ struct Node {
 impl Run<'_> {
     /// Loses two folders, one after the other. So the first must have been filled again.
     pub(super) fn lose_up_folder(&mut self, random: &mut Rng) -> Step<String> {
-        let (folder, stamp) =
-            (Scratch::new(&std::env::temp_dir(), false)?, Stamp { launch: random.u64(..), step: 0 });
+        let (folder, edition) =
+            (Scratch::new(&std::env::temp_dir(), false)?, Edition { launch: random.u64(..), step: 0 });
         let (mut up, ready) = self.start_up(folder.path())?;
-        self.bed.runtime.block_on(publish(&ready.url, stamp))?;
+        self.bed.runtime.block_on(publish(&ready.url, edition))?;
         let lost = random.choose_multiple(0..ready.nodes.len(), 2);
         for node in &lost {
             self.stop_up(up)?;
             disk::remove(&ready.nodes[*node].dir)?;
             (up, _) = self.start_up(folder.path())?;
             let what = format!("`reshard up` without the folder of node {node}");
-            self.require(Event::Loss, &what, |run| run.bed.runtime.block_on(verify(&ready.url, stamp)))?;
+            self.require(Event::Loss, &what, |run| run.bed.runtime.block_on(verify(&ready.url, edition)))?;
         }
         self.stop_up(up)?;
         Ok(format!("nodes {lost:?} of `reshard up`"))
@@ -80,9 +80,9 @@ async fn connect(url: &str) -> Result<Store> {
     Store::connect(options, RECOVER_WITHIN).await
 }
 
-async fn publish(url: &str, stamp: Stamp) -> Result<()> {
+async fn publish(url: &str, edition: Edition) -> Result<()> {
     let (store, regions) = (connect(url).await?, MODEL.whole());
-    let buffers = Vec::from_iter(regions.iter().map(|region| MODEL.bytes(stamp, region)));
+    let buffers = Vec::from_iter(regions.iter().map(|region| MODEL.bytes(edition, region)));
     let mut writer =
         store.writer(MODEL.name(), MODEL.shards(&regions), WriterOptions::default(), RECOVER_WITHIN).await?;
     let sources = Sources::contiguous(buffers.iter().map(Vec::as_slice));
@@ -91,12 +91,12 @@ async fn publish(url: &str, stamp: Stamp) -> Result<()> {
 }
 
 /// The version has its bytes, and the cluster is healthy.
-async fn verify(url: &str, stamp: Stamp) -> Result<()> {
+async fn verify(url: &str, edition: Edition) -> Result<()> {
     let store = connect(url).await?;
     for region in MODEL.whole() {
         let name = MODEL.shard(&region).name;
         let tensor = store.get(MODEL.name(), &name, Selector::Number(1), None, ASK_WITHIN).await?;
-        if tensor.bytes != MODEL.bytes(stamp, &region) {
+        if tensor.bytes != MODEL.bytes(edition, &region) {
             return Err(Error::invalid(format!("tensor {name:?} has wrong bytes")));
         }
     }

@@ -5,7 +5,7 @@ use reshard_base::{Hash, NodeId};
 use crate::{
     ExtentId,
     catalog::{Catalog, NewGroup},
-    message::Lineage,
+    message::Predecessor,
 };
 
 /// How many newer versions of an extent, and how many older ones, are searched for a store that has its chain.
@@ -40,11 +40,11 @@ pub(super) fn other_holders(catalog: &Catalog, extent: ExtentId) -> impl Iterato
 }
 
 /// The rank's extents in the model's newest version, if that has the group's layout.
-pub(super) fn of(catalog: &Catalog, group: &NewGroup, rank: u32) -> Option<Lineage> {
+pub(super) fn of(catalog: &Catalog, group: &NewGroup, rank: u32) -> Option<Predecessor> {
     let version = catalog.models.get(&group.model)?.visible().next_back()?;
     if version.info.layout != group.layout {
         return None;
     }
     let extents = group.extents[rank as usize].clone().map(|index| (index, version.extents[index as usize]));
-    Some(Lineage { publish: version.info.publish, manifest: catalog.manifest(extents) })
+    Some(Predecessor { publish: version.info.publish, manifest: catalog.manifest(extents) })
 }

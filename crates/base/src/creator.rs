@@ -1,8 +1,8 @@
 /// The process that made something. A forked child must leave its parent's sockets and mappings alone.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Owner(u32);
+pub struct Creator(u32);
 
-impl Owner {
+impl Creator {
     /// This process.
     pub fn current() -> Self {
         Self(std::process::id())

@@ -21,14 +21,14 @@ struct Holder {
     process: Option<u64>,
 }
 
-pub(super) struct Twins {
+pub(super) struct DuplicateIds {
     voter: Arc<dyn Consensus>,
     routes: Arc<Routes>,
     /// Each id's last holder, and the address that the catalog had for it then.
     holders: Mutex<BTreeMap<NodeId, (Holder, Option<String>)>>,
 }
 
-impl Twins {
+impl DuplicateIds {
     pub fn new(voter: Arc<dyn Consensus>, routes: Arc<Routes>) -> Self {
         Self { voter, routes, holders: Mutex::default() }
     }

@@ -3,5 +3,5 @@
 import reshard
 
 
-def stamp_of(info: reshard.Info) -> str:
+def fingerprint_of(info: reshard.Info) -> str:
     return f"run {info.run} at {info.time:.3f}"
