@@ -163,7 +163,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [checking-launches-holds-and-watches](checking-launches-holds-and-watches.md) | An independent check tried to break the rules for launches, holds, waits, watches and imports. | |
 | [slow-parts](slow-parts.md) | A seccomp filter makes disks slow or hung. | |
 | [running-the-recipes](running-the-recipes.md) | A script runs the manual's recipes as they are written. | |
-| [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are gone: see [today's script](../docs/internals/testing.md#running-everything). |
+| [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are superseded by [quick checks](quick-checks.md). |
+| [quick-checks](quick-checks.md) | Everything is built side by side, and then all tests run side by side, on one wheel. | |
 | [benchmark-data](benchmark-data.md) | The benchmark's data follows from position and version, and looks like an optimiser's work. | |
 
 ## Measurements
@@ -179,4 +180,5 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [measurements-of-0.3](measurements-of-0.3.md) | Release 0.3 | It predates owners and dense deltas. |
 | [measurements-of-0.4](measurements-of-0.4.md) | Release 0.4 beside the earlier ones, without reading back | |
 | [sparse-deadline](sparse-deadline.md) | The last second of a sparse sync, and lost packets | |
+| [what-the-rules-cost](what-the-rules-cost.md) | What the eight rules, the tagged wire and the moves cost together | |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.4.0 cost together | The referee and the voters' copies of the list of readers are gone. |

@@ -31,7 +31,7 @@ These still gave other logits, by 0.08 to 1.2, and no error. Each has a test in 
 | `lora_alpha` edited in the config after the layers were made, which is how one might obey the new error | A layer's scale was compared with the layer's own alpha. | A layer's alpha and scale must be ones that its config gives. |
 | The adapter deleted and added again with another alpha, under one `Publisher` | The config was read once. | Each publish compares the configs with those that were read. |
 | `alpha_pattern` with overlapping keys | The first match counts, but we sorted the keys, in exports too, and compared dicts. | Patterns keep their order, and it is compared. |
-| A norm that was unfrozen by hand, with `names="checkpoint"` | The adapter's checkpoint leaves it out. | A base parameter that requires a gradient must be saved with the adapter. |
+| A norm that was unfrozen by hand, with `names="checkpoint"` | The adapter's checkpoint leaves it out. | A base parameter that requires a gradient must be saved with the adapter. Each publish looks for one that has been unfrozen since. |
 
 The first fix had also refused every AdaLoRA, whose scale is its alpha alone. `rank_pattern` is no longer compared: shapes show it, and AdaLoRA rewrites it as it trains.
 

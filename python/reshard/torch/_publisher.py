@@ -97,6 +97,8 @@ class Publisher(ClosingAfterCommits):
         self._source, self._store_as = source, store_as
         self._binding: Binding | None = None
         self._copies: Copies | None = None
+        #: Which tensors required a gradient when the adapter was last checked.
+        self._trained: list[bool] = []
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
 
         key = (os.getpid(), text("the model's name", name))
@@ -247,6 +249,10 @@ class Publisher(ClosingAfterCommits):
         if len(scan.adapters) == 1:
             adapters.check_base(scan.lone_adapter())
         adapters.check_layers(may_be_merged=bool(scan.adapters))
+        if scan.adapters and (trained := [it.requires_grad for it in scan.given]) != self._trained:
+            # This refuses a base weight that is trained, and left out of the adapter's checkpoint.
+            scan.entries()
+            self._trained = trained
 
     def _main_dtype(self, scan: Scan, entries: dict[str, Entry]) -> torch.dtype | None:
         """The dtype that most of this rank's floating-point elements are stored in."""

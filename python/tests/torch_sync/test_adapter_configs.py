@@ -6,6 +6,7 @@ import json
 import peft
 import pytest
 import torch
+from known import known_bug
 
 from reshard import InvalidArgument
 from reshard.torch import Publisher, Subscriber
@@ -194,6 +195,22 @@ def test_a_trained_base_weight_that_the_adapter_lacks_is_refused(store, model):
     (trainer := adapted(**saving)).add_adapter("other", peft.LoraConfig(target_modules=["k_proj"]))
     trainer.set_requires_grad(["default", "other"])
     assert_follows(store, model, trainer, adapted(**saving), "checkpoint")
+
+
+def test_a_base_weight_that_is_unfrozen_later_is_refused_too(store, model):
+    with Publisher(store, model, trainer := adapted(), names="checkpoint") as publisher:
+        publisher.publish().wait()
+        trainer.get_base_model().model.norm.requires_grad_(True)
+        with pytest.raises(InvalidArgument, match=r"norm\.weight.*modules_to_save"):
+            publisher.publish()
+
+
+@known_bug("adapter-config-edited-after-its-layers", certain=True)
+def test_an_edit_that_moves_an_alpha_to_another_layer_is_refused(store, model):
+    publish(store, model, trained(adapted(alpha_pattern={"q_proj": 3})), names="checkpoint")
+    edited = adapted(alpha_pattern={"v_proj": 3})
+    edited.peft_config["default"].alpha_pattern = {"q_proj": 3}
+    assert_refused(store, model, edited, "checkpoint", "Editing a config")
 
 
 @both_names
