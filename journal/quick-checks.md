@@ -43,3 +43,8 @@ load passed 380 and memory nearly ran out, and I stopped the run. Cases that sha
 
 Starting each lane's tests as soon as its own build ends would save the builds' tail, which is about a minute. It was not tried: some
 tests have deadlines of a few seconds, and compilers would starve them.
+
+## The result
+
+On a quiet machine the run took 726 s, of which 236 s were builds. With 16 workers each, the Rust and Python tests ended after 266 and 313 s, while 300 threads
+waited for a core. vLLM's then ran alone until 480 s. So those two runners now have 10 workers each, which lowers the load and shouldn't lengthen the run.

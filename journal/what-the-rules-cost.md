@@ -27,3 +27,8 @@ waits for those bytes. With thousands of hosts one might, and numbered tags woul
 
 The benchmark's ranks stage with a lease, as the adapters do. A plain `stage()` or `hold()` also waits for one more log entry, which these figures leave out.
 Nor were votes on the private gloo group timed, or the questions that a send to vLLM asks to find a balancer.
+
+## `real-slice` again
+
+Its third run above was slower, so six more pairs ran, with eight versions each. Release 0.4.0 took 1.61, 1.64, 1.70, 1.65, 1.61 and 1.74 s. This code took
+1.65, 1.66, 1.70, 1.65, 1.59 and 2.28 s. In that last run the machine's cores waited 73 s for their host, against under 1 s in every other.

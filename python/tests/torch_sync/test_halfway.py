@@ -64,7 +64,8 @@ def stop_inside_a_vote(store, model: str, collective: int) -> None:
 
     def stop_and_gather(*arguments):
         if next(made) == collective:
-            os.kill(os.getpid(), signal.SIGSTOP)
+            # A signal to the whole process may reach another thread first, and let this one send its ballot.
+            signal.raise_signal(signal.SIGSTOP)
         return gather(*arguments)
 
     with pytest.MonkeyPatch.context() as patch:

@@ -95,6 +95,28 @@ async fn a_stager_with_room_for_one_version_serves_reads_that_follow_cancelled_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn work_that_waits_for_a_readers_next_poll_yields_its_room_to_that_readers_other_calls() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB", "--spill-disk", "0"]).await;
+    let models = [1, 2].map(|seed| sized(seed, 4 * MIB));
+    let view = shards(&cut(&models[0], &[]));
+    let reader = rig.client_on(2).await.reader(MODEL, view.clone(), WAIT).await.unwrap();
+    for model in &models {
+        rig.publish(model).await.unwrap();
+    }
+    // Such work is stopped the first time that another call comes, and spared from then on. The second fetch needs the room
+    // for what its arrays lack, and the third to stage.
+    for newest in [2, 2, 3] {
+        reader.stage(Selector::Number(1), WAIT).await.unwrap().set_aside();
+        if newest == 3 {
+            rig.publish(&sized(newest, 4 * MIB)).await.unwrap();
+        }
+        let mut arrays = poisoned(&view);
+        assert_eq!(reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await, Ok(newest));
+        assert_filled(&arrays, &cut(&sized(newest, 4 * MIB), &[]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_hold_that_waited_for_its_version_keeps_no_staging_buffer() {
     let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB", "--spill-disk", "0"]).await;
     let [first, second] = [1, 2].map(|seed| sized(seed, 4 * MIB));

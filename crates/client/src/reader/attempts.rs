@@ -180,12 +180,18 @@ impl Attempts {
                 Outcome::Staged { stage, confirmation, .. } => {
                     break Ok((stage, confirmation.map(|held| *held)));
                 }
+                Outcome::Failed(error, _) if self.makes_room_after(&error) => begin(Duration::ZERO),
                 Outcome::Failed(error, _) => break Err(error),
             };
         };
         self.stager.is_polled.store(false, Relaxed);
         self.errands.forget(selector);
         answer
+    }
+
+    /// Work that waits for a later call may have the room that this call lacks, and is then stopped. Tells whether any was.
+    pub fn makes_room_after(&self, error: &Error) -> bool {
+        error.kind == ErrorKind::Full && !self.errands.stop_all_but(&[]).is_empty()
     }
 
     /// Keeps a staged version for the next call with its selector.

@@ -185,15 +185,30 @@ impl Staged {
     /// calling thread, and leaves them as they are. If they aren't as the reader left them, it pulls what they lack.
     pub async fn check(&self, destinations: &dyn ViewMemory, timeout: Duration) -> Result<Checked> {
         let _pause = self.stage.meter.pause();
-        let check = self.begin(None, destinations)?;
-        self.within(&self.source, timeout, check.finish(&self.source, Runner::Callers)).await
+        let check = self.run_check(|| self.begin(None, destinations), &self.source, Runner::Callers);
+        self.within(&self.source, timeout, check).await
     }
 
     /// The first step of [`Self::copy`].
     pub async fn check_part(&self, part: &[Shard], timeout: Duration) -> Result<Checked> {
         let _pause = self.stage.meter.pause();
-        let check = Check::new(&self.standing, &self.stage, Goal::part(&self.stage.hold.bound, part)?);
-        self.within(&self.source, timeout, check.finish(&self.source, Runner::Callers)).await
+        let begin = || Ok(Check::new(&self.standing, &self.stage, Goal::part(&self.stage.hold.bound, part)?));
+        self.within(&self.source, timeout, self.run_check(begin, &self.source, Runner::Callers)).await
+    }
+
+    /// Runs the check that `begin` gives, and once more if its pull lacked room that the reader could free.
+    async fn run_check<'a>(
+        &self,
+        begin: impl Fn() -> Result<Check<'a>>,
+        source: &Arc<Source>,
+        runner: Runner,
+    ) -> Result<Checked> {
+        loop {
+            match begin()?.finish(source, runner).await {
+                Err(error) if self.attempts.upgrade().is_some_and(|it| it.makes_room_after(&error)) => {}
+                checked => return checked,
+            }
+        }
     }
 
     /// Fills the destinations, on the calling thread, and pulls whatever they turn out to lack.
@@ -253,7 +268,7 @@ impl Staged {
         loop {
             let checked = match checked.take() {
                 Some(checked) => checked,
-                None => self.begin(part, destinations)?.finish(source, runner).await?,
+                None => self.run_check(|| self.begin(part, destinations), source, runner).await?,
             };
             let written = checked.try_write(destinations)?;
             if written.is_torn() {
