@@ -6,7 +6,8 @@ the latest in between, on a stager with room for one version.
 **Cause.** A polled watch keeps its loan of the node's buffer between calls, since borrowing it again may outlast a call. Polls by
 number had just become watches. A poll's work gives way to another selector only once, so that two can be polled in turn. From then on it kept the room for 30 s.
 
-**Fix.** A call that would be refused for room first stops its own reader's parked work, and tries again. My first fix covered only
+**Fix.** A call that would be refused for room first drops its own reader's parked work, and tries again. It drops only what has finished: a review showed that two slow polls
+could otherwise stop each other for ever. My first fix covered only
 staging, and the new test still failed: the fetch had staged patches, and needed the room later, for what its overwritten arrays lacked.
 
 Dropping every parked loan when another selector comes would save the 4 s for which the node waits for room. But it would starve two

@@ -94,6 +94,13 @@ impl<K: PartialEq + Send + 'static, T: Send + 'static> Errands<K, T> {
         shelf.kept.retain(|kept| kept.key != *key);
     }
 
+    /// Drops the outcomes that wait for a call, and tells whether there were any. Work that still runs goes on.
+    pub fn drop_finished(&self) -> bool {
+        let is_finished =
+            |kept: &mut Kept<K, T>| matches!(&kept.work, Work::InTask(task) if task.is_finished());
+        self.0.lock().kept.extract_if(.., is_finished).count() > 0
+    }
+
     /// Stops all but the `spared` ones, and returns what they were for.
     pub fn stop_all_but(&self, spared: &[K]) -> Vec<K> {
         self.0.lock().kept.extract_if(.., |kept| !spared.contains(&kept.key)).map(|kept| kept.key).collect()
@@ -226,6 +233,15 @@ mod tests {
             }
         };
         timeout(7 * MAX_AGE, calls).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_work_that_has_finished_is_dropped_for_room() {
+        let (errands, environment) = (Errands::default(), Environment::real());
+        drop(errands.begin(&environment, (), sleep(KEPT_FOR / 3), identity));
+        assert!(!errands.drop_finished() && !errands.is_empty());
+        sleep(KEPT_FOR / 2).await;
+        assert!(errands.drop_finished() && errands.is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -189,9 +189,10 @@ impl Attempts {
         answer
     }
 
-    /// Work that waits for a later call may have the room that this call lacks, and is then stopped. Tells whether any was.
+    /// Finished work that waits for a later call may have the room that this call lacks, and is then dropped. Tells whether
+    /// any was. Two polls that stopped each other's unfinished work would never end.
     pub fn makes_room_after(&self, error: &Error) -> bool {
-        error.kind == ErrorKind::Full && !self.errands.stop_all_but(&[]).is_empty()
+        error.kind == ErrorKind::Full && self.errands.drop_finished()
     }
 
     /// Keeps a staged version for the next call with its selector.
