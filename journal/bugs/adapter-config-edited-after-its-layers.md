@@ -1,14 +1,18 @@
 # An adapter's config that is edited after its layers were made
 
-**Open.** PEFT reads a config when it makes the layers, and never again. We compare the trainer's config with the worker's, so a
+**Fixed.** PEFT reads a config when it makes the layers, and never again. We compare the trainer's config with the worker's, so a
 config that no longer describes its own layers can pass. PEFT's `save_pretrained` writes the same wrong config.
 
-[The fix for adapters](adapter-fetched-at-another-scale.md) refuses a LoRA layer whose alpha or scale its config can't give. Two edits are left:
+[The fix for adapters](adapter-fetched-at-another-scale.md) refuses a LoRA layer whose alpha or scale its config can't give. Two edits were left:
 
 - one that moves a value from one entry of `alpha_pattern` to another;
 - any edit of another kind of adapter's config, such as LoHa's `alpha`.
 
-**A rule that would end it.** Publish each layer's own scale beside the config, and compare those. That needs no knowledge of
-how a kind of adapter matches patterns. It is not built.
+**The fix.** We first meant to publish every layer's scale and compare those. That would not help an export or an engine's adapter slot, which read the config
+alone. So a LoRA layer must now have exactly the alpha that PEFT's own matching of patterns gives it. PEFT has dozens of other kinds, each with its own formula, so those
+publish the plain values that each layer keeps for the adapter, in `adapter_layers.json`, and the worker compares its own. Making each layer anew from the config would cover
+both, but initialisations that read data and quantised bases can't be repeated on a stand-in.
 
-**Test.** `test_an_edit_that_moves_an_alpha_to_another_layer_is_refused` in `python/tests/torch_sync/test_adapter_configs.py`.
+An export of another kind still has the edited config, just as `save_pretrained` writes it.
+
+**Tests.** `test_an_edit_that_moves_an_alpha_to_another_layer_is_refused` and `test_an_edited_config_of_another_kind_is_refused_on_either_side` in `python/tests/torch_sync/test_adapter_configs.py`.

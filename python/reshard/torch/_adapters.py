@@ -10,7 +10,7 @@ import dataclasses
 import json
 import math
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from torch.nn import Module
@@ -23,6 +23,8 @@ from . import _names
 ONE_CONFIG = "adapter_config.json"
 #: The configs of all adapters, for a version that has the whole module.
 ALL_CONFIGS = "adapter_configs.json"
+#: What each layer took from its config, for kinds of adapter whose layers we can't check against it.
+LAYERS = "adapter_layers.json"
 #: Settings that may differ. Any other must be equal, so one that a later PEFT adds is compared.
 LABELS = ("auto_mapping", "base_model_name_or_path", "revision", "peft_version", "task_type")
 OF_TRAINING = ("inference_mode", "runtime_config", "megatron_config", "megatron_core", "eva_config")
@@ -46,9 +48,12 @@ class Adapters:
         self._module = module
         modules = list(module.named_modules()) if module is not None and "peft" in sys.modules else []
         self._configs: dict[str, Any] = {}
+        #: By the prefix of the paths in a module that has configs, those configs by name.
+        self._within: dict[str, dict[str, Any]] = {}
         for path, owner in modules:
             configs = vars(owner).get("peft_config") or vars(owner).get("_peft_config")
             for name, config in configs.items() if isinstance(configs, dict) else ():
+                self._within.setdefault(f"{path}." if path else "", {})[name] = config
                 if not any(config is it for it in self._named(name)):
                     (key,) = _names.unwrapped([_names.key_prefix(path) + name], module).values()
                     self._configs[key] = config
@@ -59,7 +64,12 @@ class Adapters:
     def files(self) -> dict[str, bytes | str]:
         """For a version that has the whole module."""
         settings = {key: _settings(it) for key, it in self._configs.items()}
-        return {ALL_CONFIGS: json.dumps(settings, indent=2)} if self else {}
+        return {ALL_CONFIGS: json.dumps(settings, indent=2), **self.layers_file(None)} if self else {}
+
+    def layers_file(self, active: Any) -> dict[str, bytes | str]:
+        """For a version that has the adapter with the `active` config, or all adapters."""
+        layers = self._layers_settings(active)
+        return {LAYERS: json.dumps(layers, indent=2)} if layers else {}
 
     def computed_with(self) -> dict[str, dict[str, Any]]:
         """By adapter, the settings that decide its outputs."""
@@ -67,20 +77,14 @@ class Adapters:
 
     def check_layers(self, *, may_be_merged: bool) -> None:
         """Refuse layers that don't compute what their tensors and their config say."""
-        if not self or self._module is None:
-            return
-        from peft.tuners.lora import LoraConfig, LoraLayer
-        from peft.tuners.tuners_utils import BaseTunerLayer
-
-        for path, layer in self._module.named_modules():
-            if isinstance(layer, BaseTunerLayer) and layer.merged and not may_be_merged:
+        for path, key, layer, configs in self._layers():
+            if layer.merged and not may_be_merged:
                 raise InvalidArgument(
                     f"layer {path!r} has an adapter merged into its weight; call unmerge_adapter() first, or "
                     "publish with merge_lora=True to a plain model"
                 )
-            for name, scale in layer.scaling.items() if isinstance(layer, LoraLayer) else ():
-                configs = (it for it in self._named(name) if isinstance(it, LoraConfig))
-                if not any(_gives_scale(it, layer.lora_alpha[name], layer.r[name], scale) for it in configs):
+            for name, scale in layer.scaling.items() if _is_lora(layer) else ():
+                if name not in configs or not _gives_scale(configs[name], key, layer, name):
                     raise InvalidArgument(
                         f"layer {path!r} scales adapter {name!r} by {scale}, which isn't what its config "
                         "says; undo set_scale, or publish with merge_lora=True to a plain model. Editing a "
@@ -99,13 +103,17 @@ class Adapters:
                 )
 
     def compare(self, file: str, contents: bytes, active: Any, version: str) -> None:
-        """Refuse a version whose config file differs from the target's configs."""
+        """Refuse a version whose file differs from the target's configs or layers."""
         try:
             stored = dict(json.loads(contents))
-            pairs = [(active, stored)] if file == ONE_CONFIG else self._paired(stored)
+            if file != ONE_CONFIG:
+                stored = {key: dict(it) for key, it in stored.items()}
         except (TypeError, ValueError) as error:
             raise InvalidArgument(f"{file} of {version} is no adapter's config: {error}") from error
-        for config, theirs in pairs:
+        if file == LAYERS:
+            _compare_layers(self._layers_settings(active), stored, version)
+            return
+        for config, theirs in [(active, stored)] if file == ONE_CONFIG else self._paired(stored):
             ours = _computed_with(_settings(config), has_base=file == ALL_CONFIGS)
             # A setting that is newer than the trainer's PEFT was off there.
             theirs = _computed_with(_defaults(config) | theirs, has_base=file == ALL_CONFIGS)
@@ -121,12 +129,63 @@ class Adapters:
         return [it for key, it in self._configs.items() if key.rpartition(".")[2] == name]
 
     def _paired(self, stored: Mapping[str, Any]) -> list[tuple[Any, dict[str, Any]]]:
-        return [(config, dict(stored[key])) for key, config in self._configs.items() if key in stored]
+        return [(config, stored[key]) for key, config in self._configs.items() if key in stored]
+
+    def _layers(self) -> Iterator[tuple[str, str, Any, dict[str, Any]]]:
+        """Each adapted layer's path, its key in the model that PEFT adapted, itself, and its configs."""
+        if not self or self._module is None:
+            return
+        from peft.tuners.tuners_utils import BaseTunerLayer
+
+        for path, layer in self._module.named_modules():
+            if isinstance(layer, BaseTunerLayer):
+                around = [it for it in self._within if path.startswith(it)]
+                configs = {name: it for prefix in around for name, it in self._within[prefix].items()}
+                parts = path.removeprefix(around[-1] if around else "").split(".")
+                kept = (it for it in parts if it != "base_layer" and it not in _names.WRAPPED_CHILDREN)
+                yield path, ".".join(kept), layer, configs
+
+    def _layers_settings(self, active: Any) -> dict[str, dict[str, Any]]:
+        """A layer keeps what it took from a config in dicts, under the adapter's name."""
+        found = {}
+        for _, key, layer, configs in self._layers():
+            for name, config in () if _is_lora(layer) else configs.items():
+                values = {kind: it.get(name) for kind, it in vars(layer).items() if isinstance(it, dict)}
+                plain = {kind: it for kind, it in values.items() if isinstance(it, int | float | str)}
+                settings = {kind: it for kind, it in plain.items() if "dropout" not in kind}
+                if settings and (active is None or config is active):
+                    found[f"{key}.{name}" if active is None else key] = settings
+        return found
 
 
-def _gives_scale(config: Any, alpha: float, rank: int, scale: float) -> bool:
-    """Whether a LoRA layer with this alpha, rank and scale can be one that the config made."""
-    if alpha not in (config.lora_alpha, *(config.alpha_pattern or {}).values()):
+def _compare_layers(ours: Mapping[str, Any], theirs: Mapping[str, Any], version: str) -> None:
+    for key, settings in ours.items():
+        if names := [name for name, it in theirs.get(key, {}).items() if settings.get(name, it) != it]:
+            raise InvalidArgument(
+                f"layer {key!r} of {version} has {_listed(theirs[key], names)}, and the target's has "
+                f"{_listed(settings, names)}. Editing a config changes no layer, so make the adapter anew"
+            )
+
+
+def _is_lora(layer: Any) -> bool:
+    from peft.tuners.lora import LoraLayer
+
+    return isinstance(layer, LoraLayer)
+
+
+def _gives_scale(config: Any, key: str, layer: Any, name: str) -> bool:
+    """Whether the config gives the LoRA layer at `key` the alpha and the scale that it has."""
+    from peft.tuners.lora import LoraConfig
+    from peft.utils.other import get_pattern_key
+
+    if not isinstance(config, LoraConfig):
+        return False
+    alpha, rank, scale = layer.lora_alpha[name], layer.r[name], layer.scaling[name]
+    if parameter := getattr(layer, "parameter_name", None):
+        key = f"{key}.{parameter}"
+    # AdaLoRA reads no pattern.
+    pattern = config.alpha_pattern if config.alpha_pattern and config.peft_type != "ADALORA" else {}
+    if alpha != pattern.get(get_pattern_key(list(pattern), key), config.lora_alpha):
         return False
     if config.peft_type == "ADALORA":
         # It divides by the rank as it computes.

@@ -15,7 +15,7 @@ import torch
 
 from reshard import InvalidArgument
 
-from ._adapters import ONE_CONFIG
+from ._adapters import ONE_CONFIG, Adapters
 from ._tracing import Computes, StandIn, inputs_of
 
 #: What PEFT's files put before a model's keys.
@@ -105,7 +105,7 @@ def left_out_for_ties(model: Any, memory: Mapping[str, object], adapted: Collect
 def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]) -> dict[str, bytes | str]:
     """The files that say how to load the weights. `adapted` are the keys that a merged adapter changes."""
     if _has_adapter(model):
-        return {ONE_CONFIG: _adapter_config(model)}
+        return {ONE_CONFIG: _adapter_config(model), **Adapters(model).layers_file(active_config(model))}
     config = copy.deepcopy(model.config)
     config.architectures, config.dtype = [type(model).__name__], dtype or config.dtype
     # These describe the files and the ranks that the model was loaded from.

@@ -15,7 +15,7 @@ from reshard._files import FILE_PREFIX
 from reshard._info import file_size
 
 from . import _fsdp
-from ._adapters import ALL_CONFIGS, ONE_CONFIG, Adapters
+from ._adapters import ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
 from ._binding import Binding, shards_of
 from ._devices import make_ready, refuse_unmapped
 from ._keys import Keys, match
@@ -171,7 +171,7 @@ class Target:
     def check_version(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version with which the target wouldn't compute what its trainer does."""
         self._check_ties(look, staged, timeout)
-        if (config := self._config) is not None:
+        for config in self._configs:
             staged.copy([room := Shard(config.name, config.array.clone())], timeout)
             file, version = config.name.removeprefix(FILE_PREFIX), f"version {staged.version}"
             self._adapters.compare(file, room.array.numpy().tobytes(), self._lone_adapter, version)
@@ -294,8 +294,9 @@ class Target:
         adapters, lone_adapter = Adapters(look.scan.live), look.scan.lone_adapter()
         file = ALL_CONFIGS if lone_adapter is None else ONE_CONFIG
         # The config is staged with the tensors, so it takes no further round trip.
-        config = _room_for(file, info) if adapters and info is not None else None
-        binding = Binding(look.scan, keys.read, self._options, old, keys.ties, [config] if config else [])
+        rooms = [_room_for(it, info) for it in (file, LAYERS)] if adapters and info is not None else []
+        configs = [it for it in rooms if it is not None]
+        binding = Binding(look.scan, keys.read, self._options, old, keys.ties, configs)
         binding.refuse_overlap(look.scan)
         if reader is not None and old is not None and not binding.differences(old):
             reader.rebind(binding.shards)
@@ -309,7 +310,7 @@ class Target:
         if look.loader is not None or (self._mirror and binding.borrows):
             reader._native.keep_mirror()
         self._open, self._preloaded = (reader, binding), None
-        self._adapters, self._lone_adapter, self._config = adapters, lone_adapter, config
+        self._adapters, self._lone_adapter, self._configs = adapters, lone_adapter, configs
         self._had_elements = with_elements(look.own_tensors())
         self._entries, self.keys, self._matched, self._remembered = entries, keys, info, look.remembered()
 

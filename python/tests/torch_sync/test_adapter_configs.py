@@ -2,11 +2,11 @@
 
 import copy
 import json
+from functools import partial
 
 import peft
 import pytest
 import torch
-from known import known_bug
 
 from reshard import InvalidArgument
 from reshard.torch import Publisher, Subscriber
@@ -205,7 +205,28 @@ def test_a_base_weight_that_is_unfrozen_later_is_refused_too(store, model):
             publisher.publish()
 
 
-@known_bug("adapter-config-edited-after-its-layers", certain=True)
+@both_names
+@pytest.mark.parametrize(
+    ("kind", "setting"),
+    [
+        (peft.LoHaConfig, "alpha"),
+        (peft.LoKrConfig, "alpha"),
+        (partial(peft.FourierFTConfig, n_frequency=64), "random_loc_seed"),
+    ],
+)
+def test_an_edited_config_of_another_kind_is_refused_on_either_side(store, model, names, kind, setting):
+    def made(value, claimed):
+        config = kind(target_modules=["q_proj", "v_proj"], **{setting: value})
+        adapter = peft.get_peft_model(build("llama", 1), config).eval()
+        setattr(adapter.peft_config["default"], setting, claimed)
+        return adapter
+
+    assert_follows(store, model, made(16, 16), made(16, 16), names)
+    assert_refused(store, model, made(8, 16), names, "Editing a config")
+    publish(store, model, trained(made(8, 16)), names=names)
+    assert_refused(store, model, made(16, 16), names, "Editing a config")
+
+
 def test_an_edit_that_moves_an_alpha_to_another_layer_is_refused(store, model):
     publish(store, model, trained(adapted(alpha_pattern={"q_proj": 3})), names="checkpoint")
     edited = adapted(alpha_pattern={"v_proj": 3})
