@@ -13,7 +13,7 @@ from types import ModuleType
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._errors import Conflict, Denied, Error, Full, InvalidArgument, NotFound, Timeout, Unavailable
+from ._errors import Conflict, Denied, Error, Full, InvalidArgument, Lost, NotFound, Timeout, Unavailable
 from ._fleet import ReaderStatus
 from ._info import Info, TensorInfo
 from ._reader import Held, LastRead, Reader, Staged
@@ -34,6 +34,7 @@ __all__ = [
     "Info",
     "InvalidArgument",
     "LastRead",
+    "Lost",
     "NotFound",
     "Reader",
     "ReaderStatus",

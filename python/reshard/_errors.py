@@ -68,6 +68,12 @@ class Full(Error):
     code = "full"
 
 
+class Lost(Error):
+    """The version was committed, but will never be saved. Its writer is still open: publish again."""
+
+    code = "lost"
+
+
 # Tracebacks show the public names.
 for _kind in (Error, *Error.__subclasses__()):
     _kind.__module__ = "reshard"

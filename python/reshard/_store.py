@@ -276,15 +276,20 @@ class Store(ClosingAfterCommits):
         """Return the names of all models."""
         return self._native.models(seconds(timeout, ASK_TIMEOUT))
 
+    def wait_saved(self, model: str, version: int, *, timeout: float | None = None) -> None:
+        """Wait until a committed version is saved. It raises `Lost` if the version never will be."""
+        limit = seconds(timeout, TRANSFER_TIMEOUT)
+        self._native.wait_saved(_model(model), natural("version", version), limit)
+
     def pin(
         self, model: str, version: int | str, name: str, *, move: bool = False, timeout: float | None = None
     ) -> None:
-        """Name a version, and keep it until `unpin`.
+        """Name a version once it is saved, and keep it until `unpin`.
 
         A name that is on another version is a `Conflict`. With `move`, it changes versions in one step.
         """
         which = text("a pin's name", version) if isinstance(version, str) else natural("version", version)
-        name, limit = text("a pin's name", name), seconds(timeout, ASK_TIMEOUT)
+        name, limit = text("a pin's name", name), seconds(timeout, TRANSFER_TIMEOUT)
         self._native.pin(_model(model), which, name, flag("move", move), limit)
 
     def revert(self, model: str, version: int | str, *, timeout: float | None = None) -> int:

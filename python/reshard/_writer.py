@@ -24,12 +24,15 @@ class Commit:
     def __init__(self, native: _native.Commit) -> None:
         self._native = native
 
-    def wait(self, timeout: float | None = None) -> int:
+    def wait(self, timeout: float | None = None, *, saved: bool = True) -> int:
         """Return the version's number once it is saved. After a `Timeout` it may still be: wait again.
+
+        With `saved=False` it returns as soon as the version is committed, and readers can have it. A version
+        that is lost after that raises `Lost` from a wait for its saving, and leaves the writer open.
 
         A publish that was skipped, to let this rank catch up, raises `Conflict` and leaves the writer open.
         """
-        return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT))
+        return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT), flag("saved", saved))
 
 
 #: A model and a rank.

@@ -53,4 +53,6 @@ codes! {
     UnknownMessage = "unknown_message",
     /// The node's release can't run at the cluster's feature level.
     UnsupportedFeatureLevel = "unsupported_feature_level",
+    /// The version can't be read, since it was lost between its commit and its saving.
+    VersionLost = "version_lost",
 }

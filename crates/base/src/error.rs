@@ -27,6 +27,8 @@ pub enum ErrorKind {
     Denied,
     /// A memory or disk budget is used up. Free something or raise the budget.
     Full,
+    /// The version was committed, but will never be saved. Its writer is still open: publish again.
+    Lost,
 }
 
 /// A failure with its kind, and a message that names the cause.
@@ -52,7 +54,7 @@ macro_rules! constructors {
 
 impl Error {
     constructors!(invalid => InvalidArgument, not_found => NotFound, conflict => Conflict,
-        unavailable => Unavailable, timeout => Timeout, denied => Denied, full => Full);
+        unavailable => Unavailable, timeout => Timeout, denied => Denied, full => Full, lost => Lost);
 
     /// An error with no code beyond its kind.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
@@ -74,6 +76,7 @@ impl Error {
             ErrorKind::Timeout => "timeout",
             ErrorKind::Denied => "denied",
             ErrorKind::Full => "full",
+            ErrorKind::Lost => "lost",
         })
     }
 

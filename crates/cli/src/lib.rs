@@ -175,6 +175,7 @@ fn exit_code(kind: ErrorKind) -> u8 {
         ErrorKind::Timeout => 6,
         ErrorKind::Denied => 7,
         ErrorKind::Full => 8,
+        ErrorKind::Lost => 9,
     }
 }
 

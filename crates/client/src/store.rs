@@ -16,7 +16,7 @@ use reshard_proto::{
     VersionInfo,
     catalog::Change,
     launch::LaunchId,
-    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
+    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse, SaveQuery},
 };
 use reshard_session::expect;
 use reshard_session::{Environment, Session};
@@ -332,18 +332,39 @@ impl Store {
         expect!(self.session.ask(address, &DataRequest::Stats, timeout).await?, DataResponse::Stats(stats) => stats)
     }
 
-    /// Names a version, and keeps it until [`Self::unpin`]. A name that is on another version is a conflict.
+    /// Waits until a committed version is saved. It fails with `Lost` if the version never will be.
+    pub async fn wait_saved(&self, model: &str, version: u64, timeout: Duration) -> Result<()> {
+        self.await_saved(SaveQuery { model: model.to_owned(), version, publish: None }, timeout).await
+    }
+
+    pub(crate) async fn await_saved(&self, query: SaveQuery, timeout: Duration) -> Result<()> {
+        let what = || format!("waiting for version {} of model {:?} to be saved", query.version, query.model);
+        let request = CatalogRequest::AwaitSaved(query.clone());
+        self.session.within(timeout, what, self.session.call(&request)).await.map(drop)
+    }
+
+    /// Names a version once it is saved, and keeps it until [`Self::unpin`]. A name that is on another version is a conflict.
     pub async fn pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
-        self.change(Change::Pin { model: model.to_owned(), version, name: name.to_owned() }, timeout)
-            .await
-            .map(drop)
+        let change = Change::Pin { model: model.to_owned(), version, name: name.to_owned() };
+        self.change_once_saved(model, version, change, timeout).await
     }
 
     /// Like [`Self::pin`], but takes the name from the version that has it, in one step.
     pub async fn move_pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
-        self.change(Change::MovePin { model: model.to_owned(), version, name: name.to_owned() }, timeout)
-            .await
-            .map(drop)
+        let change = Change::MovePin { model: model.to_owned(), version, name: name.to_owned() };
+        self.change_once_saved(model, version, change, timeout).await
+    }
+
+    async fn change_once_saved(
+        &self,
+        model: &str,
+        version: u64,
+        change: Change,
+        timeout: Duration,
+    ) -> Result<()> {
+        let began = tokio::time::Instant::now();
+        self.wait_saved(model, version, timeout).await?;
+        self.change(change, timeout.saturating_sub(began.elapsed())).await.map(drop)
     }
 
     /// [`Self::pin`] or [`Self::move_pin`], for a version that `selector` means during the call. Returns its number.

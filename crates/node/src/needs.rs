@@ -49,6 +49,7 @@ impl Needs {
             Resolve { model, hold, .. } | Keep { model, hold, .. } => {
                 needs(Reader, [named(model), Subject::Hold(*hold)])
             }
+            AwaitSaved(query) => needs(Reader, [named(&query.model)]),
             Release(hold) => needs(Reader, [Subject::Hold(*hold)]),
             Layout(hash) => needs(Reader, [Subject::Layout(*hash)]),
             Answer(hash) => needs(Reader, [Subject::Answer(*hash)]),

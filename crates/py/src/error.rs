@@ -14,6 +14,7 @@ mod python {
     pyo3::import_exception!(reshard._errors, Timeout);
     pyo3::import_exception!(reshard._errors, Denied);
     pyo3::import_exception!(reshard._errors, Full);
+    pyo3::import_exception!(reshard._errors, Lost);
 }
 
 pub fn raise(error: Error) -> PyErr {
@@ -26,6 +27,7 @@ pub fn raise(error: Error) -> PyErr {
         ErrorKind::Timeout => python::Timeout::new_err(arguments),
         ErrorKind::Denied => python::Denied::new_err(arguments),
         ErrorKind::Full => python::Full::new_err(arguments),
+        ErrorKind::Lost => python::Lost::new_err(arguments),
     }
 }
 

@@ -223,6 +223,10 @@ impl Store {
         self.handle.call(py, async |store| store.model_names(seconds(timeout)).await)
     }
 
+    fn wait_saved(&self, py: Python<'_>, model: &str, version: u64, timeout: f64) -> PyResult<()> {
+        self.handle.call(py, async |store| store.wait_saved(model, version, seconds(timeout)).await)
+    }
+
     fn pin(
         &self,
         py: Python<'_>,

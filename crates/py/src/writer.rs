@@ -131,8 +131,11 @@ pub struct Commit(Handle<client::Commit>);
 
 #[pymethods]
 impl Commit {
-    fn wait(&self, py: Python<'_>, timeout: f64) -> PyResult<u64> {
-        self.0.call(py, async |commit| commit.wait(seconds(timeout)).await)
+    fn wait(&self, py: Python<'_>, timeout: f64, saved: bool) -> PyResult<u64> {
+        self.0.call(py, async |commit| match saved {
+            true => commit.wait(seconds(timeout)).await,
+            false => commit.wait_committed(seconds(timeout)).await,
+        })
     }
 
     /// What `close` does about a commit. That is nothing in a forked child.

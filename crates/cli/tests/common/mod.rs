@@ -96,7 +96,7 @@ impl Ran {
     #[track_caller]
     pub fn fails(self, kind: ErrorKind, words: &[&str]) -> String {
         use ErrorKind::*;
-        let kinds = [InvalidArgument, NotFound, Conflict, Unavailable, Timeout, Denied, Full];
+        let kinds = [InvalidArgument, NotFound, Conflict, Unavailable, Timeout, Denied, Full, Lost];
         let code = (2..).zip(kinds).find(|&(_, listed)| listed == kind).unwrap().0;
         assert_eq!((self.code, self.stdout.as_str()), (Some(code), ""), "{self:?}");
         assert_mentions(&self.stderr, words);

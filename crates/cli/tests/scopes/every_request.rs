@@ -71,6 +71,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
         Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => Gets::Refusal,
         Keep { .. }
+        | AwaitSaved(_)
         | MakeRoom { .. }
         | Resolve { .. }
         | Release(_)
@@ -144,6 +145,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Latest { model: model() },
         Versions { model: model() },
         NextNumber { model: model() },
+        AwaitSaved(reshard_proto::message::SaveQuery { model: model(), version: 1, publish: None }),
         Info { model: model(), selector: selector() },
         IsLost(ExtentId { publish, index: 0 }),
         Models,

@@ -107,6 +107,11 @@ impl Commit {
     ///
     /// A publish that was skipped, to let this rank catch up, gives `Conflict` and leaves the writer open.
     pub async fn wait(&self, timeout: Duration) -> Result<u64> {
+        self.wait_committed(timeout).await
+    }
+
+    /// Like [`Self::wait`], but returns as soon as readers can have the version. It may still be lost then.
+    pub async fn wait_committed(&self, timeout: Duration) -> Result<u64> {
         self.tell(true);
         match self.settle(timeout).await? {
             Outcome::Saved(version) => {

@@ -31,6 +31,10 @@ pub enum Command {
     EndGroup { group: u64, reason: Error },
     /// Makes a publish a version.
     Commit(Commit),
+    /// Saves committed versions, whose copies have been read back, and gives them their pins.
+    Save(Vec<PublishId>),
+    /// Gives up on a committed version that can't be read back. A saved one stays as it is.
+    Lose { publish: PublishId, reason: String },
     /// Resolves a version and holds it, or raises the tenure of a hold that exists. Revoking `credential` ends the hold.
     Hold {
         id: HoldId,
@@ -146,6 +150,9 @@ pub struct Commit {
     pub extents: Vec<Placed>,
     /// The sum of its ranks' footprints. Commits from before release 0.4 have none.
     pub footprint: Option<crate::Footprint>,
+    /// `Committed` if a holder has yet to read something back, and otherwise `Saved`.
+    #[serde(default)]
+    pub state: crate::VersionState,
 }
 
 /// What an applied command gave.

@@ -46,6 +46,7 @@ impl Catalog {
                 self.park(supposed, model, number);
                 commit.options.pin.into_iter().for_each(|name| self.keep_pin(supposed, model, number, name));
             }
+            (Command::Save(publishes), _) => publishes.into_iter().for_each(|it| self.salvage_save(it)),
             (Command::Revert { model, .. }, Outcome::Version(number)) => self.park(supposed, &model, number),
             (Command::Change { change, .. }, _) => match change {
                 Change::Pin { model, version, name } | Change::MovePin { model, version, name } => {

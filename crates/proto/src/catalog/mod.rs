@@ -13,6 +13,7 @@ mod parked;
 mod pins;
 mod requests;
 mod reverts;
+mod saving;
 mod scopes;
 mod size;
 mod stored;
@@ -31,6 +32,7 @@ use numbering::Numbering;
 pub use parked::Parked;
 pub use requests::{RequestId, forgotten_request};
 use reshard_base::{Error, Hash, NodeId, Result, Scope};
+pub use saving::Loss;
 pub(crate) use scopes::no_layout;
 use serde::{Deserialize, Serialize};
 pub use size::check_size;
@@ -134,6 +136,8 @@ impl Catalog {
             Command::RaiseLevel { to } => self.feature_level = self.feature_level.max(to),
             Command::EndGroup { group, reason } => self.end_group(group, reason),
             Command::Commit(commit) => return self.commit(commit).map(Outcome::Version),
+            Command::Save(publishes) => publishes.into_iter().for_each(|publish| self.save(publish)),
+            Command::Lose { publish, reason } => self.lose(publish, &reason),
             Command::Yield(ids) => self.yield_leases(&ids),
             Command::Hold { id, model, selector, by_node, tenure, credential } => {
                 let wish = Hold { model, version: 0, by_node, tenure, credential };
@@ -395,6 +399,7 @@ impl Catalog {
             (footprint.compared, footprint.changed) = (0, 0);
         }
         let unpinned = commit.options.pin.as_ref().and_then(|pin| model.pins.get(pin));
+        let kept_from = model.oldest_retained();
         let number = match model.add(sealed, commit, self.numbering.floor(&name)) {
             Ok(number) => number,
             Err(error) => {
@@ -407,7 +412,7 @@ impl Catalog {
         self.fence_older_than(publish.group);
         self.numbering.note(number);
         self.published.insert(publish, (name.clone(), number));
-        self.collect(&name, self.models[&name].last_unretained().into_iter().chain(unpinned));
+        self.collect(&name, self.models[&name].unretained_since(kept_from).into_iter().chain(unpinned));
         Ok(number)
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Commit, NewGroup, pins::Pins};
+use super::{Commit, NewGroup, pins::Pins, saving::Saving};
 use crate::{
     Durability, Footprint, ModelSummary, Placed, PublishId, Selector, Settings, VersionInfo, VersionState,
     limits::MAX_VERSION,
@@ -38,6 +38,8 @@ pub struct Model {
     pub group: Option<u64>,
     /// Whether a user has removed it, and nobody has used the name since.
     pub removed: bool,
+    #[serde(default)]
+    pub(super) saving: Saving,
 }
 
 impl Model {
@@ -50,6 +52,7 @@ impl Model {
             pins: Pins::default(),
             group: None,
             removed: false,
+            saving: Saving::default(),
         }
     }
 
@@ -118,6 +121,9 @@ impl Model {
     }
 
     pub(super) fn no_version(&self, number: u64) -> Error {
+        if let Some(lost) = self.lost_to_readers(number) {
+            return lost;
+        }
         let (name, latest) = (&self.name, self.latest);
         Error::not_found(match number > latest {
             true => format!("model {name:?} has no version {number} yet; its latest is {latest}"),
@@ -142,11 +148,12 @@ impl Model {
                 "version {number} of model {name:?} is taken: numbers only grow, and the latest is {latest}"
             )));
         }
-        if let Some(pin) = commit.options.pin {
-            if commit.options.move_pin {
-                self.pins.remove(&pin);
-            }
-            self.set_pin(number, pin)?;
+        if let Some(pin) = commit.options.pin.as_ref().filter(|_| !commit.options.move_pin) {
+            self.check_pin_is_free(number, pin)?;
+        }
+        match (commit.state, commit.options.pin) {
+            (VersionState::Saved, pin) => _ = pin.map(|pin| self.set_pin(number, pin)),
+            (_, pin) => self.saving.begin(number, pin),
         }
         let info = VersionInfo {
             number,
@@ -161,7 +168,7 @@ impl Model {
             step: commit.options.step,
             footprint: commit.footprint,
             reverted_to: None,
-            state: VersionState::Saved,
+            state: commit.state,
         };
         self.versions.insert(
             number,
@@ -182,8 +189,16 @@ impl Model {
         // It adds nothing to the disks, and nobody has compared it with the version before.
         let footprint =
             old.info.footprint.map(|old| Footprint { elements: old.elements, ..Default::default() });
-        let info =
-            VersionInfo { number, time_ms, reverted_to, footprint, pins, ..VersionInfo::clone(&old.info) };
+        let state = VersionState::Saved;
+        let info = VersionInfo {
+            number,
+            time_ms,
+            reverted_to,
+            footprint,
+            pins,
+            state,
+            ..VersionInfo::clone(&old.info)
+        };
         self.versions.insert(
             number,
             Version { info: info.into(), extents: old.extents.clone(), holds: 0, removed: false },
@@ -216,18 +231,22 @@ impl Model {
 
     pub(super) fn pin(&mut self, number: u64, pin: String) -> Result<()> {
         self.resolve(&Selector::Number(number))?;
-        self.set_pin(number, pin)
+        self.check_pin_is_free(number, &pin)?;
+        self.move_pin(number, pin).map(drop)
     }
 
     /// Returns the version that had the pin.
     pub(super) fn move_pin(&mut self, number: u64, pin: String) -> Result<Option<u64>> {
         self.resolve(&Selector::Number(number))?;
-        Ok(self.pins.insert(pin, number))
+        self.check_saved(number)?;
+        Ok(self.set_pin(number, pin))
     }
 
     /// Returns the version that had the pin.
     pub(super) fn unpin(&mut self, pin: &str) -> Result<u64> {
-        self.pins.remove(pin).ok_or_else(|| self.no_pin(pin))
+        let heir = self.saving.heir_of(pin);
+        self.saving.cancel_pin(pin, u64::MAX);
+        self.pins.remove(pin).or(heir).ok_or_else(|| self.no_pin(pin))
     }
 
     pub(super) fn configure(&mut self, retain: Option<u32>, durability: Option<Durability>) {
@@ -243,15 +262,15 @@ impl Model {
             None if self.removed => return Err(super::no_model(&self.name)),
             None => self.versions.keys().copied().collect(),
         };
-        if let Some((pin, number)) =
-            doomed.iter().find_map(|number| Some((self.pins.on(*number).next()?, number)))
-        {
+        let pin_of = |number| self.pins.on(number).next().or(self.saving.pin_for(number));
+        if let Some((pin, number)) = doomed.iter().find_map(|number| Some((pin_of(*number)?, number))) {
             let name = &self.name;
             return Err(Error::conflict(format!(
                 "version {number} of model {name:?} is pinned as {pin:?}; unpin it first"
             )));
         }
         for number in &doomed {
+            self.lose(*number, "it was removed");
             self.versions.get_mut(number).expect("just listed").removed = true;
         }
         if only.is_none() {
@@ -263,16 +282,19 @@ impl Model {
     /// Whether retention or a pin keeps a version, so that it would stay without its holds.
     pub fn keeps(&self, number: u64) -> bool {
         let is_retained = number >= self.oldest_retained() && !self.versions[&number].removed;
-        is_retained || self.pins.on(number).next().is_some()
+        is_retained || self.check_saved(number).is_err() || self.pins.on(number).next().is_some()
     }
 
-    fn oldest_retained(&self) -> u64 {
-        self.visible().nth_back(self.settings.retain as usize - 1).map_or(0, |version| version.info.number)
+    /// The versions after the newest saved one may all be lost, so that one stays however many they are.
+    pub(super) fn oldest_retained(&self) -> u64 {
+        let by_count = self.visible().nth_back(self.settings.retain as usize - 1);
+        by_count.map_or(0, |version| version.info.number).min(self.newest_saved().unwrap_or(0))
     }
 
-    /// The version that the newest has pushed out of the retained ones.
-    pub(super) fn last_unretained(&self) -> Option<u64> {
-        self.visible().nth_back(self.settings.retain as usize).map(|version| version.info.number)
+    /// The versions that retention has let go since [`Self::oldest_retained`] was `kept_from`.
+    pub(super) fn unretained_since(&self, kept_from: u64) -> Vec<u64> {
+        let passed = self.versions.range(kept_from..self.oldest_retained().max(kept_from));
+        passed.map(|(number, _)| *number).collect()
     }
 
     /// Takes out those of the `doubtful` versions that are neither retained, pinned nor held. Each change names the
@@ -282,6 +304,7 @@ impl Model {
         let take = |number: u64| {
             let version = self.versions.get(&number)?;
             let is_unkept = (version.removed || number < oldest_retained)
+                && self.check_saved(number).is_ok()
                 && version.holds == 0
                 && self.pins.on(number).next().is_none();
             is_unkept.then(|| self.versions.remove(&number))?
@@ -290,15 +313,21 @@ impl Model {
     }
 
     /// Moving a pin could let the version that had it be deleted, so the caller must ask for that.
-    fn set_pin(&mut self, number: u64, pin: String) -> Result<()> {
-        if let Some(other) = self.pins.get(&pin).filter(|other| *other != number) {
+    fn check_pin_is_free(&self, number: u64, pin: &str) -> Result<()> {
+        if let Some(other) = self.saving.heir_of(pin).or(self.pins.get(pin)).filter(|other| *other != number)
+        {
             let name = &self.name;
             return Err(Error::conflict(format!(
                 "pin {pin:?} is on version {other} of model {name:?}; ask to move it, or unpin it first"
             )));
         }
-        self.pins.insert(pin, number);
         Ok(())
+    }
+
+    /// Returns the version that had the pin. No version that is saved later takes it back.
+    fn set_pin(&mut self, number: u64, pin: String) -> Option<u64> {
+        self.saving.cancel_pin(&pin, u64::MAX);
+        self.pins.insert(pin, number)
     }
 
     fn no_pin(&self, pin: &str) -> Error {

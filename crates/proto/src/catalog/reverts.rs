@@ -61,10 +61,11 @@ impl Catalog {
     /// Makes the model's next version from the extents of `old`.
     pub(super) fn commit_again(&mut self, name: &str, old: &Version, time_ms: u64) -> Result<u64> {
         let number = self.next_number(name);
+        let kept_from = self.models[name].oldest_retained();
         self.models.get_mut(name).expect("a version has a model").revert(old, number, time_ms)?;
         self.numbering.note(number);
         self.published.entry(old.info.publish).or_insert_with(|| (name.to_owned(), number));
-        self.collect(name, self.models[name].last_unretained());
+        self.collect(name, self.models[name].unretained_since(kept_from));
         Ok(number)
     }
 }

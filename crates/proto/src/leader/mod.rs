@@ -21,6 +21,7 @@ mod publishing;
 mod repair;
 mod reverting;
 mod rosters;
+mod saving;
 mod status;
 mod surplus;
 mod timeline;
@@ -182,6 +183,7 @@ struct State {
     openings: opening::Openings,
     presence: presence::Presence,
     publishes: publishing::Publishes,
+    saves: saving::Saves,
     reverts: reverting::Reverts,
     drains: draining::Drains,
     watchers: watchers::Watchers,
@@ -202,6 +204,7 @@ impl Leader {
             openings: Default::default(),
             presence: Default::default(),
             publishes: Default::default(),
+            saves: Default::default(),
             reverts: Default::default(),
             drains: Default::default(),
             watchers: watchers::Watchers::new(term),
@@ -347,6 +350,7 @@ impl State {
             }
             Layout(_)
             | Awaited { .. }
+            | AwaitSaved(_)
             | Latest { .. }
             | Versions { .. }
             | NextNumber { .. }
@@ -422,7 +426,10 @@ impl State {
         let applied = matches!(event, Event::Applied(..));
         match (pending, event) {
             (Pending::Nothing, _) => {}
-            (Pending::Read(call, request, scope), _) => step.reply(call, self.read(step, &request, &scope)),
+            (Pending::Read(call, request, scope), _) => match *request {
+                CatalogRequest::AwaitSaved(query) => self.saves.wait(step, call, query),
+                request => step.reply(call, self.read(step, &request, &scope)),
+            },
             (Pending::Question(call, question), _) => self.fleets.ask(call, question),
             (Pending::Reply(call) | Pending::Drain(call), Event::Applied(_, outcome)) => {
                 step.reply(call, outcome.map(response))
@@ -480,6 +487,7 @@ impl State {
         }
         if applied {
             self.publishes.settle(step);
+            self.saves.answer(step);
             self.reverts.settle(step, &self.nodes, &self.repair);
             self.watchers.answer(step, &self.publishes);
         }
@@ -494,6 +502,7 @@ impl State {
         self.openings.hangup(call);
         self.presence.hangup(step, call);
         self.publishes.hangup(call);
+        self.saves.hangup(call);
         self.reverts.hangup(call);
         self.drains.hangup(call);
         self.watchers.hangup(call);

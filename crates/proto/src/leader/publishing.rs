@@ -110,6 +110,7 @@ impl OpenPublish {
                 durability: self.durability(),
                 extents: self.extents.values().copied().collect(),
                 footprint: Some(self.closings.values().map(|closing| closing.footprint).sum()),
+                state: crate::VersionState::Saved,
             };
             step.propose(Pending::Commit(id), Command::Commit(commit));
         }

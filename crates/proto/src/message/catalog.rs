@@ -41,6 +41,8 @@ pub enum CatalogRequest {
     Align { publish: PublishId, rank: u32, first_step: i64, step: i64 },
     /// Reports stored extents. The closing one is answered with `Committed`, `Redo` or `ReplicasDiffer`.
     Receipt(Receipt),
+    /// Waits until a version is saved, and is then answered with `Done`.
+    AwaitSaved(SaveQuery),
     /// Which ranks of a launch the others are waiting for. Answered with `Numbers`.
     Awaited { model: String, launch: LaunchId },
     /// Resolves a version and takes a lease on it, in one step. Answered with `Resolved`. Asking again with the
@@ -295,6 +297,17 @@ pub struct Closing {
     pub replica_sums: Option<Vec<u32>>,
     /// What the rank's extents have changed and added.
     pub footprint: crate::Footprint,
+}
+
+/// A version whose saving a caller waits for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SaveQuery {
+    /// The model.
+    pub model: String,
+    /// The version's number.
+    pub version: u64,
+    /// A writer names its publish, and then gets an answer even if the version has been deleted since.
+    pub publish: Option<PublishId>,
 }
 
 /// A version and where its bytes are.

@@ -137,7 +137,7 @@ pub struct VersionInfo {
     pub state: VersionState,
 }
 
-/// How safe a version is. The leader proposes a commit only once it is saved, so this release makes no other state.
+/// How safe a version is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum VersionState {

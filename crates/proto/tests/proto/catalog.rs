@@ -1,5 +1,7 @@
 //! Retention, pins, holds, removal and retries, on the replicated state alone.
 
+mod saving;
+
 use bytes::Bytes;
 use reshard_base::{Error, ErrorKind::*, Hash, NodeId, Result};
 use reshard_proto::{
@@ -29,6 +31,7 @@ pub fn open(run: &str, tokens: &[u64]) -> Command {
 pub fn commit(group: u64, sequence: u64) -> Commit {
     Commit {
         footprint: None,
+        state: Default::default(),
         publish: PublishId { group, sequence },
         options: PublishOptions::default(),
         time_ms: 1_700_000_000_000,

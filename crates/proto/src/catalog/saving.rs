@@ -1,0 +1,184 @@
+//! What becomes of a version that was committed before its copies were read back: an entry saves it, or loses it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use reshard_base::{Error, ErrorCode, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Model, Version};
+use crate::{PublishId, Selector, VersionState};
+
+/// How many of a model's losses are remembered, for callers that ask late.
+const LOSSES_KEPT: usize = 256;
+
+/// A version that was committed, and will never be saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// Its number.
+    pub number: u64,
+    /// The publish that made it.
+    pub publish: PublishId,
+    /// Why, for people.
+    pub reason: String,
+}
+
+impl Loss {
+    /// What a caller that waits for the version to be saved is told.
+    pub fn error(&self, model: &str) -> Error {
+        let Self { number, reason, .. } = self;
+        Error::lost(format!("version {number} of model {model:?} was lost before it was saved: {reason}"))
+    }
+}
+
+/// A model's versions that aren't saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Saving {
+    /// By number, those that still may be. Each has the pin that it will then get.
+    unsaved: BTreeMap<u64, Option<String>>,
+    losses: VecDeque<Loss>,
+    /// The last publish that has dropped out of `losses`.
+    forgotten: Option<PublishId>,
+}
+
+impl Saving {
+    pub fn begin(&mut self, number: u64, pin: Option<String>) {
+        self.unsaved.insert(number, pin);
+    }
+
+    /// The pin that a version will get.
+    pub fn pin_for(&self, number: u64) -> Option<&String> {
+        self.unsaved.get(&number)?.as_ref()
+    }
+
+    /// The newest version that will get this pin.
+    pub fn heir_of(&self, pin: &str) -> Option<u64> {
+        self.unsaved.iter().rfind(|(_, name)| name.as_deref() == Some(pin)).map(|(number, _)| *number)
+    }
+
+    /// Keeps the versions below `number` from taking a pin, since a later call has decided on it.
+    pub fn cancel_pin(&mut self, pin: &str, number: u64) {
+        self.unsaved.range_mut(..number).for_each(|(_, name)| _ = name.take_if(|name| name == pin));
+    }
+}
+
+impl Model {
+    /// The versions that are committed and have yet to be saved, oldest first.
+    pub fn unsaved(&self) -> impl DoubleEndedIterator<Item = &Version> + ExactSizeIterator {
+        self.saving.unsaved.keys().map(|number| &self.versions[number])
+    }
+
+    /// The last versions that were lost.
+    pub fn losses(&self) -> impl DoubleEndedIterator<Item = &Loss> {
+        self.saving.losses.iter()
+    }
+
+    /// The newest saved version that a new reader can get.
+    pub fn newest_saved(&self) -> Option<u64> {
+        self.visible().rfind(|it| it.info.state == VersionState::Saved).map(|it| it.info.number)
+    }
+
+    /// Why a reader can't have this version, if that is because it is lost.
+    pub(super) fn lost_to_readers(&self, number: u64) -> Option<Error> {
+        let loss = self.losses().find(|loss| loss.number == number)?.error(&self.name);
+        let hint = self.newest_saved().map(|saved| format!("; the newest saved version is {saved}"));
+        Some(Error::not_found(loss.message + &hint.unwrap_or_default()).with_code(ErrorCode::VersionLost))
+    }
+
+    pub(super) fn check_saved(&self, number: u64) -> Result<()> {
+        match self.saving.unsaved.contains_key(&number) {
+            true => {
+                Err(Error::conflict(format!("version {number} of model {:?} isn't saved yet", self.name)))
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// Gives an unsaved version its last state. Returns the pin that it was to get, or `None` if it wasn't unsaved.
+    fn settle(&mut self, number: u64, state: VersionState) -> Option<Option<String>> {
+        let pin = self.saving.unsaved.remove(&number)?;
+        Arc::make_mut(&mut self.versions.get_mut(&number).expect("an unsaved version stays").info).state =
+            state;
+        Some(pin)
+    }
+
+    /// Hides a version from new readers and records why, unless it has been saved.
+    pub(super) fn lose(&mut self, number: u64, reason: &str) {
+        if self.settle(number, VersionState::Lost).is_none() {
+            return;
+        }
+        let version = self.versions.get_mut(&number).expect("just settled");
+        version.removed = true;
+        let Saving { losses, forgotten, .. } = &mut self.saving;
+        losses.push_back(Loss { number, publish: version.info.publish, reason: reason.to_owned() });
+        if losses.len() > LOSSES_KEPT {
+            *forgotten = losses.pop_front().map(|loss| loss.publish).max(*forgotten);
+        }
+    }
+}
+
+impl Catalog {
+    /// Every version that has yet to be saved, with its model's name.
+    pub fn unsaved(&self) -> impl Iterator<Item = (&str, &Version)> {
+        self.models.iter().flat_map(|(name, model)| model.unsaved().map(|version| (name.as_str(), version)))
+    }
+
+    /// Whether a version has been saved, or why it never will be. With the `publish` that made it, the answer outlasts the
+    /// version.
+    pub fn is_saved(&self, name: &str, number: u64, publish: Option<PublishId>) -> Result<bool> {
+        let model = self.model(name)?;
+        if let Some(loss) = model.losses().find(|loss| loss.number == number) {
+            return Err(loss.error(name));
+        }
+        let is_saved = model.check_saved(number).is_ok();
+        let found = model.resolve(&Selector::Number(number));
+        let (Some(publish), Err(_)) = (publish, &found) else { return found.map(|_| is_saved) };
+        if Some(publish) <= model.saving.forgotten {
+            return Err(Error::conflict(format!("version {number} is too old to tell whether it was saved")));
+        }
+        let group = self.group(publish.group)?;
+        if group.sealed.model != name || publish.sequence >= group.committed {
+            let reason = "a forced majority of the voters has dropped or parked its commit".into();
+            return Err(Loss { number, publish, reason }.error(name));
+        }
+        Ok(true)
+    }
+
+    pub(super) fn save(&mut self, publish: PublishId) {
+        self.edit_unsaved(publish, |model, number| {
+            let pin = model.settle(number, VersionState::Saved)??;
+            model.saving.cancel_pin(&pin, number);
+            model.pins.insert(pin, number)
+        });
+    }
+
+    pub(super) fn lose(&mut self, publish: PublishId, reason: &str) {
+        self.edit_unsaved(publish, |model, number| {
+            model.lose(number, reason);
+            None
+        });
+    }
+
+    /// A save that is in doubt may have been acknowledged, so it counts. It frees nothing, and takes no pin away.
+    pub(super) fn salvage_save(&mut self, publish: PublishId) {
+        if let Some((name, number)) = self.name_of(publish).cloned()
+            && let Some(model) = self.models.get_mut(&name)
+            && let Some(Some(pin)) = model.settle(number, VersionState::Saved)
+            && model.pins.get(&pin).is_none()
+        {
+            model.pins.insert(pin, number);
+        }
+    }
+
+    /// `edit` returns the version that it has unpinned.
+    fn edit_unsaved(&mut self, publish: PublishId, edit: impl FnOnce(&mut Model, u64) -> Option<u64>) {
+        let Some((name, number)) = self.name_of(publish).cloned() else { return };
+        let model = self.models.get_mut(&name).expect("models stay");
+        let kept_from = model.oldest_retained();
+        let unpinned = edit(model, number);
+        let doubtful = model.unretained_since(kept_from).into_iter().chain([number]).chain(unpinned);
+        self.collect(&name, doubtful);
+    }
+}
