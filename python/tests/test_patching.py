@@ -251,7 +251,7 @@ def test_a_version_tells_how_much_changed_and_what_it_takes(two_stores, model):
         assert publish(writer)[0] == pytest.approx(0.5, abs=0.01)
     with store.writer(model, shards) as relaunched:
         changed, stored, _ = publish(relaunched)
-        assert changed is None and stored < weights.nbytes / 10
+        assert changed == 0 and stored < weights.nbytes / 10
 
 
 def test_a_trainer_whose_versions_stay_equal_is_warned_once(store, model, caplog):

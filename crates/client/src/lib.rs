@@ -54,7 +54,7 @@ pub use reshard_proto::{
 };
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{
-    Commit, Compared, HostMemory, LaunchState, Pages, RankLayout, WholeBytes, Writer, WriterMemory,
+    Commit, Compared, HostMemory, Inlet, LaunchState, Pages, RankLayout, WholeBytes, Writer, WriterMemory,
     WriterOptions,
 };
 

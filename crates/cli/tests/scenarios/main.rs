@@ -23,6 +23,7 @@ mod order;
 mod owners;
 mod patching;
 mod readers;
+mod relaunches;
 mod relayed_patches;
 mod releases;
 mod reverts;

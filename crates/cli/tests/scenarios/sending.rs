@@ -11,8 +11,8 @@ use std::{
 
 use futures::future::BoxFuture;
 use reshard_client::{
-    Compared, ConnectOptions, ErrorKind::Conflict, HostMemory, Pages, PublishOptions, Result, Selector,
-    Sources, Store, WholeBytes, WriterMemory, WriterOptions,
+    Compared, ConnectOptions, ErrorKind::Conflict, HostMemory, Inlet, Pages, PublishOptions, Result,
+    Selector, Sources, Store, WholeBytes, WriterMemory, WriterOptions,
 };
 use reshard_net::Endpoint;
 use reshard_plan::ReplicaSums;
@@ -27,14 +27,14 @@ use crate::{
     rig::*,
 };
 
-const BYTES: u64 = 8 * MIB;
+pub const BYTES: u64 = 8 * MIB;
 /// How many extents those bytes make.
-const EXTENTS: usize = 4;
+pub const EXTENTS: usize = 4;
 /// The most that two copies of a sparse step may take, with all messages.
-const SPARSE: u64 = 2 * BYTES / 50;
+pub const SPARSE: u64 = 2 * BYTES / 50;
 
 /// Changes about one element in a hundred, and always the last.
-fn train(model: &mut Model, seed: u64) {
+pub fn train(model: &mut Model, seed: u64) {
     let (mut random, bytes) = (fastrand::Rng::with_seed(seed), &mut model.get_mut("w").unwrap().bytes);
     let len = bytes.len();
     for at in (0..len / 100).map(|_| random.usize(..len)).chain([len - 1]) {
@@ -43,7 +43,7 @@ fn train(model: &mut Model, seed: u64) {
 }
 
 /// Publishes, checks every byte, and gives what the client sent over the network.
-async fn step(rig: &Rig, client: &Store, ranks: &mut [Rank], model: &Model) -> u64 {
+pub async fn step(rig: &Rig, client: &Store, ranks: &mut [Rank], model: &Model) -> u64 {
     let before = client.traffic().sent;
     let version = commit(ranks, model).await;
     let sent = client.traffic().sent - before;
@@ -72,7 +72,7 @@ async fn taken_from_writers(rig: &Rig) -> Vec<u64> {
 }
 
 /// Which extents of the newest version are deltas.
-async fn deltas(rig: &Rig) -> Vec<bool> {
+pub async fn deltas(rig: &Rig) -> Vec<bool> {
     manifest(rig).await.extents.iter().map(|entry| entry.is_delta).collect()
 }
 
@@ -87,12 +87,12 @@ fn disk_bytes(rig: &Rig, host: usize) -> u64 {
 }
 
 /// A spare keeps its old bytes, but not its header.
-fn has_a_base(rig: &Rig, host: usize) -> bool {
+pub fn has_a_base(rig: &Rig, host: usize) -> bool {
     files(rig, host).any(|file| file.get(8..15) == Some(b"RSHDEXT"))
 }
 
 /// Four stores, on hosts 1 to 4, and one rank on host 1 that has published `model`.
-async fn with_one_rank(model: &Model) -> (Rig, Store, [Rank; 1]) {
+pub async fn with_one_rank(model: &Model) -> (Rig, Store, [Rank; 1]) {
     let rig = Rig::launch(&[VOTER, STORE, STORE, STORE, STORE], &[]).await;
     let client = rig.client_on(1).await;
     let mut ranks = [Rank::open(&client, model, 0, 1).await];
@@ -194,10 +194,10 @@ async fn a_trainer_that_is_relaunched_on_another_host_continues_the_chains() {
     let (rig, _client, _fenced) = with_one_rank(&model).await;
     let (before, client) = (taken_from_writers(&rig).await, rig.client_on(0).await);
     let mut ranks = [Rank::open(&client, &model, 0, 1).await];
-    for (seed, expected) in [(1, 2 * BYTES..2 * BYTES + SPARSE), (2, 0..SPARSE)] {
+    for seed in [1, 2] {
         train(&mut model, seed);
         let sent = step(&rig, &client, &mut ranks, &model).await;
-        assert!(expected.contains(&sent), "{sent}");
+        assert!(sent < SPARSE, "{sent}");
         assert_eq!(deltas(&rig).await, [true; EXTENTS]);
     }
     let grown = taken_from_writers(&rig).await.into_iter().zip(before).map(|(now, before)| now - before);
@@ -253,11 +253,20 @@ impl WriterMemory for Distant<HostMemory> {
     fn compare(
         &mut self,
         arrays: &Sources<'_>,
+        extents: &[u32],
         wants_deltas: bool,
         ready: &(dyn Fn(Compared) + Sync),
-    ) -> Result<ReplicaSums> {
+    ) -> Result<()> {
         let distant = |it: Compared| Compared { whole: Box::new(Distant(it.whole, self.1.clone())), ..it };
-        self.0.compare(arrays, wants_deltas, &|compared| ready(distant(compared)))
+        self.0.compare(arrays, extents, wants_deltas, &|compared| ready(distant(compared)))
+    }
+
+    fn replica_sums(&self, arrays: &Sources<'_>) -> Result<ReplicaSums> {
+        self.0.replica_sums(arrays)
+    }
+
+    fn inlet(&self) -> Arc<dyn Inlet> {
+        self.0.inlet()
     }
 }
 

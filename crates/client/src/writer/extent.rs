@@ -229,10 +229,7 @@ impl Extent {
     }
 
     async fn put(&self, store: &StoreEntry, durability: Durability, patience: Duration) -> Result<Kept> {
-        let address = match &self.rank.local {
-            Some((id, socket)) if *id == store.peer.id => socket.clone(),
-            _ => Address::Tcp(store.peer.address.clone()),
-        };
+        let address = self.rank.address_of(&store.peer);
         let send = |link| self.send(store.peer.id, &address, link, durability, patience);
         match send(self.link.as_ref()).await {
             // A store that can't use the delta can still use the whole.

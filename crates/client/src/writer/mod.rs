@@ -3,10 +3,11 @@
 //! [`Writer::publish`] has the rank's `memory` bring its `snapshot` up to date, and hands each extent to the `session`'s
 //! `inbox` as soon as it is ready. There an `upload` gets each `extent` onto two `holders`, and the `rank`'s last receipt brings the
 //! outcome, which the caller's `commit` waits for. A `seat` outlives its writers, and holds the rank to the rule for
-//! `steps`, by which ranks that open again are brought level.
+//! `steps`, by which ranks that open again are brought level. A `fill` gives a new writer's snapshot the newest version.
 
 mod commit;
 mod extent;
+mod fill;
 mod holders;
 mod inbox;
 mod memory;
@@ -24,9 +25,10 @@ use std::{sync::Arc, time::Duration};
 
 pub use commit::Commit;
 use commit::{Launch, Outcome};
+use fill::Fill;
 use futures::future::OptionFuture;
 use inbox::{Job, Unbegun, Vacancy};
-pub use memory::{Compared, RankLayout, WholeBytes, WriterMemory, host::HostMemory, pages::Pages};
+pub use memory::{Compared, Inlet, RankLayout, WholeBytes, WriterMemory, host::HostMemory, pages::Pages};
 pub use options::WriterOptions;
 use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};
@@ -135,7 +137,8 @@ impl<Memory: WriterMemory> Writer<Memory> {
         rank.seat.steps.lock().note_new_writer();
         let (layout, environment) = (rank.layout.clone(), store.session().environment.clone());
         let memory = make_memory(RankLayout { layout, rank: options.rank, shards, environment }).await?;
-        let snapshot = Snapshot::new(memory, store.session().delta);
+        let fill = Fill::start(&rank, model, memory.inlet());
+        let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), store.session().delta, fill);
         let has_launch = options.launch.is_some();
         Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, has_launch, vouched: false })
     }
@@ -150,7 +153,8 @@ impl<Memory: WriterMemory> Writer<Memory> {
 
     /// Waits for the previous commit, copies what has changed in the arrays, and returns.
     ///
-    /// The copy blocks this thread. Uploads begin meanwhile on the runtime's other threads.
+    /// The copy blocks this thread. Uploads begin meanwhile on the runtime's other threads. A writer's first
+    /// publish may also wait, for half of `timeout` at most, until it has read the version to compare the arrays with.
     pub async fn publish(
         &mut self,
         arrays: &Memory::Arrays<'_>,
@@ -165,7 +169,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let jobs = jobs.ok_or_else(|| self.rank.ended())?;
         let commit = async {
             self.check_and_wait(arrays, &options, timeout).await?;
-            self.send(&jobs, (number, given), arrays, options)
+            self.send(&jobs, (number, given), arrays, options, timeout).await
         };
         let commit = commit.await.inspect_err(|error| self.rank.fail(error))?;
         self.jobs = Some(jobs);
@@ -241,12 +245,13 @@ impl<Memory: WriterMemory> Writer<Memory> {
     }
 
     /// Starts the job, and then feeds it. Nothing commits unless this gets to its end.
-    fn send(
+    async fn send(
         &mut self,
         jobs: &mpsc::Sender<Job>,
         (number, given): (u64, Option<Given>),
         arrays: &Memory::Arrays<'_>,
         options: PublishOptions,
+        timeout: Duration,
     ) -> Result<Commit> {
         let (ready, extents) = mpsc::unbounded_channel();
         let (finished, replicas) = oneshot::channel();
@@ -254,7 +259,8 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let unbegun = Unbegun { rank: self.rank.clone(), outcome, is_begun: false };
         jobs.try_send(Job { extents, options, given, replicas, unbegun }).map_err(|_| self.rank.ended())?;
         // A job that is skipped, or fails, stops listening, and its outcome says why.
-        let updated = self.snapshot.update(arrays, |extent| _ = ready.send(extent));
+        let impatience = async { after(timeout / 2, ready.closed()).await };
+        let updated = self.snapshot.update(arrays, impatience, |extent| _ = ready.send(extent)).await;
         _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
         Ok(Commit::new(self.launch.clone(), self.rank.progress.clone(), given, number, receiver))
     }

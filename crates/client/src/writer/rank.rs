@@ -10,7 +10,7 @@ use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
-    HoldStatus, Placed, PublishId,
+    HoldStatus, Peer, Placed, PublishId,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
 };
 use reshard_session::{Session, expect, unexpected_answer};
@@ -111,6 +111,14 @@ impl Rank {
             failure: OnceLock::new(),
             ended: OnceLock::new(),
         })
+    }
+
+    /// The way to a store: its socket if it is the host's own.
+    pub fn address_of(&self, store: &Peer) -> Address {
+        match &self.local {
+            Some((id, socket)) if *id == store.id => socket.clone(),
+            _ => Address::Tcp(store.address.clone()),
+        }
     }
 
     /// Keeps the first reason why this rank can't publish, for the other ranks and for later calls.

@@ -1,13 +1,21 @@
 //! What a rank's snapshot should hold, and so which of its memory's deltas can be trusted.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    pin::pin,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_plan::{ReplicaSums, Updated};
 use reshard_proto::Footprint;
 
-use super::memory::{Compared, WholeBytes, WriterMemory};
+use super::{
+    fill::{Fill, Filled},
+    memory::{Compared, WholeBytes, WriterMemory},
+};
 
 /// How an extent's bytes differ from those that the snapshot had before.
 #[derive(Debug, PartialEq, Eq)]
@@ -55,14 +63,16 @@ impl Packed {
 /// A rank's one copy of its boxes. Each publish is compared with it, and brings it up to date.
 pub(super) struct Snapshot<Memory> {
     memory: Memory,
+    extents: Range<u32>,
     deltas: bool,
-    /// Each extent's checksums. There are none before the first update, and after one that didn't finish.
+    /// The checksums of each extent that has been filled or compared, unless its last comparison didn't finish.
     sums: BTreeMap<u32, Vec<u64>>,
+    fill: Option<Fill>,
 }
 
 impl<Memory: WriterMemory> Snapshot<Memory> {
-    pub fn new(memory: Memory, deltas: bool) -> Self {
-        Self { memory, deltas, sums: BTreeMap::new() }
+    pub fn new(memory: Memory, extents: Range<u32>, deltas: bool, fill: Option<Fill>) -> Self {
+        Self { memory, extents, deltas, sums: BTreeMap::new(), fill }
     }
 
     /// Refuses arrays that don't fit their shards.
@@ -71,29 +81,92 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
     }
 
     /// Makes the snapshot equal to the arrays, and hands each extent to `ready` as soon as it is.
-    pub fn update(
+    ///
+    /// While the snapshot is being filled, it compares each extent as that arrives. It stops the fill when `impatience`
+    /// ends, or if a sample of the extents gives no delta, as after a trainer has started on other weights.
+    pub async fn update(
         &mut self,
         arrays: &Memory::Arrays<'_>,
+        impatience: impl Future,
         ready: impl Fn(Packed) + Sync,
     ) -> Result<ReplicaSums> {
-        let (deltas, wants_deltas) = (self.deltas, self.deltas && !self.sums.is_empty());
-        let sums = Mutex::new(std::mem::take(&mut self.sums));
-        let replicas = self.memory.compare(arrays, wants_deltas, &|compared| {
-            let before = sums.lock().insert(compared.index, compared.updated.sums.clone());
-            ready(Packed::new(compared, before, deltas));
-        })?;
-        self.sums = sums.into_inner();
-        Ok(replicas)
+        let mut left = BTreeSet::from_iter(self.extents.clone());
+        if let Some(mut fill) = self.fill.take() {
+            let (mut impatience, mut compared, mut deltas) = (pin!(impatience), 0, 0);
+            while !left.is_empty() && (deltas > 0 || compared < fill.sample) {
+                let filled = tokio::select! {
+                    biased;
+                    filled = fill.next() => filled,
+                    _ = &mut impatience => Vec::new(),
+                };
+                if filled.is_empty() {
+                    break;
+                }
+                let extents = BTreeSet::from_iter(filled.iter().map(|filled| filled.index));
+                left.retain(|index| !extents.contains(index));
+                compared += self.note_filled(filled);
+                deltas += self.compare(arrays, extents, &ready)?;
+            }
+            self.note_filled(fill.stop());
+        }
+        self.compare(arrays, left, &ready)?;
+        self.memory.replica_sums(arrays)
+    }
+
+    /// Counts those that have got their bytes.
+    fn note_filled(&mut self, filled: Vec<Filled>) -> usize {
+        let before = self.sums.len();
+        self.sums.extend(filled.into_iter().filter_map(|filled| Some((filled.index, filled.sums?))));
+        self.sums.len() - before
+    }
+
+    /// Counts the deltas that it has made.
+    fn compare(
+        &mut self,
+        arrays: &Memory::Arrays<'_>,
+        extents: BTreeSet<u32>,
+        ready: &(impl Fn(Packed) + Sync),
+    ) -> Result<usize> {
+        let (deltas, count) = (self.deltas, AtomicUsize::new(0));
+        let (known, unknown): (Vec<_>, Vec<_>) =
+            extents.into_iter().partition(|index| deltas && self.sums.contains_key(index));
+        for (extents, wants_deltas) in [(unknown, false), (known, true)] {
+            if extents.is_empty() {
+                continue;
+            }
+            let sums = extents.iter().filter_map(|index| self.sums.remove_entry(index));
+            let sums = Mutex::new(BTreeMap::from_iter(sums));
+            self.memory.compare(arrays, &extents, wants_deltas, &|compared| {
+                let before = sums.lock().insert(compared.index, compared.updated.sums.clone());
+                let packed = Packed::new(compared, before, deltas);
+                count.fetch_add(matches!(packed.difference, Difference::Delta { .. }).into(), Relaxed);
+                ready(packed);
+            })?;
+            self.sums.extend(sums.into_inner());
+        }
+        Ok(count.into_inner())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::panic::{AssertUnwindSafe, catch_unwind};
+    use std::{
+        future::pending,
+        panic::{AssertUnwindSafe, catch_unwind},
+        sync::Arc,
+    };
 
+    use futures::FutureExt;
     use reshard_base::Error;
+    use tokio::{
+        sync::mpsc,
+        time::{Duration, Instant, sleep},
+    };
 
-    use super::{super::memory::pages::Pages, *};
+    use super::{
+        super::memory::{Inlet, pages::Pages},
+        *,
+    };
 
     const FAILS: u8 = 98;
     const PANICS: u8 = 99;
@@ -111,26 +184,47 @@ mod tests {
         fn compare(
             &mut self,
             &new: &u8,
+            extents: &[u32],
             wants_deltas: bool,
             ready: &(dyn Fn(Compared) + Sync),
-        ) -> Result<ReplicaSums> {
+        ) -> Result<()> {
             let old = std::mem::replace(&mut self.0, new);
             let (sums, old_sums, delta) =
                 (vec![new.into()], vec![old.into()], wants_deltas.then(|| vec![old, new]));
             let updated = Updated { sums, delta, old_sums, lanes: 1, changed: None };
             ready(Compared {
-                index: 0,
+                index: extents[0],
                 updated,
                 whole: Box::new(Pages::new(reshard_memory::Memory::private(1)?)),
             });
             assert!(new != PANICS, "a panic on purpose");
-            (new != FAILS).then(ReplicaSums::default).ok_or_else(|| Error::invalid("a failure on purpose"))
+            (new != FAILS).then_some(()).ok_or_else(|| Error::invalid("a failure on purpose"))
         }
+
+        fn replica_sums(&self, _: &u8) -> Result<ReplicaSums> {
+            Ok(ReplicaSums::default())
+        }
+
+        fn inlet(&self) -> Arc<dyn Inlet> {
+            unreachable!("these tests fill nothing")
+        }
+    }
+
+    fn snapshot(deltas: bool) -> Snapshot<Byte> {
+        Snapshot::new(Byte(0), 0..1, deltas, None)
+    }
+
+    fn update(
+        snapshot: &mut Snapshot<Byte>,
+        value: u8,
+        ready: impl Fn(Packed) + Sync,
+    ) -> Result<ReplicaSums> {
+        snapshot.update(&value, pending::<()>(), ready).now_or_never().unwrap()
     }
 
     fn write(snapshot: &mut Snapshot<Byte>, value: u8) -> Difference {
         let difference = Mutex::new(None);
-        snapshot.update(&value, |packed| *difference.lock() = Some(packed.difference)).unwrap();
+        update(snapshot, value, |packed| *difference.lock() = Some(packed.difference)).unwrap();
         difference.into_inner().unwrap()
     }
 
@@ -140,7 +234,7 @@ mod tests {
 
     #[test]
     fn deltas_follow_the_first_update_unless_they_are_off() {
-        let [mut with, mut without] = [true, false].map(|deltas| Snapshot::new(Byte(0), deltas));
+        let [mut with, mut without] = [true, false].map(snapshot);
         assert_eq!(
             [1, 2, 3].map(|value| write(&mut with, value)),
             [Difference::Unknown, delta(1, 2), delta(2, 3)]
@@ -150,18 +244,38 @@ mod tests {
 
     #[test]
     fn bytes_that_were_damaged_between_publishes_give_no_delta() {
-        let mut snapshot = Snapshot::new(Byte(0), true);
+        let mut snapshot = snapshot(true);
         write(&mut snapshot, 1);
         snapshot.memory.0 ^= 4;
         assert_eq!([2, 3].map(|value| write(&mut snapshot, value)), [Difference::Unknown, delta(2, 3)]);
     }
 
+    /// How many of its 9 seconds a publish waits for the third extent, after two with this checksum have come in turn.
+    async fn seconds_waited(sum: u64) -> u64 {
+        let ((sender, filled), began) = (mpsc::unbounded_channel(), Instant::now());
+        let fill = |index| _ = sender.send(Filled { index, sums: Some(vec![sum]) });
+        fill(0);
+        let mut snapshot = Snapshot::new(Byte(1), 0..3, true, Some(Fill::of(filled)));
+        let ready = |packed: Packed| _ = (packed.index == 0).then(|| fill(1));
+        snapshot.update(&1, sleep(Duration::from_secs(9)), ready).await.unwrap();
+        assert_eq!(snapshot.sums.len(), 3);
+        began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_publish_waits_for_a_fill_only_if_its_sample_gives_a_delta() {
+        assert_eq!([seconds_waited(1).await, seconds_waited(2).await], [9, 0]);
+    }
+
     #[test]
     fn an_update_that_did_not_finish_leaves_no_base() {
         for value in [FAILS, PANICS] {
-            let mut snapshot = Snapshot::new(Byte(0), true);
+            let mut snapshot = snapshot(true);
             write(&mut snapshot, 1);
-            assert!(!matches!(catch_unwind(AssertUnwindSafe(|| snapshot.update(&value, drop))), Ok(Ok(_))));
+            assert!(!matches!(
+                catch_unwind(AssertUnwindSafe(|| update(&mut snapshot, value, drop))),
+                Ok(Ok(_))
+            ));
             assert_eq!(write(&mut snapshot, 2), Difference::Unknown);
         }
     }

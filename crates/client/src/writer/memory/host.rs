@@ -1,6 +1,6 @@
 //! Arrays in host memory, with a snapshot beside them.
 
-use std::{sync::Arc, thread};
+use std::{collections::BTreeMap, sync::Arc, thread};
 
 use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
@@ -8,7 +8,7 @@ use reshard_base::Result;
 use reshard_memory::Memory;
 use reshard_plan::{Layout, ReplicaSums, SnapshotPlan, Sources};
 
-use super::{Compared, RankLayout, WholeBytes, WriterMemory, pages::Pages};
+use super::{Compared, Inlet, RankLayout, WholeBytes, WriterMemory, pages::Pages};
 
 /// A rank gets one thread for each so many bytes, since the ranks of a host usually share a few cores.
 const BYTES_PER_THREAD: u64 = 512 << 20;
@@ -20,8 +20,16 @@ pub struct HostMemory {
     layout: Arc<Layout>,
     plan: SnapshotPlan,
     threads: usize,
-    /// The snapshot of each extent, with its index.
-    extents: Vec<(u32, Arc<Pages>)>,
+    extents: Arc<Extents>,
+}
+
+/// The snapshot of each extent, by its index.
+struct Extents(BTreeMap<u32, Mutex<Arc<Pages>>>);
+
+impl Inlet for Extents {
+    fn fill(&self, index: u32, bytes: Arc<Pages>) -> Result<Arc<Pages>> {
+        Ok(std::mem::replace(&mut self.0[&index].lock(), bytes))
+    }
 }
 
 impl HostMemory {
@@ -39,7 +47,8 @@ impl HostMemory {
             environment.blocking(move || share.into_iter().for_each(|(_, pages)| pages.memory().populate()))
         };
         join_all(extents.chunks(extents.len().div_ceil(threads).max(1)).map(populate)).await;
-        Ok(Self { layout, plan, threads, extents })
+        let extents = Extents(extents.into_iter().map(|(index, pages)| (index, pages.into())).collect());
+        Ok(Self { layout, plan, threads, extents: extents.into() })
     }
 }
 
@@ -54,17 +63,26 @@ impl WriterMemory for HostMemory {
     fn compare(
         &mut self,
         arrays: &Sources<'_>,
+        extents: &[u32],
         wants_deltas: bool,
         ready: &(dyn Fn(Compared) + Sync),
-    ) -> Result<ReplicaSums> {
+    ) -> Result<()> {
         let (layout, plan) = (&*self.layout, &self.plan);
-        for_each_on_threads(self.threads, self.extents.iter_mut(), |(index, pages)| {
-            let updated = plan.update(layout, *index, arrays, Pages::make_mut(pages)?, wants_deltas)?;
-            ready(Compared { index: *index, updated, whole: Box::new(pages.clone()) });
+        for_each_on_threads(self.threads.min(extents.len()), extents.iter(), |&index| {
+            let pages = &mut *self.extents.0[&index].lock();
+            let updated = plan.update(layout, index, arrays, Pages::make_mut(pages)?, wants_deltas)?;
+            ready(Compared { index, updated, whole: Box::new(pages.clone()) });
             Ok(())
-        })?;
-        let extents: Vec<&[u8]> = self.extents.iter().map(|(_, pages)| &**pages.memory()).collect();
-        self.plan.replica_sums(arrays, &extents)
+        })
+    }
+
+    fn replica_sums(&self, arrays: &Sources<'_>) -> Result<ReplicaSums> {
+        let extents = Vec::from_iter(self.extents.0.values().map(Mutex::lock));
+        self.plan.replica_sums(arrays, &Vec::from_iter(extents.iter().map(|pages| &**pages.memory())))
+    }
+
+    fn inlet(&self) -> Arc<dyn Inlet> {
+        self.extents.clone()
     }
 }
 

@@ -36,17 +36,34 @@ pub trait WriterMemory: Send {
     /// Refuses arrays that don't fit their shards, before anything is sent.
     fn check(&self, arrays: &Self::Arrays<'_>) -> Result<()>;
 
-    /// Makes the snapshot equal to the arrays, and gives the checksums of the boxes that other ranks have too.
+    /// Makes these extents of the snapshot equal to the arrays. They are in order, and are usually all of the rank's.
+    /// A publish that overtakes the snapshot's filling makes several calls.
     ///
-    /// It hands each of the rank's extents to `ready` once, as early as it can, in any order and from any thread. It
-    /// makes deltas only if `wants_deltas`, which implies that the last call succeeded. It has finished reading the
-    /// arrays when it returns.
+    /// It hands each to `ready` once, as early as it can, in any order and from any thread. It makes deltas only if
+    /// `wants_deltas`, which implies that each has been compared or filled before. It has finished reading the arrays
+    /// when it returns.
     fn compare(
         &mut self,
         arrays: &Self::Arrays<'_>,
+        extents: &[u32],
         wants_deltas: bool,
         ready: &(dyn Fn(Compared) + Sync),
-    ) -> Result<ReplicaSums>;
+    ) -> Result<()>;
+
+    /// The checksums of the boxes that other ranks have too. A publish asks once, after it has compared every extent.
+    fn replica_sums(&self, arrays: &Self::Arrays<'_>) -> Result<ReplicaSums>;
+
+    /// The way by which a stored version gets into the snapshot.
+    fn inlet(&self) -> Arc<dyn Inlet>;
+}
+
+/// Takes stored bytes into a snapshot.
+pub trait Inlet: Send + Sync {
+    /// Makes one extent of the snapshot equal to `bytes`, and gives back pages that it has no use for: those, or the
+    /// ones that they replace. After an error the extent goes whole.
+    ///
+    /// It is called on a thread that may block, perhaps while [`WriterMemory::compare`] works on other extents.
+    fn fill(&self, index: u32, bytes: Arc<Pages>) -> Result<Arc<Pages>>;
 }
 
 /// One extent of the snapshot, just after it was brought up to date.
@@ -63,6 +80,6 @@ pub struct Compared {
 pub trait WholeBytes: Send + Sync {
     /// It is called for each store that takes no delta, perhaps for several at once, and never for most sparse steps.
     ///
-    /// The bytes matter only until the next [`WriterMemory::compare`] begins, since their publish has its outcome by then.
+    /// The bytes matter only until the extent is compared again, since their publish has its outcome by then.
     fn fetch(&self) -> BoxFuture<'_, Result<Arc<Pages>>>;
 }

@@ -23,8 +23,14 @@ impl Pages {
         Arc::new(Self { memory, loans: AtomicUsize::new(0) })
     }
 
-    pub(super) fn memory(&self) -> &Memory {
+    /// Its bytes.
+    pub fn memory(&self) -> &Memory {
         &self.memory
+    }
+
+    /// The memory for another use, unless anything may still read it.
+    pub(crate) fn into_memory(pages: Arc<Self>) -> Option<Memory> {
+        Arc::into_inner(pages).filter(|pages| pages.loans.load(Relaxed) == 0).map(|pages| pages.memory)
     }
 
     /// Sends the whole extent.

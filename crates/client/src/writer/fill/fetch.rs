@@ -1,0 +1,110 @@
+//! Reading a version's bytes from its stores, for a fill.
+//!
+//! Unlike a reader, a fill takes no hold and waits for no repair. It asks each holder once, and does without what none gives.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use reshard_base::{Error, Hash, NodeId, Result, timing::PATIENCE};
+use reshard_net::{Address, Connection, Lane};
+use reshard_proto::{
+    Located, Peer, PublishId, Seal,
+    message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, Tier},
+};
+use reshard_session::{exchange, expect, unexpected_answer};
+use tokio::time::Instant;
+
+use crate::writer::{holders::Parent, rank::Rank};
+
+/// How long a store that couldn't be reached isn't asked again.
+const SKIPPED_FOR: Duration = Duration::from_secs(10);
+
+/// Asks stores for bytes, the host's own first.
+pub(super) struct Fetcher {
+    rank: Arc<Rank>,
+    model: String,
+    /// When each store last couldn't be reached.
+    unreachable: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Fetcher {
+    pub fn new(rank: Arc<Rank>, model: &str) -> Self {
+        Self { rank, model: model.to_owned(), unreachable: Mutex::default() }
+    }
+
+    /// Reads an extent of the rank's own layout, and gives its committed seal. Comparing checks the bytes against that.
+    pub async fn whole(&self, index: u32, parent: &Parent, out: &mut [u8]) -> Result<Seal> {
+        let goal = self.goal(self.rank.layout.hash(), parent.base.publish);
+        let order = order(index, parent.base.digest, Form::Uncut);
+        let mut failure = no_holder(index);
+        for (store, address) in self.ways_to(index, &parent.holders) {
+            let read = async {
+                let (mut connection, head) = self.ask(&address, &goal, &order).await?;
+                let seal = expect!(head, Head::Extent(seal) => seal)?;
+                if seal.digest() != parent.base.digest || seal.len as usize != out.len() {
+                    return Err(unexpected_answer());
+                }
+                connection.read_payload(out).await?;
+                connection.recycle();
+                Ok(seal)
+            };
+            match read.await {
+                Err(error) => failure = self.note(store, error),
+                seal => return seal,
+            }
+        }
+        Err(failure)
+    }
+
+    fn goal(&self, layout: Hash, publish: PublishId) -> Goal {
+        Goal { model: self.model.clone(), layout, publish, base: None }
+    }
+
+    /// The holders that seem to work, best first.
+    fn ways_to(&self, index: u32, holders: &[Peer]) -> Vec<(NodeId, Address)> {
+        let (stores, unreachable) = (self.rank.outlook.lock().stores.clone(), self.unreachable.lock());
+        let way = |holder: &Peer| {
+            // A draining store isn't listed, but serves.
+            let entry = stores.0.iter().find(|store| store.peer.id == holder.id);
+            let is_skipped = unreachable.get(&holder.id).is_some_and(|since| since.elapsed() < SKIPPED_FOR);
+            let address = self.rank.address_of(entry.map_or(holder, |store| &store.peer));
+            (!is_skipped && entry.is_none_or(|store| store.alive)).then_some((holder.id, address))
+        };
+        let mut ways = Vec::from_iter(holders.iter().filter_map(way));
+        let first = (index as usize).checked_rem(ways.len()).unwrap_or(0);
+        ways.rotate_left(first);
+        ways.sort_by_key(|(_, address)| matches!(address, Address::Tcp(_)));
+        ways
+    }
+
+    /// Gives the head of a parcel whose bytes follow on the connection.
+    async fn ask(&self, address: &Address, goal: &Goal, order: &Order) -> Result<(Connection, Head)> {
+        let endpoint = &self.rank.session.endpoint;
+        let mut connection = endpoint.connect(address, Lane::Data, PATIENCE).await?.trusted_with(None)?;
+        let ask =
+            Ask { tier: Tier::Store, is_optional: false, goal: goal.clone(), orders: vec![order.clone()] };
+        let response = exchange(&mut connection, &DataRequest::Ask(ask)).await?;
+        match expect!(response, DataResponse::Parcel { head, .. } => head)? {
+            Head::Lacking => {
+                connection.recycle();
+                Err(no_holder(order.extent.index))
+            }
+            head => Ok((connection, head)),
+        }
+    }
+
+    fn note(&self, store: NodeId, error: Error) -> Error {
+        if error.is_transient() {
+            self.unreachable.lock().insert(store, Instant::now());
+        }
+        error
+    }
+}
+
+fn order(index: u32, digest: Hash, form: Form) -> Order {
+    Order { extent: Arc::new(Located { index, digest, sources: Vec::new(), is_delta: false }), form }
+}
+
+fn no_holder(index: u32) -> Error {
+    Error::not_found(format!("no store gives extent {index} of the newest version"))
+}

@@ -1,0 +1,39 @@
+# A new writer fills its snapshot from the newest version
+
+## The problem
+
+A relaunched trainer had no snapshot. It sent every extent whole to both holders, and each of them rebuilt the old extent and found the delta. On 12 machines with the real job's
+bytes on each, that sync took 20.2 s, against 1.5 s for any other. A host has 4.37 GB, and its second copies alone take 15.8 s on a link of 276 MB/s.
+
+## Options
+
+| Option | Bytes on a host's link | Verdict |
+|---|---|---|
+| Send whole extents, and let the stores find the deltas | 4.37 GB out, or twice that from a host with no store | It is the fallback now. |
+| Send the whole to the host's own store only, which passes the delta on | The delta | It helps only a host that has a store with its chains, uses none of the time between opening and publishing, and makes stores into writers. |
+| Keep the snapshot in a file or in shared memory that outlasts the trainer | The delta | A relaunch usually follows a lost machine, and ranks then move. It leaves gigabytes behind. |
+| **Read the rank's extents back into the snapshot** | The delta out. Nothing in if the host's store has the chains, and otherwise 4.37 GB. | Chosen. It begins at `open`, so a trainer that computes a step first pays nothing. |
+
+## How it works
+
+- **The fill is not trusted.** It brings each extent with its committed seal, and doesn't even checksum the bytes. The comparison checksums the old bytes anyway, and a delta is offered only if those
+  give the parent's digest. So a wrong fill is the same case as a snapshot that was damaged in memory.
+- **It takes no hold and waits for no repair.** It asks each holder once. A reader's pull would wait for ever for a version that can't be read, and a hold would let a dead trainer keep disk.
+- **A publish that overtakes the fill compares each extent as it arrives**, so filling, comparing and sending overlap. `WriterMemory::compare` therefore takes a list of extents.
+  One call that blocks on a channel would have been less to change, but it can't be cancelled, and the simulation has one thread.
+- **Host memory copies nothing.** The fetched pages become the snapshot's, and the pages that they replace take the next extent.
+- **A sample decides whether to go on.** The first two to eight extents lie evenly among the rank's. If none of them gives a delta, the publish stops the fill. There is no flag for
+  imports or checkpoints: they publish at once, and the same rule serves them.
+
+## What stays
+
+The stores still find the delta of a whole extent. The plan was to delete that, but these cases would then cost every reader the whole extent:
+
+- a publish that follows a skipped one, whose snapshot has bytes that never became a version;
+- a snapshot that was damaged, or a fill that failed;
+- the sparse extents of a rank whose sample was dense, such as a checkpoint's frozen weights beside its optimizer's state.
+
+## What it costs
+
+`publish` must finish reading the arrays before it returns. So a first publish that comes at once blocks the trainer until the fill ends, where it used to block for one copy. It waits for
+half of its timeout at most.
