@@ -2,12 +2,14 @@
 
 The model trains in fp32 with Adam and publishes bf16 copies to a local cluster. The reader uses no node, so
 everything that it receives crosses its own TCP counters. It prints one JSON line per step, then one per rate.
+With --quantize it publishes those formats too, side by side, and counts a reader's bytes for each.
 """
 
 import argparse
+import contextlib
 import json
 import statistics
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pydoc_data.topics import topics
 
 import torch
@@ -15,7 +17,7 @@ from local_cluster import local_cluster
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 import reshard
-from reshard.torch import Publisher, Subscriber
+from reshard.torch import Publisher, Subscriber, iter_weights
 
 
 def batches(options: argparse.Namespace) -> Iterator[torch.Tensor]:
@@ -45,27 +47,50 @@ def spread(model: torch.nn.Module) -> None:
         bits.copy_(parameter.detach().bfloat16().float().view(torch.int32) + low * (parameter != 0))
 
 
+@contextlib.contextmanager
+def quantised(trainer: torch.nn.Module, name: str, quantize: str) -> Iterator[Callable[[], int]]:
+    """Gives a function that syncs the model in this format, and returns the bytes that its reader got."""
+    with (
+        reshard.connect() as trainer_store,
+        reshard.connect(node=False) as store,
+        Publisher(trainer_store, name, trainer, store_as=torch.bfloat16, quantize=quantize) as publisher,
+    ):
+        publisher.publish().wait()
+        with Subscriber(store, name, dict(iter_weights(store, name, spool=False))) as subscriber:
+
+            def sync() -> int:
+                before = store.traffic().received
+                subscriber.fetch(publisher.publish().wait())
+                return store.traffic().received - before
+
+            subscriber.fetch()
+            yield sync
+
+
 def steps(options: argparse.Namespace, rate: float) -> Iterator[dict[str, float]]:
     trainer = AutoModelForCausalLM.from_pretrained(options.model, dtype=torch.float32)
     if not options.as_loaded:
         spread(trainer)
     worker = AutoModelForCausalLM.from_config(trainer.config, dtype=torch.bfloat16)
+    source, worker = trainer.get_submodule(options.only), worker.get_submodule(options.only)
     optimizer, name = torch.optim.Adam(trainer.parameters(), lr=rate), f"rate-{rate}"
     with (
         reshard.connect() as trainer_store,
         reshard.connect(node=False) as worker_store,
-        Publisher(trainer_store, name, trainer, store_as=torch.bfloat16) as publisher,
+        Publisher(trainer_store, name, source, store_as=torch.bfloat16) as publisher,
         Subscriber(worker_store, name, worker) as subscriber,
+        contextlib.ExitStack() as stack,
     ):
+        others = {it: stack.enter_context(quantised(source, f"{name}-{it}", it)) for it in options.quantize}
         subscriber.fetch(publisher.publish().wait())
-        old = bf16_bits(trainer)
+        old = bf16_bits(source)
         for step, batch in enumerate(batches(options), start=1):
             trainer(batch, labels=batch).loss.backward()
             optimizer.step()
             optimizer.zero_grad()
             before = worker_store.traffic().received
             subscriber.fetch(publisher.publish().wait())
-            received, new = worker_store.traffic().received - before, bf16_bits(trainer)
+            received, new = worker_store.traffic().received - before, bf16_bits(source)
             if not torch.equal(bf16_bits(worker), new):
                 raise SystemExit(f"the worker's weights are wrong after step {step}")
             changed, old = int((new != old).sum()) / len(new), new
@@ -74,6 +99,7 @@ def steps(options: argparse.Namespace, rate: float) -> Iterator[dict[str, float]
                 "changed": changed,
                 "received_bytes": received,
                 "received": received / new.nbytes,
+                **{f"{quantize}_bytes": sync() for quantize, sync in others.items()},
             }
 
 
@@ -85,6 +111,8 @@ def main() -> None:
     parser.add_argument("--batch", type=int, default=2, help="passages per step")
     parser.add_argument("--tokens", type=int, default=128, help="tokens per passage")
     parser.add_argument("--as-loaded", action="store_true", help="don't give the weights random low bits")
+    parser.add_argument("--quantize", nargs="+", default=[], help="formats, such as fp8-block")
+    parser.add_argument("--only", default="", help="the submodule to publish, such as model.layers")
     options = parser.parse_args()
     with local_cluster():
         for rate in options.learning_rates:

@@ -141,7 +141,7 @@ class _RenamedScan(Scan):
     ) -> None:
         super().__init__(state)
         self._state, self._live, self._naming, self._merge = state, live, naming, merge
-        self.live = None if merge else live
+        self.live, self.keyed_by = None if merge else live, live
         self._positions = {key: position for position, (key, *_) in enumerate(self.fingerprint)}
         if merge is None:
             self.adapters = _pretrained.active_adapters(unwrapped(live))

@@ -23,6 +23,7 @@ from ._binding import Binding
 from ._dtypes import CASTABLE
 from ._naming import Names, scanner
 from ._offloading import named, refuse_offloaded, with_elements
+from ._quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of, weights_of
 from ._state import Entry, Scan, Source, resolve_source, scan_of
 from ._team import Team
 from ._ties import agree_on_aliases
@@ -36,6 +37,8 @@ class _Agreed(NamedTuple):
     aliases: dict[str, str]
     #: What the source yields, if it is of that kind.
     survey: Survey | None
+    #: What the ranks quantise, if they do.
+    totals: Totals | None
 
 
 class _Past(NamedTuple):
@@ -45,6 +48,7 @@ class _Past(NamedTuple):
     has_failed: bool
     relaunch: bool
     drawn: str
+    scheme: Scheme | None
 
 
 class BySource(NamedTuple):
@@ -52,6 +56,8 @@ class BySource(NamedTuple):
 
     dtype_of: Callable[[str, Mapping[str, torch.Tensor]], torch.dtype | None]
 
+
+_OTHER_QUANTIZE = "the ranks differ in `quantize`; give all the same"
 
 # By process id and model. After a failure a new Publisher keeps the launch, in which ranks are levelled.
 _agreed: dict[tuple[int, str], _Agreed] = {}
@@ -74,6 +80,8 @@ class Publisher(ClosingAfterCommits):
             a dtype or None.
         names: "checkpoint" publishes the names, shapes and config that the model's `save_pretrained` would.
         merge_lora: Publish a PEFT model as its base model with the LoRA merged in. The model doesn't change.
+        quantize: "fp8-block", "fp8-channel", "mxfp8" or a checkpoint's `quantization_config`. The matrices of
+            linear layers and experts are then published as such a checkpoint has them, with their scales.
         files: Small files by name, such as a tokenizer's, for `reshard export` to write. Rank 0's count.
         relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
             rank. All ranks must then go on from one step. With no failure, each Publisher starts one.
@@ -90,6 +98,7 @@ class Publisher(ClosingAfterCommits):
         store_as: torch.dtype | Callable[[str], torch.dtype | None] | BySource | None = None,
         names: Names = "module",
         merge_lora: bool = False,
+        quantize: Quantize | None = None,
         files: Mapping[str, bytes | str] | None = None,
         relaunch: bool = False,
         timeout: float | None = None,
@@ -97,6 +106,7 @@ class Publisher(ClosingAfterCommits):
         self._source, self._store_as = source, store_as
         self._binding: Binding | None = None
         self._copies: Copies | None = None
+        self._quantiser: Quantiser | None = None
         #: Which tensors required a gradient when the adapter was last checked.
         self._trained: list[bool] = []
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
@@ -109,40 +119,37 @@ class Publisher(ClosingAfterCommits):
         settled: list[tuple[Scan, dict[str, Entry]]] = []
 
         def prepare(survey: Survey | None = None) -> tuple[_Past, str | None]:
-            if not (
-                store_as is None
-                or store_as in CASTABLE
-                or callable(store_as)
-                or isinstance(store_as, BySource)
-            ):
-                raise refuse(
-                    "store_as", "torch.float32, bfloat16 or float16, or a function of a name", store_as
-                )
+            _check_store_as(store_as)
+            self._scheme = None if quantize is None else scheme_of(quantize)
             self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
             look = self._first_look(survey)
             looks.append(look)
             own = {} if isinstance(look, Survey) or team.rank else look[0].files(self._main_dtype(*look))
             self._files: list[Shard] = [] if team.rank else file_shards(own, files)
-            past = _Past(old, has_failed, flag("relaunch", relaunch), store.launch())
+            past = _Past(old, has_failed, flag("relaunch", relaunch), store.launch(), self._scheme)
             return past, look.wholes() if isinstance(look, Survey) else None
 
         if last is not None and would_continue and not relaunch:
             # Only this rank has had an error, for a skipped publish. The others are in no collective.
             prepare(last.survey)
-            launch, self._aliases, survey = last
-            self._bind_first(*self._settle(looks.pop()), team.size)
+            launch, self._aliases, survey, totals = last
+            self._bind_first(*self._quantise(name, team, totals, *self._settle(looks.pop())), team.size)
         else:
             call = team.call(f"Publisher() of model {name!r}", timeout)
             pasts, wholes = zip(*call.agree(prepare), strict=True)
             launch, look = _next_launch(pasts), looks.pop()
             survey = look.shared_with(wholes, team.rank) if isinstance(look, Survey) else None
             call.agree(lambda: settled.append(self._settle(survey or look)))
+            totals = None
+            if (scheme := _common_scheme(pasts)) is not None:
+                totals = agree_on_totals(call, team.rank, lambda: weights_of(scheme, *settled[0])[1])
+                call.agree(lambda: settled.append(self._quantise(name, team, totals, *settled.pop())))
             scan, entries = settled.pop()
             self._aliases = agree_on_aliases(
                 call, {it: self._memory(it, entry) for it, entry in entries.items()}
             )
             call.agree(lambda: self._bind_first(scan, entries, team.size))
-        _agreed[key] = _Agreed(launch, self._aliases, survey)
+        _agreed[key] = _Agreed(launch, self._aliases, survey, totals)
         binding = self._binding
         assert binding is not None
         self._writer: Writer = store.writer(
@@ -168,14 +175,17 @@ class Publisher(ClosingAfterCommits):
     ) -> Commit:
         """Copy this rank's tensors and return; they may then change again.
 
-        It makes no collective call, unless `merge_lora` has sharded LoRA tensors to gather. The arguments
-        are those of `reshard.Writer.publish`.
+        It makes no collective call, unless `merge_lora` has sharded LoRA tensors to gather, or `quantize` has
+        blocks that straddle ranks. The arguments are those of `reshard.Writer.publish`.
         """
         if self._binding is None:
             raise InvalidArgument("the publisher is closed")
         try:
-            scan = self._look()
-            self._binding = binding = self._follow(scan, self._binding)
+            if self._quantiser is None:
+                scan = self._follow()
+            else:
+                scan = self._quantiser.quantised(self._follow, f"step={step}, version={version}", timeout)
+            binding = self._binding
             binding.download(scan)
         except BaseException as error:
             self._writer._fail_publish(error, step)
@@ -189,7 +199,7 @@ class Publisher(ClosingAfterCommits):
 
     def close(self, timeout: float | None = None) -> None:
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
-        self._binding = self._copies = None
+        self._binding = self._copies = self._quantiser = None
         self._writer.close(timeout)
 
     def _vouch(self) -> None:
@@ -214,6 +224,18 @@ class Publisher(ClosingAfterCommits):
         self._copies = Copies(look)
         scan = Scan(self._copies.state)
         return scan, self._entries(scan)
+
+    def _quantise(
+        self, name: str, team: Team, totals: Totals | None, scan: Scan, entries: dict[str, Entry]
+    ) -> tuple[Scan, dict[str, Entry]]:
+        """Make the quantiser, if there is to be one."""
+        if (self._scheme is None) != (totals is None):
+            raise InvalidArgument(_OTHER_QUANTIZE)
+        if self._scheme is None or totals is None:
+            return scan, entries
+        self._files = totals.in_config(self._scheme, self._files)
+        self._quantiser = Quantiser(name, self._scheme, totals, team)
+        return self._quantiser.bound(scan, entries, self._dtypes)
 
     def _bind_first(self, scan: Scan, entries: dict[str, Entry], world_size: int) -> None:
         """It finds the mistakes that would keep this rank from opening its writer, and the others waiting."""
@@ -263,21 +285,27 @@ class Publisher(ClosingAfterCommits):
                 elements[dtype] += sum(math.prod(box.size) for box in cut.boxes)
         return next((dtype for dtype, _ in elements.most_common() if dtype in CASTABLE), None)
 
-    def _follow(self, scan: Scan, old: Binding) -> Binding:
-        """The binding for a scan. The writer has its shards."""
-        if old.fits(scan):
-            old.borrow(scan)
-            return old
+    def _follow(self) -> Scan:
+        """Look at the source, and give the binding and the writer its tensors."""
+        scan, old, quantiser = self._look(), self._binding, self._quantiser
+        assert old is not None
+        if old.fits(published := quantiser.extended(scan) if quantiser else scan):
+            old.borrow(published)
+            return published
         if scan.adapters != old.adapters:
             raise InvalidArgument(
                 f"the active adapters were {list(old.adapters)} when the Publisher read their config, and "
                 f"are now {list(scan.adapters)}; activate those again, or make a new one on every rank"
             )
         refuse_offloaded(named(scan), self._had_elements)
-        binding = self._bind(scan, self._entries(scan))
+        entries = self._entries(scan)
+        if quantiser is not None:
+            scan, entries = quantiser.bound(scan, entries, self._dtypes)
+        binding = self._bind(scan, entries)
         _refuse_changes(binding.differences(old))
         self._writer.rebind(binding.shards)
-        return binding
+        self._binding = binding
+        return scan
 
     def _entries(self, scan: Scan) -> dict[str, Entry]:
         """The entries that this rank speaks for, by their stored names. It also works out their dtypes."""
@@ -315,6 +343,17 @@ class Publisher(ClosingAfterCommits):
         if callable(self._store_as):
             return self._store_as(name)
         return self._store_as if scan.tensors[entry.locals[0].position].dtype in CASTABLE else None
+
+
+def _check_store_as(store_as: object) -> None:
+    if not (store_as is None or store_as in CASTABLE or callable(store_as) or isinstance(store_as, BySource)):
+        raise refuse("store_as", "torch.float32, bfloat16 or float16, or a function of a name", store_as)
+
+
+def _common_scheme(pasts: Sequence[_Past]) -> Scheme | None:
+    if any(it.scheme != pasts[0].scheme for it in pasts):
+        raise InvalidArgument(_OTHER_QUANTIZE)
+    return pasts[0].scheme
 
 
 def _next_launch(pasts: Sequence[_Past]) -> str | None:

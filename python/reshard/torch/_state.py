@@ -89,6 +89,8 @@ class Scan:
         self.module = module
         #: The module that the caller gave, even under other names. It is None if its adapters are merged in.
         self.live = module
+        #: The module whose state dict has the keys in `fingerprint`, whatever the entries are called.
+        self.keyed_by = module
         #: Whether every tensor's memory is its values.
         self.all_direct = True
         #: The active adapters, where they decide which tensors the names stand for.

@@ -1,0 +1,186 @@
+"""What a checkpoint's `quantization_config` says: which matrices are quantised, and in which blocks."""
+
+from __future__ import annotations
+
+import json
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple, TypeAlias
+
+import torch
+
+from reshard import InvalidArgument
+from reshard._arguments import refuse
+
+Quantize: TypeAlias = str | Mapping[str, Any]
+
+COMPRESSED = "compressed-tensors"
+#: A layer's matrix, or the stacked matrices of all its experts.
+MATRIX, STACK = re.compile(r"(.*\.)?weight"), re.compile(r"(.*\.)?experts\.\w+(\.weight)?")
+#: Embeddings, heads and the routers of experts, which engines keep plain though few configs list them.
+NEVER = re.compile(
+    r"(^|\.)(\w*emb\w*|wte|wpe|lm_head|score|classifier|gate|router|router\.\w+|shared_experts?_gate)$"
+)
+MX_BLOCK = (1, 32)
+
+
+def _compressed(file_format: str, weights: dict[str, Any], inputs: dict[str, Any]) -> dict[str, Any]:
+    fp8 = {"num_bits": 8, "type": "float", "symmetric": True}
+    group = {
+        "targets": ["Linear"],
+        "format": file_format,
+        "weights": fp8 | weights | {"dynamic": False},
+        "input_activations": fp8 | inputs | {"dynamic": True},
+    }
+    return {
+        "quant_method": COMPRESSED,
+        "format": file_format,
+        "quantization_status": "compressed",
+        "config_groups": {"group_0": group},
+    }
+
+
+_MX = {"strategy": "group", "group_size": MX_BLOCK[1], "scale_dtype": "torch.uint8"}
+PRESETS: dict[str, dict[str, Any]] = {
+    "fp8-block": {
+        "quant_method": "fp8",
+        "fmt": "e4m3",
+        "activation_scheme": "dynamic",
+        "weight_block_size": [128, 128],
+    },
+    "fp8-channel": _compressed("float-quantized", {"strategy": "channel"}, {"strategy": "token"}),
+    "mxfp8": _compressed("mxfp8-quantized", _MX, _MX),
+}
+
+
+class Scheme(NamedTuple):
+    config: dict[str, Any]
+    #: The rows and the columns that share a scale. None stands for all columns.
+    block: tuple[int, int | None]
+    #: What follows a weight's name in that of its scales.
+    suffix: str
+    #: Scales are f32, or else the biased exponents of powers of two.
+    scale_dtype: torch.dtype
+    in_powers_of_two: bool
+    #: The config's key for the layers that stay plain.
+    ignore_key: str
+    #: The layers that may be quantised, or None for all.
+    targets: list[str] | None = None
+
+    def block_of(self, shape: Sequence[int]) -> tuple[int, ...]:
+        rows, columns = self.block
+        return (*(1 for _ in shape[2:]), rows, columns or shape[-1])
+
+    def grid_of(self, shape: Sequence[int]) -> tuple[int, ...]:
+        """The shape of a weight's scales. The last block of an axis may be short."""
+        return tuple(-(-length // step) for length, step in zip(shape, self.block_of(shape), strict=True))
+
+    def chosen(self, matrices: Mapping[str, Sequence[int]]) -> set[str]:
+        """Those of some matrices, given with their shapes, that the config has quantised."""
+        ignored = _Layers(self.config.get(self.ignore_key) or ())
+        targets = _Layers(["re:"] if self.targets is None else self.targets)
+        return {
+            name
+            for name, shape in matrices.items()
+            if (layer := layer_of(name)) in targets
+            and not (layer in ignored or NEVER.search(layer))
+            and not (self.block == MX_BLOCK and shape[-1] % MX_BLOCK[1])
+        }
+
+    def without(self, layers: Iterable[str]) -> dict[str, Any]:
+        """The config, with these layers among those that stay plain."""
+        listed = [*(self.config.get(self.ignore_key) or ()), *sorted(layers)]
+        return self.config | {self.ignore_key: list(dict.fromkeys(listed))}
+
+
+class _Layers:
+    """A config's list of layers. An entry is `re:PATTERN`, or a run of a name's dotted parts."""
+
+    def __init__(self, entries: Iterable[str]) -> None:
+        self._names = set(entries)
+        self._patterns = [re.compile(it[3:]) for it in self._names if it.startswith("re:")]
+
+    def __contains__(self, layer: str) -> bool:
+        parts = layer.split(".")
+        runs = (parts[start:stop] for stop in range(len(parts) + 1) for start in range(stop))
+        return any(it.match(layer) for it in self._patterns) or not self._names.isdisjoint(
+            map(".".join, runs)
+        )
+
+
+def is_matrix(name: str, shape: Sequence[int]) -> bool:
+    pattern = {2: MATRIX, 3: STACK}.get(len(shape))
+    return pattern is not None and bool(pattern.fullmatch(name)) and 0 not in shape
+
+
+def layer_of(name: str) -> str:
+    return name.rpartition(".")[0]
+
+
+def scheme_of(quantize: object) -> Scheme:
+    """Read a preset's name, a `quantization_config`, or transformers' object for one."""
+    given = PRESETS.get(quantize) if isinstance(quantize, str) else quantize
+    given = to_dict() if (to_dict := getattr(given, "to_dict", None)) else given
+    if not isinstance(given, Mapping):
+        raise refuse("quantize", f"{', '.join(map(repr, PRESETS))} or a quantization_config", quantize)
+    try:
+        config = json.loads(json.dumps(dict(given), default=str))
+        scheme = _of_compressed(config) if config["quant_method"] == COMPRESSED else _of_fp8(config)
+        for layers in (config.get(scheme.ignore_key) or [], scheme.targets or []):
+            _require(isinstance(layers, list), f"has {layers!r} in place of a list of layers")
+            _Layers(layers)
+    except InvalidArgument:
+        raise
+    except (AttributeError, KeyError, TypeError, ValueError, re.error) as error:
+        raise InvalidArgument(f"quantize is no checkpoint's quantization_config: {error!r}") from error
+    return scheme
+
+
+def _of_fp8(config: dict[str, Any]) -> Scheme:
+    _expect(config, quant_method=("fp8", "mxfp8"), activation_scheme=("dynamic", None), fmt=("e4m3", None))
+    _expect(config, scale_fmt=("float", "ue8m0", None), expert_dtype=("fp8", None), store_dtype=("fp8", None))
+    _expect(config, modules_to_convert=(None, []), moe_quant_algo=(None,))
+    ignore_key = "ignored_layers" if config.get("ignored_layers") else "modules_to_not_convert"
+    if config["quant_method"] == "mxfp8":
+        _expect(config, weight_block_size=(list(MX_BLOCK), None))
+        return Scheme(config, MX_BLOCK, "_scale_inv", torch.uint8, True, ignore_key)
+    block, in_powers = _block(config, "weight_block_size"), config.get("scale_fmt") == "ue8m0"
+    return Scheme(config, block, "_scale_inv", torch.float32, in_powers, ignore_key)
+
+
+def _of_compressed(config: dict[str, Any]) -> Scheme:
+    _expect(config, kv_cache_scheme=(None,), sparsity_config=(None, {}), transform_config=(None, {}))
+    _require(len(config["config_groups"]) == 1, "doesn't have exactly one of config_groups")
+    (group,) = config["config_groups"].values()
+    weights = {"symmetric": True} | group["weights"]
+    _expect(weights, type=("float",), num_bits=(8,), symmetric=(True,))
+    _expect(weights, strategy=("channel", "block", "group"))
+    for side in ("input_activations", "output_activations"):
+        _require(not group.get(side) or group[side].get("dynamic") is True, f"has static {side}")
+    targets = None if "Linear" in group["targets"] else group["targets"]
+    if weights["strategy"] == "group":
+        _expect(weights, **{key: (value,) for key, value in _MX.items()})
+        return Scheme(config, MX_BLOCK, "_scale", torch.uint8, True, "ignore", targets)
+    block = (1, None) if weights["strategy"] == "channel" else _block(weights, "block_structure")
+    return Scheme(config, block, "_scale", torch.float32, False, "ignore", targets)
+
+
+def _block(settings: Mapping[str, Any], key: str) -> tuple[int, int]:
+    block = settings.get(key) or []
+    _require(
+        len(block) == 2 and all(type(it) is int and it > 0 for it in block), f"has {key}={block or None}"
+    )
+    return block[0], block[1]
+
+
+def _expect(settings: Mapping[str, Any], **allowed: tuple[object, ...]) -> None:
+    for key, values in allowed.items():
+        _require(settings.get(key) in values, f"has {key}={settings.get(key)!r}")
+
+
+def _require(holds: bool, problem: str) -> None:
+    if not holds:
+        raise InvalidArgument(
+            f"reshard can't quantise for a quantization_config that {problem}. It makes FP8 (e4m3) weights "
+            "with a scale for each block or channel, and MXFP8, for activations that are scaled dynamically"
+        )
