@@ -85,7 +85,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [parity](parity.md) | Each file has parity, and a commit first checks the files below its delta. | |
 | [surplus-copies](surplus-copies.md) | A moved copy is freed by an order that any later repair voids. | |
 | [freeing-on-proof](freeing-on-proof.md) | A store keeps the files below a gap in a chain. | |
-| [background-share](background-share.md) | Repair and the scrub get a share of a busy store's time. | |
+| [background-share](background-share.md) | Repair and the scrub get a share of a busy store's time. | For repair, [giving-way](giving-way.md) |
+| [giving-way](giving-way.md) | Repair pauses in mid-extent while a sync is in flight. | |
 | [slow-disks](slow-disks.md) | A store times its own disk, and refuses work while that is slow. | |
 
 ## The catalog and its voters

@@ -1,5 +1,7 @@
 # A share of the time for repair and the scrub
 
+For repair, this is superseded by [giving-way](giving-way.md).
+
 ## The problem
 
 Before each extent, repair waited up to 2 s for the store to be idle for 150 ms, and the scrub up to 1 s. The waits were chosen

@@ -187,6 +187,8 @@ pub const SOURCE_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
 pub const STORE_MEMORY_WAIT: Duration = Duration::from_secs(120);
 /// The longest that repair gives way to live traffic, for each extent.
 pub const REPAIR_YIELDS_AT_MOST: Duration = Duration::from_secs(2);
+/// How long a holder that answers has to fetch the deltas that a stand-in took, before it is replaced.
+pub const GAP_FILLED_WITHIN: Duration = Duration::from_secs(45);
 /// The longest that a store may take to repair one extent for the leader.
 pub const REPAIR_DEADLINE: Duration = Duration::from_secs(180);
 /// How long an extent may wait for repair before the cluster's status says so.
@@ -204,6 +206,9 @@ const _: () = {
     // A repair that gives way to traffic and then waits for memory isn't cut short, and giving way isn't overdue.
     assert!(ms(REPAIR_YIELDS_AT_MOST) + ms(STORE_MEMORY_WAIT) < ms(REPAIR_DEADLINE));
     assert!(ms(REPAIR_YIELDS_AT_MOST) < ms(REPAIR_OVERDUE_AFTER));
+    // A holder that returns just before it is lost has as long again for its gaps, and is replaced before an alarm.
+    assert!(2 * ms(STORE_LOST_AFTER) < ms(GAP_FILLED_WITHIN));
+    assert!(ms(GAP_FILLED_WITHIN) < ms(REPAIR_OVERDUE_AFTER));
 };
 
 // Pulling.

@@ -107,7 +107,7 @@ async fn news(node: &Node) {
 }
 
 /// Without this, `reshard status --check` would pass for a few seconds after a node has stopped, and a rolling
-/// restart would take the next node down too.
+/// restart would take the next node down too. The leader also logs that the store is expected back.
 pub(crate) async fn say_goodbye(node: &Node) {
     node.pulse.stopping.store(true, Relaxed);
     _ = timeout(GOODBYE_TIME, beat(node, &mut Sent::default())).await;
@@ -130,6 +130,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         standing: Standing {
             reported: sent.inventory.unwrap_or_default(),
             is_on_trial: on_trial.is_some(),
+            is_stopping: node.pulse.is_stopping(),
             silences: sent.silences.clone(),
             ..standing
         }

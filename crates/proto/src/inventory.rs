@@ -69,7 +69,7 @@ pub struct Inventory {
     pub sound: ExtentSet,
     /// Those of them that a loss of power would take.
     pub in_memory: ExtentSet,
-    /// The extents of which it has a copy in quarantine.
+    /// The extents of which it has a copy in quarantine, or a delta without its base, as a stand-in does.
     pub damaged: ExtentSet,
     /// Whether it has files in quarantine whose headers don't say which extent they hold.
     pub nameless: bool,
@@ -105,6 +105,9 @@ pub struct Standing {
     /// Whether it began empty, and nobody has ruled out yet that it replaces a store with last copies.
     #[serde(default)]
     pub is_on_trial: bool,
+    /// Whether it is stopping cleanly, and so is expected back.
+    #[serde(default)]
+    pub is_stopping: bool,
     /// The last inventory that it has given to any leader, which may have been a deposed one.
     pub reported: Generation,
     /// How many of the files that it found at that start it has yet to read back.

@@ -329,7 +329,7 @@ async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
     let rig = Rig::with_chain(last).await;
     let link = Link { seal: seal(last + 1), parent: state(last), count: 0, len: 0, sum: 0 };
     let offer = Offer { turn: 0, insists: false, seal: link.seal.clone(), durability: Durability::Disk };
-    let footing = rig.store.ingest.footing(&session(), &link, &[], &offer).await.unwrap().unwrap();
+    let footing = rig.store.ingest.footing(&session(), &link, (&[], &[]), &offer).await.unwrap().unwrap();
     assert_eq!(footing.deltas.len(), chain::RECENT_DELTAS);
 }
 

@@ -63,8 +63,12 @@ fn conversation(group: u64) -> Vec<u8> {
     requests.push(Request::Watch { model: model(), after: 0, seen: Some(Default::default()) });
     let layout = Layout::seal(&declarations()).unwrap();
     for rank in 0..2 {
-        let placed =
-            Placed { digest: Hash::of(&[]), holders: [NodeId(1), NodeId(2)].into(), is_delta: false };
+        let placed = Placed {
+            digest: Hash::of(&[]),
+            holders: [NodeId(1), NodeId(2)].into(),
+            is_delta: false,
+            stand_in: None,
+        };
         let closing = Closing::default();
         let extents = layout.extents_of(rank).map(|index| (index, placed)).collect();
         let publish = PublishId { group, sequence: 0 };

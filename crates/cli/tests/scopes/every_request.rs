@@ -227,7 +227,13 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
     let link = || Link { seal: seal(), parent: state, count: 1, len: 1, sum: 0 };
     let put = |seal, base| Put { store, turn: 0, insists: false, seal, durability, base };
     let (base, holders) = (Base { publish, digest }, known.extent.addresses().map(Into::into).collect());
-    let descent = Descent { base, holders, change: message::Change::of_delta(b"x") };
+    let descent = Descent {
+        base,
+        holders,
+        stand_ins: vec![],
+        is_for_stand_in: false,
+        change: message::Change::of_delta(b"x"),
+    };
     let order = RepairOrder {
         id,
         digest,

@@ -113,7 +113,12 @@ impl Extent {
 
     pub fn placed(&self, holders: [&Holder; 2]) -> Placed {
         let is_delta = holders.iter().any(|holder| holder.kept.is_delta);
-        Placed { digest: self.digest, holders: holders.map(|holder| holder.store.peer.id).into(), is_delta }
+        Placed {
+            digest: self.digest,
+            holders: holders.map(|holder| holder.store.peer.id).into(),
+            is_delta,
+            stand_in: None,
+        }
     }
 
     /// Adds stores to `holders` until there are two.
@@ -273,7 +278,8 @@ impl Extent {
             Some(delta) => Change::of_delta(delta),
             None => Change::Unknown(self.rank.layout.lanes(self.index())),
         };
-        Descent { base: link.parent.base, holders: self.rank.outlook.lock().sources(&link.parent), change }
+        let holders = self.rank.outlook.lock().sources(&link.parent);
+        Descent { base: link.parent.base, holders, stand_ins: Vec::new(), is_for_stand_in: false, change }
     }
 }
 

@@ -50,7 +50,10 @@ pub enum Command {
     Release(Vec<HoldId>),
     /// Ends those of the holds that are still only leases.
     Yield(Vec<HoldId>),
-    /// Replaces one holder of an extent with a store that has made a copy.
+    /// Notes that a store is stopping cleanly, until it is registered again.
+    AnnounceRestart(NodeId),
+    /// Replaces one holder of an extent with a store that has made a copy, which may be the same store. Either way that
+    /// holder needs no stand-in any more.
     Move { extent: ExtentId, from: NodeId, to: NodeId },
     /// A user's change, applied once for each `request` number.
     Change { request: RequestId, change: Change },

@@ -98,6 +98,9 @@ pub struct Catalog {
     pub stores: BTreeMap<NodeId, Store>,
     /// The stores to whose address another, known store has moved. They may well be about to come back at another.
     pub displaced: BTreeSet<NodeId>,
+    /// The stores that have stopped cleanly, and haven't been heard since.
+    #[serde(default)]
+    pub restarting: BTreeSet<NodeId>,
     /// The ids of revoked credentials.
     pub revoked: BTreeSet<u64>,
     /// The administrators' signatures on those. A revocation from before release 0.4 has none.
@@ -122,6 +125,10 @@ impl Catalog {
                 let draining = self.stores.get(&peer.id).is_some_and(|store| store.draining);
                 self.stores.insert(peer.id, Store { address: peer.address, host, place, draining });
                 self.displaced.remove(&peer.id);
+                self.restarting.remove(&peer.id);
+            }
+            Command::AnnounceRestart(id) => {
+                self.restarting.extend(self.stores.contains_key(&id).then_some(id))
             }
             Command::Displace(ids) => {
                 self.displaced.extend(ids.into_iter().filter(|id| self.stores.contains_key(id)))
@@ -250,6 +257,7 @@ impl Catalog {
             digest: placed.digest,
             holders: placed.holders.map(&mut position),
             is_delta: placed.is_delta,
+            stand_in: placed.stand_in.map(|stand_in| stand_in.map(&mut position)),
         };
         let extents = extents.map(entry).collect();
         Manifest { stores, extents }
@@ -297,6 +305,11 @@ impl Catalog {
     pub fn can_move(&self, holders: Holders, from: NodeId, to: NodeId) -> bool {
         holders.contains(&from)
             && holders.iter().all(|kept| *kept == from || self.are_on_two_hosts(*kept, to))
+    }
+
+    /// Whether a move leaves the extent's stand-in, if it still needs one, on another host than the whole copy.
+    pub fn spares_stand_in(&self, placed: &Placed, from: NodeId, to: NodeId) -> bool {
+        placed.stand_in.is_none_or(|it| it.holder == from || self.are_on_two_hosts(it.store, to))
     }
 
     fn are_on_two_hosts(&self, first: NodeId, second: NodeId) -> bool {
@@ -385,7 +398,10 @@ impl Catalog {
         let name = sealed.model.clone();
         // The leader has checked these, but stores and settings can change while its entry is on the way.
         if commit.extents.len() != sealed.extent_count() as usize
-            || !commit.extents.iter().all(|placed| self.are_apart(placed.holders))
+            || !commit
+                .extents
+                .iter()
+                .all(|placed| self.are_apart(placed.holders) && self.are_apart(placed.takers()))
             || commit.durability < self.model(&name)?.settings.durability
         {
             return Err(Error::unavailable("the extents aren't stored as the model asks"));
@@ -449,9 +465,13 @@ impl Catalog {
         let stale = || Error::conflict(format!("{extent} has changed since its repair began"));
         let placed =
             self.version_of(extent.publish).and_then(|version| version.extents.get(extent.index as usize));
-        let holders = placed.ok_or_else(stale)?.holders;
+        let placed = *placed.ok_or_else(stale)?;
+        let stand_in = placed.stand_in.filter(|stand_in| stand_in.holder != from);
+        let moved = Placed { holders: placed.holders.replaced(from, to), stand_in, ..placed };
         // A move that is repeated changes nothing.
-        if !self.can_move(holders, from, to) && !self.are_apart(holders.replaced(from, to)) {
+        if !self.can_move(placed.holders, from, to) && !self.are_apart(moved.holders)
+            || !self.spares_stand_in(&placed, from, to)
+        {
             return Err(stale());
         }
         let numbered = self.published.get(&extent.publish).map(|(name, oldest)| {
@@ -459,7 +479,7 @@ impl Catalog {
         });
         let parked = self.parked.get_mut(&extent.publish).map(|parked| &mut parked.version);
         for version in numbered.into_iter().flatten().chain(parked) {
-            Arc::make_mut(&mut version.extents)[extent.index as usize].holders = holders.replaced(from, to);
+            Arc::make_mut(&mut version.extents)[extent.index as usize] = moved;
         }
         Ok(())
     }
@@ -508,13 +528,14 @@ impl Catalog {
             }
             Change::DrainSpare(node) => self.drain_spare(node)?,
             Change::RemoveNode(node) => {
-                let held = self.extents().filter(|(_, placed)| placed.holders.contains(&node)).count();
+                let held = self.extents().filter(|(_, placed)| placed.stores().any(|id| id == node)).count();
                 if held > 0 {
                     return Err(Error::conflict(format!(
                         "store {node} still holds {held} extents; drain it first, or wait for repair if it is down"
                     )));
                 }
                 self.displaced.remove(&node);
+                self.restarting.remove(&node);
                 self.stores.remove(&node).ok_or_else(|| no_store(node))?;
             }
             Change::Revoke(credential) => self.revoke(credential),

@@ -23,6 +23,13 @@ pub struct Version {
     pub(super) removed: bool,
 }
 
+impl Version {
+    /// Whether some extent's chain is whole on one holder only.
+    pub fn has_stand_ins(&self) -> bool {
+        self.extents.iter().any(|placed| placed.stand_in.is_some())
+    }
+}
+
 /// A named series of versions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Model {

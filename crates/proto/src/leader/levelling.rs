@@ -1,7 +1,7 @@
 //! Moving chains from the stores that have most to those that have least. `journal/levelling.md` has the reasons.
 //!
-//! A writer keeps each chain where it is, and hands it to another store whenever a holder fails to answer. Left
-//! alone, that empties every store that has ever restarted, and gives a new store nothing.
+//! A writer keeps each chain where it is, and repair moves it when a holder stays away. Left alone, that empties every
+//! store that has ever been down for long, and gives a new store nothing.
 //!
 //! This module only decides. Repair copies the chain's versions in the background, and the writer is then told to
 //! continue the chain on the new store. It has to be told, since it may be a version or more ahead of any copy.
@@ -48,6 +48,10 @@ struct Plan {
 }
 
 impl Plan {
+    fn new(shift: Shift, cost_bytes: u64) -> Self {
+        Self { shift, cost_bytes, moved: None, told: None, unaware_until: None }
+    }
+
     /// `next` is the publish that the model's writer group commits next. A new group has to hear of the shift anew.
     fn note_next_publish(&mut self, now: Time, next: Option<PublishId>) {
         if self.unaware_until.is_some_and(|last| Some(last.group) != next.map(|next| next.group)) {
@@ -132,6 +136,20 @@ impl Levelling {
     pub fn shift(&self, catalog: &Catalog, extent: ExtentId) -> Option<Shift> {
         let (model, _) = catalog.name_of(extent.publish)?;
         self.series.get(model)?.plans.get(&extent.index).map(|plan| plan.shift)
+    }
+
+    /// Takes over the shift by which repair has replaced an absent holder. Until the writer is told, it goes on naming that
+    /// holder in every version.
+    pub fn adopt(&mut self, step: &Step, extent: ExtentId, shift: Shift) {
+        let (model, version) =
+            (step.catalog.model_of(extent.publish), step.catalog.version_of(extent.publish));
+        let series = model.and_then(|model| self.series.get_mut(model));
+        if let Some(series) =
+            series.filter(|series| version.is_some_and(|it| it.info.layout == series.layout))
+            && series.plans.get(&extent.index).is_none_or(|plan| plan.shift != shift)
+        {
+            series.plans.insert(extent.index, Plan::new(shift, 0));
+        }
     }
 
     /// Notes that a store has made its copy of one of a chain's versions.
@@ -272,10 +290,7 @@ impl Levelling {
                     scales.entry(shift.from).and_modify(|from| from.load_bytes -= weight(version));
                     let cost_bytes = chain.cost_bytes(shift);
                     scales.entry(shift.to).and_modify(|to| to.add(weight(version), cost_bytes));
-                    series.plans.insert(
-                        index,
-                        Plan { shift, cost_bytes, moved: None, told: None, unaware_until: None },
-                    );
+                    series.plans.insert(index, Plan::new(shift, cost_bytes));
                 }
             }
         }

@@ -7,6 +7,7 @@
 //! The caller feeds [`Leader::handle`] every [`Event`] with the applied catalog, and carries out the
 //! [`Action`]s. If a proposal or a barrier fails, it drops the `Leader` and all its open calls.
 
+mod absences;
 mod aligning;
 mod confirming;
 mod draining;
@@ -120,6 +121,7 @@ enum Pending {
     Read(Call, Box<CatalogRequest>, Scope),
     Question(Call, fleet::Question),
     Reply(Call),
+    Answer(Call, Box<CatalogResponse>),
     Drain(Call),
     Numbers(Call, Vec<u64>),
     Hold(Call, HoldId, String),
@@ -333,10 +335,18 @@ impl State {
                 check_name("host", &heartbeat.host)?;
                 check_name("node address", &heartbeat.peer.address)?;
                 self.timeline.note_heartbeat(step, &heartbeat, &scope);
-                let node = heartbeat.peer.id;
+                let (node, is_stopping) =
+                    (heartbeat.peer.id, heartbeat.store && heartbeat.standing.is_stopping);
                 let mut guidance = self.nodes.heartbeat(step, heartbeat)?;
                 guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
-                step.reply(call, Ok(CatalogResponse::Guidance(guidance)));
+                let response = CatalogResponse::Guidance(guidance);
+                match is_stopping {
+                    // The store may be this leader's own, which goes on stopping as soon as it has its answer.
+                    true => {
+                        step.propose(Pending::Answer(call, response.into()), Command::AnnounceRestart(node))
+                    }
+                    false => step.reply(call, Ok(response)),
+                }
             }
             Report(_) | AwaitRoll { .. } | Readers { .. } | WaitApplied { .. } => {
                 self.fleets.request(step, &self.holds, call, request)?
@@ -430,6 +440,7 @@ impl State {
                 CatalogRequest::AwaitSaved(query) => self.saves.wait(step, call, query),
                 request => step.reply(call, self.read(step, &request, &scope)),
             },
+            (Pending::Answer(call, response), _) => step.reply(call, Ok(*response)),
             (Pending::Question(call, question), _) => self.fleets.ask(call, question),
             (Pending::Reply(call) | Pending::Drain(call), Event::Applied(_, outcome)) => {
                 step.reply(call, outcome.map(response))
@@ -466,6 +477,7 @@ impl State {
                 if let Some(asked) = self.publishes.confirming_since(publish) {
                     self.nodes.note_commit(step, publish, asked);
                 }
+                self.repair.absences.note_commit(step, publish);
                 self.publishes.commit_applied(step, publish);
             }
             (Pending::Revert(call, store), Event::Answered(ticket, result)) => {
@@ -520,7 +532,7 @@ impl State {
         self.publishes.pass_laggards_by(step);
         self.holds.tick(step);
         self.fleets.tick(step, &self.holds);
-        self.repair.tick(step, &self.nodes);
+        self.repair.tick(step, &self.nodes, |_| absences::Urge::None);
         self.reverts.settle(step, &self.nodes, &self.repair);
         self.drains.settle(step, &self.nodes);
         self.surplus.tick(step, &self.nodes, &self.publishes);

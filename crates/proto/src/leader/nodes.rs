@@ -9,7 +9,7 @@ use reshard_base::{
     timing::{INVENTORY_TRAILS, NODE_DEAD_AFTER, ROSTERS_SETTLE, STORE_LOST_AFTER, STORES_REPORT_WITHIN},
 };
 
-use super::{Pending, Step, rosters::Rosters};
+use super::{Pending, Step, predecessor, repair::placement, rosters::Rosters};
 use crate::{
     DiskTrouble, Durability, ExtentId, FeatureLevels, Holders, Inventory, Peer, Place, PublishId, Standing,
     Time, Usage, WholeRead,
@@ -30,6 +30,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(120);
 pub(super) enum Has {
     Sound,
     Damaged,
+    /// Perhaps the base or some of the deltas, as an absent holder or one of its stand-ins.
+    Part,
     /// Files without a header, of which one may be the extent.
     Nameless,
 }
@@ -168,7 +170,8 @@ impl Nodes {
         let registered = catalog.stores.get(&beat.peer.id);
         let current = registered.is_some_and(|store| {
             store.address == node.address && store.host == node.host && store.place == node.place
-        }) && !catalog.displaced.contains(&beat.peer.id);
+        }) && !catalog.displaced.contains(&beat.peer.id)
+            && (node.standing.is_stopping || !catalog.restarting.contains(&beat.peer.id));
         let store = beat.peer.id;
         if beat.store && !current && !std::mem::replace(&mut node.registering, true) {
             note_move(step, &beat.peer);
@@ -288,6 +291,11 @@ impl Nodes {
         self.is_storing(step, id) && !self.heard[&id].unready && self.heard[&id].heard_before >= Some(since)
     }
 
+    /// Whether this leader first heard of the node's present process after this time.
+    pub fn has_started_since(&self, id: NodeId, since: Time) -> bool {
+        self.heard.get(&id).is_some_and(|node| node.process_since > since)
+    }
+
     /// Whether the store says that its disk is slow or hangs.
     pub fn has_disk_trouble(&self, id: NodeId) -> bool {
         self.heard.get(&id).is_some_and(|node| node.disk_trouble.is_some())
@@ -382,7 +390,10 @@ impl Nodes {
 
     /// Whether this copy is known to be readable now.
     pub fn serves(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
-        self.inventory(step, id).is_some() && !self.lacks(id, extent)
+        // A holder that a store stood in for has had no part in the commit.
+        let has_vouched = || !placement(step, extent).is_some_and(|placed| placed.is_absent(id));
+        let has_it = |has: &Inventory| has.sound.contains(extent) || !self.lacks(id, extent) && has_vouched();
+        self.inventory(step, id).is_some_and(has_it)
     }
 
     /// The last inventory of a store that runs.
@@ -407,6 +418,7 @@ impl Nodes {
     /// The running stores that may have some of an extent, best first. A copy that has moved away counts too.
     pub fn sources(&self, step: &Step, extent: ExtentId, holders: Holders) -> Vec<Source> {
         let others = step.catalog.stores.keys().copied().filter(|id| !holders.contains(id));
+        let parts = predecessor::stores_with_parts(step.catalog, extent);
         let source = |store| {
             let has_a_holders_disk =
                 || holders.iter().any(|it| self.heard[&store].has_disk_of(step, store, *it));
@@ -418,6 +430,7 @@ impl Nodes {
                 Some(inventory) if inventory.sound.contains(extent) => Has::Sound,
                 Some(inventory) if inventory.unlisted.contains(extent) => Has::Sound,
                 Some(inventory) if inventory.damaged.contains(extent) => Has::Damaged,
+                Some(_) if parts.contains(&store) => Has::Part,
                 Some(inventory) if inventory.nameless => Has::Nameless,
                 // It may have what the extent rests on.
                 Some(inventory) if inventory.asks_what_it_lacks && has_a_holders_disk() => Has::Nameless,

@@ -1,10 +1,12 @@
 //! Where an extent's chain is, as far as the manifests of a model's versions show it.
 
+use std::collections::BTreeSet;
+
 use reshard_base::{Hash, NodeId};
 
 use crate::{
     ExtentId,
-    catalog::{Catalog, NewGroup},
+    catalog::{Catalog, NewGroup, Version},
     message::Predecessor,
 };
 
@@ -37,6 +39,21 @@ pub(super) fn other_holders(catalog: &Catalog, extent: ExtentId) -> impl Iterato
         let related = newer.chain(older).filter(move |(_, version)| version.info.layout == layout);
         related.flat_map(move |(_, version)| version.extents[extent.index as usize].holders)
     })
+}
+
+/// If the extent has a stand-in: every store that this or an earlier version of it names together with one. Between
+/// them, they have a second copy of the base and of each delta.
+pub(super) fn stores_with_parts(catalog: &Catalog, extent: ExtentId) -> BTreeSet<NodeId> {
+    let stood_in =
+        |it: &Version| it.extents.get(extent.index as usize).copied().filter(|it| it.stand_in.is_some());
+    let Some(own) = catalog.version_of(extent.publish).filter(|own| stood_in(own).is_some()) else {
+        return BTreeSet::new();
+    };
+    let versions =
+        catalog.model_of(extent.publish).into_iter().flat_map(|it| catalog.models[it].versions.values());
+    let earlier =
+        versions.rev().filter(|it| it.info.layout == own.info.layout && it.info.publish < extent.publish);
+    [own].into_iter().chain(earlier).map_while(stood_in).flat_map(|placed| placed.stores()).collect()
 }
 
 /// The rank's extents in the model's newest version, if that has the group's layout.

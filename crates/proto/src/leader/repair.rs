@@ -14,13 +14,15 @@ use reshard_base::{ErrorKind, NodeId, Result, timing::REPAIR_OVERDUE_AFTER};
 
 use super::{
     Action, Pending, Step,
+    absences::{Absences, Remedy, Urge},
     levelling::Levelling,
     nodes::{Has, Nodes, Source},
     predecessor::{self, Chain},
 };
 use crate::{
-    ExtentId, Holders, Peer, Placed, Time,
+    ExtentId, Holders, Peer, Placed, PublishId, Time,
     catalog::{Change, Command, RequestId},
+    placement::Shift,
     salvage::RepairOrder,
 };
 
@@ -56,6 +58,12 @@ impl Strikes {
         (count(to) + others.map(count).min().unwrap_or(0)) / STRIKES_PER_RANK
     }
 
+    /// When the store last failed, if it has failed too often for chance.
+    fn last_of_several(&self, to: NodeId) -> Option<Time> {
+        let own = self.0.range((to, NodeId(0))..=(to, NodeId(u64::MAX)));
+        own.filter(|(_, (count, _))| *count >= STRIKES_PER_RANK).map(|(_, (_, last))| *last).max()
+    }
+
     fn note(&mut self, now: Time, job: &Job, result: Result<(), ErrorKind>) {
         let others = job.sources.iter().map(|source| source.store).filter(|source| *source != job.to);
         match result {
@@ -82,6 +90,10 @@ struct Job {
 /// Why a holder's copy must be made again. The most urgent reason comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
+    /// The holder answers again, and lacks only the deltas that stand-ins took.
+    Gap,
+    /// A store stands in for the holder, and the version can't wait for that any longer.
+    Absent,
     /// The holder runs, and has no sound copy.
     Missing,
     /// The holder has been silent for too long.
@@ -104,6 +116,7 @@ struct Loss {
 #[derive(Debug, Default)]
 pub(super) struct Repair {
     pub levelling: Levelling,
+    pub absences: Absences,
     next_scan: Time,
     /// Copies that the last scan missed. An inventory trails a commit, so one miss means nothing.
     missed: BTreeSet<(ExtentId, NodeId)>,
@@ -168,17 +181,37 @@ impl Repair {
         self.losses.get(&extent).is_some_and(|loss| loss.sources == sources)
     }
 
-    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes) {
-        if step.now >= self.next_scan {
+    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, urge: impl Fn(PublishId) -> Urge) {
+        let is_scan_due = step.now >= self.next_scan;
+        if !is_scan_due && !self.absences.is_due(step.now) {
+            return;
+        }
+        self.resting_stores.retain(|id, until| {
+            *until > step.now && !nodes.has_started_since(*id, *until - REST_AFTER_FAILURE)
+        });
+        if is_scan_due {
             self.next_scan = step.now + SCAN_EVERY;
             self.scan(step, nodes);
-            self.start_copies(step, nodes);
         }
+        self.wanted.retain(|(need, ..)| *need > Need::Absent);
+        let has_just_failed = |id| {
+            let is_recent =
+                |last: Time| step.now < last + 2 * REST_AFTER_FAILURE && !nodes.has_started_since(id, last);
+            self.resting_stores.contains_key(&id) || self.strikes.last_of_several(id).is_some_and(is_recent)
+        };
+        for (remedy, extent, holder) in self.absences.review(step, nodes, urge, has_just_failed) {
+            let need = if remedy == Remedy::Fill { Need::Gap } else { Need::Absent };
+            self.wanted.insert((need, Reverse(extent), holder));
+        }
+        if is_scan_due {
+            self.note_waiting(step.now);
+            self.level(step, nodes);
+        }
+        self.start_copies(step, nodes);
     }
 
     fn scan(&mut self, step: &mut Step, nodes: &Nodes) {
         let catalog = step.catalog;
-        self.resting_stores.retain(|_, until| *until > step.now);
         self.resting_extents.retain(|_, until| *until > step.now);
         self.strikes.0.retain(|_, (_, last)| step.now < *last + STRIKES_LAST);
         let lost: BTreeSet<_> = catalog.stores.keys().filter(|id| nodes.is_lost(step, **id)).collect();
@@ -189,9 +222,13 @@ impl Repair {
             if let Some([_, second]) = catalog.too_close(placed.holders) {
                 self.wanted.insert((Need::SameHost, Reverse(extent), second));
             }
+            if let Some(stand_in) = placed.stand_in {
+                self.absences.note(extent);
+                self.load.entry(stand_in.store).or_default();
+            }
             for holder in placed.holders {
                 *self.load.entry(holder).or_default() += 1;
-                let missed = nodes.lacks(holder, extent);
+                let missed = !placed.is_absent(holder) && nodes.lacks(holder, extent);
                 if missed {
                     self.missed.insert((extent, holder));
                 }
@@ -204,11 +241,6 @@ impl Repair {
                 }
             }
         }
-        self.note_waiting(step.now);
-        // Levelling puts nothing at risk, so it is never overdue.
-        let shifted = self.levelling.scan(step, nodes).into_iter();
-        let shifted = shifted.filter(|(extent, _)| !self.waiting.contains_key(extent));
-        self.wanted.extend(shifted.map(|(extent, from)| (Need::Levelling, Reverse(extent), from)));
         let emptied =
             catalog.stores.keys().filter(|id| !self.load.contains_key(id) && nodes.can_forget(step, **id));
         for id in emptied.collect::<Vec<_>>() {
@@ -219,6 +251,13 @@ impl Repair {
             };
             step.propose(Pending::RemoveNode(*id, None), removal);
         }
+    }
+
+    /// Levelling puts nothing at risk, so it is never overdue.
+    fn level(&mut self, step: &Step, nodes: &Nodes) {
+        let shifted = self.levelling.scan(step, nodes).into_iter();
+        let shifted = shifted.filter(|(extent, _)| !self.waiting.contains_key(extent));
+        self.wanted.extend(shifted.map(|(extent, from)| (Need::Levelling, Reverse(extent), from)));
     }
 
     fn note_waiting(&mut self, now: Time) {
@@ -256,6 +295,8 @@ impl Repair {
             *free -= 1;
             *self.load.entry(job.to).or_default() += 1;
             let since = self.waiting.get(&extent).map_or(step.now, |(since, _)| *since);
+            // Saving reads the chain back once the gap is filled.
+            let since = (need != Need::Gap).then_some(since);
             order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources, since, job.insists);
             self.running.insert(extent, job);
             false
@@ -275,11 +316,17 @@ impl Repair {
     ) -> Option<Job> {
         let catalog = step.catalog;
         let placed = placement(step, extent)?;
-        let fits = |id: &NodeId| room.contains_key(id) && catalog.can_move(placed.holders, from, *id);
+        let fits = |id: &NodeId| {
+            room.contains_key(id)
+                && catalog.can_move(placed.holders, from, *id)
+                && catalog.spares_stand_in(&placed, from, *id)
+        };
         let sources = nodes.sources(step, extent, placed.holders);
         let rank = |id: &NodeId| self.strikes.rank(*id, &sources);
-        let best_rank = room.keys().filter(|id| fits(id)).map(rank).min()?;
-        let is_best = |id: &NodeId| fits(id) && rank(id) == best_rank;
+        let is_replaced = need == Need::Absent && room.keys().any(|id| *id != from && fits(id));
+        let is_eligible = |id: &NodeId| fits(id) && !(is_replaced && *id == from);
+        let best_rank = room.keys().filter(|id| is_eligible(id)).map(rank).min()?;
+        let is_best = |id: &NodeId| is_eligible(id) && rank(id) == best_rank;
         let emptiest = || {
             let open = room.iter().filter(|(id, free)| **free > 0 && is_best(id));
             open.map(|(id, _)| *id).min_by_key(|id| {
@@ -288,6 +335,7 @@ impl Repair {
         };
         let to = match need {
             Need::Levelling => self.levelling.shift(catalog, extent).map(|shift| shift.to).filter(fits),
+            Need::Gap => Some(from).filter(fits),
             // A holder that runs gets its own copy back. Otherwise a store that has the chain takes its place, if any does.
             _ => [from]
                 .into_iter()
@@ -312,7 +360,11 @@ impl Repair {
             Ok(()) => {
                 self.last_success = step.now;
                 self.losses.remove(&extent);
-                if from != to {
+                let was_absent = placement(step, extent).is_some_and(|placed| placed.is_absent(from));
+                if was_absent && from != to {
+                    self.levelling.adopt(step, extent, Shift { from, to });
+                }
+                if was_absent || from != to {
                     nodes.note_copy(step, extent, to, began);
                     self.levelling.note_copy(step, extent, to);
                     return step.propose(Pending::Move(extent), Command::Move { extent, from, to });
@@ -347,14 +399,14 @@ pub(super) fn placement(step: &Step, extent: ExtentId) -> Option<Placed> {
 }
 
 /// Has `to` make sure of its copy of an extent of a version that exists. It reads back the files that it hasn't
-/// written or read back `since` the need arose.
+/// written or read back `since` the need arose, or else since it started.
 pub(super) fn order_copy(
     step: &mut Step,
     pending: Pending,
     to: NodeId,
     id: ExtentId,
     sources: &[Source],
-    since: Time,
+    since: Option<Time>,
     insists: bool,
 ) {
     let catalog = step.catalog;
@@ -364,7 +416,7 @@ pub(super) fn order_copy(
         digest: version.extents[id.index as usize].digest,
         durability: version.info.durability,
         sources: sources.iter().map(|source| catalog.address(source.store)).collect(),
-        wanted_for: step.now.saturating_sub(since),
+        wanted_for: since.map_or(Duration::MAX, |since| step.now.saturating_sub(since)),
         insists,
     };
     let store = Peer { id: to, address: catalog.address(to) };

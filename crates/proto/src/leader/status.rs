@@ -79,7 +79,7 @@ impl State {
             .filter_map(|(id, _)| self.publishes.open_in(catalog, *id))
             .flat_map(|it| it.extents.values());
         let holders =
-            catalog.extents_in(scope).map(|(_, placed)| placed).chain(open).flat_map(|it| it.holders);
+            catalog.extents_in(scope).map(|(_, placed)| placed).chain(open).flat_map(|it| it.stores());
         let is_draining = |id: &NodeId| catalog.stores.get(id).is_some_and(|store| store.draining);
         let targets = self.repair.targets().filter(|id| is_draining(id) && !scope.is_limited());
         let mut by_store = BTreeMap::new();

@@ -1,5 +1,5 @@
 //! Freeing what stores keep of live versions although no manifest names it: copies that repair or a drain has
-//! moved, a writer's third copies, and files that have lost their headers.
+//! moved, a writer's third copies, the deltas of stand-ins that are no longer named, and files that have lost their headers.
 //!
 //! | Step | What it rules out |
 //! |---|---|
@@ -113,7 +113,7 @@ impl Surplus {
             // A check falls due one grace after its copy was seen to be surplus, and later if it is repeated.
             let since = self.due.get(&extent).map_or(step.now, |due| due.saturating_sub(GRACE));
             for holder in holders {
-                order_copy(step, Pending::Check(extent), holder, extent, &sources, since, false);
+                order_copy(step, Pending::Check(extent), holder, extent, &sources, Some(since), false);
             }
         }
     }
@@ -194,10 +194,11 @@ impl Surplus {
     }
 }
 
-/// The extents of versions of which the store has a copy, sound or damaged, without being a holder.
+/// The extents of versions of which the store has a copy, sound or damaged, without being a holder or a stand-in.
 fn surplus_of(step: &Step, store: NodeId, inventory: &Inventory) -> Vec<ExtentId> {
-    let is_surplus =
-        |extent: &ExtentId| placement(step, *extent).is_some_and(|placed| !placed.holders.contains(&store));
+    let is_surplus = |extent: &ExtentId| {
+        placement(step, *extent).is_some_and(|placed| placed.stores().all(|id| id != store))
+    };
     let extents: BTreeSet<_> =
         inventory.sound.iter().chain(inventory.damaged.iter()).filter(is_surplus).collect();
     extents.into_iter().collect()
@@ -211,7 +212,7 @@ fn missing(step: &Step, publishes: &Publishes, store: NodeId, inventory: &Invent
         let extents = publishes.open_in(catalog, group).into_iter().flat_map(|open| &open.extents);
         extents.map(move |(&index, placed)| (ExtentId { publish, index }, placed))
     });
-    let expected = catalog.extents().chain(open).filter(|(_, placed)| placed.holders.contains(&store));
+    let expected = catalog.extents().chain(open).filter(|(_, placed)| placed.stores().any(|id| id == store));
     expected.map(|(extent, _)| extent).filter(|extent| !inventory.sound.contains(*extent)).collect()
 }
 

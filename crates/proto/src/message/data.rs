@@ -17,6 +17,8 @@ use crate::{
 /// Why a store is asked to confirm extents, which says what it must read back first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Occasion {
+    /// It has just taken their deltas as a stand-in, and has nothing that they rest on.
+    StandIn,
     /// They have just been stored. It reads their chains, but for the files that it has read since the ranks were done.
     Publish {
         /// How long ago this leader first had the word of all ranks.

@@ -8,7 +8,7 @@ use tinyvec::ArrayVec;
 
 use crate::Place;
 
-/// The most holders of one extent: three copies, and a store that stands in for one. No encoding depends on it.
+/// The most holders of one extent. No encoding depends on it.
 const MAX_HOLDERS: usize = 4;
 
 /// The stores that have an extent, by their ids or their positions in a list. A committed extent has at least two.
@@ -52,6 +52,24 @@ impl<Id: Default> IntoIterator for Holders<Id> {
     }
 }
 
+/// A store that has taken a delta in the place of a holder that was away or slow. It has no base for the delta.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandIn<Id = NodeId> {
+    /// The holder, whose chain may end some versions earlier.
+    #[serde(rename = "h")]
+    pub holder: Id,
+    /// The store that has the delta, on another host than each of the other holders.
+    #[serde(rename = "s")]
+    pub store: Id,
+}
+
+impl<Id> StandIn<Id> {
+    /// The same stores under other names.
+    pub fn map<Other>(self, mut rename: impl FnMut(Id) -> Other) -> StandIn<Other> {
+        StandIn { holder: rename(self.holder), store: rename(self.store) }
+    }
+}
+
 /// An extent's digest and its holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placed {
@@ -64,6 +82,31 @@ pub struct Placed {
     /// Whether the holders were given, or made, a delta from the model's previous version. It is only a hint.
     #[serde(rename = "c")]
     pub is_delta: bool,
+    /// It is named until repair has brought its holder up to date, or has replaced that.
+    #[serde(rename = "n", default, skip_serializing_if = "Option::is_none")]
+    pub stand_in: Option<StandIn>,
+}
+
+impl Placed {
+    /// Whether a store stands in for this one.
+    pub fn is_absent(&self, holder: NodeId) -> bool {
+        self.stand_in.is_some_and(|stand_in| stand_in.holder == holder)
+    }
+
+    /// The holders that have the whole chain.
+    pub fn whole_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.holders.into_iter().filter(|holder| !self.is_absent(*holder))
+    }
+
+    /// The stores that have taken this version's new bytes.
+    pub fn takers(&self) -> Holders {
+        self.stand_in.map_or(self.holders, |StandIn { holder, store }| self.holders.replaced(holder, store))
+    }
+
+    /// Every store that it names.
+    pub fn stores(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.holders.into_iter().chain(self.stand_in.map(|stand_in| stand_in.store))
+    }
 }
 
 /// A node and where to reach it.
@@ -111,6 +154,9 @@ pub struct ManifestEntry {
     /// See [`Placed::is_delta`].
     #[serde(rename = "c")]
     pub is_delta: bool,
+    /// See [`Placed::stand_in`].
+    #[serde(rename = "n", default, skip_serializing_if = "Option::is_none")]
+    pub stand_in: Option<StandIn<u32>>,
 }
 
 /// Where to read one extent.
@@ -122,7 +168,7 @@ pub struct Located {
     /// See [`Seal::digest`](crate::Seal::digest).
     #[serde(rename = "d")]
     pub digest: Hash,
-    /// Its holders.
+    /// Its holders, and its stand-in.
     #[serde(rename = "s")]
     pub sources: Vec<Location>,
     /// See [`Placed::is_delta`].
@@ -139,28 +185,58 @@ pub struct Location {
     /// Where it is.
     #[serde(rename = "p", default, skip_serializing_if = "Place::is_unnamed")]
     pub place: Place,
+    /// What it has of the extent.
+    #[serde(rename = "h", default, skip_serializing_if = "Stock::is_chain")]
+    pub has: Stock,
+}
+
+/// What a source has of an extent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stock {
+    /// All of it.
+    #[default]
+    Chain,
+    /// This version's delta, as a stand-in.
+    Delta,
+    /// A chain that lacked this version's delta at the commit.
+    Gap,
+}
+
+impl Stock {
+    fn is_chain(&self) -> bool {
+        *self == Self::Chain
+    }
 }
 
 impl Located {
-    /// Its sources' addresses, in the order in which to ask them. Each is the first for an equal share of the extents.
+    /// The addresses to ask for its bytes, best first. Each whole copy is the first for an equal share of the extents.
     pub fn addresses(&self) -> impl Iterator<Item = &str> {
-        let count = self.sources.len();
-        (0..count).map(move |turn| self.sources[(self.index as usize + turn) % count].address.as_str())
+        self.addresses_for(false)
+    }
+
+    /// The same for an asker that `has_base`, to which a stand-in is as good as a holder.
+    pub fn addresses_for(&self, has_base: bool) -> impl Iterator<Item = &str> {
+        let serves = move |it: &&Location| it.has == Stock::Chain || has_base && it.has == Stock::Delta;
+        let serving = self.sources.iter().filter(serves);
+        let count = serving.clone().count();
+        let in_turn = serving.cycle().skip(self.index as usize % count.max(1)).take(count);
+        in_turn.chain(self.sources.iter().filter(|it| it.has == Stock::Gap)).map(|it| it.address.as_str())
     }
 }
 
 impl Manifest {
     /// Each extent with its sources.
     pub fn located(&self) -> impl Iterator<Item = Located> {
-        let locate = |at: u32| {
+        let locate = |(at, has): (u32, Stock)| {
             let store = self.stores.get(at as usize)?;
-            Some(Location { address: store.address.clone(), place: store.place.clone() })
+            Some(Location { address: store.address.clone(), place: store.place.clone(), has })
         };
-        self.extents.iter().map(move |entry| Located {
-            index: entry.index,
-            digest: entry.digest,
-            sources: entry.holders.into_iter().filter_map(locate).collect(),
-            is_delta: entry.is_delta,
+        self.extents.iter().map(move |&ManifestEntry { index, digest, holders, is_delta, stand_in }| {
+            let is_absent = |at| stand_in.is_some_and(|stand_in| stand_in.holder == at);
+            let holders =
+                holders.into_iter().map(|at| (at, if is_absent(at) { Stock::Gap } else { Stock::Chain }));
+            let sources = holders.chain(stand_in.map(|stand_in| (stand_in.store, Stock::Delta)));
+            Located { index, digest, sources: sources.filter_map(locate).collect(), is_delta }
         })
     }
 }

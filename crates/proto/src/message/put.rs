@@ -35,6 +35,12 @@ pub struct Descent {
     pub base: Base,
     /// The addresses of the stores that have it. A store that lacks it takes its chain from one of them.
     pub holders: Vec<String>,
+    /// The addresses of the stores that have stood in for a holder, and have the deltas that the holder may lack.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stand_ins: Vec<String>,
+    /// Whether the store is to stand in itself, and so keep the delta without its base.
+    #[serde(default)]
+    pub is_for_stand_in: bool,
     /// What the writer knows of the changes.
     pub change: Change,
 }

@@ -69,12 +69,19 @@ pub struct Routes {
     /// For each parcel, the places among the twins of its relay and of the one that stands in for that.
     relays: Vec<[u32; 2]>,
     takes_patches: bool,
+    /// Whether a delta is enough for this host, cut or uncut.
+    has_base: bool,
 }
 
 impl Routes {
     /// The routes of a host that asks only the stores.
     pub fn direct(takes_patches: bool) -> Self {
-        Self { takes_patches, ..Self::default() }
+        Self { takes_patches, has_base: takes_patches, ..Self::default() }
+    }
+
+    /// Says whether a delta is enough for a transfer that takes no patches, as it is for an owner.
+    pub fn with_base(self, has_base: bool) -> Self {
+        Self { has_base, ..self }
     }
 
     /// The routes of the member at `me`. `key` is the hash of the transfer's demand, or of its views if it takes
@@ -97,7 +104,7 @@ impl Routes {
         let relays = place.map(|place| deal(weights, twins.len(), place)).unwrap_or_default();
         // The plan is for the host's whole demand. For a part of that, whole extents would mostly be taken in vain.
         let owners = if place.is_some() || takes_patches { owners } else { Arc::default() };
-        Self { roster, me, owners, twins, relays, takes_patches }
+        Self { roster, me, owners, twins, relays, takes_patches, has_base: takes_patches }
     }
 
     fn is_fit(&self, member: &usize) -> bool {
@@ -125,7 +132,7 @@ impl Routes {
     pub fn cutters<'a>(&'a self, extent: &'a Located) -> impl Iterator<Item = &'a str> {
         let owners = self.ownership(extent).into_iter().flat_map(|it| [Some(it.first), it.second]).flatten();
         let owners = owners.map(|member| self.roster.members[member as usize].address.as_str());
-        owners.chain(extent.addresses().take(1))
+        owners.chain(extent.addresses_for(self.has_base).take(1))
     }
 
     /// A parcel's sources, best first.
@@ -149,7 +156,7 @@ impl Routes {
         }
         first.extend(second.filter(|member| self.is_fit(member)).map(|member| (Tier::Owner, member)));
         let address = |(tier, member): (Tier, usize)| (tier, self.roster.members[member].address.as_str());
-        let stores = extent.addresses().map(|holder| (Tier::Store, holder));
+        let stores = extent.addresses_for(self.has_base).map(|holder| (Tier::Store, holder));
         first.into_iter().map(address).chain(stores).chain(last.into_iter().map(address))
     }
 

@@ -18,5 +18,6 @@ mod reverts;
 mod rig;
 mod scopes;
 mod sources;
+mod stand_ins;
 mod surplus;
 mod upkeep;

@@ -32,7 +32,7 @@ pub fn with_stores() -> Catalog {
 }
 
 pub fn placed(holders: [u64; 2]) -> Placed {
-    Placed { digest: Hash([7; 16]), holders: holders.map(NodeId).into(), is_delta: false }
+    Placed { digest: Hash([7; 16]), holders: holders.map(NodeId).into(), is_delta: false, stand_in: None }
 }
 
 /// In these tests a run's name stands for one launch.

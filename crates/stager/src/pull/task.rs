@@ -83,7 +83,7 @@ impl<S: Sink> Puller<S> {
         let density = if transfer.goal.base.is_some() { GUESSED_DENSITY } else { 1.0 };
         Self {
             scheduler: Scheduler::new(density, environment.random_u64() as u32 as usize),
-            routes: Routes::direct(transfer.takes_patches),
+            routes: Routes::direct(transfer.takes_patches).with_base(transfer.goal.base.is_some()),
             link: environment.global(),
             stages: vec![Stage::default(); transfer.weights.len()],
             transfer: Arc::new(transfer),

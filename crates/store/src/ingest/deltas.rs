@@ -10,7 +10,7 @@ use reshard_plan::{CHUNK_BYTES, Delta, Lanes, changes};
 use reshard_proto::{
     Durability, Seal,
     chain::{Link, State},
-    message::{Body, DataResponse},
+    message::{Body, Change, DataResponse},
 };
 use reshard_session::{
     Session,
@@ -30,12 +30,12 @@ use crate::{
 
 impl Ingest {
     /// The chain that a delta may be put on: that of exactly its parent, checked, as durable as the delta must be,
-    /// and not too long. If this store lacks it or has it damaged, it is taken from one of the `holders`.
+    /// and not too long. If this store lacks it or has it damaged, it is taken from the `sources`: holders, and stand-ins.
     pub(crate) async fn footing(
         self: &Arc<Self>,
         session: &Session,
         link: &Link,
-        holders: &[String],
+        sources: (&[String], &[String]),
         offer: &Offer,
     ) -> Result<Option<Chain>> {
         let durability = offer.durability;
@@ -43,7 +43,7 @@ impl Ingest {
             self.verifier.look_at_chain(link.parent).await?;
             match self.verifier.settle(link.parent, durability, Check::Unchecked).await {
                 Err(Fault::Absent(_)) => {
-                    self.repairer.take_over(session, link.parent, holders, offer).await?
+                    self.repairer.take_over(session, link.parent, sources, offer).await?
                 }
                 chain => chain?,
             };
@@ -64,32 +64,62 @@ impl Ingest {
         index.candidates(State::of(&link.seal)).any(|copy| copy.quarantined.load(Relaxed) && is_it(copy))
     }
 
-    /// Takes in a delta whose parent's chain is settled. Unless it came `inline`, the writer is asked for it.
-    pub(crate) async fn take_delta(
+    /// Keeps a delta for a holder that is away or slow. It asks no other store for anything.
+    pub(super) async fn stand_in(
         self: &Arc<Self>,
         connection: &mut Connection,
         offer: &Offer,
-        link: Link,
-        inline: Option<Bytes>,
+        parent: State,
+        change: Change,
     ) -> Served {
+        let Change::Delta { len, sum, inline, .. } = change else {
+            return Err(Error::invalid("a stand-in takes only deltas").into());
+        };
+        let link = Link { seal: offer.seal.clone(), parent, count: 0, len, sum };
+        link.check()?;
+        let arrival = self.receive_delta(connection, offer, &link, inline).await?;
+        self.for_writer(connection, offer, self.keep_delta(link, arrival, offer.durability)).await
+    }
+
+    /// Reads a delta and checks its bytes. Unless it came `inline`, the writer is asked for it.
+    pub(super) async fn receive_delta(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        offer: &Offer,
+        link: &Link,
+        inline: Option<Bytes>,
+    ) -> Result<Arrival, Failure> {
         let transfer = inline.is_none().then(|| offer.transfer(link.len, connection));
         let admitted = async {
             if offer.durability == Durability::Memory {
-                Box::pin(self.compactor.make_room_in_memory(&link)).await?;
+                Box::pin(self.compactor.make_room_in_memory(link)).await?;
             }
             let permit = OptionFuture::from(transfer.map(|transfer| self.admission.enter(transfer))).await;
-            Ok((permit, self.cache.buffer_for_delta(&link).await?))
+            Ok((permit, self.cache.buffer_for_delta(link).await?))
         };
         let (permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
-        let delta = &mut arrival.buffer[DeltaFrame::of(&link).delta()];
+        let delta = &mut arrival.buffer[DeltaFrame::of(link).delta()];
         match inline {
             Some(inline) if inline.len() == delta.len() => delta.copy_from_slice(&inline),
             Some(_) => return Err(Error::invalid("a delta isn't as long as its offer says").into()),
             None => ask_for_delta(connection, delta).await?,
         }
         drop(permit);
-        check_delta(&link, delta)?;
-        self.for_writer(connection, offer, self.save_delta(link, arrival, offer.durability)).await
+        check_delta(link, delta)?;
+        Ok(arrival)
+    }
+
+    /// Returns once the delta itself is as safe as asked.
+    async fn keep_delta(
+        self: &Arc<Self>,
+        link: Link,
+        arrival: Arrival,
+        durability: Durability,
+    ) -> Result<()> {
+        let (len, copy) = (link.len, ExtentCopy::of_delta(link, arrival.buffer));
+        self.keep_listed(copy, arrival.counted, durability).await?;
+        self.stored_bytes.fetch_add(len.into(), Relaxed);
+        Ok(())
     }
 
     /// Keeps a whole extent as its delta from `parent`, if this store has that and the delta is short.
@@ -146,10 +176,8 @@ impl Ingest {
         arrival: Arrival,
         durability: Durability,
     ) -> Result<()> {
-        let (len, copy) = (link.len, ExtentCopy::of_delta(link, arrival.buffer));
-        let state = copy.state();
-        self.keep_listed(copy, arrival.counted, durability).await?;
-        self.stored_bytes.fetch_add(len.into(), Relaxed);
+        let state = State::of(&link.seal);
+        self.keep_delta(link, arrival, durability).await?;
         let chain =
             self.verifier.settle(state, durability, Check::Unchecked).await.map_err(|fault| match fault {
                 Fault::Failed(error) => error,

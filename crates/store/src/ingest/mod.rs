@@ -106,7 +106,8 @@ impl Ingest {
         check_seal(&offer.seal)?;
         let offer = Offer { durability: self.chains.at_least(offer.durability), ..offer };
         // An extent on no chain can go elsewhere for nothing, so it doesn't wait to see whether a late write was a hiccup.
-        if descent.is_none() && offer.may_leave() && self.chains.files.health.is_suspect() {
+        let is_on_a_chain = descent.as_ref().is_some_and(|descent| !descent.is_for_stand_in);
+        if !is_on_a_chain && offer.may_leave() && self.chains.files.health.is_suspect() {
             return Err(self.chains.slow_disk().into());
         }
         let state = State::of(&offer.seal);
@@ -150,17 +151,27 @@ impl Ingest {
         descent: Option<(State, Descent)>,
     ) -> Served {
         match descent {
-            Some((parent, Descent { holders, change: Change::Delta { len, sum, inline }, .. })) => {
+            Some((parent, Descent { is_for_stand_in: true, change, .. })) => {
+                return self.stand_in(connection, offer, parent, change).await;
+            }
+            Some((
+                parent,
+                Descent { holders, stand_ins, change: Change::Delta { len, sum, inline }, .. },
+            )) => {
                 let link = Link { seal: offer.seal.clone(), parent, count: 0, len, sum };
                 let _anchor = self.chains.index.lock().anchor(parent.id);
-                let footing = self.footing(session, &link, &holders, offer);
+                let footing = self.footing(session, &link, (&holders, &stand_ins), offer);
                 if link.check().is_ok()
                     && !self.has_refused(&link)
                     && let Some(chain) = self.for_writer(connection, offer, footing).await?
                 {
                     let count = chain.next_count(&self.chains.index.lock());
                     drop(chain);
-                    return self.take_delta(connection, offer, Link { count, ..link.clone() }, inline).await;
+                    let link = Link { count, ..link.clone() };
+                    let arrival = self.receive_delta(connection, offer, &link, inline).await?;
+                    return self
+                        .for_writer(connection, offer, self.save_delta(link, arrival, offer.durability))
+                        .await;
                 }
             }
             Some((parent, Descent { change: Change::Unknown(lanes), .. })) => {

@@ -6,7 +6,6 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use futures::FutureExt;
 use reshard_base::{Error, ErrorKind, Result, timing::SOURCE_ANSWERS_WITHIN};
 use reshard_proto::{
     Durability,
@@ -32,7 +31,7 @@ use crate::{
     verifier::Check,
 };
 
-/// The most holders that a writer's offer can make this store ask.
+/// The most holders, and the most stand-ins, that a writer's offer can make this store ask.
 const MAX_HOLDERS_ASKED: usize = 4;
 /// A climb can uncover damage that nobody knew of. It is tried this often, as long as that happens.
 const MAX_CLIMBS: usize = 3;
@@ -123,10 +122,14 @@ impl Repairer {
         };
         let sources = Sources::new(session, &self.copying, &order.sources, Purpose::Repair);
         let work = async {
+            // A holder whose own put has come late has nothing left to do, and a version's saving waits for its word.
+            let chain = self.chains.index.lock().chain(state).filter(|_| goal.check == Check::Unchecked);
+            if !chain.is_some_and(|chain| chain.is_settled(goal.durability)) {
+                self.chains.traffic.give_way().await;
+            }
             let _turn = self.copying.turn(order.id).await;
-            self.obtain(goal, sources).await
+            Ok(self.obtain(goal, sources).await)
         };
-        let work = self.copying.repair_share.run(&self.chains.traffic, work).map(Ok);
         let chain = self.chains.unless_disk(|disk| disk.hangs, work).await?.map_err(|fault| match fault {
             // The leader takes these two kinds for news of the sources.
             Fault::Failed(Error { kind: ErrorKind::NotFound | ErrorKind::Conflict, message, .. }) => {
@@ -139,21 +142,23 @@ impl Repairer {
         self.chains.check_fit()
     }
 
-    /// Takes a state's chain from the first of its holders that can give it. The caller has anchored the state.
+    /// Takes a state's chain from the first of its holders that can give it, or else the end of the chain from the
+    /// stand-ins together. The caller has anchored the state.
     ///
     /// A commit waits for this, and the writer can always send the extent whole. So every wait for another has an end.
     pub(crate) async fn take_over(
         self: &Arc<Self>,
         session: &Session,
         state: State,
-        holders: &[String],
+        (holders, stand_ins): (&[String], &[String]),
         offer: &Offer,
     ) -> Result<Chain, Fault> {
         let goal =
             Goal { state, durability: offer.durability, check: Check::Unchecked, insists: offer.insists };
         let turn = timeout(SOURCE_ANSWERS_WITHIN, self.copying.turn(state.id)).await;
         let _turn = turn.map_err(|_| self.chains.absent(state.id))?;
-        for holder in holders.chunks(1).take(MAX_HOLDERS_ASKED) {
+        let stand_ins = stand_ins.chunks(MAX_HOLDERS_ASKED).take(1);
+        for holder in holders.chunks(1).take(MAX_HOLDERS_ASKED).chain(stand_ins) {
             let Some(_permit) = self.copying.permit_to_take_from(&holder[0]).await else { continue };
             match self.obtain(goal, Sources::new(session, &self.copying, holder, Purpose::HandOver)).await {
                 Ok(chain) => {
@@ -240,6 +245,10 @@ impl Repairer {
     ) -> Result<Chain, Fault> {
         let (mut has_parent, mut failure) = (ladder.ground.is_some(), None);
         for rung in ladder.rungs.iter().rev() {
+            // A put may be waiting for the few deltas that a chain lacks.
+            if ladder.ground.is_none() {
+                sources.give_way(&self.chains.traffic).await;
+            }
             // A damaged delta is replaced wherever it lies, but a new one is held to the limit as a writer's is.
             if let Some(link) = rung.link().filter(|_| has_parent && rung.own.delta == Condition::Missing) {
                 self.compactor.fold_if_full(link.parent).await?;

@@ -3,38 +3,24 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::timing::REPAIR_YIELDS_AT_MOST;
 use reshard_proto::ExtentId;
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
-use crate::{gates::Gates, share::Share};
+use crate::gates::Gates;
 
-/// Repair gets one part in this many of a busy store's time.
-const SHARE_ONE_IN: u32 = 4;
 /// How many chains are taken over from one store at a time.
 const TAKEN_OVER_AT_ONCE: usize = 4;
 /// How long a source that has failed is asked last by repair, and not at all by hand-overs.
 const SHUN_FOR: Duration = Duration::from_secs(10);
 
+#[derive(Default)]
 pub(super) struct Copying {
-    pub repair_share: Share,
     /// By the source's address.
     takeovers: Gates<String>,
     /// By writer group and extent.
     turns: Gates<(u64, u32)>,
     /// When each source last failed.
     failures: Mutex<BTreeMap<String, Instant>>,
-}
-
-impl Default for Copying {
-    fn default() -> Self {
-        Self {
-            repair_share: Share::new(SHARE_ONE_IN, REPAIR_YIELDS_AT_MOST),
-            takeovers: Gates::default(),
-            turns: Gates::default(),
-            failures: Mutex::default(),
-        }
-    }
 }
 
 impl Copying {

@@ -22,7 +22,7 @@ use super::{
     sources::{Sources, of_source},
 };
 use crate::{
-    arrival::{Arrival, check_arrival, read_chunks},
+    arrival::{Arrival, check_arrival},
     chain::Chain,
     chains::Part,
     copy::ExtentCopy,
@@ -88,8 +88,8 @@ impl Repairer {
             return Err(Fault::Unreachable(format!("{source} sent another extent than {id}")));
         }
         let mut arrival = self.cache.buffer_for(&seal).await?;
-        let read = read_chunks(&mut connection, &mut arrival);
-        let sums = sources.in_time(source, seal.len as usize, read).await?;
+        let sums =
+            sources.read_extent((source, &mut connection), &self.chains.traffic, &mut arrival.buffer).await?;
         connection.recycle();
         check_arrival(&seal, &sums).map_err(of_source)?;
         Ok((seal, arrival))

@@ -7,6 +7,7 @@ use reshard_base::{
     timing::{PATIENCE, SOURCE_ANSWERS_WITHIN},
 };
 use reshard_net::Connection;
+use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
     Seal,
     chain::{Ancestor, Link, State},
@@ -14,13 +15,15 @@ use reshard_proto::{
     salvage::{Remains, Scraps},
 };
 use reshard_session::{Session, exchange, expect};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::copying::Copying;
-use crate::fault::Fault;
+use crate::{fault::Fault, share::Traffic};
 
 /// A source that sends more slowly than this is given up on, if the bytes can be had elsewhere.
 const MIN_BYTES_PER_S: f64 = 2e6;
+/// How much of a whole extent is read between two looks at the store's traffic.
+const SLICE_BYTES: usize = 128 << 10;
 
 /// Why a chain is copied.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,12 +67,47 @@ impl<'a> Sources<'a> {
         bytes: usize,
         wait: impl Future<Output = reshard_base::Result<T>>,
     ) -> Result<T, Fault> {
+        self.within(time_for(bytes), source, wait).await
+    }
+
+    async fn within<T>(
+        &self,
+        limit: Duration,
+        source: &str,
+        wait: impl Future<Output = reshard_base::Result<T>>,
+    ) -> Result<T, Fault> {
         if self.purpose == Purpose::Repair && self.answering.last() == Some(&source) {
             return wait.await.map_err(of_source);
         }
-        let limit = SOURCE_ANSWERS_WITHIN + Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_S);
-        let late = |_| Fault::Unreachable(format!("{source} didn't answer within {limit:.0?}"));
+        let late = |_| Fault::Unreachable(format!("{source} didn't answer in time"));
         timeout(limit, wait).await.map_err(late)?.map_err(of_source)
+    }
+
+    /// Waits for a sync to pass, unless the copying is a part of that.
+    pub async fn give_way(&self, traffic: &Traffic) {
+        if self.purpose == Purpose::Repair {
+            traffic.give_way().await;
+        }
+    }
+
+    /// Reads a whole extent, and gives its chunks' checksums. The source isn't blamed for the time that it gives way.
+    pub async fn read_extent(
+        &self,
+        (source, connection): (&str, &mut Connection),
+        traffic: &Traffic,
+        bytes: &mut [u8],
+    ) -> Result<Vec<u64>, Fault> {
+        let (mut time_left, mut sums) = (time_for(bytes.len()), Vec::new());
+        for chunk in bytes.chunks_mut(CHUNK_BYTES) {
+            for slice in chunk.chunks_mut(SLICE_BYTES) {
+                self.give_way(traffic).await;
+                let began = Instant::now();
+                self.within(time_left, source, connection.read_payload(slice)).await?;
+                time_left = time_left.saturating_sub(began.elapsed());
+            }
+            sums.push(checksum(chunk));
+        }
+        Ok(sums)
     }
 
     pub fn answering(&self) -> Vec<&'a str> {
@@ -216,6 +254,10 @@ impl<'a> Sources<'a> {
             None => Fault::Absent(what),
         }
     }
+}
+
+fn time_for(bytes: usize) -> Duration {
+    SOURCE_ANSWERS_WITHIN + Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_S)
 }
 
 /// Sorts an error from talking to another store.

@@ -27,6 +27,7 @@ impl Verifier {
     ) -> Result<()> {
         let now = Instant::now();
         let (since, is_new) = match occasion {
+            Occasion::StandIn => return self.confirm_deltas(publish, extents, durability).await,
             Occasion::Publish { closed_for } => (now.checked_sub(closed_for).unwrap_or(now), true),
             Occasion::Revert => (now, false),
         };
@@ -74,7 +75,7 @@ impl Verifier {
             let Some(chain) = self.chains.index.lock().chain(state) else { return Ok(()) };
             let passes = move |part: &Self| part.passes(&chain, check);
             let has_passed = match occasion {
-                Occasion::Publish { .. } => self.on_disk(passes).await?,
+                Occasion::Publish { .. } | Occasion::StandIn => self.on_disk(passes).await?,
                 Occasion::Revert => self.on_disk_unless(|disk| disk.hangs, passes).await?,
             };
             if has_passed {

@@ -3,6 +3,7 @@
 mod confirm;
 mod presence;
 mod scrub;
+mod standing_in;
 mod upgrade;
 
 use std::sync::{

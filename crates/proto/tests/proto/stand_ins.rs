@@ -1,0 +1,124 @@
+//! Versions in which store 3 has taken the delta for store 1, while store 2 has the whole chain.
+
+use reshard_base::{Error, ErrorKind::Conflict, NodeId};
+use reshard_proto::{
+    ExtentId, Inventory, Placed, PublishId, StandIn,
+    catalog::{Change, Command, RequestId},
+    message::{CatalogRequest, CatalogResponse},
+};
+
+use crate::{
+    rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, placed},
+    upkeep::report,
+};
+
+const EXTENT: ExtentId = ExtentId { publish: FIRST, index: 0 };
+
+fn receipt(publish: PublishId, holder: u64, store: u64) -> CatalogRequest {
+    let CatalogRequest::Receipt(mut receipt) = closing(publish, 0, [1, 2], Default::default()) else {
+        unreachable!()
+    };
+    let stand_in = Some(StandIn { holder, store }.map(NodeId));
+    receipt.extents[0].1 = Placed { is_delta: true, stand_in, ..placed([1, 2]) };
+    CatalogRequest::Receipt(receipt)
+}
+
+fn with_stand_in() -> Rig {
+    let mut rig = Rig::with_group(1);
+    rig.send(receipt(FIRST, 1, 3));
+    rig.confirm_all();
+    rig
+}
+
+/// The heartbeats of the holder with the chain, and of the stand-in.
+fn present() -> Vec<CatalogRequest> {
+    let loose = Inventory { damaged: [EXTENT].into_iter().collect(), ..Default::default() };
+    vec![report(2, true), heartbeat(3, 3, Some(loose))]
+}
+
+fn with(beat: CatalogRequest) -> Vec<CatalogRequest> {
+    [present(), vec![beat]].concat()
+}
+
+/// The holders, and then the stand-in.
+fn named(rig: &Rig) -> Vec<u64> {
+    rig.catalog.version_of(FIRST).unwrap().extents[0].stores().map(|id| id.0).collect()
+}
+
+#[test]
+fn a_stand_in_is_asked_only_for_patches_and_an_absent_holder_last() {
+    let manifest = with_stand_in().catalog.describe(MODEL, 1).unwrap().manifest;
+    let mut extent = manifest.located().next().unwrap();
+    extent.index = 1;
+    assert_eq!(Vec::from_iter(extent.addresses()), ["store2:7400", "store1:7400"]);
+    assert_eq!(Vec::from_iter(extent.addresses_for(true)), ["store3:7400", "store2:7400", "store1:7400"]);
+}
+
+#[test]
+fn a_stand_in_is_neither_forgotten_nor_given_the_only_whole_chain() {
+    let mut rig = with_stand_in();
+    let (request, change) = (RequestId { number: 1, after: None }, Change::RemoveNode(NodeId(3)));
+    assert_refused(rig.catalog.apply(Command::Change { request, change }), Conflict, "still holds");
+    let onto_it = Command::Move { extent: EXTENT, from: NodeId(2), to: NodeId(3) };
+    assert_refused(rig.catalog.apply(onto_it), Conflict, "has changed");
+}
+
+#[test]
+fn a_holder_that_returns_fills_its_gap_and_only_then_is_the_delta_freed() {
+    let mut rig = with_stand_in();
+    let frees = |rig: &mut Rig, beats: &[CatalogRequest]| {
+        (0..8).any(|_| {
+            rig.pass(1, beats);
+            rig.confirm_all();
+            matches!(rig.ask(present().remove(1)), Ok(CatalogResponse::Guidance(it)) if it.surplus.extents == [EXTENT])
+        })
+    };
+    assert!(!frees(&mut rig, &present()));
+    assert_eq!(named(&rig), [1, 2, 3], "no chain is copied while nobody waits");
+
+    rig.send(report(1, false));
+    rig.tick(2);
+    assert_eq!((rig.asked_stores(), rig.status().extents_with_one_copy), (vec![1], 1));
+    let fill = rig.asked.pop().unwrap();
+    assert!(!frees(&mut rig, &with(report(1, true))), "readers are still sent to the stand-in");
+    rig.asked.push(fill);
+    rig.answer(1, Ok(()));
+    assert_eq!(named(&rig), [1, 2]);
+    assert!(frees(&mut rig, &with(report(1, true))));
+}
+
+#[test]
+fn a_slow_holder_has_no_part_in_the_commit() {
+    let mut rig = Rig::with_group(1);
+    rig.pass(2, &with(report(1, false)));
+    rig.send(receipt(FIRST, 1, 3));
+    rig.confirm_all();
+    assert_eq!(rig.status().extents_with_one_copy, 1);
+}
+
+#[test]
+fn a_lost_holder_is_replaced_and_the_writer_is_told() {
+    let mut rig = with_stand_in();
+    rig.pass(19, &present());
+    assert_eq!(rig.asked_stores(), []);
+    rig.pass(3, &present());
+    rig.answer(3, Ok(()));
+    assert_eq!(named(&rig), [3, 2]);
+    let call =
+        rig.send(CatalogRequest::Attend { group: 1, rank: 0, stores: Default::default(), own_store: None });
+    rig.tick(1);
+    let Some(Ok(CatalogResponse::Attended { shifts, .. })) = rig.reply(call) else { panic!("no answer") };
+    assert_eq!((shifts[&0].from, shifts[&0].to), (NodeId(1), NodeId(3)));
+}
+
+#[test]
+fn a_holder_that_never_fills_its_gap_is_replaced() {
+    let mut rig = with_stand_in();
+    let failures = (0..60).take_while(|_| {
+        rig.pass(1, &with(report(1, false)));
+        rig.asked_stores().contains(&1).then(|| rig.answer(1, Err(Error::unavailable("it is stuck"))));
+        rig.asked.is_empty()
+    });
+    assert_eq!(failures.count(), 45);
+    assert_eq!(rig.asked_stores(), [3]);
+}

@@ -1,0 +1,27 @@
+# Repair pauses while a sync is in flight
+
+## The problem
+
+On 12 machines, the syncs beside the repair of a dead store took 6.6 and 8.1 s, against 4.0. Repair had [a quarter of a busy store's time](background-share.md), but it
+looked at the traffic only between extents, and waited only if it had just worked. A sparse sync is about as long as a few extents take to copy, so it met two copies
+in full flight on every store. Their source's link is also the link of that host's writers.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A smaller share, still between extents | The copies that are in flight when the sync begins are most of the harm. |
+| Fetch chunk by chunk | Each MiB pays a round trip and a read of the disk, also while the store is idle. |
+| The source pauses | Its socket has taken megabytes by then, and it can't tell a repair from a put that a commit waits for. |
+| A credit of waiting time, earned by working | Once the credit is spent, pauses and slices alternate every millisecond. The kernel refills the socket in each pause, so the link stays full. |
+| **The receiver stops reading, on a fixed rhythm** | Chosen. TCP stops the source within a window. |
+
+The store looks at its traffic before every 128 KiB of a base, and before every delta of a chain. It waits until there has been none for 0.4 s, or for 2 s at most, and then copies
+for 0.5 s. So a sync of under 2 s has the links to itself, and a longer one shares them for a fifth of the time, which can lengthen it by a quarter at most.
+
+The scrub's lull of 150 ms is too short here. A short delta travels inside its request, so a store on a slow link hears of it only when it has all arrived.
+
+## Costs
+
+- A store that is never idle repairs at a fifth of its speed, where it had a quarter.
+- A store that takes no part in the sync, such as a new and empty one, doesn't know of it and goes on copying.
