@@ -49,6 +49,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [patch-transport](patch-transport.md) | Stores cut a patch for each view, and one request takes many. | Its separate scheduler is gone: see [owners](owners.md) and [takeover](takeover.md). |
 | [owners](owners.md) | One reader host takes each extent uncut, and cuts it for the others. | |
 | [takeover](takeover.md) | A host leaves a source only if that is far behind its peers. | |
+| [fixed-waits](fixed-waits.md) | A caller asks another voter whether a quiet leader has a successor, and a second courier backs the first. | |
 | [scale](scale.md) | Large rosters are split, and couriers carry the leader's long answers. | Its figures are for the data path of 0.2. |
 | [bulk-threads](bulk-threads.md) | Bulk sockets run on Tokio, not on threads of their own. | |
 | [scarce-places](scarce-places.md) | A paused trainer or a crowd can't take all of a node's places or descriptors. | |

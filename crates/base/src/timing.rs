@@ -14,6 +14,8 @@ const fn ms(duration: Duration) -> u128 {
 pub const KEEPALIVE: Duration = Duration::from_millis(250);
 /// How long a peer may be silent before another is tried.
 pub const PATIENCE: Duration = Duration::from_millis(1500);
+/// After this share of its patience, a caller asks the other voters whether a silent one still leads.
+pub const QUIET_SHARE_OF_PATIENCE: f64 = 0.4;
 /// How long a host's own node may be silent. Going on without it costs the relay, so this is generous.
 pub const NODE_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a peer may stall in mid-exchange while it holds one of a node's buffers.
@@ -22,6 +24,8 @@ pub const PEER_PATIENCE: Duration = Duration::from_secs(10);
 const _: () = {
     // A peer that works isn't given up on because a few keepalives were late.
     assert!(4 * ms(KEEPALIVE) <= ms(PATIENCE));
+    // One late keepalive troubles no other voter.
+    assert!(((2 * ms(KEEPALIVE)) as f64) < QUIET_SHARE_OF_PATIENCE * ms(PATIENCE) as f64);
     // A node has tried another source before a reader, or a peer, that waits for it gives up.
     assert!(ms(PATIENCE) < ms(NODE_PATIENCE));
     assert!(ms(PATIENCE) < ms(PEER_PATIENCE));

@@ -217,6 +217,12 @@ impl Connection {
         self.read_message(length).await
     }
 
+    /// Receives a message, or else one keepalive.
+    pub async fn recv_or_keepalive<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
+        let Some(length) = self.read_header_or_keepalive().await? else { return Ok(None) };
+        self.read_message(length).await.map(Some)
+    }
+
     /// Sends a request and receives its answer.
     pub async fn call<Q: Serialize + Sync, A: DeserializeOwned>(&mut self, request: &Q) -> Result<A> {
         self.send(request).await?;
@@ -234,8 +240,8 @@ impl Connection {
                 Err(error) if is_hangup(&error) => return Ok(None),
                 Err(error) => return Err(self.failure(error)),
             }
-            if let Some(length) = self.read_header_or_keepalive().await? {
-                return self.read_message(length).await.map(Some);
+            if let Some(message) = self.recv_or_keepalive().await? {
+                return Ok(Some(message));
             }
         }
     }

@@ -4,9 +4,10 @@
 //! answer's hash. One member, the courier, fetches the bytes from the leader, and the rest fetch them from it.
 //! The hash came from the leader, so the answer is the leader's, whoever carried it.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
+use futures::future::select;
 use reshard_base::{
     Error, ErrorKind, Hash, Result,
     wire::{decode, encode},
@@ -20,7 +21,9 @@ use crate::expect;
 
 /// With fewer hosts than this, a courier costs more round trips than it saves the leader.
 const MIN_COURIERS: usize = 3;
-/// How long a courier may take before the host asks the leader itself.
+/// How long a courier may take before the next member is asked too.
+const FIRST_COURIER_TIME: Duration = Duration::from_millis(200);
+/// How long the couriers may take before the host asks the leader itself.
 const COURIER_TIME: Duration = Duration::from_secs(1);
 
 impl Session {
@@ -38,7 +41,7 @@ impl Session {
             CatalogResponse::Hashed(hash) => hash,
             response => return Ok(response),
         };
-        let bytes = match self.ask_courier(hash).await {
+        let bytes = match timeout(COURIER_TIME, Box::pin(self.ask_couriers(hash))).await.ok().flatten() {
             Some(bytes) => Ok(bytes),
             None => self.answer(hash).await,
         };
@@ -50,18 +53,29 @@ impl Session {
         }
     }
 
-    /// Gives nothing if the courier fails, or is this host.
-    async fn ask_courier(&self, hash: Hash) -> Option<Bytes> {
+    /// All hosts turn to the same second courier, so a silent first one costs the leader only one more copy.
+    async fn ask_couriers(&self, hash: Hash) -> Option<Bytes> {
+        let (mut first, second) = (pin!(self.ask_courier(hash, 0)), pin!(self.ask_courier(hash, 1)));
+        match timeout(FIRST_COURIER_TIME, &mut first).await {
+            Ok(Some(bytes)) => Some(bytes),
+            Ok(None) => second.await,
+            Err(_) => match select(first, second).await.into_inner() {
+                (None, other) => other.await,
+                (bytes, _) => bytes,
+            },
+        }
+    }
+
+    async fn ask_courier(&self, hash: Hash, turn: usize) -> Option<Bytes> {
         let courier = {
             let couriers = self.couriers.lock();
-            couriers.get(usize::from(hash.0[0]).checked_rem(couriers.len())?)?.clone()
+            couriers.get((usize::from(hash.0[0]) + turn).checked_rem(couriers.len())?)?.clone()
         };
         if self.own.as_ref().is_some_and(|(own, _)| *own == courier) {
-            return None;
+            return self.answer(hash).await.ok();
         }
-        let (courier, request) = (Address::Tcp(courier), DataRequest::Answer(hash));
-        match timeout(COURIER_TIME, self.ask(&courier, &request, COURIER_TIME)).await {
-            Ok(Ok(DataResponse::Answer(bytes))) if Hash::of(&bytes) == hash => Some(bytes),
+        match self.ask(&Address::Tcp(courier), &DataRequest::Answer(hash), COURIER_TIME).await {
+            Ok(DataResponse::Answer(bytes)) if Hash::of(&bytes) == hash => Some(bytes),
             _ => None,
         }
     }

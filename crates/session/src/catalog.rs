@@ -36,7 +36,9 @@ const FOLLOW_FOR: Duration = Duration::from_secs(10);
 
 /// What a process knows of the catalog.
 pub(super) struct Bearings {
-    search: Arc<Mutex<LeaderSearch>>,
+    pub search: Arc<Mutex<LeaderSearch>>,
+    /// Held by the call that asks whether a quiet leader has a successor.
+    pub inquiry: tokio::sync::Mutex<()>,
     seen: watch::Sender<Sighting>,
     /// Whether the leader has answered since an idle client last looked.
     answered: AtomicBool,
@@ -48,6 +50,7 @@ impl Bearings {
     pub fn new(addresses: &[String]) -> Self {
         Self {
             search: Arc::new(Mutex::new(LeaderSearch::new(addresses))),
+            inquiry: Default::default(),
             seen: watch::Sender::default(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
@@ -58,6 +61,7 @@ impl Bearings {
     pub fn shared(&self) -> Self {
         Self {
             search: self.search.clone(),
+            inquiry: Default::default(),
             seen: self.seen.clone(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
@@ -151,13 +155,14 @@ impl Session {
             }
             let (address, around) = search.lock().route();
             let patience = patience_for(request).max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
-            let connected =
-                self.endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await;
+            let voter = Address::Tcp(address.clone());
+            let connect = Box::pin(self.endpoint.connect(&voter, Lane::Catalog, patience));
+            let connected = self.unless_succeeded(&address, patience, connect).await;
             let is_sent = connected.is_ok();
             let answer = match connected {
                 Ok(connection) => {
                     refusals = 0;
-                    self.ask_voter(connection, &address, around, request).await
+                    self.ask_voter(connection, &address, patience, around, request).await
                 }
                 Err(error) if error.is_transient() => Err(error),
                 // A former voter's address may now be another cluster's, so one refusal isn't final.
@@ -194,8 +199,9 @@ impl Session {
     /// The outer error is the connection's, and the inner one the voter's.
     async fn ask_voter(
         &self,
-        connection: Connection,
+        mut connection: Connection,
         address: &str,
+        patience: Duration,
         around: Option<String>,
         request: &CatalogRequest,
     ) -> Result<Result<CatalogResponse>> {
@@ -208,8 +214,16 @@ impl Session {
         };
         let seen = self.bearings.seen.borrow().stamp;
         let wants_stores = self.bearings.search.lock().wants_stores();
-        let CatalogReply { sighting, passed_on, revocations, stores, response } =
-            call_voter(connection, &CatalogCall { wants_stores, ..CatalogCall::new(seen, errand) }).await?;
+        let call = CatalogCall { wants_stores, ..CatalogCall::new(seen, errand) };
+        self.unless_succeeded(address, patience, connection.send(&call)).await?;
+        let CatalogReply { sighting, passed_on, revocations, stores, response } = loop {
+            if let Some(reply) =
+                self.unless_succeeded(address, patience, connection.recv_or_keepalive()).await?
+            {
+                break reply;
+            }
+        };
+        connection.recycle();
         // A voter that only points to another may be far behind.
         if !matches!(response, Ok(CatalogResponse::Elsewhere(_)))
             && !response.as_ref().is_err_and(Error::is_transient)
@@ -227,7 +241,7 @@ impl Session {
         }
         search.set_stores(stores);
         if !passed_on {
-            search.reached_leader();
+            search.reached_leader(address);
         }
         drop(search);
         Ok(self.bearings.accept(seen, sighting).and(response))
@@ -335,7 +349,7 @@ async fn follow_voters(session: Weak<Session>, node: Option<Address>) {
     }
 }
 
-async fn probe(endpoint: &Endpoint, address: &str) -> Result<CatalogReply> {
+pub(super) async fn probe(endpoint: &Endpoint, address: &str) -> Result<CatalogReply> {
     let connection = endpoint.connect(&Address::Tcp(address.into()), Lane::Catalog, PATIENCE).await?;
     call_voter(connection, &CatalogCall::new(Stamp::default(), Errand::Ask(Cow::Owned(CatalogRequest::Ping))))
         .await

@@ -41,6 +41,8 @@ pub enum Errand<'a> {
     PassedOn { by: String, from: String, signed: Signed },
     /// Put the leader's question to a node that it can't reach. Answered with `Answer`: the encoded response.
     AskNode { address: String, request: Box<DataRequest> },
+    /// Wait for a leader that isn't at `of`, and name it with `Elsewhere`, though it be this voter.
+    Successor { of: String },
 }
 
 /// A request that keeps its sender's role, whoever carries it.

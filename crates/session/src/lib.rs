@@ -17,6 +17,7 @@ mod reporter;
 mod revocations;
 mod search;
 pub mod serve;
+mod succession;
 
 use std::{
     path::PathBuf,

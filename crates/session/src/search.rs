@@ -23,6 +23,8 @@ pub(super) struct LeaderSearch {
     /// The one that has gone unasked for longest is first, so a wrong hint keeps no voter from being asked.
     candidates: VecDeque<String>,
     guess: String,
+    /// Whether the guess has answered as a leader, and hasn't failed since.
+    is_confirmed: bool,
     /// The candidates that didn't answer when they were last asked.
     silent: BTreeSet<String>,
     detour: Option<Detour>,
@@ -44,6 +46,7 @@ impl LeaderSearch {
             seeds: seeds.to_vec(),
             candidates: seeds.iter().cloned().collect(),
             guess: seeds[0].clone(),
+            is_confirmed: false,
             silent: BTreeSet::new(),
             detour: None,
             stores: Vec::new(),
@@ -100,9 +103,27 @@ impl LeaderSearch {
         self.detour.take_if(|detour| detour.leader == address);
     }
 
-    /// Notes that the leader has answered this process directly.
-    pub fn reached_leader(&mut self) {
+    /// Notes that the leader at `address` has answered this process directly.
+    pub fn reached_leader(&mut self, address: &str) {
         self.detour = None;
+        self.is_confirmed |= self.guess == address;
+    }
+
+    /// Turns to a voter that has just answered as a leader.
+    pub fn follow(&mut self, leader: String) {
+        self.heard(&leader);
+        (self.guess, self.is_confirmed, self.detour) = (leader, true, None);
+    }
+
+    pub fn is_led_by_another(&self, than: &str) -> bool {
+        self.is_confirmed && self.guess != than
+    }
+
+    /// Draws another candidate, and one that isn't known to be silent if it can.
+    pub fn other_than(&self, address: &str, random: u64) -> Option<String> {
+        let count = self.candidates.len();
+        let all = self.candidates.iter().cycle().skip((random % count.max(1) as u64) as usize).take(count);
+        all.filter(|other| *other != address).min_by_key(|other| self.silent.contains(*other)).cloned()
     }
 
     pub fn note_silence(&mut self, address: &str) {
@@ -130,6 +151,7 @@ impl LeaderSearch {
         if self.guess != asked {
             return;
         }
+        self.is_confirmed = false;
         let hint = hint.filter(|hint| hint != asked);
         if let Some(leader) = hint.as_ref().filter(|hint| self.silent.contains(*hint)) {
             if self.detour.as_ref().is_none_or(|detour| detour.leader != *leader) {

@@ -1,4 +1,4 @@
-//! The rules about holds that take time, with the real client and node on the virtual clock.
+//! The rules about holds and silences that take time, with the real client and node on the virtual clock.
 
 use std::env;
 
@@ -47,4 +47,9 @@ fn a_hold_outlasts_an_hour_of_silence() {
 #[test]
 fn a_lease_yields_to_a_publish_and_what_a_call_has_returned_does_not() {
     play(Case::DisksFill, SEEDS);
+}
+
+#[test]
+fn a_call_leaves_a_silent_leader_as_soon_as_another_leads() {
+    play(Case::LeaderIsReplaced, SEEDS);
 }

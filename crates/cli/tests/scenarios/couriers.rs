@@ -21,8 +21,12 @@ async fn open_ranks(rig: &Rig) -> Vec<Rank> {
 
 /// Holds the newest version from a new host, whose couriers are three times `courier`, or nobody.
 async fn hold_latest(rig: &Rig, courier: Option<&str>) -> Lease {
+    hold_among(rig, courier.into_iter().flat_map(|courier| vec![courier.to_owned(); 3]).collect()).await
+}
+
+async fn hold_among(rig: &Rig, couriers: Vec<String>) -> Lease {
     let session = Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
-    session.set_couriers(courier.into_iter().flat_map(|courier| vec![courier.to_owned(); 3]).collect());
+    session.set_couriers(couriers);
     tokio::time::timeout(WAIT, Lease::take(&session, MODEL, Selector::Latest)).await.unwrap().unwrap()
 }
 
@@ -70,4 +74,20 @@ async fn a_stale_paused_or_dead_courier_changes_no_answer() {
     assert_eq!(hold_latest(&rig, Some(rig.address(2))).await.resolved, right);
     rig.kill(2);
     assert_eq!(hold_latest(&rig, Some(rig.address(2))).await.resolved, right);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_next_member_carries_for_a_dead_courier() {
+    const HOSTS: usize = 20;
+    let rig = Rig::launch(&[BOTH, STORE, STAGER, STAGER], &[]).await;
+    let mut ranks = open_ranks(&rig).await;
+    commit(&mut ranks, &weights(1)).await;
+    rig.kill(3);
+    let before = rig.counters(0).await.catalog_bytes;
+    // Whatever the hash, half of the hosts begin with the dead one.
+    let roster = |host: usize| (host..host + 4).map(|at| rig.address(2 + at % 2).to_owned()).collect();
+    let leases = join_all((0..HOSTS).map(|host| hold_among(&rig, roster(host)))).await;
+    let sent = (rig.counters(0).await.catalog_bytes - before) as usize;
+    let whole = encode(&leases[0].resolved).len();
+    assert!(sent < HOSTS * whole / 4, "{sent} bytes for {HOSTS} answers of {whole}");
 }

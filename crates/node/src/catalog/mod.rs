@@ -215,6 +215,11 @@ impl CatalogServer {
                     .peer_access()
                     .require(Role::Node)
                     .and_then(|()| self.open_signed(&signed, from, Some(by))),
+                Errand::Successor { of } => {
+                    let reply = connection.working(self.successor_of(&of)).await?;
+                    connection.send(&reply).await?;
+                    continue;
+                }
                 Errand::AskNode { address, request } => {
                     let response = match connection.peer_access().require(Role::Node) {
                         Ok(()) => connection.working(self.ask_for_leader(&address, &request)).await?,

@@ -73,6 +73,21 @@ impl CatalogServer {
         is_led_by(&self.voter.leadership().borrow(), address)
     }
 
+    /// Names the leader, once this voter knows one that isn't at `quiet`.
+    pub(super) async fn successor_of(&self, quiet: &str) -> CatalogReply {
+        let successor = |now: &Leadership| {
+            match now {
+                Leadership::Leading { .. } => Some(self.address.clone()),
+                Leadership::Following { leader } => leader.clone(),
+            }
+            .filter(|leader| leader != quiet)
+        };
+        let mut leadership = self.voter.leadership();
+        let leader =
+            leadership.wait_for(|now| successor(now).is_some()).await.ok().and_then(|now| successor(&now));
+        CatalogReply::unstamped(Ok(CatalogResponse::Elsewhere(leader)), Vec::new())
+    }
+
     /// Carries a request to the leader, and its reply back. The leader checks the caller's role by the signature.
     pub(super) async fn pass_on(
         &self,

@@ -23,7 +23,7 @@ const STAGED: Parked = Parked::Staged(Tenure::Hour);
 /// Within this time the leader has ended every hold that it has a reason to.
 const SETTLED: Duration = Duration::from_secs(70);
 
-/// A story about holds. The tests in `tests/holds.rs` say what each shows.
+/// A story about a silence. The tests in `tests/holds.rs` say what each shows.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs, reason = "see above")]
 pub enum Case {
@@ -34,6 +34,7 @@ pub enum Case {
     ReleasedBelowAChain,
     SilentForOverAnHour,
     DisksFill,
+    LeaderIsReplaced,
 }
 
 impl Case {
@@ -48,6 +49,7 @@ impl Case {
             Self::Released => released(&session).await,
             Self::ReleasedBelowAChain => released_below_a_chain(&session).await,
             Self::SilentForOverAnHour => silent_for_over_an_hour().await,
+            Self::LeaderIsReplaced => super::leader::is_left_for_its_successor(&session).await,
             Self::DisksFill => super::publish_past_silent_readers(&session).await,
         }
     }

@@ -1,6 +1,7 @@
 //! Drills with readers that fall silent while they have a version.
 
 mod cases;
+mod leader;
 mod sleeper;
 
 pub use cases::Case;
