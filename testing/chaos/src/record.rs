@@ -8,12 +8,12 @@ use std::{
 };
 
 use reshard_base::{Context, Error, Result, random_u64};
-use reshard_client::{Durability, Selector};
+use reshard_client::{Durability, Selector, VersionState};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    extents::{Chains, Extent, Publish},
+    extents::{Chains, Extent, Loose, Publish},
     models::{Edition, Model, Region},
 };
 
@@ -70,6 +70,8 @@ pub enum Event {
     Relaying,
     /// A client was paused just after it had begun to send or to pull a version.
     Transferring,
+    /// A fault is about to hit, and a rank that has just seen its version unsaved still waits for the saving.
+    InWindow(FaultKind),
     /// All that was harmed has two copies again.
     Repaired,
     /// A majority was forced. The survivor had every change that was made before this entry began. From then
@@ -82,6 +84,7 @@ pub enum Event {
         survey: String,
         node: String,
         extents: Vec<Extent>,
+        loose: Vec<Loose>,
         chains: Chains,
     },
     /// A process ended by itself, or panicked.
@@ -113,10 +116,17 @@ pub enum Call {
         version: Option<u64>,
         pin: Option<String>,
     },
-    /// An error other than a timeout says that this publish will never be a version.
+    /// The publish is committed. An error other than a timeout says that this publish will never be a version.
     Published {
         edition: Edition,
         result: Result<u64>,
+    },
+    /// The version was committed and unsaved at some time during the call.
+    Unsaved(u64),
+    /// The version is saved, or never will be. After a timeout that is unknown.
+    Saved {
+        version: u64,
+        result: Result<()>,
     },
     Latest(Result<Option<u64>>),
     Versions(Result<Vec<u64>>),
@@ -206,6 +216,7 @@ pub struct Origin {
     pub durability: Durability,
     #[serde(default)]
     pub is_revert: bool,
+    pub state: VersionState,
 }
 
 /// The kinds of fault.

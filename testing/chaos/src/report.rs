@@ -19,11 +19,11 @@ const MAX_SHOWN_PER_RULE: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Rule {
-    /// An acknowledged version is on two nodes' disks.
+    /// An acknowledged version is on two nodes' disks, and one that is only committed outlives any one node.
     Copies,
     /// A read gives the bytes that were written.
     Bytes,
-    /// A version is one whole publish of one group that wasn't fenced.
+    /// A version is one whole publish of one group that wasn't fenced, and is called saved only once it is.
     Commits,
     /// Commits and `latest` are linearizable.
     Order,
@@ -73,6 +73,11 @@ pub struct Reached {
     pub faults_in_compaction: u64,
     pub faults_in_relay: u64,
     pub pauses_in_transfer: u64,
+    /// The versions that a client saw between their commit and their saving.
+    pub unsaved_versions: u64,
+    /// Once for each survey that had to find such a version before its acknowledgement.
+    pub unsaved_on_disk: u64,
+    pub faults_in_window: BTreeMap<FaultKind, u64>,
     /// These count reads.
     pub patches: u64,
     pub patches_of_changed_arrays: u64,
@@ -86,7 +91,7 @@ pub struct Reached {
 }
 
 impl Reached {
-    fn counts(&self) -> [(&'static str, u64); 14] {
+    fn counts(&self) -> [(&'static str, u64); 17] {
         [
             ("deltas in one chain", self.longest_chain),
             ("chains across launches", self.chains_across_launches),
@@ -94,6 +99,9 @@ impl Reached {
             ("faults in a compaction", self.faults_in_compaction),
             ("faults on a relaying host", self.faults_in_relay),
             ("pauses in a transfer", self.pauses_in_transfer),
+            ("unsaved versions", self.unsaved_versions),
+            ("unsaved versions on the disks", self.unsaved_on_disk),
+            ("faults before a saving", self.faults_in_window.values().sum()),
             ("patches in place", self.patches),
             ("patches of changed arrays", self.patches_of_changed_arrays),
             ("patches of mirrors", self.patches_of_mirrors),

@@ -177,6 +177,13 @@ impl Disk {
             .for_each(|file| file.sound_header = None);
     }
 
+    /// Moves its files of one kind to another disk.
+    #[cfg(test)]
+    pub fn hand_over(&mut self, kind: Kind, other: &mut Self) {
+        other.files.extend(self.files.extract_if(.., |_, file| file.is(kind)));
+        (self.changes, other.changes) = (self.changes + 1, other.changes + 1);
+    }
+
     fn pick(&mut self, kind: Kind, share: f64) -> impl Iterator<Item = &mut File> {
         self.changes += 1;
         self.files.values_mut().filter(move |file| file.is(kind) && chance(share))

@@ -3,17 +3,20 @@
 use std::{ops::Range, rc::Rc, time::Duration};
 
 use reshard_base::NodeId;
-use reshard_proto::Durability;
+use reshard_proto::{Durability, PublishId};
 use tokio::time::sleep;
 
 use crate::{
     disk::{Disk, Kind},
-    judge::{copies, saving},
+    judge::{copies, saving, window},
     log, node,
     process::Process,
     reader,
-    world::{VOTERS, below, chance, note, now, random, sleep_ms, some_ms, world},
+    world::{VOTERS, below, chance, mishap, note, now, random, sleep_ms, some_ms, world},
 };
+
+/// The chance that a fault is aimed between a version's commit and its saving.
+const WINDOW_STRUCK: f64 = 0.1;
 
 /// Injects faults until it is dropped.
 pub async fn inject() {
@@ -34,11 +37,9 @@ pub async fn inject() {
             0..3 if !has_memory_copies(machine) || may_destroy() => crash(machine, chance(0.5)),
             3..5 => pause_machine(machine, chance(0.5), some_ms(duration_ms())),
             5..8 => partition(machine),
-            8..10 if may_destroy() => {
-                replace_disk("wipe", store, Disk::new(NodeId(random(|random| random.u64(..)))));
-            }
+            8..10 if may_destroy() => wipe(store),
             10 if may_destroy() => replace_disk("rollback", store, backups[store].clone()),
-            11..13 if may_destroy() => damage(store),
+            11..13 if may_destroy() => damage(store, Kind::Any, 0.3),
             13 => fill(store),
             14..17 => upset_rank(),
             17 if chance(0.5) => cut_all_power(),
@@ -53,6 +54,52 @@ pub async fn inject() {
             _ => {}
         }
     }
+}
+
+/// Comes just after a commit that has yet to be saved. A moment picked by the clock would seldom fall in that window.
+pub async fn aim_at_window(publish: PublishId) {
+    let world = world();
+    if !mishap(WINDOW_STRUCK) {
+        return;
+    }
+    // At once it comes before the read-back, and a little later between that and the entry.
+    if chance(0.5) {
+        sleep_ms(0..30).await;
+    }
+    let holder = {
+        let catalog = &world.log.borrow().catalog;
+        let version = catalog.version_of(publish).filter(|_| window::is_unsaved(catalog, publish));
+        let holders = version.map(|version| version.extents[below(version.extents.len())].holders);
+        holders.and_then(|holders| saving::machine_of(holders[below(holders.len())]))
+    };
+    let Some(holder) = holder.filter(|_| !world.calm.get()) else { return };
+    let what = match below(5) {
+        0 if !has_memory_copies(holder) || saving::allow_loss(false) => {
+            crash(holder, chance(0.5));
+            "crash in the window"
+        }
+        1 if saving::allow_loss(false) => {
+            wipe(holder);
+            "wipe in the window"
+        }
+        2 if saving::allow_loss(false) => {
+            damage(holder, Kind::Wholes, 1.0);
+            "bases damaged in the window"
+        }
+        3 => {
+            let ranks = world.ranks.borrow().clone();
+            let is_writer =
+                |rank: &&Rc<Process>| rank.tap.publish.get().is_some_and(|it| it.group == publish.group);
+            ranks.iter().filter(is_writer).for_each(|rank| rank.kill());
+            "writers killed in the window"
+        }
+        4 => {
+            log::elect();
+            "election in the window"
+        }
+        _ => return,
+    };
+    note(what, (publish, holder));
 }
 
 /// Undoes every fault, except that one store may be gone for good.
@@ -135,6 +182,10 @@ pub fn replace_disk(what: &'static str, index: usize, other: Disk) {
     });
 }
 
+fn wipe(index: usize) {
+    replace_disk("wipe", index, Disk::new(NodeId(random(|random| random.u64(..)))));
+}
+
 fn cut_all_power() {
     note("all lose power", ());
     (0..world().machines.len()).for_each(|index| crash(index, true));
@@ -149,10 +200,10 @@ fn lose_headers() {
     }
 }
 
-fn damage(index: usize) {
+fn damage(index: usize, kind: Kind, share: f64) {
     note("damage", index);
     saving::count_silent_losses(index, || {
-        world().machines[index].disk.borrow_mut().damage_bodies(Kind::Any, 0.3)
+        world().machines[index].disk.borrow_mut().damage_bodies(kind, share)
     });
 }
 

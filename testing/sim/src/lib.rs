@@ -61,20 +61,23 @@ pub struct Report {
 
 /// Simulates one cluster. With `trace`, prints what happens.
 pub fn run(seed: u64, trace: bool) -> Report {
-    run_on_a_thread(seed, trace, None)
+    run_on_a_thread(seed, trace, story)
 }
 
 /// Plays one scripted case, with no random faults.
 pub fn run_case(case: Case, seed: u64, trace: bool) -> Report {
-    run_on_a_thread(seed, trace, Some(case))
+    run_on_a_thread(seed, trace, async move || {
+        start(true);
+        case.play().await;
+    })
 }
 
-fn run_on_a_thread(seed: u64, trace: bool, case: Option<Case>) -> Report {
-    let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(seed, trace, case));
+fn run_on_a_thread(seed: u64, trace: bool, story: impl AsyncFnOnce() + Send + 'static) -> Report {
+    let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(seed, trace, story));
     thread.expect("a thread can be started").join().unwrap_or_else(|panic| resume_unwind(panic))
 }
 
-fn run_here(seed: u64, trace: bool, case: Option<Case>) -> Report {
+fn run_here(seed: u64, trace: bool, story: impl AsyncFnOnce() + 'static) -> Report {
     let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without threads or sockets can be built");
     let report = runtime.block_on(async {
@@ -82,7 +85,7 @@ fn run_here(seed: u64, trace: bool, case: Option<Case>) -> Report {
         let world = world();
         tokio::spawn(world.scheduler.clone().dispatch());
         world.background.spawn(async move {
-            story(case).await;
+            story().await;
             self::world().finished.notify_one();
         });
         world.finished.notified().await;
@@ -96,15 +99,17 @@ fn run_here(seed: u64, trace: bool, case: Option<Case>) -> Report {
     report
 }
 
-async fn story(case: Option<Case>) {
+fn start(is_calm: bool) {
     let world = world();
-    world.calm.set(case.is_some());
+    world.calm.set(is_calm);
     (0..world.machines.len()).for_each(node::start);
     world.background.spawn(log::hold_elections());
     world.background.spawn(judge::patrol());
-    if let Some(case) = case {
-        return case.play().await;
-    }
+}
+
+async fn story() {
+    let world = world();
+    start(false);
     for model in tensor::MODELS {
         world.background.spawn(trainer::keep_launching(model));
         world.background.spawn(operator::manage(model));

@@ -11,7 +11,7 @@ use reshard_proto::{
 use tokio::sync::oneshot;
 
 use crate::{
-    judge,
+    faults, judge,
     voter::Voter,
     world::{VOTERS, below, chance, note, now, sleep_ms, until, world},
 };
@@ -54,6 +54,11 @@ impl Log {
         let before = self.catalog.clone();
         let outcome = self.catalog.apply(command.clone());
         judge::applied(&before, &command, &outcome, &self.catalog);
+        if let Command::Commit(commit) = &command
+            && judge::window::is_unsaved(&self.catalog, commit.publish)
+        {
+            world().background.spawn(faults::aim_at_window(commit.publish));
+        }
         if let Some(leader) = &self.leader {
             self.catch_up(leader);
             _ = reply.send(outcome);

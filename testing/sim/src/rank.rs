@@ -6,6 +6,7 @@ use reshard_client::{
     Commit, Error, FOREVER, LaunchId, PublishOptions, Result, Sources, Writer, WriterOptions,
 };
 use reshard_proto::PublishId;
+use tokio::sync::oneshot;
 
 use crate::{
     drills, judge,
@@ -17,17 +18,21 @@ use crate::{
 };
 
 struct Rank<'a> {
-    process: &'a Process,
-    launch: &'a Launch,
+    process: &'a Rc<Process>,
+    launch: &'a Rc<Launch>,
     rank: u32,
     /// A rank that waits hears of a failure from its commit, and any other from its next publish.
     waits: bool,
+    /// Whether it publishes on while its versions are unsaved.
+    runs_ahead: bool,
+    /// Each ends when the rank has heard whether one of its versions is saved.
+    savings: Vec<oneshot::Receiver<()>>,
     /// The newest publish whose outcome has been judged.
     judged: Option<PublishId>,
 }
 
 /// Opens a writer, publishes the launch's steps, and leaves. After a failure it may open another.
-pub async fn run(process: &Rc<Process>, launch: &Launch, rank: u32) -> Result<()> {
+pub async fn run(process: &Rc<Process>, launch: &Rc<Launch>, rank: u32) -> Result<()> {
     sleep_ms(0..if mishap(0.2) { 4000 } else { 200 }).await;
     let store = process.connect(chance(0.8)).await;
     let options = WriterOptions {
@@ -37,7 +42,10 @@ pub async fn run(process: &Rc<Process>, launch: &Launch, rank: u32) -> Result<()
         run: launch.run.clone(),
         aliases: Vec::new(),
     };
-    let mut trainer = Rank { process, launch, rank, waits: chance(0.5), judged: None };
+    // The launch decides, since one rank that waits holds up all. The id's low bits pick the contents.
+    let runs_ahead = !(launch.id >> 8).is_multiple_of(3);
+    let mut trainer =
+        Rank { process, launch, rank, waits: chance(0.5), runs_ahead, savings: Vec::new(), judged: None };
     let (mut next_step, mut recoveries) = (0, 0);
     loop {
         let mut writer =
@@ -45,6 +53,9 @@ pub async fn run(process: &Rc<Process>, launch: &Launch, rank: u32) -> Result<()
         let result = trainer.train(&mut writer, &mut next_step).await;
         _ = writer.close(DEADLINE).await;
         if result.is_ok() || recoveries == launch.recoveries || next_step >= launch.steps {
+            if result.is_ok() {
+                trainer.await_savings().await;
+            }
             return result;
         }
         note("writer reopened", (launch.id, rank, next_step));
@@ -98,16 +109,35 @@ impl Rank<'_> {
 
     /// Waits for a publish's outcome, and has it judged. A step that was skipped is no failure.
     async fn wait(&mut self, (commit, content): (Commit, Content)) -> Result<()> {
-        let outcome = commit.wait(FOREVER).await;
+        let outcome = commit.wait_committed(FOREVER).await;
         let publish = self.process.tap.publish.get().filter(|publish| Some(*publish) > self.judged);
         self.judged = self.judged.max(publish);
         judge::told(self.launch.model, publish, content, &outcome);
         match outcome {
-            Ok(_) => self.launch.acknowledgements.update(|count| count + 1),
+            Ok(number) => self.watch_saving(commit, number),
             Err(error) if is_skip(&error) => note("step skipped", (content, self.rank)),
             Err(error) => return Err(error),
         }
+        if !self.runs_ahead {
+            self.await_savings().await;
+        }
         Ok(())
+    }
+
+    /// The acknowledgement is judged as soon as it comes, whatever the rank does meanwhile.
+    fn watch_saving(&mut self, commit: Commit, number: u64) {
+        let (launch, (heard, saving)) = (self.launch.clone(), oneshot::channel());
+        self.savings.push(saving);
+        self.process.spawn(async move {
+            let outcome = commit.wait(FOREVER).await.map(drop);
+            judge::told_of_saving(launch.model, number, &outcome);
+            launch.acknowledgements.update(|count| count + u64::from(outcome.is_ok()));
+            _ = heard.send(());
+        });
+    }
+
+    async fn await_savings(&mut self) {
+        futures::future::join_all(self.savings.drain(..)).await;
     }
 }
 

@@ -27,7 +27,7 @@ pub struct Launch {
     pub epoch: u64,
     /// Whether they publish a failed step again.
     pub retries: bool,
-    /// The commits that its ranks were told of.
+    /// How often its ranks were told that a version is saved.
     pub acknowledgements: Cell<u64>,
 }
 

@@ -64,6 +64,19 @@ const MUST_HAPPEN: &[&str] = &[
     "wipe",
 ];
 
+/// Whether the product ever commits a version before it is saved.
+const HAS_WINDOW: bool = false;
+/// The default seeds must then reach these too.
+const MUST_HAPPEN_IN_WINDOW: &[&str] = &[
+    "bases damaged in the window",
+    "committed on an unsaved version",
+    "crash in the window",
+    "election in the window",
+    "version lost",
+    "wipe in the window",
+    "writers killed in the window",
+];
+
 fn chosen_seeds() -> Range<u64> {
     let number = |name| env::var(name).ok().map(|text| text.parse::<u64>().expect("a number"));
     let first = number("RESHARD_SIM_FIRST").unwrap_or(DEFAULT_SEEDS.start);
@@ -106,7 +119,9 @@ fn every_promise_is_kept() {
         failures.join("\n")
     );
     if chosen_seeds() == DEFAULT_SEEDS {
-        let missed: Vec<_> = MUST_HAPPEN.iter().filter(|what| !counts.contains_key(*what)).collect();
+        assert_eq!(counts.contains_key("committed unsaved"), HAS_WINDOW, "HAS_WINDOW is wrong");
+        let due = MUST_HAPPEN.iter().chain(MUST_HAPPEN_IN_WINDOW.iter().filter(|_| HAS_WINDOW));
+        let missed: Vec<_> = due.filter(|what| !counts.contains_key(*what)).collect();
         assert!(missed.is_empty(), "this never happened: {missed:?}");
     }
 }

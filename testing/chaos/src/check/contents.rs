@@ -1,14 +1,18 @@
 //! The bytes that readers got, and those on the nodes' disks, are the ones that were published.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use reshard_base::checksum;
 
-use super::{History, Judge, kept::Keeping};
+use super::{
+    History, Judge,
+    kept::Keeping,
+    survey::{Copies, Survey},
+};
 use crate::{
-    extents::{Extent, Publish},
+    extents::Publish,
     models::{Edition, Model, Region, tally},
-    record::{Call, Entry, Event, Time},
+    record::Call,
     report::Rule,
 };
 
@@ -79,71 +83,6 @@ fn whose(history: &History, number: u64, region: &Region, got: u64) -> Option<u6
     found.map(|(number, _)| *number)
 }
 
-/// What all stores had on their disks at about one time.
-pub struct Survey<'a> {
-    name: &'a str,
-    from: Time,
-    to: Time,
-    /// By the tally of all of a publish's extents. A step that changes nothing has that of the one before.
-    copies: HashMap<u64, Vec<Copies>>,
-    /// The last harm that may still have been unrepaired.
-    harmed: Option<Time>,
-}
-
-/// The fewest nodes that have any one extent of a publish.
-struct Copies {
-    publish: Publish,
-    intact: usize,
-}
-
-/// The nodes that have each extent intact.
-#[derive(Default)]
-struct Holders<'a> {
-    intact: BTreeMap<Extent, BTreeSet<&'a str>>,
-}
-
-impl Holders<'_> {
-    fn by_tally(&self) -> HashMap<u64, Vec<Copies>> {
-        let mut copies = HashMap::<_, Vec<_>>::new();
-        for extents in Vec::from_iter(&self.intact).chunk_by(|(a, _), (b, _)| a.publish == b.publish) {
-            let publish = extents[0].0.publish;
-            let intact = extents.iter().map(|(_, nodes)| nodes.len()).min().unwrap_or(0);
-            let total = extents.iter().map(|(extent, _)| extent.tally).fold(0, u64::wrapping_add);
-            copies.entry(total).or_default().push(Copies { publish, intact });
-        }
-        copies
-    }
-}
-
-pub fn surveys(entries: &[Entry]) -> Vec<Survey<'_>> {
-    let mut gathered = BTreeMap::<&str, (Survey, Holders)>::new();
-    let mut harmed = None;
-    for entry in entries {
-        match &entry.event {
-            Event::Harm => harmed = Some(entry.to),
-            Event::Repaired => harmed = None,
-            Event::Listing { survey: name, node, extents, .. } => {
-                let new = Survey { name, from: entry.from, to: entry.to, copies: HashMap::new(), harmed };
-                let (survey, holders) = gathered.entry(name).or_insert((new, Holders::default()));
-                (survey.from, survey.to) = (survey.from.min(entry.from), entry.to);
-                extents.iter().for_each(|extent| _ = holders.intact.entry(*extent).or_default().insert(node));
-            }
-            _ => {}
-        }
-    }
-    gathered.into_values().map(|(survey, holders)| Survey { copies: holders.by_tally(), ..survey }).collect()
-}
-
-impl Survey<'_> {
-    /// Whether these copies are enough for a version whose first bytes were stored at this time.
-    fn accepts(&self, copies: &Copies, stored_from: Option<Time>) -> bool {
-        match self.harmed {
-            Some(at) if Some(at) >= stored_from => copies.intact >= 1,
-            _ => copies.intact >= 2,
-        }
-    }
-}
-
 /// Whether the extents with this name may be those of `edition`, rather than those of a step with the same bytes.
 fn may_be(history: &History, edition: Edition, id: Publish) -> bool {
     let ids = &history.publishes[&edition].ids;
@@ -152,7 +91,8 @@ fn may_be(history: &History, edition: Edition, id: Publish) -> bool {
     ids.contains(&id) || (ids.is_empty() && !launch.any(|(_, other)| other.ids.contains(&id)))
 }
 
-/// Every version that had to exist during a survey is found by its contents, twice.
+/// Every version that had to exist during a survey is found by its contents: in two whole chains once it is acknowledged,
+/// and before that in files that would outlive any one node.
 pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
     let (history, model) = (keeping.history, keeping.history.model);
     let mut tallies = BTreeMap::new();
@@ -161,7 +101,7 @@ pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
             keeping.throughout(survey.from, survey.to).map(|it| (it.version, it.why)).collect();
         for (number, why) in claims.into_iter().filter(|(number, _)| history.is_on_disk(Some(*number))) {
             let Some(version) = history.versions.get(&number) else { continue };
-            let mut found = Vec::new();
+            let mut found = Vec::<&Copies>::new();
             for edition in version.editions.iter().copied() {
                 let parts = || model.whole().into_iter().map(|region| tally(&model.bytes(edition, &region)));
                 let total = tallies.entry(edition).or_insert_with(|| parts().fold(0, u64::wrapping_add));
@@ -173,11 +113,17 @@ pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
             // The holders confirm a revert, so no earlier harm excuses it.
             let stored_from = if version.is_revert { Some(version.began) } else { stored_from };
             judge.report.checked.versions_on_disk += 1;
-            if !found.iter().any(|copies| survey.accepts(copies, stored_from)) {
+            let is_saved = history.acknowledged(number).is_some_and(|at| history.before(at, survey.from));
+            let accepts = if is_saved { Survey::accepts } else { Survey::accepts_unsaved };
+            judge.report.reached.unsaved_on_disk +=
+                u64::from(!is_saved && history.unsaved.contains_key(&number));
+            if !found.iter().any(|copies| accepts(survey, copies, stored_from)) {
                 let (model, name) = (model.name(), survey.name);
-                let copies = found.iter().map(|copies| copies.intact).max().unwrap_or(0);
+                let (whole, new) = found.iter().map(|it| (it.intact, it.new)).max().unwrap_or_default();
+                let state = if is_saved { "saved" } else { "committed" };
                 let what = format!(
-                    "{model}: version {number} is {why}, but survey {name:?} found some of its bytes on {copies} nodes"
+                    "{model}: version {number} is {state} and {why}, but survey {name:?} found an extent's chain on \
+                     {whole} nodes, and its new bytes on {new}"
                 );
                 judge.violation(Rule::Copies, survey.from, what);
             }

@@ -29,6 +29,7 @@ fn error_of(call: &Call) -> Option<&Error> {
     match call {
         Call::Open { result: Err(error), .. }
         | Call::Published { result: Err(error), .. }
+        | Call::Saved { result: Err(error), .. }
         | Call::Reverted { result: Err(error), .. }
         | Call::Latest(Err(error))
         | Call::Versions(Err(error))
@@ -42,6 +43,13 @@ fn is_fair(history: &History, entry: &Entry, call: &Call, error: &Error) -> bool
     match (error.kind, call) {
         (ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::Full, _) => true,
         (ErrorKind::NotFound, Call::Resolve { .. } | Call::Read { .. } | Call::Reverted { .. }) => true,
+        // The rules `copies` and `kept` judge whether these are true.
+        (ErrorKind::Lost | ErrorKind::NotFound, Call::Saved { .. }) => true,
+        (ErrorKind::Conflict, Call::Saved { version, .. })
+        | (ErrorKind::Lost, Call::Reverted { to: version, .. }) => {
+            history.may_have_forgotten_saving(*version, entry.to)
+                || history.was_being_removed(*version, entry.to)
+        }
         (ErrorKind::Conflict, Call::Open { .. } | Call::Published { .. }) => true,
         // A client that has seen a version which a forced majority lost is refused the lower one.
         (ErrorKind::Conflict, Call::Latest(_) | Call::Versions(_) | Call::Resolve { .. }) => {

@@ -8,6 +8,7 @@ use reshard_client::{Durability, Selector};
 use super::{
     forced::{Lapse, has_leapt, lapses},
     reverts::{self, Revert},
+    saving,
 };
 use crate::{
     extents,
@@ -34,7 +35,7 @@ pub struct Publish<'a> {
     pub pin: Option<&'a str>,
     /// The ranks that were told that it will never commit, and haven't begun it again, by their processes.
     pub refusals: BTreeMap<&'a str, &'a Error>,
-    /// The numbers that it was acknowledged or seen as.
+    /// The numbers that its writers were told, or that it was seen as.
     pub numbers: BTreeSet<u64>,
     /// The names that its extents have on the disks, if a client was told.
     pub ids: BTreeSet<extents::Publish>,
@@ -66,6 +67,10 @@ pub struct History<'a> {
     pub publishes: BTreeMap<Edition, Publish<'a>>,
     pub versions: BTreeMap<u64, Version<'a>>,
     pub reverts: Vec<Revert>,
+    /// The first call that said of each version that it is saved.
+    pub acknowledgements: BTreeMap<u64, &'a Entry>,
+    /// The last time at which each version is known to have been committed and unsaved.
+    pub unsaved: BTreeMap<u64, Time>,
     /// The times at which each client began a watch with some selector.
     watches: BTreeMap<(&'a str, Selector), BTreeSet<Time>>,
 }
@@ -87,6 +92,8 @@ impl<'a> History<'a> {
             publishes,
             versions,
             reverts,
+            acknowledgements: BTreeMap::new(),
+            unsaved: BTreeMap::new(),
             watches: BTreeMap::new(),
         };
         calls.for_each(|(entry, call)| history.add(entry, call));
@@ -102,7 +109,13 @@ impl<'a> History<'a> {
 
     fn add(&mut self, entry: &'a Entry, call: &'a Call) {
         reverts::note(&mut self.reverts, entry, call);
+        if let Some(version) = saving::acknowledged_by(call) {
+            self.acknowledgements.entry(version).or_insert(entry);
+        }
         match call {
+            Call::Unsaved(version) => {
+                self.unsaved.entry(*version).and_modify(|at| *at = entry.from.max(*at)).or_insert(entry.from);
+            }
             Call::Open { launch, run, world_size, result, .. } => {
                 let new = Launch { run, world_size: *world_size, opening: entry.from, opened: None };
                 let launch = self.launches.entry(*launch).or_insert(new);

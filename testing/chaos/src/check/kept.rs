@@ -1,11 +1,11 @@
-//! A version exists for as long as it is retained, pinned or held.
+//! A version exists for as long as it is retained, pinned or held, or no newer one is saved.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
 
-use reshard_base::{Error, ErrorKind};
+use reshard_base::{Error, ErrorCode, ErrorKind};
 use reshard_client::Selector;
 
 use super::{History, Judge, forced::Lapse, order::latest_in};
@@ -41,7 +41,8 @@ impl<'a> Keeping<'a> {
         let (mut claims, mut pins, mut removals) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (number, version) in history.versions.iter().filter(|(_, version)| !version.is_revert) {
             let pin = version.claims.first().and_then(|edition| history.publishes[edition].pin);
-            pins.extend(pin.map(|pin| (pin, (*number, version.first_seen.to..Time::MAX))));
+            let since = history.acknowledged(*number).unwrap_or(Time::MAX);
+            pins.extend(pin.map(|pin| (pin, (*number, since..Time::MAX))));
         }
         let (mut unpins, mut holds) = (BTreeMap::new(), BTreeMap::new());
         for (entry, call) in &history.calls {
@@ -141,7 +142,8 @@ impl<'a> Keeping<'a> {
 
     fn denies(&self, error: &Error, version: Option<u64>) -> bool {
         let may_be_lost = !self.history.is_on_disk(version);
-        error.kind == ErrorKind::NotFound && !(may_be_lost && error.message.contains("is lost"))
+        let is_lost = error.code == ErrorCode::VersionLost || error.message.contains("is lost");
+        error.kind == ErrorKind::NotFound && !(may_be_lost && is_lost)
     }
 }
 
@@ -160,7 +162,7 @@ fn forget(history: &History, lapse: Lapse, claims: &mut [Claim]) {
     }
 }
 
-/// A version is retained until `retain` newer ones may have committed.
+/// A version is retained until `retain` newer ones may have committed, and one of them may have been saved.
 fn retention(history: &History, removals: &BTreeMap<u64, Time>) -> Vec<Claim> {
     // Until each time, no number above its key had committed.
     let mut ceilings = BTreeMap::<u64, Time>::new();
@@ -183,10 +185,30 @@ fn retention(history: &History, removals: &BTreeMap<u64, Time>) -> Vec<Claim> {
     let spare = u64::from(history.model.spec().retain) - 1;
     let claim = |(&version, it): (&u64, &super::history::Version)| {
         let until = ceilings.range(version..=version.saturating_add(spare)).map(|(_, until)| *until).max()?;
+        let until = until.max(unsuperseded_until(history, &ceilings, version));
         let until = removals.get(&version).map_or(until, |removed| until.min(*removed));
-        Some(Claim { version, during: it.first_seen.to..until, why: "retained" })
+        // One that is lost from memory before its saving leaves the lists.
+        let since = if history.is_on_disk(Some(version)) {
+            it.first_seen.to
+        } else {
+            history.acknowledged(version)?
+        };
+        Some(Claim { version, during: since..until, why: "retained" })
     };
     history.versions.iter().filter_map(claim).collect()
+}
+
+/// The last time at which each newer version was known to be unsaved, or not to have committed.
+fn unsuperseded_until(history: &History, ceilings: &BTreeMap<u64, Time>, version: u64) -> Time {
+    let (mut all_unsaved, mut until) = (Time::MAX, Time::MIN);
+    for (number, unsaved) in (version + 1..).map_while(|it| history.unsaved.get_key_value(&it)) {
+        if history.may_have_forgotten_saving(*number, *unsaved) {
+            break;
+        }
+        all_unsaved = all_unsaved.min(*unsaved);
+        until = ceilings.get(number).map_or(until, |ceiling| until.max(all_unsaved.min(*ceiling)));
+    }
+    until
 }
 
 pub fn check(judge: &mut Judge, keeping: &Keeping) {
@@ -212,7 +234,9 @@ pub fn check(judge: &mut Judge, keeping: &Keeping) {
                     },
                 )
             }
-            Call::Read { version, result: Err(error), .. } if keeping.denies(error, Some(*version)) => {
+            Call::Read { version, result: Err(error), .. } | Call::Saved { version, result: Err(error) }
+                if keeping.denies(error, Some(*version)) =>
+            {
                 keeping
                     .throughout(entry.from, entry.to)
                     .find(|claim| claim.version == *version)

@@ -11,6 +11,8 @@ mod moves;
 mod order;
 mod reached;
 mod reverts;
+mod saving;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -65,6 +67,7 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
             | Event::Compacting
             | Event::Relaying
             | Event::Transferring
+            | Event::InWindow(_)
             | Event::Repaired
             | Event::Forced
             | Event::Releasing
@@ -73,11 +76,11 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
     }
     judge.report.fault_count = judge.report.faults.values().sum();
     judge.report.reached = reached::count(entries);
-    judge.report.unreached = judge.report.reached.missed();
-    let surveys = contents::surveys(entries);
+    let surveys = survey::surveys(entries);
     for model in Model::ALL {
         let mut history = History::new(model, entries, skew);
         commits::check(&mut judge, &mut history);
+        saving::check(&mut judge, &history);
         errors::check(&mut judge, &history);
         order::check(&mut judge, &history);
         moves::check(&mut judge, &history);
@@ -87,6 +90,7 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
         contents::check_reads(&mut judge, &history);
         contents::check_copies(&mut judge, &keeping, &surveys);
     }
+    judge.report.unreached = judge.report.reached.missed();
     if judge.report.checked.reads == 0 {
         judge.violation(Rule::Progress, start, "the record has no read, so it shows nothing".into());
     }

@@ -10,7 +10,7 @@ use crate::{
 };
 
 pub fn count(entries: &[Entry]) -> Reached {
-    let (mut reached, mut compacted) = (Reached::default(), BTreeSet::new());
+    let (mut reached, mut compacted, mut unsaved) = (Reached::default(), BTreeSet::new(), BTreeSet::new());
     for entry in entries {
         match &entry.event {
             Event::Listing { node, chains, .. } => {
@@ -19,6 +19,8 @@ pub fn count(entries: &[Entry]) -> Reached {
                 compacted.extend(chains.compacted.iter().map(|base| (node, base)));
             }
             Event::Compacting => reached.faults_in_compaction += 1,
+            Event::InWindow(kind) => *reached.faults_in_window.entry(*kind).or_default() += 1,
+            Event::Call(model, Call::Unsaved(version)) => _ = unsaved.insert((model, version)),
             Event::Relaying => reached.faults_in_relay += 1,
             Event::Transferring => reached.pauses_in_transfer += 1,
             Event::Call(_, Call::Reverted { result: Ok(_), .. }) => reached.reverts += 1,
@@ -37,5 +39,5 @@ pub fn count(entries: &[Entry]) -> Reached {
             _ => {}
         }
     }
-    Reached { compactions: compacted.len() as u64, ..reached }
+    Reached { compactions: compacted.len() as u64, unsaved_versions: unsaved.len() as u64, ..reached }
 }

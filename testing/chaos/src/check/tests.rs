@@ -1,11 +1,12 @@
 //! The checker passes a good record, and rejects each way of spoiling it.
 
 mod reverts;
+mod window;
 
 use std::collections::BTreeSet;
 
 use reshard_base::{Error, checksum};
-use reshard_client::{Durability, Selector};
+use reshard_client::{Durability, Selector, VersionState};
 use reshard_proto::catalog::BAND;
 
 use super::{
@@ -13,7 +14,7 @@ use super::{
     order::{Operation, Place, inversions},
 };
 use crate::{
-    extents::{Chains, Extent},
+    extents::{Chains, Extent, Loose},
     models::{Edition, Model, tally},
     record::{Call, Entry, Event, Found, Origin, Time, Way},
     report::Rule,
@@ -26,6 +27,11 @@ const ALL: &[usize] = &[0, 1, 2, 3, 4];
 
 fn edition(launch: u64, step: u32) -> Edition {
     Edition { launch, step }
+}
+
+fn extent(edition: Edition, index: usize) -> Extent {
+    let tally = tally(&MODEL.bytes(edition, &MODEL.whole()[index]));
+    Extent { publish: (edition.launch, edition.step.into()), index: index as u64, tally }
 }
 
 /// A record in which everything takes 5 ns.
@@ -62,7 +68,16 @@ impl Record {
         self.begin(at, edition, 0).begin(at, edition, 1)
     }
 
+    /// The version is saved at once.
     fn commit(self, at: Time, edition: Edition, version: u64) -> Self {
+        self.commit_only(at, edition, version).saved(at, version)
+    }
+
+    fn saved(self, at: Time, version: u64) -> Self {
+        self.call(at, Call::Saved { version, result: Ok(()) })
+    }
+
+    fn commit_only(self, at: Time, edition: Edition, version: u64) -> Self {
         self.unanswered(at, edition).call(at, Call::Published { edition, result: Ok(version) })
     }
 
@@ -77,9 +92,25 @@ impl Record {
 
     fn found(self, at: Time, selector: Selector, version: u64, edition: Edition) -> Self {
         let (publish, durability) = ((edition.launch, edition.step.into()), Durability::Disk);
-        let origin =
-            Some(Origin { run: "run".into(), edition: Some(edition), publish, durability, is_revert: false });
+        let origin = Some(Origin {
+            run: "run".into(),
+            edition: Some(edition),
+            publish,
+            durability,
+            is_revert: false,
+            state: VersionState::Saved,
+        });
         self.call(at, Call::Resolve { selector, result: Ok(Found { version, origin }) })
+    }
+
+    /// Changes what the last call has found.
+    fn amend(mut self, change: fn(&mut Origin)) -> Self {
+        let Event::Call(_, Call::Resolve { result: Ok(found), .. }) = &mut self.0.last_mut().unwrap().event
+        else {
+            panic!("the last call found nothing")
+        };
+        change(found.origin.as_mut().unwrap());
+        self
     }
 
     fn missing(self, at: Time, selector: Selector) -> Self {
@@ -93,23 +124,19 @@ impl Record {
 
     /// Each node has these extents of `edition`, which has one for each tensor.
     fn survey(self, at: Time, edition: Edition, nodes: &[&[usize]]) -> Self {
-        let extent = |index: &usize| Extent {
-            publish: (edition.launch, edition.step.into()),
-            index: *index as u64,
-            tally: tally(&MODEL.bytes(edition, &MODEL.whole()[*index])),
-        };
         nodes.iter().enumerate().fold(self, |record, (node, indices)| {
-            let extents = indices.iter().map(extent).collect();
-            record.event(
+            record.listing(
                 at,
-                Event::Listing {
-                    survey: at.to_string(),
-                    node: node.to_string(),
-                    extents,
-                    chains: Chains::default(),
-                },
+                node,
+                indices.iter().map(|index| extent(edition, *index)).collect(),
+                Vec::new(),
             )
         })
+    }
+
+    fn listing(self, at: Time, node: usize, extents: Vec<Extent>, loose: Vec<Loose>) -> Self {
+        let (survey, node) = (at.to_string(), node.to_string());
+        self.event(at, Event::Listing { survey, node, extents, loose, chains: Chains::default() })
     }
 
     /// Makes every call one on another model.

@@ -1,15 +1,16 @@
-//! Rebuilding every state that one node's sound files give.
+//! Rebuilding every state that one node's sound files give, alone or joined with the other nodes'.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     path::PathBuf,
+    rc::Rc,
 };
 
 use reshard_plan::Delta;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Extent,
+    Extent, Loose,
     file::{self, CHUNK_BYTES, Header, Publish, State},
 };
 use crate::models::tally;
@@ -39,7 +40,10 @@ pub struct Chains {
 pub struct Holdings {
     /// Each intact extent, with its base and then its deltas.
     pub intact: BTreeMap<Extent, Vec<Part>>,
+    pub loose: Vec<Loose>,
     pub chains: Chains,
+    /// The same extents as in `intact`.
+    states: BTreeMap<State, Extent>,
 }
 
 impl Holdings {
@@ -59,12 +63,31 @@ struct Sound {
 /// One node's files whose bytes match their checksums.
 #[derive(Default)]
 pub struct Files {
-    wholes: BTreeMap<State, Sound>,
-    deltas: BTreeMap<State, Sound>,
+    wholes: BTreeMap<State, Rc<Sound>>,
+    deltas: BTreeMap<State, Rc<Sound>>,
 }
 
 /// The tallies of chunks, by their checksums. Both copies of a chain, and every survey, meet the same chunks.
 pub type Tallies = HashMap<u64, u64>;
+
+/// What each of these nodes has.
+pub fn holdings(nodes: &[Files], tallies: &mut Tallies) -> Vec<Holdings> {
+    let mut all = Vec::from_iter(nodes.iter().map(|files| files.rebuild(tallies)));
+    let mut given = BTreeMap::from_iter(all.iter().flat_map(|holdings| holdings.states.clone()));
+    let deltas = BTreeMap::from_iter(nodes.iter().flat_map(|files| files.deltas.clone()));
+    if deltas.keys().any(|state| !given.contains_key(state)) {
+        let wholes = nodes.iter().flat_map(|files| files.wholes.clone()).collect();
+        given.extend(Files { wholes, deltas }.rebuild(tallies).states);
+    }
+    for (holdings, files) in all.iter_mut().zip(nodes) {
+        let unbuilt = files.deltas.iter().filter(|(state, _)| !holdings.states.contains_key(state));
+        let loose = unbuilt.filter_map(|(state, delta)| {
+            Some(Loose { extent: *given.get(state)?, parent: delta.header.link.as_ref()?.parent.publish })
+        });
+        holdings.loose = loose.collect();
+    }
+    all
+}
 
 impl Files {
     /// Reads a file, unless it is damaged or has been read.
@@ -74,11 +97,11 @@ impl Files {
         if !files.contains_key(&header.state)
             && let Some(bytes) = header.read_body(file)
         {
-            files.insert(header.state, Sound { header, path, bytes });
+            files.insert(header.state, Rc::new(Sound { header, path, bytes }));
         }
     }
 
-    pub fn rebuild(self, tallies: &mut Tallies) -> Holdings {
+    fn rebuild(&self, tallies: &mut Tallies) -> Holdings {
         let (mut holdings, mut children) = (Holdings::default(), BTreeMap::<State, Vec<&Sound>>::new());
         for (state, delta) in &self.deltas {
             let Some(link) = &delta.header.link else { continue };
@@ -89,7 +112,7 @@ impl Files {
             }
         }
         for base in self.wholes.values() {
-            let mut pending = vec![(base, base.bytes.clone(), Vec::new())];
+            let mut pending = vec![(&**base, base.bytes.clone(), Vec::new())];
             while let Some((file, bytes, mut parts)) = pending.pop() {
                 let State { publish, index, .. } = file.header.state;
                 parts.push(Part { publish, path: file.path.clone(), body: file.header.body() });
@@ -97,7 +120,9 @@ impl Files {
                     pending.extend(child.applied_to(&bytes).map(|next| (child, next, parts.clone())));
                 }
                 holdings.chains.note(&file.header, &parts);
-                holdings.intact.insert(Extent { publish, index, tally: file.tally(&bytes, tallies) }, parts);
+                let extent = Extent { publish, index, tally: file.tally(&bytes, tallies) };
+                holdings.states.insert(file.header.state, extent);
+                holdings.intact.insert(extent, parts);
             }
         }
         holdings

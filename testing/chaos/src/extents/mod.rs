@@ -32,6 +32,13 @@ pub struct Extent {
     pub tally: u64,
 }
 
+/// A sound delta on a node that lacks what it rests on, as a stand-in does. With other nodes' files it gives the extent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loose {
+    pub extent: Extent,
+    pub parent: Publish,
+}
+
 impl Extent {
     /// Whether this is one of that version's.
     pub fn is_of(&self, version: &VersionInfo) -> bool {
@@ -60,7 +67,7 @@ pub fn find(nodes: &[&Path], tallies: &mut Tallies) -> Result<Vec<Holdings>> {
             files(node)?.into_iter().for_each(|path| sound.add(path));
         }
     }
-    Ok(found.into_iter().map(|sound| sound.rebuild(tallies)).collect())
+    Ok(chain::holdings(&found, tallies))
 }
 
 /// The states that have both a delta's file and the header of a whole one. A compaction makes such a pair.
@@ -76,7 +83,7 @@ impl Holdings {
     /// Its entry in the record.
     pub fn listing(&self, survey: String, node: String) -> Event {
         let extents = self.intact.keys().copied().collect();
-        Event::Listing { survey, node, extents, chains: self.chains.clone() }
+        Event::Listing { survey, node, extents, loose: self.loose.clone(), chains: self.chains.clone() }
     }
 }
 

@@ -53,13 +53,17 @@ fn flipped(mut file: Vec<u8>, at: usize) -> Vec<u8> {
     file
 }
 
-fn holdings(files: &[Vec<u8>]) -> Holdings {
+fn folder(files: &[Vec<u8>]) -> tempfile::TempDir {
     let node = tempfile::tempdir().unwrap();
     fs::create_dir(node.path().join("extents")).unwrap();
     for (at, bytes) in files.iter().enumerate() {
         fs::write(node.path().join(format!("extents/{at}.extent")), bytes).unwrap();
     }
-    find(&[node.path()], &mut Tallies::new()).unwrap().remove(0)
+    node
+}
+
+fn holdings(files: &[Vec<u8>]) -> Holdings {
+    find(&[folder(files).path()], &mut Tallies::new()).unwrap().remove(0)
 }
 
 /// Gives the states that are intact on a node with these files.
@@ -109,4 +113,21 @@ fn a_compacted_base_is_recognised() {
     for files in [[delta(2), whole(2)], [whole(2), delta(3)]] {
         assert_eq!(survey(&files).1.compacted, [((GROUP, 2), 5)].into());
     }
+}
+
+#[test]
+fn a_delta_without_its_base_is_listed_only_if_other_nodes_complete_it() {
+    let loose = |base: &[Vec<u8>], deltas: &[Vec<u8>]| {
+        let found = find(&[folder(base).path(), folder(deltas).path()], &mut Tallies::new()).unwrap();
+        assert!(found[0].loose.is_empty() && found[1].intact.is_empty());
+        found[1].loose.clone()
+    };
+    let joined = [2, 3].map(|sequence| Loose {
+        extent: Extent { publish: (GROUP, sequence), index: 5, tally: tally(&state(sequence)) },
+        parent: (GROUP, sequence - 1),
+    });
+    assert_eq!(loose(&[whole(0), delta(1)], &[delta(2), delta(3)]), joined);
+    assert_eq!(loose(&[whole(0), delta(1), delta(2)], &[delta(2)]), joined[..1]);
+    assert_eq!(loose(&[whole(0), delta(1)], &[delta_to(2, 7), delta(3)]), []);
+    assert_eq!(loose(&[whole(0)], &[delta(2), delta(3)]), []);
 }

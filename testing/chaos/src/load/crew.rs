@@ -118,10 +118,12 @@ impl Launcher<'_> {
     }
 
     fn has_marked_since(&self, member: &Member, mark: Mark, since: Time) -> bool {
-        let (file, mut bytes) =
-            (fs::File::open(progress_file(&self.out, member.seed)), Time::MIN.to_le_bytes());
-        file.and_then(|file| file.read_exact_at(&mut bytes, mark.offset())).is_ok()
-            && Time::from_le_bytes(bytes) > since
+        self.marked(member, mark) > Some(since)
+    }
+
+    fn marked(&self, member: &Member, mark: Mark) -> Option<Time> {
+        let (file, mut bytes) = (fs::File::open(progress_file(&self.out, member.seed)).ok()?, [0; _]);
+        file.read_exact_at(&mut bytes, mark.offset()).ok().map(|()| Time::from_le_bytes(bytes))
     }
 
     fn relaunch(&mut self, trainer: &mut Trainer) -> Result<()> {
@@ -263,6 +265,23 @@ impl<'a> Crew<'a> {
         let has_begun =
             |member: &&Member| self.launcher.has_marked_since(member, Mark::LastTransferBegan, since);
         ranks.chain(readers).find(has_begun).map(|member| member.name.clone())
+    }
+
+    /// The name and the host of a rank that has seen its version unsaved since that time, and has heard of no saving after.
+    pub fn unsaved_since(&self, since: Time) -> Option<(String, usize)> {
+        let waits = |rank: &&Member| {
+            let seen = self.launcher.marked(rank, Mark::LastSeenUnsaved);
+            seen > Some(since) && seen > self.launcher.marked(rank, Mark::LastSavingEnded)
+        };
+        let rank = self.trainers.iter().flat_map(|trainer| &trainer.ranks).find(waits)?;
+        Some((rank.name.clone(), rank.host))
+    }
+
+    /// Kills all ranks of the launch that has a rank of this name.
+    pub fn kill_launch_of(&mut self, name: &str) {
+        let has_it = |trainer: &&mut Trainer| trainer.ranks.iter().any(|rank| rank.name == name);
+        let ranks = self.trainers.iter_mut().filter(has_it).flat_map(|trainer| &mut trainer.ranks);
+        ranks.for_each(|rank| rank.process = None);
     }
 
     /// Pauses the clients with this name until [`Self::release`].

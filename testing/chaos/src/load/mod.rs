@@ -11,6 +11,7 @@ mod promoter;
 mod rank;
 mod reader;
 mod recovering;
+mod saving;
 mod sharing;
 mod visitors;
 
@@ -18,6 +19,7 @@ use std::{
     fs,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -76,11 +78,17 @@ pub struct Job {
 enum Mark {
     LastSuccess,
     LastTransferBegan,
+    LastSavingEnded,
+    LastSeenUnsaved,
 }
 
 impl Mark {
     fn offset(self) -> u64 {
         self as u64 * size_of::<Time>() as u64
+    }
+
+    fn write(self, progress: &fs::File, now: Time) -> Result<()> {
+        Ok(progress.write_all_at(&now.to_le_bytes(), self.offset())?)
     }
 }
 
@@ -91,9 +99,9 @@ fn progress_file(out: &Path, seed: u64) -> PathBuf {
 
 struct Client {
     store: Store,
-    recorder: Recorder,
+    recorder: Arc<Recorder>,
     random: fastrand::Rng,
-    progress: fs::File,
+    progress: Arc<fs::File>,
     /// The selectors of its reader's watches that haven't read a version yet.
     watched: std::cell::RefCell<std::collections::BTreeSet<Selector>>,
 }
@@ -118,7 +126,7 @@ impl Client {
     }
 
     fn mark(&self, mark: Mark) -> Result<()> {
-        Ok(self.progress.write_all_at(&self.now().to_le_bytes(), mark.offset())?)
+        mark.write(&self.progress, self.now())
     }
 
     /// Waits for as long as the cluster can't be reached.
@@ -163,8 +171,8 @@ impl Client {
         let result = outcome.as_ref().map(version).map_err(Clone::clone).map(|info| {
             let edition = info.meta.as_deref().and_then(|meta| serde_json::from_str(meta).ok());
             let publish = (info.publish.group, info.publish.sequence);
-            let (durability, is_revert) = (info.durability, info.reverted_to.is_some());
-            let origin = Origin { run: info.run.clone(), edition, publish, durability, is_revert };
+            let (durability, is_revert, state) = (info.durability, info.reverted_to.is_some(), info.state);
+            let origin = Origin { run: info.run.clone(), edition, publish, durability, is_revert, state };
             Found { version: info.number, origin: Some(origin) }
         });
         self.record(model, from, Call::Resolve { selector, result }).map(|()| outcome.ok())
@@ -232,8 +240,8 @@ impl Client {
 /// Plays a part until it is over or SIGTERM comes. An error is the harness's own, never the cluster's.
 pub async fn work(job: Job) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
-    let recorder = Recorder::create(&job.out, &job.name, job.clock)?;
-    let progress = fs::File::create(progress_file(&job.out, job.seed))?;
+    let recorder = Arc::new(Recorder::create(&job.out, &job.name, job.clock)?);
+    let progress = Arc::new(fs::File::create(progress_file(&job.out, job.seed))?);
     let options = ConnectOptions { no_node: job.no_node, ..Default::default() };
     let store = tokio::select! {
         store = connect(options, Duration::MAX) => store?,

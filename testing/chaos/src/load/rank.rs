@@ -6,7 +6,7 @@ use reshard_base::{ErrorKind, Result};
 use reshard_client::{Commit, Durability, LaunchId, PublishOptions, Sources, Writer, WriterOptions};
 use serde::{Deserialize, Serialize};
 
-use super::{Client, Mark, TIMEOUT};
+use super::{Client, Mark, TIMEOUT, saving};
 use crate::{
     models::{Cut, Edition, Model},
     record::{Call, Time},
@@ -88,7 +88,7 @@ impl Client {
         Ok(PublishOptions { version, pin, meta: serde_json::to_string(&edition).ok(), ..plain })
     }
 
-    /// Gives whether the publish committed.
+    /// Gives whether the publish committed. In some launches it then waits for the saving too.
     pub(super) async fn await_outcome(
         &self,
         model: Model,
@@ -98,15 +98,23 @@ impl Client {
     ) -> Result<bool> {
         loop {
             let result = match &commit {
-                Ok(commit) => commit.wait(TIMEOUT).await,
+                Ok(commit) => commit.wait_committed(TIMEOUT).await,
                 Err(error) => Err(error.clone()),
             };
             self.record(model, from, Call::Published { edition, result: result.clone() })?;
-            match result {
-                Err(error) if error.kind == ErrorKind::Timeout && commit.is_ok() => {
+            match (result, &commit) {
+                (Err(error), Ok(_)) if error.kind == ErrorKind::Timeout => {
                     tokio::time::sleep(super::TEND_EVERY).await
                 }
-                result => return Ok(result.is_ok()),
+                (Ok(version), Ok(commit)) => {
+                    let saving = self.watch_saving(model, version, commit.clone());
+                    if !saving::runs_ahead(edition.launch) {
+                        // A panic is found in the log.
+                        _ = saving.await;
+                    }
+                    return Ok(true);
+                }
+                _ => return Ok(false),
             }
         }
     }

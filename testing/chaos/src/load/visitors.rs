@@ -1,7 +1,7 @@
 //! The clients that neither train nor serve: they hold, pin, remove and ask.
 
 use reshard_base::{Result, checksum};
-use reshard_client::{Durability, Held, Selector, Tenure};
+use reshard_client::{Durability, Held, Selector, Tenure, VersionState};
 
 use super::{Client, MAX_SILENCE, MOVING_PIN, TIMEOUT};
 use crate::{
@@ -73,7 +73,11 @@ impl Client {
                 1..=3 => _ = self.versions(model).await?,
                 4..=6 => {
                     let info = async |selector| self.store.info(model.name(), selector, TIMEOUT).await;
-                    self.resolve(model, Selector::Latest, info, |info| &info.version).await?;
+                    let from = self.now();
+                    let found = self.resolve(model, Selector::Latest, info, |info| &info.version).await?;
+                    if let Some(info) = found.filter(|info| info.version.state == VersionState::Committed) {
+                        self.record(model, from, Call::Unsaved(info.version.number))?;
+                    }
                 }
                 _ if self.latest(model).await?.is_some() => self.note_progress()?,
                 _ => {}

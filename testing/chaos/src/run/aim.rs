@@ -20,15 +20,23 @@ use crate::{
 };
 
 const STAGERS: Range<usize> = STORES..BARE_HOST;
-/// How long a fault waits for a compaction, a relay or a transfer to hit.
+/// How long a fault waits for a compaction, a relay, a transfer or an unsaved version to hit.
 const MOMENT_COMES_WITHIN: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// A client is paused up to this many microseconds after its transfer began.
 const INTO_TRANSFER_US: u64 = 3000;
 
+pub(super) struct Aim {
+    pub host: usize,
+    pub on_leader: bool,
+    /// A rank whose version is committed and unsaved at this moment.
+    pub waiting_rank: Option<String>,
+}
+
 impl Run<'_> {
-    /// A third of the faults that hit one node go to the leader. Also gives whether this one does.
-    pub(super) fn aim(&self, kind: FaultKind, random: &mut Rng) -> Result<(usize, bool)> {
+    /// A third of the faults that hit one node go to the leader. Half of those that could cost a committed version its
+    /// saving wait for such a version.
+    pub(super) fn aim(&self, kind: FaultKind, random: &mut Rng) -> Result<Aim> {
         let host = match kind {
             FlipLog | CutLink => self.any_voter(random),
             Wipe | RollBack | FlipExtents | FillDisk | PowerCut | SlowDisk | HangDisk => {
@@ -42,17 +50,33 @@ impl Run<'_> {
             kind,
             PowerCutAll | KillWriter | PauseWriter | KillReader | PauseReader | PauseTransfer
         );
-        if let Some(leader) =
-            (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten()
+        let leader = (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten();
+        let threatens_saving =
+            matches!(kind, Kill | Pause | Wipe | FlipExtents | PowerCut | PowerCutAll | KillWriter);
+        if threatens_saving
+            && random.clone().fork().bool()
+            && let Some((rank, own_host)) = self.await_window(kind)?
         {
-            return Ok((leader, true));
+            // A rank's own store is one of its holders, unless that has failed before.
+            let host = leader.unwrap_or(if own_host < STORES { own_host } else { host });
+            return Ok(Aim { host, on_leader: leader.is_some(), waiting_rank: Some(rank) });
+        }
+        if let Some(host) = leader {
+            return Ok(Aim { host, on_leader: true, waiting_rank: None });
         }
         let busy_host = match kind {
             Kill | FillDisk | PowerCut | PowerCutAll if random.bool() => self.await_compaction()?,
             Kill | Pause | Trickle if STAGERS.contains(&host) => self.await_relay(host)?,
             _ => None,
         };
-        Ok((busy_host.unwrap_or(host), false))
+        Ok(Aim { host: busy_host.unwrap_or(host), on_leader: false, waiting_rank: None })
+    }
+
+    /// Gives the first rank that sees its version committed and unsaved, and its host.
+    fn await_window(&self, kind: FaultKind) -> Result<Option<(String, usize)>> {
+        let from = self.recorder.now();
+        let seen = await_moment(|| self.crew.unsaved_since(from));
+        seen.map(|rank| self.recorder.write(from, Event::InWindow(kind)).map(|()| rank)).transpose()
     }
 
     /// Gives the first store that is seen to write a new base.

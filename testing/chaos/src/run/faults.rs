@@ -11,7 +11,9 @@ use reshard_base::Result;
 use reshard_kit::DiskPace;
 
 use super::{
-    Run, clock,
+    Run,
+    aim::Aim,
+    clock,
     disk::{LOG, LOG_TAIL, flip_bits, rot},
     plan::Fault,
     testbed::{host_name, set_noise},
@@ -49,7 +51,7 @@ pub struct Active {
 impl Run<'_> {
     pub(super) fn inflict(&mut self, fault: &Fault) -> Result<Active> {
         let (kind, mut random) = (fault.kind, Rng::with_seed(fault.seed));
-        let (host, on_leader) = self.aim(kind, &mut random)?;
+        let Aim { host, on_leader, waiting_rank } = self.aim(kind, &mut random)?;
         let (cluster, since, mut on) = (&self.bed.cluster, self.recorder.now(), host_name(host));
         match kind {
             Kill => cluster.kill(host),
@@ -76,7 +78,8 @@ impl Run<'_> {
             KillWriter | PauseWriter | KillReader | PauseReader => {
                 let (writer, kill) =
                     (matches!(kind, KillWriter | PauseWriter), matches!(kind, KillWriter | KillReader));
-                on = self.crew.hit(writer, random.usize(..), kill);
+                let doomed = waiting_rank.inspect(|rank| self.crew.kill_launch_of(rank));
+                on = doomed.unwrap_or_else(|| self.crew.hit(writer, random.usize(..), kill));
             }
             drill => unreachable!("{drill} is a drill"),
         }

@@ -7,6 +7,7 @@ mod drills;
 mod faults;
 mod plan;
 mod recovery;
+mod saving;
 mod testbed;
 
 use std::{
@@ -133,6 +134,8 @@ impl Run<'_> {
                 return Ok(());
             } else if is_last {
                 self.crew.dismiss();
+                let mut awaited = None;
+                self.wait_for(Event::Stall, |run| run.check_saving(&mut awaited))?;
                 self.survey()?;
                 return self.delete_everything();
             }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_client::{Durability, HoldStatus, Info, Selector, Store, Usage};
+use reshard_client::{Durability, HoldStatus, Info, ModelSummary, Selector, Store, Usage};
 use reshard_net::{Address, Endpoint, Lane};
 use reshard_proto::{
     ExtentId,
@@ -14,7 +14,7 @@ use reshard_proto::{
     message::{DataRequest, DataResponse},
 };
 
-use super::{Run, testbed::host_name};
+use super::{Run, saving, testbed::host_name};
 use crate::{
     extents::{self, Extent, Holdings},
     load::{BARE_HOST, RECOVER_WITHIN},
@@ -37,10 +37,12 @@ impl Run<'_> {
     pub(super) fn recover(&mut self) -> Result<bool> {
         let (began, since) = (Instant::now(), self.recorder.now());
         self.crew.calm = true;
+        let mut awaited = None;
         let recovered = self.wait_for(Event::Stall, |run| {
             run.crew.idle_since(since).map_or(Ok(()), |idle| Err(Error::timeout(idle)))?;
             run.bed.admin(release_lost_memory)?;
             run.check_members()?;
+            run.check_saving(&mut awaited)?;
             run.check_copies()
         })?;
         self.crew.calm = false;
@@ -263,17 +265,22 @@ impl Run<'_> {
     }
 }
 
-/// The versions that should be on the disks.
+/// The versions that should be whole on their holders' disks.
 pub(super) async fn describe_versions(store: Store) -> Result<Vec<Info>> {
-    let mut infos = describe_all_versions(store).await?;
+    let mut infos = describe(store, |model| saving::in_window(model).count()).await?;
     infos.retain(|info| info.version.durability == Durability::Disk);
     Ok(infos)
 }
 
 async fn describe_all_versions(store: Store) -> Result<Vec<Info>> {
+    describe(store, |_| 0).await
+}
+
+/// `left_out` says how many of a model's newest versions aren't wanted.
+async fn describe(store: Store, left_out: fn(&ModelSummary) -> usize) -> Result<Vec<Info>> {
     let mut infos = Vec::new();
     for model in store.models(ASK_WITHIN).await? {
-        for version in &model.versions {
+        for version in &model.versions[..model.versions.len() - left_out(&model)] {
             match store.info(&model.name, Selector::Number(version.number), ASK_WITHIN).await {
                 Err(error) if error.kind == ErrorKind::NotFound => {}
                 info => infos.push(info?),

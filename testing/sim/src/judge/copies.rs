@@ -23,6 +23,9 @@ pub struct Replica {
     pub durability: Durability,
 }
 
+/// How durably a store has each extent's own bytes, whole or as a delta.
+pub type Parts = BTreeMap<ExtentId, Durability>;
+
 pub type Replicas = BTreeMap<ExtentId, Replica>;
 
 /// A disk's count of changes, and the generation of its store's inventory.
@@ -126,10 +129,18 @@ fn has_headerless_file(machine: usize, extent: (ExtentId, Hash)) -> bool {
 }
 
 /// Each extent of which the machine has a delta, synced or only in memory, and the extent on which that rests.
-fn parents(machine: usize) -> BTreeSet<(ExtentId, ExtentId)> {
+pub(super) fn parents(machine: usize) -> BTreeSet<(ExtentId, ExtentId)> {
     let store = world().node(machine).and_then(|node| node.store.clone());
     let in_memory = store.iter().flat_map(|store| store.parents_in_memory());
     audit(machine).parents.iter().copied().chain(in_memory).collect()
+}
+
+/// The extents whose own bytes the machine has, whether or not it has what they rest on.
+pub fn parts(machine: usize) -> Parts {
+    let (store, replicas) = (world().node(machine).and_then(|node| node.store.clone()), replicas(machine));
+    let deltas = store.iter().flat_map(|store| store.parents_in_memory()).map(|(child, _)| child);
+    let in_memory = deltas.chain(replicas.keys().copied()).map(|id| (id, Durability::Memory));
+    in_memory.chain(audit(machine).sound_files.iter().map(|id| (*id, Durability::Disk))).collect()
 }
 
 /// The extents on which the machine's deltas for this one rest.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Result, timing::HOLD_LEASE};
 use reshard_proto::{
-    ExtentId, HoldId, PublishId, Tenure, Time, VersionInfo,
+    ExtentId, HoldId, PublishId, Tenure, Time, VersionInfo, VersionState,
     catalog::{Catalog, Change, Command, Outcome},
     message::CatalogRequest,
 };
@@ -143,7 +143,7 @@ pub(super) fn committed(model: &str, version: &VersionInfo, command: &Command) {
     let (record, publish) = (world.judge.deletion.borrow(), version.publish);
     require!(Deletion, !record.freed.contains(&publish), "{publish:?} committed after a store had freed it");
     if let Command::Commit(commit) = command {
-        commit.options.pin.iter().for_each(|pin| pins::set(model, pin, Some(version.number)));
+        commit.options.pin.iter().for_each(|pin| pins::promise(model, pin, version.number));
     }
 }
 
@@ -163,7 +163,10 @@ pub(super) fn deleted(model: &str, version: &VersionInfo, catalog: &Catalog) {
     let history = world.judge.history.borrow();
     let mut from_it_on = history.range((model.to_owned(), number)..=(model.to_owned(), u64::MAX));
     let removed = from_it_on.next().is_some_and(|(_, version)| version.hidden.is_some());
-    let newer = from_it_on.filter(|(_, version)| version.hidden.is_none()).count();
+    let newer = from_it_on.filter(|(_, version)| version.hidden.is_none());
+    let is_superseded = newer.clone().any(|(_, version)| version.info.state == VersionState::Saved);
+    require!(Deletion, removed || is_superseded, "version {number} went before a newer one was saved");
+    let newer = newer.count();
     let retain = catalog.models[model].settings.retain as usize;
     require!(Deletion, removed || newer >= retain, "version {number} went with {newer} of {retain} newer");
 }

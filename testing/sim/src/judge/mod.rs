@@ -12,6 +12,7 @@ macro_rules! require {
 
 pub mod copies;
 pub mod deletion;
+mod joining;
 pub mod order;
 mod pins;
 pub mod progress;
@@ -20,12 +21,15 @@ pub mod recovery;
 pub mod refusals;
 pub mod reverting;
 pub mod saving;
+#[cfg(test)]
+mod tests;
+pub mod window;
 
 use std::{cell::RefCell, collections::BTreeMap, fmt, sync::atomic::Ordering::Relaxed};
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, ErrorKind, Result};
 use reshard_proto::{
-    PublishId, Selector, Time, VersionInfo,
+    PublishId, Selector, Time, VersionInfo, VersionState,
     catalog::{Catalog, Command, Outcome, Version},
 };
 
@@ -37,7 +41,8 @@ use crate::{
 /// What the system promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
-    /// 1. An acknowledged version is on two hosts, and survives any single crash and a loss of all power.
+    /// 1. An acknowledged version is on two hosts, and survives any single crash and a loss of all power. One that
+    /// is only committed survives any one fault.
     Saving,
     /// 2. A read gives exactly the bytes that one launch wrote for that version.
     Reading,
@@ -73,9 +78,10 @@ impl fmt::Display for Violation {
 /// A version that the log has committed.
 #[derive(Clone)]
 struct Committed {
+    /// With its present state.
     info: VersionInfo,
     time: Time,
-    /// When a user removed it, or it was deleted.
+    /// When a user removed it, or it was deleted or lost.
     hidden: Option<Time>,
 }
 
@@ -112,8 +118,8 @@ fn versions(catalog: &Catalog) -> impl Iterator<Item = (&String, &Version)> {
         .flat_map(|(name, model)| model.versions.values().map(move |version| (name, version)))
 }
 
-fn has(catalog: &Catalog, model: &str, number: u64) -> bool {
-    catalog.models.get(model).is_some_and(|model| model.versions.contains_key(&number))
+fn state_in(catalog: &Catalog, model: &str, number: u64) -> Option<VersionState> {
+    Some(catalog.models.get(model)?.versions.get(&number)?.info.state)
 }
 
 /// Marks one of a model's versions, or all, as no longer there for new readers.
@@ -134,20 +140,16 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     saving::applied(before, command, after);
     reading::applied(command, outcome);
     deletion::applied(command, outcome);
-    for (model, version) in versions(after).filter(|(model, new)| !has(before, model, new.info.number)) {
-        note("version committed", (model, version.info.number));
-        let durability = before.models[model].settings.durability;
-        match command {
-            Command::Commit(_) => saving::committed(version, durability),
-            _ => reverting::made(model, version, durability),
+    for (model, version) in versions(after) {
+        match state_in(before, model, version.info.number) {
+            None => appears(model, version, command, before),
+            Some(state) if state != version.info.state => leaves_window(model, version, state),
+            Some(_) => {}
         }
-        order::committed(model, version.info.number);
-        refusals::committed(version.info.publish);
-        deletion::committed(model, &version.info, command);
-        let record = Committed { info: (*version.info).clone(), time: now(), hidden: None };
-        world().judge.history.borrow_mut().insert((model.clone(), version.info.number), record);
+        pins::check_saved(&after.models[model], &version.info);
     }
-    for (model, version) in versions(before).filter(|(model, old)| !has(after, model, old.info.number)) {
+    let is_deleted = |(model, old): &(&String, &Version)| state_in(after, model, old.info.number).is_none();
+    for (model, version) in versions(before).filter(is_deleted) {
         note("version deleted", (model, version.info.number));
         refusals::deleted(version);
         deletion::deleted(model, &version.info, after);
@@ -155,12 +157,58 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     }
 }
 
-/// A rank was told its publish's outcome. The publish has no name if the rank sent no receipt for it, as when the
-/// step had been saved before the group reopened.
+fn appears(model: &str, version: &Version, command: &Command, before: &Catalog) {
+    let VersionInfo { number, publish, durability, state, .. } = *version.info;
+    note("version committed", (model, number));
+    let asked = before.models[model].settings.durability;
+    require!(
+        Saving,
+        durability >= asked,
+        "version {number} of {model:?} is less durable than its model asks"
+    );
+    match (command, state) {
+        (Command::Commit(_), VersionState::Saved) => saving::saved(version),
+        (Command::Commit(_), _) => window::committed(version),
+        _ => reverting::made(model, version),
+    }
+    order::committed(model, number);
+    refusals::committed(publish);
+    deletion::committed(model, &version.info, command);
+    let record = Committed { info: (*version.info).clone(), time: now(), hidden: None };
+    world().judge.history.borrow_mut().insert((model.into(), number), record);
+    if state == VersionState::Saved {
+        pins::saved(model, number);
+    }
+}
+
+fn leaves_window(model: &str, version: &Version, before: VersionState) {
+    let VersionInfo { number, state, .. } = *version.info;
+    window::ends(version, before);
+    world().judge.history.borrow_mut().entry((model.into(), number)).and_modify(|it| it.info.state = state);
+    if state == VersionState::Lost {
+        return hide(model, Some(number));
+    }
+    note("version saved", (model, number));
+    saving::saved(version);
+    refusals::saved(version.info.publish);
+    pins::saved(model, number);
+}
+
+/// A rank was told whether its version is saved.
+pub fn told_of_saving(model: &str, number: u64, outcome: &Result<()>) {
+    match outcome {
+        Ok(()) => saving::acknowledged(model, number),
+        Err(error) if error.kind == ErrorKind::Timeout => {}
+        Err(error) => refusals::saving_failed(model, number, error),
+    }
+}
+
+/// A rank was told whether its publish has committed. The publish has no name if the rank sent no receipt for it, as when the
+/// step had been committed before the group reopened.
 pub fn told(model: &str, publish: Option<PublishId>, content: Content, outcome: &Result<u64>) {
     match outcome {
         Ok(number) => {
-            publish.inspect(|publish| saving::acknowledged(model, *number, *publish));
+            publish.inspect(|publish| saving::numbered(model, *number, *publish));
             reading::acknowledged(model, *number, content);
             order::seen(model, *number);
         }
@@ -245,6 +293,7 @@ pub async fn patrol() {
     loop {
         sleep_ms(0..2000).await;
         saving::check_survival();
+        saving::notice_repair();
         for node in (0..world().machines.len()).filter_map(|machine| world().node(machine)) {
             let cancelled = node.session.counters.cancelled.swap(0, Relaxed);
             (0..cancelled).for_each(|_| note("pull cancelled", node.process.machine));

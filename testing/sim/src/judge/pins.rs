@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reshard_proto::Time;
+use reshard_proto::{Time, VersionInfo, VersionState, catalog::Model};
 
 use super::Question;
 use crate::world::{note, now, world};
@@ -10,13 +10,39 @@ use crate::world::{note, now, world};
 /// When a pin was changed, and which version it has named since, if any.
 type Place = (Time, Option<u64>);
 
-/// By model and name, oldest first.
 #[derive(Default)]
-pub(super) struct Record(BTreeMap<(String, String), Vec<Place>>);
+pub(super) struct Record {
+    /// By model and name, oldest first.
+    places: BTreeMap<(String, String), Vec<Place>>,
+    /// The pin that each version's publish has asked for, by model and number, until the version is saved.
+    promised: BTreeMap<(String, u64), String>,
+}
 
+pub(super) fn promise(model: &str, name: &str, version: u64) {
+    world().judge.pins.borrow_mut().promised.insert((model.into(), version), name.into());
+}
+
+/// A publish's pin moves when its version is saved, unless a user or a later publish has moved it since the commit.
+pub(super) fn saved(model: &str, version: u64) {
+    let name = world().judge.pins.borrow_mut().promised.remove(&(model.into(), version));
+    name.inspect(|name| put(model, name, Some(version), version));
+}
+
+pub(super) fn check_saved(model: &Model, VersionInfo { number, state, .. }: &VersionInfo) {
+    let is_right = *state == VersionState::Saved || !model.is_pinned(*number);
+    require!(Saving, is_right, "version {number} has a pin, and is {state:?}");
+}
+
+/// A user has changed a pin.
 pub(super) fn set(model: &str, name: &str, version: Option<u64>) {
+    put(model, name, version, u64::MAX);
+}
+
+/// The versions below `overtaken` no longer get the pin.
+fn put(model: &str, name: &str, version: Option<u64>, overtaken: u64) {
     let world = world();
-    let record = &mut world.judge.pins.borrow_mut().0;
+    let Record { places: record, promised } = &mut *world.judge.pins.borrow_mut();
+    promised.retain(|(of, number), pin| of != model || pin != name || *number >= overtaken);
     let places = record.entry((model.into(), name.into())).or_insert_with(|| vec![(Time::ZERO, None)]);
     if places.last().and_then(|(_, last)| *last).zip(version).is_some_and(|(from, to)| to < from) {
         note("pin moved back", (model, name));
@@ -27,7 +53,7 @@ pub(super) fn set(model: &str, name: &str, version: Option<u64>) {
 /// A pin that is on this version now.
 pub(super) fn on(model: &str, version: u64) -> Option<String> {
     let world = world();
-    let record = &world.judge.pins.borrow().0;
+    let record = &world.judge.pins.borrow().places;
     let mut pins = record.iter().filter(|((of, _), _)| of == model);
     pins.find(|(_, places)| places.last().is_some_and(|(_, it)| *it == Some(version)))
         .map(|((_, name), _)| name.clone())
@@ -36,7 +62,7 @@ pub(super) fn on(model: &str, version: u64) -> Option<String> {
 /// Whether at some moment of the call the pin named this version, or didn't exist.
 pub(super) fn was(question: &Question, name: &str, version: Option<u64>) -> bool {
     let world = world();
-    let record = &world.judge.pins.borrow().0;
+    let record = &world.judge.pins.borrow().places;
     let Some(places) = record.get(&(question.model.into(), name.into())) else { return version.is_none() };
     let first = places.iter().rposition(|(time, _)| *time < question.asked).unwrap_or(0);
     places[first..].iter().any(|(_, named)| *named == version)

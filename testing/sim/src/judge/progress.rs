@@ -11,7 +11,7 @@ use reshard_proto::{
 use reshard_session::Session;
 use tokio::time::{sleep, timeout};
 
-use super::{Promise, broken, deletion, order, recovery, reverting, saving};
+use super::{Promise, broken, deletion, order, recovery, reverting, saving, window};
 use crate::{
     network::MAX_DELAY_MS,
     operator::{self, SERVED},
@@ -116,9 +116,10 @@ async fn followers_arrive(session: &Session, model: &str, version: u64) {
 
 pub async fn copies_return() {
     let world = world();
+    eventually(Promise::Progress, async || window::unsettled(&world.log.borrow().catalog)).await;
     eventually(Promise::Progress, async || {
         let log = world.log.borrow();
-        let mut extents = log.catalog.extents();
+        let mut extents = saving::saved_extents(&log.catalog);
         let short = extents.find(|(id, placed)| {
             saving::good_hosts(*id, placed).len() < 2 && saving::is_recoverable(*id, placed)
         });

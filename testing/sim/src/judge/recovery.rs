@@ -12,7 +12,7 @@ pub fn takes_office(own: &Catalog, committed: &Catalog) {
 /// Stores that came back with less than they had must not be counted as if they had it.
 pub(super) fn misreport(status: &ClusterStatus, catalog: &Catalog) -> Option<String> {
     let mut real = [0; 3];
-    catalog.extents().for_each(|(id, placed)| real[saving::good_hosts(id, placed).len()] += 1);
+    catalog.extents().for_each(|(id, placed)| real[saving::good_hosts(id, placed).len().min(2)] += 1);
     let reported = [status.extents_with_no_copy, status.extents_with_one_copy];
     (reported != real[..2]).then(|| format!("extents with 0 and 1 copies: {reported:?}, but really {real:?}"))
 }

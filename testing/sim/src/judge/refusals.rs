@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use reshard_base::{Error, ErrorKind};
-use reshard_proto::{ExtentId, HoldId, PublishId, Selector, Tenure, VersionInfo, catalog::Version};
+use reshard_proto::{HoldId, PublishId, Selector, Tenure, VersionInfo, VersionState, catalog::Version};
 
-use super::{Committed, Question, deletion, pins, saving};
+use super::{Committed, Question, deletion, pins, saving, window};
 use crate::world::{note, world};
 
 #[derive(Default)]
@@ -13,6 +13,8 @@ pub(super) struct Record {
     /// Publishes of which a rank was told that they will never commit.
     failed: BTreeSet<PublishId>,
     committed: BTreeSet<PublishId>,
+    /// Publishes of which a rank was told that they will never be saved.
+    unsavable: BTreeSet<PublishId>,
     /// Versions that were lost when they were deleted. A reader that was paused hears of the loss after that.
     died_lost: BTreeSet<PublishId>,
 }
@@ -29,6 +31,24 @@ pub(super) fn publish_failed(publish: PublishId, error: &Error) {
     let mut record = world.judge.refusals.borrow_mut();
     record.failed.insert(publish);
     require!(Refusals, !record.committed.contains(&publish), "{publish:?} committed, but: {error}");
+}
+
+pub(super) fn saved(publish: PublishId) {
+    let was_denied = world().judge.refusals.borrow().unsavable.contains(&publish);
+    require!(Refusals, !was_denied, "{publish:?} was saved after a rank was told that it never would be");
+}
+
+/// Only a version that is lost or gone will never be saved.
+pub(super) fn saving_failed(model: &str, number: u64, error: &Error) {
+    note("saving refused", (model, number, error));
+    let Some(Committed { info, hidden, .. }) = super::committed(model, number) else { return };
+    // A version that has been deleted is rightly not found, whatever it was before.
+    if hidden.is_some() && error.kind == ErrorKind::NotFound {
+        return;
+    }
+    require!(Refusals, info.state != VersionState::Saved, "version {number} is saved, but: {error}");
+    require!(Refusals, hidden.is_some(), "version {number} may still be saved, but: {error}");
+    world().judge.refusals.borrow_mut().unsavable.insert(info.publish);
 }
 
 impl Committed {
@@ -71,9 +91,15 @@ pub(super) fn resolved(question: &Question, selector: &Selector, answer: Result<
     require!(Refusals, right, "{selector:?} of {:?} was answered with {answer:?}", question.model);
 }
 
+/// After one fault an unsaved version may have no whole chain, and a read must then join the stores' files.
 fn is_lost(version: &Version) -> bool {
-    let id = |index| ExtentId { publish: version.info.publish, index };
-    (0..).zip(&*version.extents).any(|(index, placed)| saving::good_hosts(id(index), placed).is_empty())
+    let mut extents = window::extents_of(version).zip(&*version.extents);
+    let lacks_a_chain = extents.any(|(id, placed)| saving::good_hosts(id, placed).is_empty());
+    match version.info.state {
+        VersionState::Saved => lacks_a_chain,
+        VersionState::Committed => lacks_a_chain && window::may_be_lost(version.info.publish),
+        VersionState::Lost => true,
+    }
 }
 
 pub(super) fn deleted(version: &Version) {

@@ -1,7 +1,7 @@
 //! A revert is a commit of an earlier version's contents: asked for, made once, and on two hosts.
 
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{Durability, Time, catalog::Version};
+use reshard_proto::{Time, catalog::Version};
 
 use super::{Question, committed, order, saving};
 use crate::world::{note, now, world};
@@ -29,7 +29,7 @@ fn has_contents_of(model: &str, original: u64, version: &reshard_proto::VersionI
 }
 
 /// A version has appeared, and not by a writer's commit.
-pub(super) fn made(model: &str, version: &Version, asked: Durability) {
+pub(super) fn made(model: &str, version: &Version) {
     let (world, number) = (world(), version.info.number);
     note("version reverted", (model, number));
     let wishes = &mut world.judge.reverting.borrow_mut().0;
@@ -39,7 +39,7 @@ pub(super) fn made(model: &str, version: &Version, asked: Durability) {
         (wishes.iter().find(|wish| fits(wish)).map(|wish| wish.asked), wishes.iter().rposition(fits));
     require!(Reading, last.is_some(), "nobody has asked for the contents of version {number} of {model:?}");
     last.map(|place| wishes.remove(place));
-    first.inspect(|since| saving::reverted(version, asked, *since));
+    first.inspect(|since| saving::reverted(version, *since));
 }
 
 pub fn answered(question: Question, original: u64, answer: Result<u64>) {

@@ -1,17 +1,21 @@
-//! Promise 1, judged by looking at the disks.
+//! Promise 1 for saved versions, judged by looking at the disks. [`window`] judges those that are only committed.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use reshard_base::NodeId;
 use reshard_proto::{
-    Durability, ExtentId, Placed, PublishId, Time,
+    Durability, ExtentId, Placed, PublishId, Time, VersionState,
     catalog::{Catalog, Command, Version},
 };
 
-use super::copies::{self, Replica};
+use super::{
+    copies::{self, Replica},
+    joining, window,
+};
 use crate::world::{note, now, world};
 
 /// Losses that are closer together count as a double failure: repair may be counting on the first copy.
@@ -36,7 +40,7 @@ pub(super) struct Record {
     split: BTreeSet<ExtentId>,
     /// The extents that one fault has taken from two stores, and left on a holder that a move may be about to replace.
     outlived_by_a_holder: BTreeMap<ExtentId, Time>,
-    /// The copies of undecided publishes whose loss was excused when their disk was replaced, with their hosts.
+    /// The copies of unsaved publishes whose loss was excused when their disk was replaced, with their hosts.
     excused_on_old_disks: BTreeMap<(ExtentId, NodeId), String>,
     /// The holders that had a good copy of an extent when it last moved.
     good_at_move: BTreeMap<ExtentId, Vec<NodeId>>,
@@ -66,7 +70,9 @@ pub fn count_silent_losses(machine: usize, fault: impl FnOnce()) {
 pub fn disk_goes(machine: usize) {
     let world = world();
     let (store, record) = (world.machines[machine].disk.borrow().id, &mut *world.judge.saving.borrow_mut());
-    let is_undecided = |id: &ExtentId| world.log.borrow().catalog.outcome(id.publish) == Ok(None);
+    let catalog = &world.log.borrow().catalog;
+    let is_undecided =
+        |id: &ExtentId| catalog.outcome(id.publish) == Ok(None) || window::is_unsaved(catalog, id.publish);
     let copies = record.listed_since_close.iter().filter(|(id, at)| *at == store && is_undecided(id));
     let excused =
         copies.filter_map(|&(id, _)| Some(((id, store), host_with_inherited_loss(record, store, id)?)));
@@ -78,8 +84,9 @@ fn count(machine: usize, is_silent: bool, fault: impl FnOnce()) {
     let world = world();
     let (disk, host) = (&world.machines[machine].disk, &world.machines[machine].host);
     let (store, before) = (disk.borrow().id, copies::replicas(machine));
-    let files_before = copies::sound_files(machine);
+    let (files_before, parts) = (copies::sound_files(machine), copies::parts(machine));
     fault();
+    window::count(machine, store, parts, is_silent);
     let files_after = copies::sound_files(machine);
     let spoiled = files_before.iter().filter(|(id, count)| files_after.get(id) < Some(count));
     world.judge.saving.borrow_mut().spoiled.extend(spoiled.map(|(id, _)| ((*id, store), now())));
@@ -88,6 +95,7 @@ fn count(machine: usize, is_silent: bool, fault: impl FnOnce()) {
     for (&id, &replica) in lost {
         let loss = Loss { time: now(), host: host.clone(), replica, unnoticed_at: now(), is_silent };
         world.judge.saving.borrow_mut().losses.insert((id, store), loss);
+        window::harm(machine);
     }
 }
 
@@ -110,6 +118,17 @@ pub fn rank_closes(publish: PublishId, rank: u32) {
             loss.unnoticed_at = now();
         }
     }
+}
+
+/// When the last rank first said that it was done.
+pub(super) fn closed(publish: PublishId) -> Time {
+    world().judge.saving.borrow().closed[&publish]
+}
+
+pub(super) fn is_excused(publish: PublishId) -> bool {
+    let world = world();
+    let record = world.judge.saving.borrow();
+    record.all_excused || record.excused.contains(&publish)
 }
 
 /// A running store has begun to list an extent as sound. A redo or a repair can bring that about after all ranks were done.
@@ -164,15 +183,30 @@ fn is_with_both_holders(id: ExtentId, placed: &Placed) -> bool {
 
 /// Whether one more store may lose its copies. If that is only because of `reckless`, all bets are off.
 pub fn allow_loss(reckless: bool) -> bool {
-    let world = world();
-    let (log, mut record) = (world.log.borrow(), world.judge.saving.borrow_mut());
-    let is_history = |((extent, _), loss): (&(ExtentId, _), &Loss)| {
-        now() > loss.time + BETWEEN_LOSSES && log.catalog.outcome(extent.publish) != Ok(None)
-    };
-    let single = record.losses.iter().all(is_history)
-        && log.catalog.extents().all(|(id, placed)| good_hosts(id, placed).len() == 2);
-    record.all_excused |= reckless && !single;
+    let single = notice_repair();
+    world().judge.saving.borrow_mut().all_excused |= reckless && !single;
     single || reckless
+}
+
+/// Gives whether every loss so far has been made good. An unsaved version needs no two whole chains for that.
+pub(super) fn notice_repair() -> bool {
+    let world = world();
+    let (catalog, record) = (&world.log.borrow().catalog, world.judge.saving.borrow());
+    let is_history = |(extent, time): (ExtentId, Time)| {
+        now() > time + BETWEEN_LOSSES && catalog.outcome(extent.publish) != Ok(None)
+    };
+    let redundant = LazyCell::new(joining::redundant);
+    let is_safe = |(id, placed)| match state(catalog, id) {
+        Some(VersionState::Saved) => good_hosts(id, placed).len() >= 2,
+        _ => redundant.contains(&id),
+    };
+    let mut losses = record.losses.iter().map(|((id, _), loss)| (*id, loss.time)).chain(window::losses());
+    let is_repaired = losses.all(is_history) && catalog.extents().all(is_safe);
+    is_repaired.then(window::heal).is_some()
+}
+
+pub(super) fn state(catalog: &Catalog, id: ExtentId) -> Option<VersionState> {
+    Some(catalog.version_of(id.publish)?.info.state)
 }
 
 pub fn machine_of(store: NodeId) -> Option<usize> {
@@ -237,16 +271,21 @@ pub(super) fn repaired(machine: usize, id: ExtentId) {
     }
 }
 
-/// A store frees a copy of a version that lives on. Each holder must have had a good one since the copy moved.
+/// A store frees a copy of a version that lives on. If that is saved, two holders must have had good ones since the
+/// copy moved.
 pub(super) fn discarded(machine: usize, id: ExtentId) {
     let world = world();
     let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
     let (store, Some(holders)) = (world.machines[machine].disk.borrow().id, holders(&log.catalog, id)) else {
         return;
     };
-    require!(Deletion, !holders.contains(&store), "{store} freed {id}, which it holds");
+    let is_lost = state(&log.catalog, id) == Some(VersionState::Lost);
+    require!(Deletion, is_lost || !holders.contains(&store), "{store} freed {id}, which it holds");
+    if state(&log.catalog, id) != Some(VersionState::Saved) {
+        return;
+    }
     let moved = record.moved.get(&(id, store)).copied().unwrap_or_default();
-    for holder in holders {
+    let had_a_copy = |&holder: &NodeId| {
         let is_good = host_with(holder, id, |_| true).is_some();
         let was_good = record.losses.get(&(id, holder)).is_some_and(|loss| loss.time >= moved);
         // A copy in the cache keeps the loss of a file below it from being counted as its own.
@@ -254,9 +293,10 @@ pub(super) fn discarded(machine: usize, id: ExtentId) {
             *at == holder && file.index == id.index && *file < id && *time >= moved
         });
         let was_good_at_move = record.good_at_move.get(&id).is_some_and(|good| good.contains(&holder));
-        let was_good = was_good || was_good_at_move && is_spoiled_below;
-        require!(Saving, is_good || was_good, "{store} freed {id}, though {holder} had no good copy");
-    }
+        is_good || was_good || was_good_at_move && is_spoiled_below
+    };
+    let good = Vec::from_iter(holders.into_iter().filter(had_a_copy));
+    require!(Saving, good.len() >= 2, "{store} freed {id}, though only {good:?} had a good copy");
 }
 
 /// The store's host, if a fault has damaged what a delta rests on, and the store took the delta for sound once all ranks
@@ -275,11 +315,11 @@ fn host_with_inherited_loss(record: &Record, store: NodeId, id: ExtentId) -> Opt
     is_excused.then(|| world().machines[machine].host.clone())
 }
 
+/// The log says that the version is saved, so it has two whole chains on different hosts.
 /// A copy may be missing only if it went after all ranks were done: that is the one crash to survive.
-pub(super) fn committed(version: &Version, asked: Durability) {
+pub(super) fn saved(version: &Version) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
     let record = world.judge.saving.borrow();
-    require!(Saving, durability >= asked, "{publish:?} is less durable than its model asks");
     for (index, placed) in (0..).zip(&*version.extents) {
         let id = ExtentId { publish, index };
         let is_right =
@@ -296,20 +336,20 @@ pub(super) fn committed(version: &Version, asked: Durability) {
                 .or_else(|| record.excused_on_old_disks.get(&(id, *holder)).cloned())
         };
         let hosts: BTreeSet<_> = placed.holders.iter().filter_map(host).collect();
-        require!(Saving, hosts.len() == 2, "{id} was committed with copies on {hosts:?} only");
+        require!(Saving, hosts.len() >= 2, "{id} was saved with copies on {hosts:?} only");
     }
 }
 
-/// The holders of a revert's extents have their copies, unless a fault has hit the chain `since` the revert was asked for.
-pub(super) fn reverted(version: &Version, asked: Durability, since: Time) {
+/// Two holders of each extent of a revert have their copies, unless a fault has hit the chain `since` the revert was asked for.
+pub(super) fn reverted(version: &Version, since: Time) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
     let record = world.judge.saving.borrow();
-    require!(Saving, durability >= asked, "a revert to {publish:?} is less durable than its model asks");
+    require!(Saving, version.info.state == VersionState::Saved, "a revert to {publish:?} isn't saved");
     for (index, placed) in (0..).zip(version.extents.iter()) {
         let id = ExtentId { publish, index };
         let is_right =
             |replica: &Replica| replica.digest == placed.digest && replica.durability >= durability;
-        let has_it = |holder: &NodeId| {
+        let has_it = |&holder: &&NodeId| {
             let losses = record.losses.iter().map(|(copy, loss)| (copy, loss.time));
             let mut hits = losses.chain(record.spoiled.iter().map(|(copy, hit)| (copy, *hit)));
             host_with(*holder, id, is_right).is_some()
@@ -317,20 +357,35 @@ pub(super) fn reverted(version: &Version, asked: Durability, since: Time) {
                     at == holder && file.index == index && *file <= id && time >= since
                 })
         };
-        require!(Saving, placed.holders.iter().all(has_it), "{id} was reverted to with under two copies");
+        let copies = placed.holders.iter().filter(has_it).count();
+        require!(Saving, copies >= 2, "{id} was reverted to with under two copies");
     }
 }
 
-pub(super) fn acknowledged(model: &str, number: u64, publish: PublishId) {
+pub(super) fn acknowledged(model: &str, number: u64) {
+    let state = super::committed(model, number).map(|version| version.info.state);
+    require!(
+        Saving,
+        state == Some(VersionState::Saved),
+        "version {number} was acknowledged, and is {state:?}"
+    );
+}
+
+pub(super) fn numbered(model: &str, number: u64, publish: PublishId) {
     let committed = super::committed(model, number).map(|version| version.info.publish);
-    require!(Saving, committed == Some(publish), "{publish:?} was acknowledged as {number}: {committed:?}");
+    require!(Saving, committed == Some(publish), "{publish:?} was said to be {number}: {committed:?}");
+}
+
+pub(super) fn saved_extents(catalog: &Catalog) -> impl Iterator<Item = (ExtentId, &Placed)> {
+    catalog.extents().filter(|(id, _)| state(catalog, *id) == Some(VersionState::Saved))
 }
 
 pub(super) fn check_survival() {
     let world = world();
     let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
-    for (id, placed) in log.catalog.extents() {
-        let excused = record.all_excused || record.excused.contains(&id.publish);
+    let unsaved = super::versions(&log.catalog).filter(|(_, it)| it.info.state == VersionState::Committed);
+    unsaved.for_each(|(_, version)| window::check_survival(version));
+    for (id, placed) in saved_extents(&log.catalog) {
         let has_moved_since_a_double_fault = || {
             let hit = record.outlived_by_a_holder.get(&id);
             hit.is_some_and(|hit| record.moved.iter().any(|((moved, _), when)| *moved == id && when >= hit))
@@ -341,6 +396,6 @@ pub(super) fn check_survival() {
                 || survives_split(id, placed)
                 || has_moved_since_a_double_fault() && is_recoverable(id, placed)
         };
-        require!(Saving, excused || survives(), "{id} has no good copy left");
+        require!(Saving, is_excused(id.publish) || survives(), "{id} has no good copy left");
     }
 }

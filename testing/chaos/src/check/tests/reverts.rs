@@ -10,13 +10,7 @@ impl Record {
 
     /// The latest is found, and says that it is a revert with these contents.
     fn found_revert(self, at: Time, version: u64, edition: Edition) -> Self {
-        let mut record = self.found(at, Selector::Latest, version, edition);
-        if let Event::Call(_, Call::Resolve { result: Ok(found), .. }) =
-            &mut record.0.last_mut().unwrap().event
-        {
-            found.origin.as_mut().unwrap().is_revert = true;
-        }
-        record
+        self.found(at, Selector::Latest, version, edition).amend(|origin| origin.is_revert = true)
     }
 
     fn moved(self, at: Time, version: u64) -> Self {

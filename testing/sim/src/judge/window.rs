@@ -1,0 +1,139 @@
+//! The window between a version's commit and its saving. From the saving on, [`saving`] has the rules.
+//!
+//! The log says only what the system claims of a version. Each claim is judged by what is on the disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshard_base::NodeId;
+use reshard_proto::{
+    Durability, ExtentId, PublishId, Time, VersionState,
+    catalog::{Catalog, Version},
+};
+
+use super::{copies, joining, saving};
+use crate::world::{note, now, world};
+
+/// A fault has taken a store's own file of an extent: the whole one, or the delta.
+struct Loss {
+    time: Time,
+    host: String,
+    durability: Durability,
+    is_silent: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Record {
+    losses: BTreeMap<(ExtentId, NodeId), Loss>,
+    /// The machines that have lost something since the cluster was last seen to be whole.
+    harmed: BTreeSet<usize>,
+    /// The publishes on which each one's deltas rest, until it is saved.
+    parents: BTreeMap<PublishId, BTreeSet<PublishId>>,
+}
+
+pub(super) fn extents_of(version: &Version) -> impl Iterator<Item = ExtentId> {
+    (0..version.extents.len() as u32).map(|index| ExtentId { publish: version.info.publish, index })
+}
+
+/// Whether the publish is committed, and neither saved nor lost.
+pub fn is_unsaved(catalog: &Catalog, publish: PublishId) -> bool {
+    catalog.version_of(publish).is_some_and(|version| version.info.state == VersionState::Committed)
+}
+
+/// Comes after a fault on a machine, which had these [`copies::parts`] as that store.
+pub(super) fn count(machine: usize, store: NodeId, mut lost: copies::Parts, is_silent: bool) {
+    let (world, left) = (world(), copies::parts(machine));
+    lost.retain(|id, durability| left.get(id) < Some(durability));
+    for (id, durability) in lost {
+        let loss = Loss { time: now(), host: world.machines[machine].host.clone(), durability, is_silent };
+        world.judge.window.borrow_mut().losses.insert((id, store), loss);
+        harm(machine);
+    }
+}
+
+pub(super) fn harm(machine: usize) {
+    world().judge.window.borrow_mut().harmed.insert(machine);
+}
+
+/// Every loss so far has been made good.
+pub(super) fn heal() {
+    world().judge.window.borrow_mut().harmed.clear();
+}
+
+/// When each file was lost. A stand-in's delta is among them, though it never was a copy.
+pub(super) fn losses() -> Vec<(ExtentId, Time)> {
+    world().judge.window.borrow().losses.iter().map(|((id, _), loss)| (*id, loss.time)).collect()
+}
+
+/// Whether the publish, or one that it rests on unchecked, has met more failures than it is promised to survive.
+fn is_excused(publish: PublishId) -> bool {
+    let parents = world().judge.window.borrow().parents.get(&publish).cloned();
+    saving::is_excused(publish) || parents.into_iter().flatten().any(is_excused)
+}
+
+/// It takes faults on two stores to lose a version that isn't saved yet.
+pub(super) fn may_be_lost(publish: PublishId) -> bool {
+    world().judge.window.borrow().harmed.len() > 1 || is_excused(publish)
+}
+
+/// Every new byte is synced on two hosts. Nothing is read back before a commit, so silent damage may have come at any
+/// time, and any other loss after all ranks were done.
+pub(super) fn committed(version: &Version) {
+    let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
+    note("committed unsaved", publish);
+    let links = (0..world.store_count()).flat_map(copies::parents);
+    let parents = links.filter(|(child, _)| child.publish == publish).map(|(_, parent)| parent.publish);
+    let parents = BTreeSet::from_iter(parents);
+    if parents.iter().any(|parent| world.judge.window.borrow().parents.contains_key(parent)) {
+        note("committed on an unsaved version", publish);
+    }
+    world.judge.window.borrow_mut().parents.insert(publish, parents);
+    for (id, placed) in extents_of(version).zip(&*version.extents) {
+        let record = world.judge.window.borrow();
+        let host = |holder: &NodeId| {
+            let has_it = |machine: &usize| copies::parts(*machine).get(&id) >= Some(&durability);
+            let had_it = |loss: &&Loss| {
+                loss.durability >= durability && (loss.is_silent || loss.time >= saving::closed(publish))
+            };
+            let present = saving::machine_of(*holder).filter(has_it).map(|it| &world.machines[it].host);
+            present.or_else(|| record.losses.get(&(id, *holder)).filter(had_it).map(|loss| &loss.host))
+        };
+        let hosts = BTreeSet::from_iter(placed.holders.iter().filter_map(host));
+        require!(Saving, hosts.len() >= 2, "{id} was committed with its new bytes on {hosts:?} only");
+    }
+    check_survival(version);
+}
+
+/// After one fault the stores together still have the version, and before it they have enough for any.
+pub(super) fn check_survival(version: &Version) {
+    if may_be_lost(version.info.publish) {
+        return;
+    }
+    let (given, flaw) = match world().judge.window.borrow().harmed.is_empty() {
+        true => (joining::redundant(), "would be lost with one host"),
+        false => (joining::joined(None), "is lost after one fault"),
+    };
+    for id in extents_of(version) {
+        require!(Saving, given.contains(&id), "{id} is committed, and {flaw}");
+    }
+}
+
+/// The log has changed a version's state.
+pub(super) fn ends(version: &Version, before: VersionState) {
+    let (publish, state) = (version.info.publish, version.info.state);
+    require!(Saving, before == VersionState::Committed, "{publish:?} was {before:?}, and is {state:?}");
+    if state == VersionState::Lost {
+        note("version lost", publish);
+        require!(Saving, may_be_lost(publish), "{publish:?} is logged as lost, after one fault at most");
+    } else {
+        world().judge.window.borrow_mut().parents.remove(&publish);
+    }
+}
+
+/// A version that is neither saved, lost nor superseded by a saved one.
+pub(super) fn unsettled(catalog: &Catalog) -> Option<String> {
+    catalog.models.iter().find_map(|(name, model)| {
+        let newest = model.visible().rfind(|version| version.info.state != VersionState::Lost)?;
+        (newest.info.state == VersionState::Committed)
+            .then(|| format!("version {} of {name:?} is never saved", newest.info.number))
+    })
+}
