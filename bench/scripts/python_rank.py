@@ -149,7 +149,7 @@ class Rank:
         called = time.monotonic_ns()
         commit = self.writer.publish(step=self.step, timeout=self.timeout)
         returned = time.monotonic_ns()
-        version = commit.wait(self.timeout)
+        version = commit.wait(self.timeout, saved=False)
         times = {"called_ns": called, "returned_ns": returned, "committed_ns": time.monotonic_ns()}
         return {"published": {"version": version, **times}}
 

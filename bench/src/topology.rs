@@ -22,9 +22,10 @@ pub enum Team {
 }
 
 impl Team {
-    pub fn mesh(self, workload: &Workload) -> &Mesh {
+    /// Its mesh at the time of this version.
+    pub fn mesh(self, workload: &Workload, version: u64) -> &Mesh {
         match self {
-            Self::Writers => &workload.writers,
+            Self::Writers => workload.writers_of(version),
             Self::Readers(group) => &workload.groups[group].mesh,
         }
     }
@@ -129,7 +130,7 @@ impl Topology {
 }
 
 fn hosts_of(workload: &Workload, team: Team, node: Option<Roles>, kind: &str, first: usize) -> Vec<Host> {
-    let mesh = team.mesh(workload);
+    let mesh = if team == Team::Writers { workload.most_writers() } else { team.mesh(workload, 1) };
     let (mut unions, mut arrays) = (HashMap::new(), HashMap::new());
     let host = |(ranks, place): (Vec<u32>, usize)| {
         let union_bytes =

@@ -219,7 +219,7 @@ impl Rank {
         let called_ns = now_ns();
         let commit = writer.publish(&sources, options, self.timeout).await?;
         let returned_ns = now_ns();
-        let version = commit.wait(self.timeout).await?;
+        let version = commit.wait_committed(self.timeout).await?;
         Ok(Reply::Published(Published { version, called_ns, returned_ns, committed_ns: now_ns() }))
     }
 

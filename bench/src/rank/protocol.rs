@@ -47,7 +47,7 @@ pub enum Order {
     Open,
     /// Make this version's data, or spoil the destinations if they are due. Answer [`Reply::Ready`].
     Prepare { version: u64 },
-    /// Publish at this time, and wait for the commit. Answer [`Reply::Published`].
+    /// Publish at this time, and wait for the commit but not for the saving. Answer [`Reply::Published`].
     Publish { at_ns: u64 },
     /// Answer [`Reply::Ready`]; stage this version and apply it; answer [`Reply::Read`] or
     /// [`Reply::ReadFailed`]. With `wait`, ask for whatever comes after the version before.

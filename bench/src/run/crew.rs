@@ -3,10 +3,12 @@
 use std::{
     cell::Cell,
     collections::{BTreeMap, HashMap},
+    time::Instant,
 };
 
 use reshard_base::Result;
 
+use super::saving::Savings;
 use crate::{
     clock::now_ns,
     job::Job,
@@ -24,6 +26,7 @@ const CLOCK_ROUND_TRIPS: usize = 8;
 pub struct Crew<'a> {
     pub job: &'a Job,
     pub own: Share<'a>,
+    pub savings: Savings,
     /// By machine, each with how far its clock is ahead, modulo 2^64.
     followers: HashMap<usize, (Follower, Cell<u64>)>,
 }
@@ -31,7 +34,7 @@ pub struct Crew<'a> {
 impl<'a> Crew<'a> {
     pub fn new(job: &'a Job, own: Share<'a>, followers: Vec<(usize, Follower)>) -> Self {
         let followers = followers.into_iter().map(|(machine, follower)| (machine, (follower, Cell::new(0))));
-        Self { job, own, followers: followers.collect() }
+        Self { job, own, savings: Savings::default(), followers: followers.collect() }
     }
 
     pub fn machines(&self) -> usize {
@@ -79,6 +82,13 @@ impl<'a> Crew<'a> {
     pub async fn ask(&self, team: Team, order: Order) -> Result<Vec<(usize, Reply)>> {
         self.tell(team, order).await?;
         self.hear(team).await
+    }
+
+    /// Returns the seconds that it took.
+    pub async fn open_writers(&self) -> Result<f64> {
+        let opening = Instant::now();
+        self.ask(Team::Writers, Order::Open).await?;
+        Ok(opening.elapsed().as_secs_f64())
     }
 
     /// The counters of those of `hosts` that have a node.

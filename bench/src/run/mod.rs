@@ -1,17 +1,18 @@
 //! The coordinator: it leads all machines through a benchmark, and reports.
 
 mod crew;
+mod events;
 mod fault;
 mod gauge;
 mod report;
 mod round;
+mod saving;
 mod table;
 mod timeline;
 
 use std::{
     fs::{self, File},
     io::Write,
-    time::Instant,
 };
 
 use crew::Crew;
@@ -80,36 +81,32 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
     let every_host = 0..job.topology.hosts.len();
     let mut baseline = crew.count(every_host.clone()).await?;
     let mut usage = crew.everywhere(Step::Measure).await?.usage;
-    report.open_writers_s = open_writers(crew).await?;
+    report.open_writers_s = crew.open_writers().await?;
 
     let (mut packing_overhead, mut earliest_ns, mut lasting) = (1.0, 0, fault::Lasting::default());
     for version in 1..=job.workload.last_version() {
-        let reopen_writers_s = change_ranks(crew, version).await?;
+        change_ranks(crew, version).await?;
         let round = Round::new(crew, version, baseline, packing_overhead);
         last = round.play(usage, earliest_ns).await.context(|| format!("version {version}"))?;
         lasting.carry_over(crew, &mut last).await?;
         packing_overhead = gauge::packing_overhead(job, &last).unwrap_or(packing_overhead);
         earliest_ns = last.start_ns() + job.workload.interval.as_nanos() as u64;
-        last.reopen_writers_s = reopen_writers_s;
         usage = last.settled_usage[1].clone();
-        progress(
-            job,
-            format!("Version {version} of {}: {}", job.workload.last_version(), report.add(job, &last)),
-        );
+        if !last.faulted_hosts.is_empty() && lasting.is_empty() && !job.has_absentee_after(version) {
+            let ready = crew.own.cluster.wait_ready(job.timeout()).await;
+            ready.context(|| format!("after the faults of version {version}"))?;
+            last.counters[1] = crew.count(every_host.clone()).await?;
+        }
+        report.add(job, &last);
+        crew.report_savings(&mut report, version == job.workload.last_version()).await?;
+        let line = report.versions.last().expect("one was just added");
+        progress(job, format!("Version {version} of {}: {line}", job.workload.last_version()));
         if let Some(path) = &job.args.report {
             let json = serde_json::to_vec(&report).expect("reports have a JSON form");
             fs::write(path, json).context(|| format!("cannot write {path:?}"))?;
         }
         note_failures(job, &last);
         baseline = last.counters[1].clone();
-        if !last.faulted_hosts.is_empty() && lasting.is_empty() && !job.has_absentee_after(version) {
-            crew.own
-                .cluster
-                .wait_ready(job.timeout())
-                .await
-                .context(|| format!("after the faults of version {version}"))?;
-            baseline = crew.count(every_host.clone()).await?;
-        }
     }
     text::print(&report, job.args.json)?;
     if let Some(mut file) = timeline {
@@ -118,17 +115,16 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
     Ok(report.all_right())
 }
 
-/// Lets ranks leave, join and be replaced before a version. Returns how long new writers took to open, if any.
-async fn change_ranks(crew: &Crew<'_>, version: u64) -> Result<Option<f64>> {
+/// Lets ranks leave, join and be replaced before a version. New writers open in its round.
+async fn change_ranks(crew: &Crew<'_>, version: u64) -> Result<()> {
     let workload = &crew.job.workload;
     crew.everywhere(Step::Churn { version }).await?;
     let joining = workload.groups.iter().enumerate().filter(|(_, group)| group.from_version == version);
     all(joining.map(|(group, _)| crew.ask(Team::Readers(group), Order::Open))).await?;
-    if !workload.relaunch_at.contains(&version) {
-        return Ok(None);
+    if workload.relaunches.contains_key(&version) {
+        crew.everywhere(Step::RelaunchWriters { launch: LaunchId::draw(random_u64), version }).await?;
     }
-    crew.everywhere(Step::RelaunchWriters { launch: LaunchId::draw(random_u64) }).await?;
-    open_writers(crew).await.map(Some)
+    Ok(())
 }
 
 async fn probe(crew: &Crew<'_>) -> Result<Vec<Rates>> {
@@ -138,13 +134,6 @@ async fn probe(crew: &Crew<'_>) -> Result<Vec<Rates>> {
     rates.sort_by_key(|rates| rates.machine);
     progress(crew.job, table::rates(&rates).trim_end());
     Ok(rates)
-}
-
-/// Returns the seconds that it took.
-async fn open_writers(crew: &Crew<'_>) -> Result<f64> {
-    let opening = Instant::now();
-    crew.ask(Team::Writers, Order::Open).await?;
-    Ok(opening.elapsed().as_secs_f64())
 }
 
 /// Starts the nodes, configures the model and starts the ranks.

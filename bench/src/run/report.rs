@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reshard_kit::Usage;
 use serde::Serialize;
 
-use super::{fault::FaultReport, round::Record};
+use super::{events::Events, fault::FaultReport, round::Record};
 use crate::{
     clock::seconds,
     job::Job,
@@ -33,6 +33,7 @@ pub struct Report {
     pub machines: Vec<Rates>,
     /// Absent until there is a second version.
     pub summary: Option<Summary>,
+    pub events: Events,
     pub versions: Vec<VersionReport>,
     #[serde(skip)]
     pub first_start_ns: Option<u64>,
@@ -42,6 +43,8 @@ pub struct Report {
 #[derive(Debug, Serialize)]
 pub struct Summary {
     pub sync_s: Option<Spread>,
+    pub commit_s: Option<Spread>,
+    pub saved_s: Option<Spread>,
     pub trainer_blocked_s: Option<Spread>,
     pub reader_pause_s: Option<Spread>,
     pub wait_applied_s: Option<Spread>,
@@ -82,6 +85,8 @@ impl Summary {
         let copies_bytes = COPIES as f64 * model_bytes;
         Some(Self {
             sync_s: spread(|version| version.sync_s),
+            commit_s: spread(|version| Some(version.commit_s)),
+            saved_s: spread(|version| version.saved_s),
             trainer_blocked_s: spread(|version| Some(version.trainer_blocked_s)),
             reader_pause_s: spread(|version| version.reader_pause_s),
             wait_applied_s: spread(|version| version.wait_applied_s),
@@ -109,6 +114,8 @@ pub struct VersionReport {
     pub began_s: f64,
     pub reopen_writers_s: Option<f64>,
     pub commit_s: f64,
+    /// Absent until the version is saved.
+    pub saved_s: Option<f64>,
     pub commit_to_last_s: Option<f64>,
     /// From the last reader's apply until a `wait_applied` for all of them returned.
     pub wait_applied_s: Option<f64>,
@@ -119,6 +126,7 @@ pub struct VersionReport {
     pub changed_bytes: u64,
     pub changed_elements: u64,
     pub received_bytes: u64,
+    pub store_received_bytes: u64,
     pub store_sent_bytes: u64,
     pub relay_sent_bytes: u64,
     pub catalog_messages: u64,
@@ -130,6 +138,8 @@ pub struct VersionReport {
     pub failed_reads: u64,
     pub node_cpu_s: f64,
     pub cpu_s: BTreeMap<Kind, f64>,
+    /// The host that led the catalog when the version ended.
+    pub leader: Option<String>,
     pub leader_cpu_s: Option<f64>,
     pub faults: Vec<FaultReport>,
 }
@@ -145,7 +155,7 @@ impl Report {
         }
     }
 
-    pub fn add(&mut self, job: &Job, record: &Record) -> &VersionReport {
+    pub fn add(&mut self, job: &Job, record: &Record) {
         let version = VersionReport::new(job, record, *self.first_start_ns.get_or_insert(record.start_ns()));
         self.wrong_bytes += version.wrong_bytes;
         self.failed_reads += version.failed_reads;
@@ -156,9 +166,20 @@ impl Report {
             *peak = usage.peak_bytes.max(*peak);
         }
         self.versions.push(version);
+        self.summarise(job);
+    }
+
+    /// The version must have been added.
+    pub fn note_saving(&mut self, job: &Job, version: u64, saved_ns: u64) {
+        let version = &mut self.versions[version as usize - 1];
+        version.saved_s = self.first_start_ns.map(|first_ns| seconds(first_ns, saved_ns) - version.began_s);
+        self.summarise(job);
+    }
+
+    fn summarise(&mut self, job: &Job) {
         let published = self.versions.len().min(job.workload.versions as usize);
         self.summary = Summary::new(&self.versions[1..published], self.model_bytes);
-        self.versions.last().expect("one was just added")
+        self.events = Events::new(&job.workload, &self.versions);
     }
 
     pub fn all_right(&self) -> bool {
@@ -172,7 +193,7 @@ impl Record {
         self.publishes.iter().map(|(_, publish)| publish.called_ns).min().unwrap_or(0)
     }
 
-    /// The first acknowledgement to reach a writer.
+    /// When the first writer heard of the commit.
     pub fn commit_ns(&self) -> u64 {
         self.publishes.iter().map(|(_, publish)| publish.committed_ns).min().unwrap_or(0)
     }
@@ -261,6 +282,7 @@ impl VersionReport {
             began_s: seconds(first_start_ns, start_ns),
             reopen_writers_s: record.reopen_writers_s,
             commit_s: seconds(start_ns, commit_ns),
+            saved_s: None,
             commit_to_last_s: last_ns.map(|last_ns| seconds(commit_ns, last_ns)),
             wait_applied_s: last_ns
                 .zip(record.all_applied_ns)
@@ -281,6 +303,8 @@ impl VersionReport {
             changed_bytes: record.checks.iter().map(|(_, check)| check.changed_bytes).sum(),
             changed_elements: record.checks.iter().map(|(_, check)| check.changed_elements).sum(),
             received_bytes: record.growth(&readers, |counters| counters.received_bytes) + received_by_ranks,
+            store_received_bytes: record
+                .growth(&topology.select(Host::is_store), |counters| counters.received_bytes),
             store_sent_bytes: record.growth(&everyone, |counters| counters.store_sent_bytes),
             relay_sent_bytes: record.growth(&everyone, |counters| counters.relay_sent_bytes),
             catalog_messages: record.growth(&everyone, |counters| counters.catalog_messages),
@@ -293,6 +317,7 @@ impl VersionReport {
             failed_reads: record.failures.len() as u64,
             node_cpu_s: seconds(0, record.node_growth(|_| true, |usage| usage.cpu_ns)),
             cpu_s: record.cpu_seconds(|_| true),
+            leader: everyone.iter().find(|host| leads(**host)).map(|host| topology.hosts[*host].name.clone()),
             leader_cpu_s: record.cpu_seconds(leads).get(&Kind::Voter).copied(),
             faults: record.faults.clone(),
         }

@@ -113,8 +113,10 @@ impl<'a> Round<'a> {
         let teams = self.due.iter().map(|due| (due.team(), contents(due.version))).chain(writers);
         all(teams.map(|(team, version)| crew.ask(team, Order::Prepare { version }))).await?;
         self.kill_absentees().await?;
-        let lead = LEAD + LEAD_PER_RANK * (job.workload.writers.ranks() + job.workload.readers());
+        let lead =
+            LEAD + LEAD_PER_RANK * (job.workload.writers_of(self.version).ranks() + job.workload.readers());
         sleep(Duration::from_nanos(earliest_ns.saturating_sub(now_ns())).saturating_sub(lead)).await;
+        let reopen_writers_s = self.reopen_writers().await?;
         let clock_error_s = crew.align_clocks().await?;
 
         let usage_before = crew.everywhere(Step::Measure).await?.usage;
@@ -149,12 +151,21 @@ impl<'a> Round<'a> {
             usage,
             settled_usage: [settled_usage, crew.everywhere(Step::Measure).await?.usage],
             disk_used_bytes: crew.everywhere(Step::MeasureDisks).await?.disk_used_bytes,
+            reopen_writers_s,
             clock_error_s,
             all_applied_ns,
             ..Record::default()
         };
         record.sort(crew, replies)?;
         Ok(record)
+    }
+
+    /// Relaunched writers open last, so that the workload alone says how much time they have before their first publish.
+    async fn reopen_writers(&self) -> Result<Option<f64>> {
+        let Some(relaunch) = self.crew.job.workload.relaunches.get(&self.version) else { return Ok(None) };
+        let seconds = self.crew.open_writers().await?;
+        sleep(relaunch.pause).await;
+        Ok(Some(seconds))
     }
 
     /// The timed part: the publish and every read that is due.
@@ -165,6 +176,7 @@ impl<'a> Round<'a> {
                 None => self.crew.hear(Team::Writers).await?,
             };
             let _ = self.committed.set(());
+            self.crew.watch_saving(self.version).await?;
             Ok(replies)
         };
         let read = async |due: &Due| {

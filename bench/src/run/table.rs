@@ -26,6 +26,7 @@ impl VersionReport {
             time(self.sync_s),
             time(self.commit_s),
             time(self.commit_to_last_s),
+            time(self.saved_s),
             time(self.trainer_blocked_s),
             time(self.reader_pause_s),
             bytes(self.needed_bytes),
@@ -37,11 +38,12 @@ impl VersionReport {
     }
 }
 
-const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 12] = [
     "version",
     "sync",
     "commit",
     "to last",
+    "saved",
     "blocked",
     "pause",
     "needed",
@@ -86,6 +88,7 @@ impl fmt::Display for VersionReport {
             ("sync", self.sync_s),
             ("median host", self.median_host_sync_s),
             ("commit", Some(self.commit_s)),
+            ("saved", self.saved_s),
             ("blocked", Some(self.trainer_blocked_s)),
             ("pause", self.reader_pause_s),
         ];
@@ -125,6 +128,8 @@ impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let spreads = [
             ("Sync, from 2 on:", self.sync_s),
+            ("Committed:", self.commit_s),
+            ("Saved:", self.saved_s),
             ("Trainer blocked:", self.trainer_blocked_s),
             ("Reader paused:", self.reader_pause_s),
             ("wait_applied lag:", self.wait_applied_s),
@@ -175,6 +180,7 @@ impl fmt::Display for Report {
             }
         }
         writeln!(formatter)?;
+        write!(formatter, "{}", self.events)?;
         formatter.write_str(&rates(&self.machines))?;
         if self.bound_s.is_some() {
             writeln!(formatter, "Link bound:        {}", time(self.bound_s))?;

@@ -15,15 +15,20 @@ impl Share<'_> {
             return self.hinder(host, action, true);
         }
         let counters = Counters { leader: false, ..self.count(host).await? };
-        let mut tally = self.tally(host)?.lock();
-        if action == Action::Pause {
-            self.cluster.pause(host);
-        } else {
-            (tally.counted_before, tally.used_before) = (counters, self.node_usage(host, &tally));
-            self.cluster.kill(host);
+        {
+            let mut tally = self.tally(host)?.lock();
+            if action != Action::Pause {
+                (tally.counted_before, tally.used_before) = (counters, self.node_usage(host, &tally));
+            }
+            tally.frozen = Some(counters);
         }
-        tally.frozen = Some(counters);
-        if action == Action::KillWipe { self.cluster.wipe(host) } else { Ok(()) }
+        match action {
+            Action::Pause => self.cluster.pause(host),
+            Action::Restart => self.cluster.stop(host, self.job.timeout()).await?,
+            Action::KillWipe => self.cluster.wipe(host)?,
+            _ => self.cluster.kill(host),
+        }
+        Ok(())
     }
 
     pub(super) fn undo(&self, host: usize, action: Action) -> Result<()> {
@@ -56,7 +61,7 @@ impl Share<'_> {
             Action::PauseRanks => {
                 self.each_rank(host, |rank| rank.send(if begins { Signal::STOP } else { Signal::CONT }));
             }
-            Action::Kill | Action::KillWipe | Action::Pause | Action::Return => {
+            Action::Kill | Action::KillWipe | Action::Restart | Action::Pause | Action::Return => {
                 unreachable!("{action} stops the node")
             }
         }

@@ -95,10 +95,10 @@ impl<'a> Share<'a> {
         match step {
             Step::Clock => outcome.clock_ns = now_ns(),
             Step::StartNodes { url } => self.cluster.start_all(url.parse()?)?,
-            Step::StartRanks { launch } => self.start_ranks(launch, |_| true).await?,
-            Step::RelaunchWriters { launch } => {
+            Step::StartRanks { launch } => self.start_ranks(launch, 1, |_| true).await?,
+            Step::RelaunchWriters { launch, version } => {
                 self.team(Team::Writers)?.lock().await.clear();
-                self.start_ranks(launch, |team| team == Team::Writers).await?;
+                self.start_ranks(launch, version, |team| team == Team::Writers).await?;
             }
             Step::Churn { version } => self.churn(version).await?,
             Step::ProbeMachine => self.probe_machine().await?,
@@ -141,18 +141,20 @@ impl<'a> Share<'a> {
         Ok(spawned)
     }
 
-    async fn start_ranks(&self, launch: LaunchId, wanted: fn(Team) -> bool) -> Result<()> {
+    async fn start_ranks(&self, launch: LaunchId, version: u64, wanted: fn(Team) -> bool) -> Result<()> {
         for (place, host) in self.job.local_hosts() {
             let Some(team) = host.team.filter(|&team| wanted(team)) else { continue };
             let mut ranks = self.team(team)?.lock().await;
-            for rank in host.ranks.clone() {
+            let count = team.mesh(&self.job.workload, version).ranks();
+            for rank in host.ranks.iter().copied().filter(|rank| *rank < count) {
                 ranks.push(self.spawn_rank(place, team, rank)?);
             }
             // Starting thousands of ranks takes a while, and Ctrl-C and keepalives shouldn't wait for it.
             tokio::task::yield_now().await;
         }
         for (&team, ranks) in self.teams.iter().filter(|(team, _)| wanted(**team)) {
-            all(ranks.lock().await.iter_mut().map(|rank| rank.set_up(self.job, team, Some(launch)))).await?;
+            all(ranks.lock().await.iter_mut().map(|rank| rank.set_up(self.job, team, Some(launch), version)))
+                .await?;
         }
         Ok(())
     }
@@ -173,7 +175,7 @@ impl<'a> Share<'a> {
             }
             let replace = async |rank: &mut RankProcess| {
                 *rank = self.spawn_rank(rank.host, team, rank.rank)?;
-                rank.set_up(job, team, None).await?;
+                rank.set_up(job, team, None, version).await?;
                 rank.tell(&Order::Open).await?;
                 rank.hear().await
             };

@@ -55,9 +55,15 @@ impl RankProcess {
         Ok(Self { host, process, input, output, patience: job.patience(), rank, has_read: false })
     }
 
-    /// Tells the rank who it is, and waits until it has connected.
-    pub async fn set_up(&mut self, job: &Job, team: Team, launch: Option<LaunchId>) -> Result<Reply> {
-        let (workload, mesh) = (&job.workload, team.mesh(&job.workload));
+    /// Tells the rank who it is from this version on, and waits until it has connected.
+    pub async fn set_up(
+        &mut self,
+        job: &Job,
+        team: Team,
+        launch: Option<LaunchId>,
+        version: u64,
+    ) -> Result<Reply> {
+        let (workload, mesh) = (&job.workload, team.mesh(&job.workload, version));
         let writer = || WriterSetup {
             rank: self.rank,
             world_size: mesh.ranks(),

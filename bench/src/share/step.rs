@@ -22,8 +22,8 @@ pub enum Step {
     StartNodes { url: String },
     /// Start the ranks, and wait until they have connected.
     StartRanks { launch: LaunchId },
-    /// Kill the writers, and start others in their place.
-    RelaunchWriters { launch: LaunchId },
+    /// Kill the writers, and start those that publish this version.
+    RelaunchWriters { launch: LaunchId, version: u64 },
     /// Before this version, end the reader hosts that leave, and replace the readers that turn over.
     Churn { version: u64 },
     /// Measure the rates of memory and disk, and get ready for the next step.

@@ -32,6 +32,8 @@ pub struct File {
     pub readers: Vec<ReadersEntry>,
     #[serde(default)]
     pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub events: BTreeMap<String, Vec<u64>>,
 }
 
 impl File {
@@ -113,6 +115,10 @@ pub struct WritersEntry {
     pub rules: Vec<RuleEntry>,
     #[serde(default)]
     pub relaunch_at: Vec<u64>,
+    #[serde(default)]
+    pub relaunch_meshes: BTreeMap<u64, Vec<u32>>,
+    #[serde(default)]
+    pub relaunch_pauses_ms: BTreeMap<u64, u32>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -147,7 +153,7 @@ pub struct Late {
     pub from_version: u64,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RuleEntry {
     #[serde(rename = "match")]
@@ -235,6 +241,8 @@ pub enum Phase {
 pub enum Action {
     Kill,
     KillWipe,
+    /// The node stops cleanly, and starts again.
+    Restart,
     Pause,
     Slow,
     Partition,
@@ -249,7 +257,7 @@ pub enum Action {
 
 impl Action {
     pub fn stops_node(self) -> bool {
-        matches!(self, Self::Kill | Self::KillWipe | Self::Pause | Self::Return)
+        matches!(self, Self::Kill | Self::KillWipe | Self::Restart | Self::Pause | Self::Return)
     }
 
     pub fn hits_disk(self) -> bool {

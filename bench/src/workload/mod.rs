@@ -3,6 +3,7 @@
 mod file;
 mod mesh;
 mod part;
+mod relaunch;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ pub use file::{Action, Changes, Element, Fault, Phase, RANKS_PER_HOST, Target};
 use file::{File, Late, ReadersEntry, TensorEntry};
 pub use mesh::Mesh;
 pub use part::{Part, shards};
+use relaunch::{Relaunch, relaunches};
 use reshard_base::{Context, Error, Hash, Result};
 use reshard_proto::Settings;
 use serde_json::Value;
@@ -57,6 +59,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "halvard-full",
     "halvard-real",
     "halvard-real-eighth",
+    "halvard-real-eighth-events",
     "halvard-real-shuffled",
     "halvard-small",
     "hot-layers",
@@ -72,6 +75,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "overlapping",
     "pipeline-stages",
     "real-slice",
+    "real-slice-events",
     "replicas",
     "small-version",
     "tiny-tensors",
@@ -96,11 +100,14 @@ pub struct Workload {
     pub spoiled_fraction: f64,
     pub tensor_count: u64,
     pub model_bytes: u64,
+    /// The mesh of the first launch.
     pub writers: Mesh,
-    /// The versions before which all writers are replaced by new processes.
-    pub relaunch_at: Vec<u64>,
+    /// By the version that each publishes first.
+    pub relaunches: BTreeMap<u64, Relaunch>,
     pub groups: Vec<Group>,
     pub faults: Vec<Fault>,
+    /// Names for the versions that are reported together.
+    pub events: BTreeMap<String, Vec<u64>>,
 }
 
 /// Readers that share a mesh and a schedule.
@@ -260,7 +267,8 @@ impl Workload {
         let (tensor_count, model_bytes) = measure(&file.tensors)?;
         let tensors = Arc::<[_]>::from(file.tensors);
 
-        let writers = Mesh::new("writers", file.writers.mesh, file.writers.rules, tensors.clone())?;
+        let writers =
+            Mesh::new("writers", file.writers.mesh.clone(), file.writers.rules.clone(), tensors.clone())?;
         if let Some(name) = &writers.unmatched {
             return Err(Error::invalid(format!("writers.rules: none fits tensor {name:?}")));
         }
@@ -275,13 +283,13 @@ impl Workload {
                 groups.push(group);
             }
         }
-        let relaunch_at = file.writers.relaunch_at;
-        let published = relaunch_at.iter().all(|version| (2..=file.versions).contains(version));
-        require(published, "writers.relaunch_at", "each must lie between 2 and `versions`")?;
+        let relaunches = relaunches(&file.writers, file.versions, &tensors)?;
+        let is_played = file.events.values().flatten().all(|version| (1..=file.versions).contains(version));
+        require(is_played, "events", "each version must lie between 1 and `versions`")?;
         for (at, fault) in file.faults.iter().enumerate() {
             check_fault(&format!("faults[{at}]"), fault, file.versions)?;
         }
-        let File { name, seed, versions, changed_fraction, changes, faults, .. } = file;
+        let File { name, seed, versions, changed_fraction, changes, faults, events, .. } = file;
         let hash = Hash::of(text.as_bytes());
         Ok(Self {
             name,
@@ -297,9 +305,10 @@ impl Workload {
             tensor_count,
             model_bytes,
             writers,
-            relaunch_at,
+            relaunches,
             groups,
             faults,
+            events,
         })
     }
 }

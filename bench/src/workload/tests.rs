@@ -9,7 +9,7 @@ fn example() -> Value {
             {"name": "expert.{i}", "count": 14, "shape": [5, 3], "dtype": "f8_e4m3"},
             {"name": "scale", "shape": [], "dtype": "f32"}
         ],
-        "writers": {"mesh": [2, 4], "rules": [
+        "writers": {"mesh": [2, 4], "relaunch_at": [3], "rules": [
             {"match": "expert.*", "placements": ["R", "S0"], "only": {"0": "i"}},
             {"match": "*", "placements": ["R", "R"], "only": {"1": 3}}
         ]},
@@ -99,6 +99,15 @@ fn errors_name_the_key() {
         ("", "changes", json!("leaps"), "changes: unknown variant"),
         ("", "spoiled_fraction", json!(2), "spoiled_fraction: must"),
         ("/writers", "relaunch_at", json!([1]), "writers.relaunch_at: each must"),
+        ("/writers", "relaunch_meshes", json!({"2": [2, 4]}), "writers.relaunch_meshes: each key"),
+        (
+            "/writers",
+            "relaunch_meshes",
+            json!({"3": [8]}),
+            "writers.relaunch_meshes.3.rules[0].placements: needs",
+        ),
+        ("/writers", "relaunch_pauses_ms", json!({"2": 1}), "writers.relaunch_pauses_ms: each key"),
+        ("", "events", json!({"late": [5]}), "events: each version"),
         ("/readers/0", "ranks_per_host", json!(0), "readers[0].ranks_per_host: must"),
         ("/readers/0", "late", json!({"hosts": 1, "from_version": 4}), "readers[0].late.hosts: must"),
         ("/faults/0", "down_from", json!(1), "faults[0].down_from: goes only"),

@@ -163,6 +163,41 @@ fn steps_survive_spoiled_arrays_a_returning_store_a_relaunch_and_a_late_host() {
 }
 
 #[test]
+fn events_report_a_restart_and_relaunches_with_other_meshes() {
+    let mut workload = workload();
+    workload["versions"] = json!(4);
+    workload["writers"]["mesh"] = json!([3, 1]);
+    workload["writers"]["relaunch_at"] = json!([3, 4]);
+    workload["writers"]["relaunch_meshes"] = json!({ "3": [9, 1], "4": [2, 1] });
+    workload["writers"]["relaunch_pauses_ms"] = json!({ "4": 500 });
+    workload["faults"] =
+        json!([{ "version": 2, "phase": "publish", "at": 0, "action": "restart", "node": 1, "for_ms": 0 }]);
+    workload["events"] = json!({ "restart": [2], "relaunches": [3, 4] });
+    let home = home_with(&workload);
+    let script = format!(
+        "IFS= read -r setup; echo \"$setup\" >> {:?}; {{ echo \"$setup\"; cat; }} | {:?} bench-worker",
+        home.path("setups"),
+        env!("CARGO_BIN_EXE_reshard")
+    );
+    fs::write(home.path("rank.sh"), script).unwrap();
+    let report = bench(&home, &["--rank-command", &format!("sh {}", home.path("rank.sh").display())]).json();
+    assert_all_right(&report, 4);
+
+    let setups = fs::read_to_string(home.path("setups")).unwrap();
+    assert_eq!([3, 9, 2].map(|size| setups.matches(&format!("\"world_size\":{size},")).count()), [3, 9, 2]);
+    let figure = |version: usize, key: &str| report["versions"][version - 1][key].as_f64().unwrap();
+    assert!(figure(4, "began_s") - figure(3, "began_s") >= 0.5, "{report}");
+    assert!((1..=4).all(|version| figure(version, "saved_s") >= figure(version, "commit_s")), "{report}");
+    assert!(figure(1, "store_received_bytes") >= MODEL_BYTES as f64, "{report}");
+    assert_eq!(report["summary"]["saved_s"]["count"], 3);
+    assert_eq!(report["versions"][1]["faults"][0]["action"], "restart");
+    let [restart, relaunches] = &report["events"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert_eq!((&restart["name"], &relaunches["versions"]), (&json!("restart"), &json!([3, 4])));
+    assert_eq!(relaunches["sync_s"]["worst"], figure(3, "sync_s").max(figure(4, "sync_s")));
+    assert_eq!(restart["received_bytes"], report["versions"][1]["received_bytes"]);
+}
+
+#[test]
 fn shares_follow_their_lists_and_publishes_keep_their_interval() {
     let mut workload = workload();
     workload["versions"] = json!(5);
