@@ -114,7 +114,7 @@ impl Launcher<'_> {
     }
 
     fn has_succeeded_since(&self, member: &Member, since: Time) -> bool {
-        self.has_marked_since(member, Mark::LastSuccess, since)
+        self.has_marked_since(member, Mark::Success, since)
     }
 
     fn has_marked_since(&self, member: &Member, mark: Mark, since: Time) -> bool {
@@ -262,16 +262,15 @@ impl<'a> Crew<'a> {
     pub fn transferring_since(&self, writer: bool, since: Time) -> Option<String> {
         let ranks = self.trainers.iter().flat_map(|trainer| &trainer.ranks).filter(|_| writer);
         let readers = self.readers.iter().filter(|reader| !writer && reader.host == BARE_HOST);
-        let has_begun =
-            |member: &&Member| self.launcher.has_marked_since(member, Mark::LastTransferBegan, since);
+        let has_begun = |member: &&Member| self.launcher.has_marked_since(member, Mark::TransferBegan, since);
         ranks.chain(readers).find(has_begun).map(|member| member.name.clone())
     }
 
     /// The name and the host of a rank that has seen its version unsaved since that time, and has heard of no saving after.
     pub fn unsaved_since(&self, since: Time) -> Option<(String, usize)> {
         let waits = |rank: &&Member| {
-            let seen = self.launcher.marked(rank, Mark::LastSeenUnsaved);
-            seen > Some(since) && seen > self.launcher.marked(rank, Mark::LastSavingEnded)
+            let seen = self.launcher.marked(rank, Mark::SeenUnsaved);
+            seen > Some(since) && seen > self.launcher.marked(rank, Mark::SavingEnded)
         };
         let rank = self.trainers.iter().flat_map(|trainer| &trainer.ranks).find(waits)?;
         Some((rank.name.clone(), rank.host))

@@ -73,13 +73,13 @@ pub struct Job {
     out: PathBuf,
 }
 
-/// The times that a process keeps in its progress file, each in the place that its number gives.
+/// What a process keeps the last time of in its progress file, each in the place that its number gives.
 #[derive(Clone, Copy)]
 enum Mark {
-    LastSuccess,
-    LastTransferBegan,
-    LastSavingEnded,
-    LastSeenUnsaved,
+    Success,
+    TransferBegan,
+    SavingEnded,
+    SeenUnsaved,
 }
 
 impl Mark {
@@ -122,7 +122,7 @@ impl Client {
     }
 
     fn note_progress(&self) -> Result<()> {
-        self.mark(Mark::LastSuccess)
+        self.mark(Mark::Success)
     }
 
     fn mark(&self, mark: Mark) -> Result<()> {

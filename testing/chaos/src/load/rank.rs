@@ -60,7 +60,7 @@ impl Client {
             let sources = Sources::contiguous(buffers.iter().map(Vec::as_slice));
             writer.vouch();
             let commit = writer.publish(&sources, options, TIMEOUT).await;
-            self.mark(Mark::LastTransferBegan)?;
+            self.mark(Mark::TransferBegan)?;
             // The arrays are the trainer's again as soon as `publish` returns.
             buffers.iter_mut().for_each(|buffer| buffer.fill(0));
             match self.await_outcome(model, edition, from, commit).await? {

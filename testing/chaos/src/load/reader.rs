@@ -98,7 +98,7 @@ impl Client {
             _ => Selector::After(last),
         };
         if !selector.waits() {
-            self.mark(Mark::LastTransferBegan)?;
+            self.mark(Mark::TransferBegan)?;
         }
         self.note_watch(model, &selector)?;
         let (asked, stage) = (self.now(), async |selector| reader.stage(selector, TIMEOUT).await);

@@ -28,13 +28,13 @@ impl Client {
             let look = async {
                 let info = store.info(model.name(), Selector::Number(version), super::TIMEOUT).await;
                 match info.is_ok_and(|info| info.version.state == VersionState::Committed) {
-                    true => record(Call::Unsaved(version), Mark::LastSeenUnsaved),
+                    true => record(Call::Unsaved(version), Mark::SeenUnsaved),
                     false => Ok(()),
                 }
             };
             let wait = async {
                 let result = commit.wait(FOREVER).await.map(drop);
-                record(Call::Saved { version, result }, Mark::LastSavingEnded)
+                record(Call::Saved { version, result }, Mark::SavingEnded)
             };
             tokio::try_join!(look, wait).expect("the record can be written");
         })

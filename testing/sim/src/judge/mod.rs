@@ -42,7 +42,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
     /// 1. An acknowledged version is on two hosts, and survives any single crash and a loss of all power. One that
-    /// is only committed survives any one fault.
+    ///    is only committed survives any one fault.
     Saving,
     /// 2. A read gives exactly the bytes that one launch wrote for that version.
     Reading,
@@ -91,6 +91,7 @@ pub struct Judge {
     history: RefCell<BTreeMap<(String, u64), Committed>>,
     copies: RefCell<copies::Record>,
     saving: RefCell<saving::Record>,
+    window: RefCell<window::Record>,
     reading: RefCell<reading::Record>,
     order: RefCell<order::Record>,
     refusals: RefCell<refusals::Record>,

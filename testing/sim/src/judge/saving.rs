@@ -249,7 +249,7 @@ fn holders(catalog: &Catalog, id: ExtentId) -> Option<reshard_proto::Holders> {
 
 pub(super) fn applied(before: &Catalog, command: &Command, after: &Catalog) {
     if let Command::Move { extent, from, .. } = *command
-        && holders(before, extent) != holders(after, extent)
+        && placed(before, extent) != placed(after, extent)
     {
         let is_good = |holder: &NodeId| host_with(*holder, extent, |_| true).is_some();
         let good = holders(after, extent).into_iter().flatten().filter(is_good).collect();

@@ -87,17 +87,17 @@ pub(super) fn committed(version: &Version) {
         note("committed on an unsaved version", publish);
     }
     world.judge.window.borrow_mut().parents.insert(publish, parents);
-    for (id, placed) in extents_of(version).zip(&*version.extents) {
+    let parts = Vec::from_iter((0..world.store_count()).map(copies::parts));
+    for id in extents_of(version) {
+        let present = parts.iter().zip(&world.machines).filter(|(has, _)| has.get(&id) >= Some(&durability));
         let record = world.judge.window.borrow();
-        let host = |holder: &NodeId| {
-            let has_it = |machine: &usize| copies::parts(*machine).get(&id) >= Some(&durability);
-            let had_it = |loss: &&Loss| {
-                loss.durability >= durability && (loss.is_silent || loss.time >= saving::closed(publish))
-            };
-            let present = saving::machine_of(*holder).filter(has_it).map(|it| &world.machines[it].host);
-            present.or_else(|| record.losses.get(&(id, *holder)).filter(had_it).map(|loss| &loss.host))
-        };
-        let hosts = BTreeSet::from_iter(placed.holders.iter().filter_map(host));
+        let excused = record.losses.iter().filter(|((lost, _), loss)| {
+            *lost == id
+                && loss.durability >= durability
+                && (loss.is_silent || loss.time >= saving::closed(publish))
+        });
+        let hosts =
+            BTreeSet::from_iter(present.map(|(_, it)| &it.host).chain(excused.map(|(_, it)| &it.host)));
         require!(Saving, hosts.len() >= 2, "{id} was committed with its new bytes on {hosts:?} only");
     }
     check_survival(version);
