@@ -26,5 +26,7 @@ its own copy of the bookkeeping, is now a write without a check.
 
 ## Not done
 
+[A reader on a device](reader-on-a-device.md) has since done the first two of these.
+
 Nothing turns a cut into the flat indices and steps that a scatter needs; that belongs in `reshard-plan`, beside `PieceWriter`. The Python bindings take only host arrays. The kernels and their order are as they were,
 and the change was not timed by itself.

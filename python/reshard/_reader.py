@@ -132,8 +132,11 @@ class Reader(Closing):
 
     def rebind(self, shards: Iterable[Shard]) -> None:
         """Use other arrays with the same boxes from now on, also for versions that are already staged."""
+        self._rebind(shards, None)
+
+    def _rebind(self, shards: Iterable[Shard], workspace: object) -> None:
         self._native.check_open()
-        arrays = examine(shards, writable=True)
+        arrays = examine(shards, writable=True, workspace=workspace)
         arrays.check_like(self._arrays)
         self._arrays.hand_over(arrays)
         self._arrays = arrays
@@ -210,12 +213,17 @@ class Staged(Closing):
 
     def close(self) -> None:
         """Release the version. Unfinished work is kept for a while, for a call that tries again."""
+        self._native.unload(self._reader._arrays)
         self._native.close()
 
     def _check(self, timeout: float | None) -> _native.Checked:
         """The first step of `apply`, which does all that needs the network and leaves the arrays alone."""
         left = self._wait_and_leave(timeout)
         return self._native.check(self._reader._arrays, left)
+
+    def _preload(self, timeout: float | None) -> None:
+        """Bring the patches to the arrays' device, and touch none of their elements."""
+        self._native.preload(self._reader._arrays, self._wait_and_leave(timeout))
 
     def _wait_and_leave(self, timeout: float | None) -> float:
         """Wait until the version is staged, and return the seconds that are left for pulling more."""

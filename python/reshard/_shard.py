@@ -32,8 +32,11 @@ class Shard:
     store_as: object = field(default=None, kw_only=True)
 
 
-def examine(shards: Iterable[Shard], *, writable: bool) -> _native.Arrays:
-    """Hand shards to the native module. This is the only Python work that is done per tensor."""
+def examine(shards: Iterable[Shard], *, writable: bool, workspace: object = None) -> _native.Arrays:
+    """Hand shards to the native module. This is the only Python work that is done per tensor.
+
+    With a `workspace` from `reshard.torch`, their arrays are tensors on its device.
+    """
     # Imported late, so that the command and its nodes start without NumPy's threads.
     from numpy import ndarray
 
@@ -45,17 +48,17 @@ def examine(shards: Iterable[Shard], *, writable: bool) -> _native.Arrays:
             raise refuse("each shard", "a reshard.Shard", shard)
         try:
             if not isinstance(shard.array, ndarray):
-                _check_tensor(shard.array)
+                _check_tensor(shard.array, workspace is None)
             store_as = None if shard.store_as is None else name_of(shard.store_as)
             entries.append((shard, name_of(shard.array.dtype), store_as))
         except (ValueError, RuntimeError) as error:  # Ours, or what torch says of a tensor.
             raise InvalidArgument(
                 f"tensor {shard.name if isinstance(shard.name, str) else show(shard.name)!r}: {error}"
             ) from None
-    return _native.Arrays(entries, writable)
+    return _native.Arrays(entries, writable, workspace)
 
 
-def _check_tensor(tensor: Any) -> None:
+def _check_tensor(tensor: Any, needs_host: bool) -> None:
     # Whoever has a tensor has imported torch.
     torch = sys.modules.get("torch")
     if torch is None or not isinstance(tensor, torch.Tensor):
@@ -66,7 +69,7 @@ def _check_tensor(tensor: Any) -> None:
         raise InvalidArgument(
             f"a {type(tensor).__name__} has no memory of its own: use reshard.torch, or pass its local tensor"
         )
-    if not tensor.is_cpu:
+    if needs_host and not tensor.is_cpu:
         raise InvalidArgument(
             f"it is on device {tensor.device}, not in host memory: use reshard.torch for an accelerator"
         )

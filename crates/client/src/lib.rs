@@ -40,7 +40,7 @@ mod writer;
 
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
-pub use memory::{PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
+pub use memory::{Device, DeviceMemory, PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
 pub use reader::{Checked, LastRead, Reader, Staged, Writing};
 pub use reshard_base::{Error, ErrorCode, ErrorKind, NodeId, Result};
 pub use reshard_memory::Sharing;

@@ -6,9 +6,10 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 
 use crate::{
-    Destinations, Layout, Plan, View,
+    Destinations, DeviceArrays, Layout, Plan, View,
     codec::OrderedMap,
-    kernel::Forms,
+    flat::{FillBatcher, Sink},
+    kernel::{Buffer, Forms},
     plan::Segment,
     region::{self, Region, Span},
     selection::Take,
@@ -90,11 +91,14 @@ impl ApplyPlan {
     ///
     /// A view of 256 MiB or more is copied by up to four threads, of which the caller's is one.
     pub fn run(&self, staged: &[u8], destinations: &mut Destinations<'_>) -> Result<()> {
-        let threads = match (self.view_bytes / BYTES_PER_THREAD) as usize {
+        self.run_on(self.threads(), staged, destinations)
+    }
+
+    fn threads(&self) -> usize {
+        match (self.view_bytes / BYTES_PER_THREAD) as usize {
             ..=1 => 1,
             wanted => thread::available_parallelism().map_or(1, usize::from).min(wanted).min(MAX_THREADS),
-        };
-        self.run_on(threads, staged, destinations)
+        }
     }
 
     /// [`ApplyPlan::run`] on so many threads, whatever the view's size.
@@ -102,18 +106,48 @@ impl ApplyPlan {
         self.check_both(staged, destinations)?;
         let arrays = destinations.held_mut(&self.forms);
         let slices = Mutex::new(self.slices(threads));
-        let work = || {
+        on_threads(threads, || {
             // No two slices write the same element.
             for (bundle, batch) in std::iter::from_fn(|| slices.lock().next()) {
                 bundle.unpack(&batch, staged, arrays);
             }
-        };
-        thread::scope(|scope| {
-            // Where a thread can't be started, the others do its share.
-            (1..threads).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, work)));
-            work();
         });
         Ok(())
+    }
+
+    /// Makes the batches that do [`ApplyPlan::run`] for arrays on a device, on as many threads.
+    pub fn batch_fills(
+        &self,
+        staged: &[u8],
+        arrays: &DeviceArrays,
+        (scratch_bytes, sink): (usize, Sink<'_>),
+    ) -> Result<()> {
+        self.check_both(staged, &arrays.0)?;
+        let threads = self.threads();
+        let (slices, outcome) = (Mutex::new(self.slices(threads)), Mutex::new(Ok(())));
+        let unless_failed = |step: &mut dyn FnMut() -> Result<()>| {
+            let goes_on = outcome.lock().is_ok();
+            if goes_on && let Err(error) = step() {
+                *outcome.lock() = Err(error);
+            }
+        };
+        on_threads(threads, || {
+            let mut batcher = FillBatcher::new(scratch_bytes, sink);
+            for (bundle, batch) in std::iter::from_fn(|| slices.lock().next()) {
+                bundle.for_boxes(
+                    &batch,
+                    arrays.0.held(&self.forms),
+                    Buffer::of(staged),
+                    |to, from, dtype| {
+                        unless_failed(&mut || {
+                            batcher.add((to, arrays.origin()), from, Some((bundle.stored_dtype, dtype)))
+                        });
+                    },
+                );
+            }
+            unless_failed(&mut || batcher.send());
+        });
+        outcome.into_inner()
     }
 
     fn check_both(&self, staged: &[u8], destinations: &Destinations<'_>) -> Result<()> {
@@ -137,6 +171,15 @@ impl ApplyPlan {
             (0..count).filter_map(slice).map(move |slice| (bundle, slice))
         })
     }
+}
+
+/// Runs `work` on so many threads, of which the caller's is one.
+fn on_threads(threads: usize, work: impl Fn() + Sync) {
+    thread::scope(|scope| {
+        // Where a thread can't be started, the others do its share.
+        (1..threads).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, &work)));
+        work();
+    });
 }
 
 /// Collects the copies that fill one box of several tensors.

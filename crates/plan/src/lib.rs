@@ -35,6 +35,8 @@ mod divisor;
 #[forbid(unsafe_code)]
 mod dtype;
 #[forbid(unsafe_code)]
+pub mod flat;
+#[forbid(unsafe_code)]
 mod gather;
 #[expect(unsafe_code, reason = "it is the one place for that")]
 mod kernel;
@@ -88,11 +90,11 @@ pub use declaration::Declaration;
 pub use demand::Demand;
 pub use dtype::DType;
 pub use gather::Gather;
-pub use kernel::{Destinations, RawArray, Sources, copy_past_cache};
+pub use kernel::{Destinations, DeviceArrays, RawArray, Sources, copy_past_cache};
 pub use layout::{ExtentInfo, Layout, TensorInfo};
 pub use limits::*;
 pub use owners::{Fleet, MAX_OWNED_BYTES, Ownership, Profile, Twins};
-pub use patch::{PatchPlan, PieceWriter};
+pub use patch::{PatchPlan, PieceWriter, PlanId};
 pub use plan::{Parcel, Plan};
 pub use replicas::ReplicaSums;
 pub use shard::Shard;

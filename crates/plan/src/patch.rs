@@ -1,5 +1,6 @@
 //! The reader's side of deltas: checking its arrays, and patching them in place.
 
+mod flat;
 mod keys;
 mod parts;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use crate::{
 /// Pieces are numbered by their place in [`PatchPlan::extents`]. Methods panic for a number out of range.
 #[derive(Debug)]
 pub struct PatchPlan {
+    id: PlanId,
     /// The arrays' forms. A mirror has none.
     forms: Option<Arc<Forms>>,
     holders: Vec<Holder>,
@@ -39,6 +41,16 @@ pub struct PatchPlan {
     pieces: Vec<Piece>,
     memory_order: Vec<usize>,
     bytes: u64,
+}
+
+/// Equal only for one and the same [`PatchPlan`], also after that has been dropped.
+#[derive(Clone, Debug, Default)]
+pub struct PlanId(Arc<()>);
+
+impl PartialEq for PlanId {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
 }
 
 #[derive(Debug)]
@@ -102,7 +114,20 @@ impl PatchPlan {
                 .sort_by_cached_key(|&piece| pieces[piece].parts.first().map(|it| it.corner(&holders.all)));
         }
         let extents = plan.extents().map(|(extent, _)| extent).collect();
-        Self { forms, holders: holders.all, extents, pieces, memory_order, bytes: plan.bytes() }
+        Self {
+            id: PlanId::default(),
+            forms,
+            holders: holders.all,
+            extents,
+            pieces,
+            memory_order,
+            bytes: plan.bytes(),
+        }
+    }
+
+    /// Its identity, for whoever keeps what follows from it.
+    pub fn id(&self) -> &PlanId {
+        &self.id
     }
 
     /// The extent of each piece, in order.

@@ -127,7 +127,7 @@ impl Bundle {
     }
 
     /// Visits a batch's boxes in the arrays and on the packed side, with the arrays' dtype.
-    fn for_boxes(
+    pub fn for_boxes(
         &self,
         Batch { cut, places }: &Batch,
         arrays: Held<'_>,

@@ -11,13 +11,14 @@ use std::{
 };
 
 use pyo3::{exceptions::PyException, ffi, intern, prelude::*};
-use reshard_client::{DType, Destinations, RawArray, Shard, Sources};
-use reshard_plan::Declaration;
+use reshard_client::{DType, Destinations, DeviceMemory, RawArray, Shard, Sources, ViewMemory};
+use reshard_plan::{Declaration, DeviceArrays};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::{
+    device::TorchDevice,
     error::{invalid, raise},
-    memory::{Geometry, Lender, find},
+    memory::{Geometry, Lender, find, find_on_device},
     wait::{seconds, take_turn},
 };
 
@@ -29,7 +30,8 @@ type ReadOnly = LazyCell<Vec<Range<usize>>>;
 
 /// An array as it was first seen.
 struct Seen {
-    array: Py<PyAny>,
+    /// It is `None` on a device. Whoever gave such arrays keeps them, and sees that they haven't changed.
+    array: Option<Py<PyAny>>,
     dtype: Py<PyAny>,
     geometry: Geometry,
     /// Whether it is a destination whose memory may be from elsewhere than NumPy's or torch's allocator.
@@ -39,7 +41,7 @@ struct Seen {
 enum Pointers {
     Sources(Sources<'static>),
     /// Two threads may apply at once.
-    Destinations(Mutex<Destinations<'static>>),
+    Destinations(Box<Mutex<dyn ViewMemory>>),
 }
 
 #[pyclass(frozen, module = "reshard._native")]
@@ -59,12 +61,14 @@ pub struct Arrays {
 
 #[pymethods]
 impl Arrays {
+    /// With a `workspace`, the arrays are tensors on its device.
     #[new]
-    fn new(entries: Vec<Entry<'_>>, writable: bool) -> PyResult<Self> {
+    #[pyo3(signature = (entries, writable, workspace=None))]
+    fn new(entries: Vec<Entry<'_>>, writable: bool, workspace: Option<&Bound<'_, PyAny>>) -> PyResult<Self> {
         let read_only: ReadOnly = LazyCell::new(reshard_memory::read_only_addresses);
         let (shards, seen): (Vec<_>, Vec<_>) = entries
             .iter()
-            .map(|entry| examine(entry, writable.then_some(&read_only)))
+            .map(|entry| examine(entry, writable.then_some(&read_only), workspace.is_some()))
             .collect::<PyResult<_>>()?;
         let raw = |Seen { geometry, .. }: &Seen| RawArray {
             data: geometry.address as *mut u8,
@@ -76,11 +80,12 @@ impl Arrays {
         // which shows that they are still right and keeps their memory in place. As with NumPy's own
         // operations, keeping other threads off the elements meanwhile is the caller's part.
         let pointers = unsafe {
-            match writable {
-                true => Pointers::Destinations(
-                    Destinations::strided(&shards, raw).map_err(raise)?.with_mapped_at_most(foreign).into(),
-                ),
-                false => Pointers::Sources(Sources::strided(raw)),
+            match (workspace, writable) {
+                (Some(workspace), _) => on_device(workspace, &shards, raw)?,
+                (None, true) => Pointers::Destinations(Box::new(Mutex::new(
+                    Destinations::strided(&shards, raw).map_err(raise)?.with_mapped_at_most(foreign),
+                ))),
+                (None, false) => Pointers::Sources(Sources::strided(raw)),
             }
         };
         let bytes = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add);
@@ -182,11 +187,21 @@ impl Arrays {
     pub fn lock<'py>(&self, py: Python<'py>) -> PyResult<(Locked<'_>, Vec<Lender<'py>>)> {
         let writable = matches!(self.pointers, Pointers::Destinations(_));
         let check = |(shard, seen): (&Shard, &Seen)| {
-            seen.check(py, shard.dtype, writable).map_err(|error| about(py, &shard.name, error))
+            let array = seen.array.as_ref()?.bind(py);
+            Some(seen.check(array, shard.dtype, writable).map_err(|error| about(py, &shard.name, error)))
         };
         let lenders =
-            without_gc(py, || self.shards.iter().zip(&self.seen).map(check).collect::<PyResult<_>>())?;
+            without_gc(py, || self.shards.iter().zip(&self.seen).filter_map(check).collect::<PyResult<_>>())?;
         Ok((Locked(&self.pointers), lenders))
+    }
+
+    /// Has a reader's memory free what it has preloaded of a version, unless another call is using it.
+    pub fn unload(&self, staged: &reshard_client::Staged) {
+        if let Pointers::Destinations(memory) = &self.pointers
+            && let Ok(memory) = memory.try_lock()
+        {
+            staged.unload(&*memory);
+        }
     }
 
     /// Refuses a write that went to memory which an array has left meanwhile. `lenders` are from [`Self::lock`].
@@ -202,6 +217,12 @@ impl Arrays {
         }
         Ok(())
     }
+}
+
+fn on_device(workspace: &Bound<'_, PyAny>, shards: &[Shard], raw: Vec<RawArray>) -> PyResult<Pointers> {
+    let arrays = DeviceArrays::new(shards, raw).map_err(raise)?;
+    let device = TorchDevice::new(workspace, arrays.origin(), arrays.reach())?;
+    Ok(Pointers::Destinations(Box::new(Mutex::new(DeviceMemory::new(device, arrays)))))
 }
 
 /// Owners are objects that Python's collector counts, so making many would have it scan the whole heap.
@@ -231,7 +252,7 @@ impl<'a> Locked<'a> {
     pub async fn destinations(
         &self,
         timeout: f64,
-    ) -> reshard_client::Result<(MutexGuard<'a, Destinations<'static>>, Duration)> {
+    ) -> reshard_client::Result<(MutexGuard<'a, dyn ViewMemory + 'static>, Duration)> {
         match self.0 {
             Pointers::Destinations(destinations) => take_turn(destinations, seconds(timeout)).await,
             Pointers::Sources(_) => Err(reshard_client::Error::invalid("these arrays are a writer's")),
@@ -240,8 +261,8 @@ impl<'a> Locked<'a> {
 }
 
 impl Seen {
-    fn check<'py>(&self, py: Python<'py>, dtype: DType, writable: bool) -> PyResult<Lender<'py>> {
-        let found = find(self.array.bind(py), dtype.size(), writable)?;
+    fn check<'py>(&self, array: &Bound<'py, PyAny>, dtype: DType, writable: bool) -> PyResult<Lender<'py>> {
+        let found = find(array, dtype.size(), writable)?;
         let (was, is) = (&self.geometry, &found.geometry);
         let change = if !found.dtype.is(&self.dtype) && !found.dtype.eq(&self.dtype)? {
             format!("its dtype has changed to {}", found.dtype)
@@ -261,14 +282,21 @@ impl Seen {
 }
 
 /// `read_only` is given for a destination.
-fn examine((shard, dtype, store_as): &Entry<'_>, read_only: Option<&ReadOnly>) -> PyResult<(Shard, Seen)> {
+fn examine(
+    (shard, dtype, store_as): &Entry<'_>,
+    read_only: Option<&ReadOnly>,
+    is_on_device: bool,
+) -> PyResult<(Shard, Seen)> {
     let py = shard.py();
     let name: String = field(shard, intern!(py, "name"), "a tensor's name must be a string")?;
     let parse = |name: &Bound<'_, PyAny>| name.extract::<&str>()?.parse::<DType>().map_err(raise);
     let rest = || {
         let (dtype, array) = (parse(dtype)?, shard.getattr(intern!(py, "array"))?);
-        let found = find(&array, dtype.size(), read_only.is_some())?;
-        let is_foreign = read_only.is_some() && found.lender.may_be_read_only()?;
+        let found = match is_on_device {
+            true => find_on_device(&array, dtype.size())?,
+            false => find(&array, dtype.size(), read_only.is_some())?,
+        };
+        let is_foreign = !is_on_device && read_only.is_some() && found.lender.may_be_read_only()?;
         if let Some(read_only) = read_only
             && (!found.writable || is_foreign && found.geometry.reaches(read_only, dtype.size()))
         {
@@ -285,7 +313,12 @@ fn examine((shard, dtype, store_as): &Entry<'_>, read_only: Option<&ReadOnly>) -
         };
         Ok((
             shard,
-            Seen { array: array.unbind(), dtype: found.dtype.unbind(), geometry: found.geometry, is_foreign },
+            Seen {
+                array: (!is_on_device).then(|| array.unbind()),
+                dtype: found.dtype.unbind(),
+                geometry: found.geometry,
+                is_foreign,
+            },
         ))
     };
     rest().map_err(|error| about(py, &name, error))

@@ -2,6 +2,7 @@
 //! `python/reshard/_native.pyi` lists what is here.
 
 mod arrays;
+mod device;
 mod dlpack;
 mod error;
 mod handle;

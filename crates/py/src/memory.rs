@@ -15,7 +15,12 @@ use pyo3::{
 };
 use smallvec::SmallVec;
 
-use crate::{dlpack, error::invalid, origins, storages::Loan};
+use crate::{
+    dlpack,
+    error::invalid,
+    origins,
+    storages::{self, Loan},
+};
 
 type Dims<T> = SmallVec<[T; 4]>;
 
@@ -70,10 +75,14 @@ impl Lender<'_> {
 /// `array` is a NumPy array, or else a dense torch tensor in host memory. No Python code runs, except to probe the
 /// libraries once. `writes` says that it is a destination.
 pub fn find<'py>(array: &Bound<'py, PyAny>, element_bytes: usize, writes: bool) -> PyResult<Found<'py>> {
-    let (found, allocation) = match array.cast::<PyUntypedArray>() {
+    let allocated = match array.cast::<PyUntypedArray>() {
         Ok(array) => find_ndarray(array, writes)?,
         Err(_) => find_tensor(array, element_bytes, writes)?,
     };
+    check_allocated(allocated, element_bytes)
+}
+
+fn check_allocated((found, allocation): Allocated<'_>, element_bytes: usize) -> PyResult<Found<'_>> {
     if allocation.is_some_and(|allocation| !found.geometry.lies_in(allocation, element_bytes)) {
         return Err(invalid("its memory was freed or resized"));
     }
@@ -181,8 +190,24 @@ fn find_tensor<'py>(
     element_bytes: usize,
     writes: bool,
 ) -> PyResult<Allocated<'py>> {
-    let py = tensor.py();
     let (lender, allocation) = storage_of(tensor, writes)?;
+    Ok((describe_tensor(tensor, element_bytes, lender)?, Some(allocation)))
+}
+
+/// [`find`] for a tensor on a device. Its memory is not borrowed, since the host never touches it.
+pub fn find_on_device<'py>(tensor: &Bound<'py, PyAny>, element_bytes: usize) -> PyResult<Found<'py>> {
+    let storage = tensor.call_method0(intern!(tensor.py(), "untyped_storage"))?;
+    let allocation = storages::addresses(&storage, true)?;
+    let found = describe_tensor(tensor, element_bytes, Lender::Storage(storage, None))?;
+    check_allocated((found, Some(allocation)), element_bytes)
+}
+
+fn describe_tensor<'py>(
+    tensor: &Bound<'py, PyAny>,
+    element_bytes: usize,
+    lender: Lender<'py>,
+) -> PyResult<Found<'py>> {
+    let py = tensor.py();
     let dims = |tuple: Bound<'py, PyAny>| -> PyResult<Dims<usize>> {
         tuple.cast::<PyTuple>()?.iter_borrowed().map(|len| len.extract()).collect()
     };
@@ -193,7 +218,7 @@ fn find_tensor<'py>(
         strides: strides.iter().map(|stride| stride.wrapping_mul(element_bytes) as isize).collect(),
     };
     let dtype = tensor.getattr(intern!(py, "dtype"))?;
-    Ok((Found { geometry, dtype, writable: true, lender }, Some(allocation)))
+    Ok(Found { geometry, dtype, writable: true, lender })
 }
 
 impl Geometry {

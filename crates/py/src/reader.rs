@@ -186,6 +186,22 @@ impl Staged {
         Ok(Checked { handle, own, may_fail, wrote: AtomicBool::new(false) })
     }
 
+    /// Has `own` take the patches ahead, if they are on a device. It touches none of their elements.
+    fn preload(&self, py: Python<'_>, own: &Arrays, timeout: f64) -> PyResult<()> {
+        let (locked, _owners) = own.lock(py)?;
+        self.0.call(py, async |staging| {
+            let staged = staging.staged().await?;
+            staged.preload(&*locked.destinations(timeout).await?.0)
+        })
+    }
+
+    /// Undoes `preload`. It does nothing once this is closed.
+    fn unload(&self, own: &Arrays) {
+        if let Some(Ok(staged)) = self.0.get().ok().as_ref().and_then(|staging| staging.outcome.get()) {
+            own.unload(staged);
+        }
+    }
+
     /// Says whether it is a step of a fetch. Staging must have ended.
     fn give_way(&self, gives_way: bool) -> PyResult<()> {
         self.0

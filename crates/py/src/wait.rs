@@ -48,7 +48,7 @@ pub fn wait<T: Send>(
 }
 
 /// Takes a lock that another call may have, and gives what is left of `timeout`.
-pub async fn take_turn<T>(
+pub async fn take_turn<T: ?Sized>(
     lock: &Mutex<T>,
     timeout: Duration,
 ) -> reshard_client::Result<(MutexGuard<'_, T>, Duration)> {

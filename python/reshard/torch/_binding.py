@@ -17,6 +17,7 @@ from ._mirrors import Mirrors
 from ._overlap import refuse_overlap
 from ._state import Entry, Scan
 from ._values import assign, is_direct, values_of
+from ._workspace import Workspace, is_switched_on, workspace_for
 
 
 class Binding:
@@ -24,6 +25,8 @@ class Binding:
 
     They point at host buffers where a tensor is on an accelerator, or its memory is not its values. The
     shards of `discarded` names point at buffers that nothing reads. `files` are further shards, as they are.
+
+    If it `may_stay` on a device, and needs no host buffer, the core works on the tensors where they are.
     """
 
     def __init__(
@@ -34,6 +37,8 @@ class Binding:
         previous: Binding | None,
         discarded: Collection[str] = (),
         files: Sequence[Shard] = (),
+        *,
+        may_stay: bool = False,
     ) -> None:
         chosen = [(name, local) for name, entry in entries.items() for local in entry.locals]
         buffers: dict[int, torch.Tensor] = {}
@@ -54,6 +59,11 @@ class Binding:
             elif not tensor.is_cpu:
                 self._mirrored.append(position)
         self._used = {position: name for position, name in used.items() if name not in discarded}
+        self.workspace: Workspace | None = None
+        if may_stay and not files and len(self._mirrored) == len(used) and is_switched_on():
+            self.workspace = workspace_for(self._remote(scan), previous.workspace if previous else None)
+        if self.workspace is not None:
+            self._mirrored = []
         remote = self._remote(scan)
         self._mirrors: Mirrors = (
             previous._mirrors if previous and previous._mirrors.fit(remote) else Mirrors(remote)
@@ -72,7 +82,7 @@ class Binding:
             array, keywords = buffers.get(position, scan.tensors[position]), options(name)
             self._geometry.append((name, cut, array.dtype, keywords))
             self.shards += (shards := shards_of(name, array, cut, keywords))
-            if position not in buffers:
+            if position not in buffers and self.workspace is None:
                 self._borrowed.append((position, cut, shards))
         self._is_lent = True
 
@@ -89,6 +99,9 @@ class Binding:
     def let_go(self) -> None:
         """Drop every reference to the caller's memory, so that offloading frees it. `borrow` undoes this."""
         self._mirrors.let_go()
+        if self.workspace is not None:
+            # The core keeps only their addresses, for which `fits` vouches.
+            self.shards = []
         if self._is_lent:
             self._is_lent = False
             for _, _, shards in self._borrowed:
@@ -122,7 +135,9 @@ class Binding:
                 self._computed[position].copy_(values)
 
     def reserve(self, scan: Scan) -> None:
-        """Get the device memory that `upload` needs, and keep it until `let_go`."""
+        """Make the device ready to be written. Memory that `upload` needs is kept until `let_go`."""
+        if self.workspace is not None:
+            self.workspace.wait_for_caller()
         self._mirrors.reserve(self._remote(scan))
 
     def upload(self, scan: Scan) -> None:

@@ -16,6 +16,7 @@ from ._values import backing, storages
 
 #: From CUDA's driver API.
 CU_POINTER_ATTRIBUTE_MAPPED, CUDA_SUCCESS, CUDA_ERROR_INVALID_VALUE = 13, 0, 1
+CU_STREAM_CAPTURE_MODE_RELAXED = 2
 
 
 def make_ready(tensors: Iterable[torch.Tensor]) -> None:
@@ -37,6 +38,13 @@ def refuse_unmapped(tensors: Iterable[torch.Tensor]) -> None:
     """vLLM and SGLang sleep by unmapping. A tensor keeps its address, and touching it breaks the process."""
     if has_started_accelerator():
         _refuse_unmapped(_with_memory(tensors))
+
+
+def ignore_captures() -> None:
+    """Let this thread allocate and wait on a CUDA device while another captures a graph."""
+    if not torch.version.hip:
+        mode = ctypes.c_int(CU_STREAM_CAPTURE_MODE_RELAXED)
+        _driver().cuThreadExchangeStreamCaptureMode(ctypes.byref(mode))
 
 
 def _refuse_unmapped(tensors: Iterable[torch.Tensor]) -> None:

@@ -11,6 +11,7 @@ import torch
 
 from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Shard, Staged, Store, _native
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, selector
+from reshard._dtypes import name_of
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
 
@@ -201,8 +202,12 @@ class Target:
     def preload(self, staged: Staged, timeout: float | None) -> None:
         """Do the part of applying that the target's tensors don't notice."""
         self._preload_s = 0.0
-        if not self._opened()[1].borrows:
-            self._preloaded, began = None, time.monotonic()
+        binding, began = self._opened()[1], time.monotonic()
+        if binding.workspace is not None:
+            staged._preload(timeout)
+            self._preload_s = time.monotonic() - began
+        elif not binding.borrows:
+            self._preloaded = None
             staged.apply(timeout)
             self._preloaded, self._preload_s = staged, time.monotonic() - began
 
@@ -274,6 +279,13 @@ class Target:
     def _options(self, name: str) -> dict[str, bool]:
         return {"cast": bool(self._cast(name))}
 
+    def _casts(self, scan: Scan, keys: Keys, info: Info | None) -> bool:
+        return info is not None and any(
+            name_of(scan.tensors[position].dtype) != info.tensors[name].dtype
+            for name in filter(self._cast, keys.read)
+            for position, _ in keys.read[name].locals
+        )
+
     def _is_matched(self, info: Info) -> bool:
         return self._matched is not None and info.layout == self._matched.layout
 
@@ -296,12 +308,14 @@ class Target:
         # The config is staged with the tensors, so it takes no further round trip.
         rooms = [_room_for(it, info) for it in (file, LAYERS)] if adapters and info is not None else []
         configs = [it for it in rooms if it is not None]
-        binding = Binding(look.scan, keys.read, self._options, old, keys.ties, configs)
+        # Where the host must keep a copy anyway, pinned buffers are the fastest.
+        may_stay = look.loader is None and not self._mirror and not self._casts(look.scan, keys, info)
+        binding = Binding(look.scan, keys.read, self._options, old, keys.ties, configs, may_stay=may_stay)
         binding.refuse_overlap(look.scan)
         if reader is not None and old is not None and not binding.differences(old):
-            reader.rebind(binding.shards)
+            reader._rebind(binding.shards, binding.workspace)
         else:
-            reader = self._store._unlisted_reader(self._model, binding.shards)
+            reader = self._store._unlisted_reader(self._model, binding.shards, workspace=binding.workspace)
             self.close()
         # The binding's own buffers are pinned, which the kernel lists as shared.
         reader._native.set_arrays_private(not binding.borrows)

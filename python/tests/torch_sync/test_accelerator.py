@@ -1,9 +1,6 @@
 """Tensors on an accelerator: a simulated one everywhere, and a CUDA device where there is one."""
 
-import contextlib
-import ctypes
 import weakref
-from types import SimpleNamespace
 
 import peft
 import pytest
@@ -23,14 +20,6 @@ from .traits import Boxed, publish
 
 #: Keeps a stream busy for about half a second, so that a copy which doesn't wait for it goes wrong.
 BUSY_CYCLES = 1_000_000_000
-
-
-@pytest.fixture(params=["simulated", pytest.param("cuda", marks=pytest.mark.gpu)])
-def to_device(request, monkeypatch):
-    if request.param == "cuda":
-        return torch.Tensor.cuda
-    simulated_device.install(monkeypatch)
-    return simulated_device.to_device
 
 
 @pytest.mark.parametrize("with_a_host_tensor", [False, True])
@@ -249,43 +238,6 @@ def test_a_target_on_the_host_waits_for_a_pass_that_has_yet_to_read_it(store, mo
     RECEIVES[receive](store, model, host)
     torch.accelerator.synchronize(0)
     assert host.all() and not device.any()
-
-
-@pytest.fixture
-def engine(to_device):
-    """A weight, and a block in which it has its address and no memory, as when vLLM sleeps."""
-    if not (weight := to_device(torch.zeros(1 << 19))).is_cuda:
-        sleep, wake = (
-            lambda: simulated_device.unmapped.add(weight.data_ptr()),
-            simulated_device.unmapped.clear,
-        )
-    else:
-        cuda, size, zero = ctypes.CDLL("libcuda.so.1"), ctypes.c_uint64(weight.nbytes), ctypes.c_uint64()
-        address, handle = ctypes.c_uint64(), ctypes.c_uint64()
-        assert not cuda.cuMemAddressReserve(ctypes.byref(address), size, zero, zero, zero)
-        assert not cuda.cuMemCreate(ctypes.byref(handle), size, (ctypes.c_int * 8)(1, 0, 1, 0), zero)
-
-        def wake() -> None:
-            assert not cuda.cuMemMap(address, size, zero, handle, zero)
-            assert not cuda.cuMemSetAccess(address, size, (ctypes.c_int * 3)(1, 0, 3), ctypes.c_uint64(1))
-
-        def sleep() -> None:
-            torch.cuda.synchronize()
-            assert not cuda.cuMemUnmap(address, size)
-
-        wake()
-        interface = {"shape": (1 << 19,), "typestr": "<f4", "data": (address.value, False), "version": 2}
-        weight = torch.as_tensor(SimpleNamespace(__cuda_array_interface__=interface), device="cuda").zero_()
-
-    @contextlib.contextmanager
-    def asleep():
-        sleep()
-        try:
-            yield
-        finally:
-            wake()
-
-    return weight, asleep
 
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")

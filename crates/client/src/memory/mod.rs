@@ -5,6 +5,7 @@
 
 mod arrays;
 mod batches;
+mod device;
 mod packed;
 mod private;
 mod shared;
@@ -16,11 +17,14 @@ use reshard_base::Result;
 use reshard_memory::Sharing;
 use reshard_plan::{Sum, View};
 
-pub use self::batches::{PatchSet, Patched, Pieces, Prior, Window, WriteError};
+pub use self::{
+    batches::{PatchSet, Patched, Pieces, Prior, Window, WriteError},
+    device::{Device, DeviceMemory},
+};
 pub(crate) use self::{packed::Packed, shared::settle, threads::Threads};
 
 /// Memory that holds a reader's view, or some shards of a version. [`Destinations`](crate::Destinations) is that of
-/// arrays on the host.
+/// arrays on the host, and [`DeviceMemory`] that of arrays on a device.
 ///
 /// A sparse version takes one [`preload`](Self::preload), which may come long before the rest, then one
 /// [`sum`](Self::sum) and one [`patch`](Self::patch). With no vote between those two, it takes only the patch. A whole
@@ -53,6 +57,9 @@ pub trait ViewMemory: Send + Sync {
     fn preload(&self, _pieces: Pieces<'_>, _patches: &Arc<PatchSet>) -> Result<()> {
         Ok(())
     }
+
+    /// Frees what it has preloaded of these patches, which won't be applied after all.
+    fn unload(&self, _patches: &Arc<PatchSet>) {}
 
     /// The sums of all pieces, or `only` of these. It is called only after [`Self::fits`] or a write has succeeded.
     fn sum(&self, pieces: Pieces<'_>, only: Option<&[usize]>) -> Result<Vec<Sum>>;

@@ -38,6 +38,11 @@ impl Threads {
         });
     }
 
+    /// Runs `work` once for each thread.
+    pub fn each(self, work: impl Fn() + Sync) {
+        self.for_each(0..self.0, |_| work());
+    }
+
     /// Works on one item for each piece. A thread takes pieces that lie side by side in memory, so that what the
     /// processor fetches beyond the ends of one piece's short runs is of use to the next.
     pub fn for_each_piece<T: Send>(

@@ -152,6 +152,13 @@ impl Staged {
         destinations.preload(pieces, &patches.set)
     }
 
+    /// Undoes [`Self::preload`], for a version that won't be applied.
+    pub fn unload(&self, destinations: &dyn ViewMemory) {
+        if let Supply::Patches(patches) = self.stage.progress().supply {
+            destinations.unload(&patches.set);
+        }
+    }
+
     /// The pieces, if the reader patches its arrays and no mirror.
     fn in_place(&self) -> Option<Pieces<'_>> {
         self.stage.hold.bound.array_pieces().filter(|_| !self.standing.has_mirror())

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use smallvec::SmallVec;
 
 use super::arrays::Held;
-use crate::region;
+use crate::region::{self, Dims};
 
 /// A borrowed slice, which several threads may share out.
 #[derive(Clone, Copy, Debug)]
@@ -152,8 +152,48 @@ impl<'a> Boxes<'a> {
         Self { element_bytes, loops, corners, places, is_writable, borrow: PhantomData }
     }
 
+    pub fn element_bytes(&self) -> usize {
+        self.element_bytes
+    }
+
+    /// The count of each axis, innermost first.
+    pub fn size(&self) -> Dims {
+        self.loops.iter().map(|axis| axis.count as u64).collect()
+    }
+
+    /// The stride of each axis, innermost first.
+    ///
+    /// # Panics
+    /// If one is negative.
+    pub fn strides(&self) -> Dims {
+        self.loops.iter().map(|axis| axis.stride.try_into().expect("no stride is negative")).collect()
+    }
+
+    /// The address of each box: all places of the first corner, then those of the next.
+    pub fn addresses(&self) -> impl Iterator<Item = u64> {
+        let of_corner =
+            |&corner: &*mut u8| self.places.iter().map(move |&place| corner.wrapping_offset(place));
+        self.corners.iter().flat_map(of_corner).map(|start| start.addr() as u64)
+    }
+
+    /// A box within the one that has this number among the [addresses](Self::addresses).
+    ///
+    /// # Panics
+    /// If it is empty, or doesn't lie within that.
+    pub fn part(&self, number: usize, origin: &[u64], size: &[u64]) -> Self {
+        let (mut loops, mut place) = (self.loops.clone(), self.places[number % self.places.len()]);
+        for (at, axis) in loops.iter_mut().enumerate() {
+            let room = (axis.count as u64).saturating_sub(origin[at]);
+            assert!((1..=room).contains(&size[at]), "a part reaches past its box");
+            axis.count = size[at] as usize;
+            place += origin[at] as isize * axis.stride;
+        }
+        let corners = SmallVec::from_elem(self.corners[number / self.places.len()], 1);
+        Self::new(self.element_bytes, loops, corners, SmallVec::from_elem(place, 1), self.is_writable)
+    }
+
     /// The bytes in a lane. An element of 8 bytes has two.
-    pub(super) fn lane_bytes(&self) -> usize {
+    pub fn lane_bytes(&self) -> usize {
         assert!(matches!(self.element_bytes, 1 | 2 | 4 | 8), "an element is whole lanes");
         self.element_bytes.min(4)
     }

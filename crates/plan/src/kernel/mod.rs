@@ -10,6 +10,7 @@ mod arrays;
 mod boxes;
 mod cast;
 mod copy;
+mod device;
 mod placing;
 mod sum;
 pub(crate) mod vectors;
@@ -25,6 +26,7 @@ pub(crate) use self::{
 pub use self::{
     arrays::{Destinations, RawArray, Sources},
     copy::copy_past_cache,
+    device::DeviceArrays,
 };
 
 /// Asks for the cache line at an address, which may be any.

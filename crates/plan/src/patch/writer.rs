@@ -28,11 +28,11 @@ pub struct PieceWriter<'a> {
 }
 
 /// Those of a part's boxes that follow one another, in arrays that are alike.
-struct Stretch<'a> {
-    part: &'a Part,
-    holders: &'a [Holder],
+pub(super) struct Stretch<'a> {
+    pub part: &'a Part,
+    pub holders: &'a [Holder],
     /// The first one's number in the part.
-    first: usize,
+    pub first: usize,
 }
 
 impl PieceWriter<'_> {
@@ -121,7 +121,7 @@ impl PieceWriter<'_> {
         work(&mut PieceWriter { plan: self.plan, piece: self.piece, home: Home::Packed(copy, 0) })
     }
 
-    fn for_boxes(&self, mut visit: impl FnMut(&Stretch<'_>, Boxes<'_>)) {
+    pub(super) fn for_boxes(&self, mut visit: impl FnMut(&Stretch<'_>, Boxes<'_>)) {
         for part in &self.piece.parts {
             let mut stretch = Stretch { part, holders: &self.plan.holders[part.holders.clone()], first: 0 };
             match self.home {
@@ -146,7 +146,7 @@ impl Stretch<'_> {
     }
 
     /// The piece's packed bytes begin at `start`.
-    fn in_buffer<'a>(&self, buffer: Buffer<'a>, start: u64) -> Boxes<'a> {
+    pub fn in_buffer<'a>(&self, buffer: Buffer<'a>, start: u64) -> Boxes<'a> {
         let axes = self.part.axes.iter().map(|axis| (axis.count.into(), axis.packed.into()));
         let starts =
             (self.first..self.first + self.holders.len()).map(|number| self.part.packed_of(number).into());
