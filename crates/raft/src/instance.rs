@@ -130,14 +130,18 @@ impl Instance {
         self.as_leader(self.raft()?.ensure_linearizable(read_index)).await
     }
 
-    /// Makes the follower that is furthest ahead the leader.
-    pub async fn hand_over(&self) -> Result<()> {
+    /// Makes the `favourite` the leader if it votes, and else the follower that is furthest ahead.
+    pub async fn hand_over(&self, favourite: Option<u64>) -> Result<()> {
         self.leading()?;
         let raft = self.raft()?;
         let metrics = raft.metrics().borrow_watched().clone();
         let progress = |id: &u64| {
             let matched = metrics.replication.as_ref().and_then(|all| *all.get(id)?);
-            (matched, metrics.heartbeat.as_ref().and_then(|all| Some(*(*all.get(id)?)?)))
+            (
+                favourite == Some(*id),
+                matched,
+                metrics.heartbeat.as_ref().and_then(|all| Some(*(*all.get(id)?)?)),
+            )
         };
         let others = metrics.membership_config.voter_ids().filter(|&id| id != metrics.id);
         let Some(heir) = others.max_by_key(progress) else { return Ok(()) };

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use openraft::{LogIdOptionExt, ServerState};
 use reshard_base::{Result, Sighting, Stamp};
+use tokio::time::Instant;
 
 use crate::{
     instance::{Instance, Leadership, Raft},
@@ -22,12 +23,20 @@ pub(crate) struct Local {
     pub silence: Silence,
     /// True from the start until this voter is known to hold every entry that it ever acknowledged.
     pub suspect: AtomicBool,
+    started: Instant,
 }
 
 impl Local {
     pub fn new(peers: Peers, log: Log, instance: Instance) -> Self {
         peers.set_line(log.contents().standing.lineage.tip());
-        Self { peers, log, instance, silence: Silence::default(), suspect: AtomicBool::new(true) }
+        Self {
+            peers,
+            log,
+            instance,
+            silence: Silence::default(),
+            suspect: AtomicBool::new(true),
+            started: Instant::now(),
+        }
     }
 
     /// The instance for a peer's message, once there is one.
@@ -55,6 +64,7 @@ impl Local {
             id: self.peers.id,
             address: self.peers.address.clone(),
             process: self.peers.process,
+            running_for: self.started.elapsed(),
             claims: self.peers.claims(),
             vote,
             last_log_id,

@@ -7,7 +7,7 @@ use std::{
 
 use futures::FutureExt;
 use openraft::{
-    Config, SnapshotPolicy,
+    Config, LogIdOptionExt, SnapshotPolicy,
     raft::{AppendEntriesRequest, AppendError},
 };
 use reshard_base::{
@@ -40,6 +40,8 @@ use crate::{
 const HEARTBEAT_MS: u64 = RAFT_HEARTBEAT.as_millis() as u64;
 const LEASE_MS: u64 = RAFT_LEASE.as_millis() as u64;
 const HANDOVER_WAIT: Duration = Duration::from_secs(2);
+/// How much of that it spends on asking who should follow it. It still leads meanwhile.
+const HEIRS_ANSWER_WITHIN: Duration = Duration::from_millis(300);
 
 /// Runs the parts of a voter, and passes each message to its part. A part knows only those that are listed before it.
 pub(crate) struct Member {
@@ -281,8 +283,20 @@ impl Member {
         Ok(result.map_err(Rejection))
     }
 
+    /// Prefers the voter that started last, among those that are up to date. A rolling restart is done with that one.
+    async fn hand_over(&self) -> Result<()> {
+        self.local.instance.leading()?;
+        let (own, mut others) = (self.local.status(), Default::default());
+        _ = timeout(HEIRS_ANSWER_WITHIN, self.local.peers.survey(&own.membership, &mut others, |_| false))
+            .await;
+        let fit = others.values().filter(|it| {
+            !it.suspect && !it.is_barred && it.last_log_id.next_index() >= own.committed.entries
+        });
+        self.local.instance.hand_over(fit.min_by_key(|it| it.running_for).map(|it| it.id)).await
+    }
+
     pub async fn shutdown(&self) {
-        if let Ok(Err(error)) = timeout(HANDOVER_WAIT, self.local.instance.hand_over()).await {
+        if let Ok(Err(error)) = timeout(HANDOVER_WAIT, self.hand_over()).await {
             tracing::debug!(%error, "stopping without a handover");
         }
         self.local.instance.stop.cancel();

@@ -112,6 +112,8 @@ pub(crate) struct Status {
     pub address: String,
     /// Drawn at each start. It tells two copies of a folder from one process with two names.
     pub process: u64,
+    #[serde(default)]
+    pub running_for: std::time::Duration,
     /// The last address that each other voter has claimed from it, since it started.
     pub claims: BTreeMap<Id, String>,
     pub vote: Option<Vote>,

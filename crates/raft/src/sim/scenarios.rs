@@ -422,3 +422,18 @@ fn the_log_stays_short_even_with_a_voter_cut_off() {
         cluster.converge().await;
     });
 }
+
+#[test]
+fn a_rolling_restart_that_begins_with_a_follower_changes_the_leader_once() {
+    each_seed(async |cluster, [leader, a, b, c, d]| {
+        let mut changes = 0;
+        for host in [a, leader, b, c, d] {
+            changes += usize::from(cluster.leads(host));
+            cluster.voter(host).unwrap().shutdown().await;
+            cluster.crash(host);
+            cluster.start(host);
+            cluster.converge().await;
+        }
+        assert_eq!(changes, 1);
+    });
+}
