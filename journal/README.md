@@ -147,6 +147,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core. |
 | [vllm-core](vllm-core.md) | vLLM's core sets the label, clears the caches, and serves while an update waits. | |
 | [trl-and-verl](trl-and-verl.md) | Each adapter is a subclass that chooses reshard's engine for vLLM. | |
+| [following](following.md) | A follower in Rust drives three routes that every engine's plugin serves, and the leader leases turns. | |
 
 ## Operating
 

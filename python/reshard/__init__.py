@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING
 from . import _native
 from ._errors import Conflict, Denied, Error, Full, InvalidArgument, Lost, NotFound, Timeout, Unavailable
 from ._fleet import ReaderStatus
+from ._following import Follower, ReplicaStatus, ReplicaUpdate
 from ._info import Info, TensorInfo
 from ._reader import Held, LastRead, Reader, Staged
 from ._shard import Shard
@@ -29,6 +30,7 @@ __all__ = [
     "Conflict",
     "Denied",
     "Error",
+    "Follower",
     "Full",
     "Held",
     "Info",
@@ -38,6 +40,8 @@ __all__ = [
     "NotFound",
     "Reader",
     "ReaderStatus",
+    "ReplicaStatus",
+    "ReplicaUpdate",
     "Settings",
     "Shard",
     "Staged",

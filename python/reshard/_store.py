@@ -23,6 +23,7 @@ from ._arguments import (
 from ._closing import ClosingAfterCommits
 from ._errors import InvalidArgument, NotFound
 from ._fleet import ReaderStatus
+from ._following import Follower
 from ._info import Info, describe
 from ._reader import Held, Reader
 from ._shard import Shard, examine
@@ -153,6 +154,41 @@ class Store(ClosingAfterCommits):
         if mirror:
             native.keep_mirror()
         return Reader(self, native, arrays, name)
+
+    def follow(
+        self,
+        model: str,
+        engine: str,
+        *,
+        pin: str | None = None,
+        name: str | None = None,
+        max_behind: int | None = None,
+        max_paused: int | None = None,
+        timeout: float | None = None,
+    ) -> Follower:
+        """Keep a replica at the model's newest version, in the background, as `reshard follow` does.
+
+        Args:
+            model: The model's name. It needn't exist yet.
+            engine: The replica's own address, such as "http://127.0.0.1:8000". It needn't be up yet.
+            pin: Follow this pin instead.
+            name: What `readers` lists the replica as.
+            max_behind: The replica is unready once it has missed more versions than this. The default is 3.
+            max_paused: Take turns with this model's and pin's followers, so that only so many pause at once.
+            timeout: The seconds that staging or loading one version may take. The default is 1800.
+        """
+        if max_paused is not None and not natural("max_paused", max_paused, bits=32):
+            raise refuse("max_paused", "at least 1", max_paused)
+        arguments = (
+            _model(model),
+            text("the engine's URL", engine),
+            None if pin is None else text("a pin's name", pin),
+            None if name is None else text("a reader's name", name),
+            None if max_behind is None else natural("max_behind", max_behind, bits=32),
+            max_paused,
+            None if timeout is None else seconds(timeout, 0),
+        )
+        return Follower(self, self._native.follow(arguments))
 
     def readers(self, model: str, *, timeout: float | None = None) -> list[ReaderStatus]:
         """Return the model's readers by name, each with the version that it has just confirmed.

@@ -154,6 +154,25 @@ const _: () = {
     assert!(4 * ms(LEADER_TICK) <= ms(ROLL_CALL_LASTS));
 };
 
+// Followers of replicas.
+
+/// How often a follower speaks to its engine, and to the leader if it takes turns.
+pub const FOLLOWER_REPORTS_EVERY: Duration = Duration::from_secs(1);
+/// An engine whose HTTP server is silent for this long counts as dead, and loses its turn.
+pub const ENGINE_PATIENCE: Duration = Duration::from_secs(10);
+/// A follower that is silent for this long loses its turn, and its rollout stops waiting for it.
+pub const TURN_LEASE: Duration = Duration::from_secs(10);
+/// For this long a new leader gives no turns, and hears who has one.
+pub const TURNS_CLAIMED_WITHIN: Duration = Duration::from_secs(5);
+/// How long a rollout waits for replicas that are still staging, once no other wants a turn.
+pub const ROLLOUT_WAITS: Duration = Duration::from_secs(30);
+
+const _: () = {
+    // A follower with a turn reaches a new leader in time, even past two silent voters.
+    assert!(ms(FOLLOWER_REPORTS_EVERY) + 2 * ms(PATIENCE) < ms(TURNS_CLAIMED_WITHIN));
+    assert!(ms(TURNS_CLAIMED_WITHIN) <= ms(TURN_LEASE));
+};
+
 // Writer groups.
 
 /// How long the leader keeps a rank's sign of life open before it answers, and the rank sends the next.

@@ -3,6 +3,7 @@
 mod client;
 mod credential;
 mod files;
+mod follow;
 mod format;
 mod init;
 mod inspect;
@@ -50,6 +51,8 @@ enum Command {
     Status(inspect::StatusArgs),
     /// List a model's open readers, and how far behind each is
     Readers(inspect::ReadersArgs),
+    /// Keep a replica of an inference engine at the newest version, or at a pin
+    Follow(follow::FollowArgs),
     /// Delete a version or a whole model
     Rm(manage::RmArgs),
     /// Keep a version under a name
@@ -104,7 +107,7 @@ pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
     let command = paths::local_only(Command::command())
         .try_get_matches_from(["reshard".into()].into_iter().chain(args.clone()))
         .and_then(|matches| Command::from_arg_matches(&matches));
-    let is_server = matches!(command, Ok(Command::Node(_) | Command::Up(_)));
+    let is_server = matches!(command, Ok(Command::Node(_) | Command::Up(_) | Command::Follow(_)));
     let outcome = match command {
         Ok(command) => run(command, program, args),
         Err(help) if !help.use_stderr() => output::print(&help.to_string()).map(|()| 0),
@@ -124,8 +127,8 @@ pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
 }
 
 fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result<u8> {
-    // A node's own settings choose the form of its logs.
-    if !matches!(command, Command::Node(_)) {
+    // The settings of a node or a follower choose the form of its logs.
+    if !matches!(command, Command::Node(_) | Command::Follow(_)) {
         logs::start("warn,openraft=off", false);
     }
     match command {
@@ -149,6 +152,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Show(args) => runtime::run(inspect::show(args)),
         Command::Status(args) => runtime::run(inspect::status(args)),
         Command::Readers(args) => runtime::run(inspect::readers(args)),
+        Command::Follow(args) => runtime::block_on(follow::follow(args)).map(|()| 0),
         Command::Rm(args) => runtime::run(manage::rm(args)),
         Command::Pin(args) => runtime::run(manage::pin(args)),
         Command::Unpin(args) => runtime::run(manage::unpin(args)),

@@ -20,7 +20,7 @@ const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
 pub struct Format {
     /// Print one line of JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 impl Format {

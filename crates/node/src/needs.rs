@@ -67,6 +67,7 @@ impl Needs {
             Readers { model } | WaitApplied { model, .. } => needs(Reader, [named(model)]),
             // The ids of reporters and readers are random, and only voters are ever told them.
             Report(report) => needs(Reader, report.changed.iter().map(|reader| named(&reader.model))),
+            Follow(report) => needs(Reader, [named(&report.model)]),
             AwaitRoll { .. } => needs(Reader, []),
             Revocations { known } if known.is_empty() => needs(Reader, []),
             Revocations { .. } => needs(Node, [Subject::Cluster]),

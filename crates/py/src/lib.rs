@@ -5,6 +5,7 @@ mod arrays;
 mod device;
 mod dlpack;
 mod error;
+mod follower;
 mod handle;
 mod listing;
 mod logs;
@@ -28,6 +29,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         arrays::Arrays,
+        follower::Follower,
         listing::Listing,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},

@@ -10,6 +10,7 @@ use reshard_client::{
 use crate::{
     arrays::Arrays,
     error::raise,
+    follower::{self, Follower},
     handle::Handle,
     listing::Listing,
     process::{GOODBYES_WITHIN, Process},
@@ -155,6 +156,10 @@ impl Store {
         let listing =
             self.handle.call(py, async |store| store.listing(model, options, seconds(timeout)).await)?;
         Ok(Listing { handle: self.handle.child("listing", listing.closing_with_its_store()), name })
+    }
+
+    fn follow(&self, arguments: follower::Arguments) -> PyResult<Follower> {
+        Follower::start(&self.handle, self.handle.get()?.0.clone(), arguments)
     }
 
     fn reader_name(&self) -> PyResult<String> {

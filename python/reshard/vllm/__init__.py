@@ -3,6 +3,10 @@
 The workers' side is in `reshard.vllm.engine`, and the trainer's in `reshard.vllm.trainer`.
 """
 
+from ._serving import Followed, extend_server
+
+__all__ = ["Followed", "register"]
+
 
 def register() -> None:
     """vLLM calls this in each of its processes, perhaps more than once."""
@@ -16,3 +20,4 @@ def register() -> None:
     from ._core import extend_core
 
     extend_core()
+    extend_server()

@@ -25,9 +25,15 @@ from ._patch import arguments_of, replace
 from ._polling import pause_after
 
 #: The workers' calls that may wait for the cluster.
-ERRANDS = {"init_weight_transfer_engine", "update_weights", "shutdown_weight_transfer_engine"}
+ERRANDS = {
+    "init_weight_transfer_engine",
+    "update_weights",
+    "shutdown_weight_transfer_engine",
+    "reshard_stage",
+    "reshard_apply",
+}
 #: Those that may change the weights.
-WRITES = {"finish_weight_update", "reload_weights", "reset_weights"}
+WRITES = {"finish_weight_update", "reshard_apply", "reload_weights", "reset_weights"}
 #: Those that run one at a time, in the order in which they came.
 IN_TURN = {*ERRANDS, *WRITES, "start_weight_update"}
 
@@ -77,6 +83,10 @@ class Updates:
         #: It tells this engine from any other, and from itself after a restart.
         self._id = uuid.uuid4().hex
         self._paused_with_caches = False
+        #: What the HTTP server has been told by its follower.
+        self._note: str | None = None
+        #: The workers' versions, if they were asked since their last update.
+        self._loaded: list[Any] | None = None
         #: The calls that haven't ended, each with the future that the caller waits for.
         self._calls: deque[tuple[Iterator[float], Future[Any]]] = deque()
         #: A core in its caller's process makes no step during a call, so its calls just wait.
@@ -92,6 +102,12 @@ class Updates:
             return [{"engine": self._id}]
         if method == "reshard_staging":
             return [{**it, "engine": self._id} for it in call()]
+        if method == "reshard_note":
+            (self._note,) = given["args"] or (self._note,)
+            return [self._note]
+        if method == "reshard_loaded":
+            self._loaded = self._loaded or call()
+            return self._loaded
         if method not in IN_TURN:
             return call()
         if not self._has_loop:
@@ -149,9 +165,10 @@ class Updates:
         future.set_result(self._make(method, call))
 
     def _make(self, method: str, call: functools.partial[Any]) -> Any:
+        self._loaded = None
         if method not in WRITES:
             return call()
-        if method == "finish_weight_update":
+        if method in ("finish_weight_update", "reshard_apply"):
             is_paused = self._core.is_scheduler_paused()
             # Only engines that share a mixture's experts run together, and each loads at a step of its own.
             if self._has_loop and self._core.engines_running and not is_paused:
@@ -178,6 +195,7 @@ class Updates:
         )
 
     def _relabel(self) -> None:
+        self._loaded = None
         labels = set(self._ask("reshard_label"))
         if labels != {None}:
             self._core._weight_version = labels.pop() if len(labels) == 1 else "unknown"

@@ -1,7 +1,8 @@
 """What tells a version from another of the same number, such as one in another cluster."""
 
 import reshard
+from reshard.serving import fingerprint
 
 
 def fingerprint_of(info: reshard.Info) -> str:
-    return f"run {info.run} at {info.time:.3f}"
+    return fingerprint(info.run, info.time)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import threading
+from typing import Literal
 
 import reshard
 from reshard._arguments import Deadline
@@ -14,15 +15,21 @@ logger = logging.getLogger("vllm.reshard")
 #: The pause after a failed pull, so that an outage doesn't make the thread spin.
 RETRY_S = 1.0
 
+#: What the thread does about a newer version. "pull" brings it to the host but not into the buffers, from
+#: where an older version would have to come whole.
+Ahead = Literal["fill", "pull", "nothing"]
+
 
 class Follower:
     """A reader, and the thread that gives it each new version. Only one of them uses the reader at a time."""
 
-    def __init__(self, reader: reshard.Reader, frozen_at: int) -> None:
+    def __init__(self, reader: reshard.Reader, frozen_at: int, ahead: Ahead) -> None:
+        self.ahead = ahead
         self._reader = reader
         self._changed = threading.Condition()
         #: What the thread is pulling or waiting for, which is a version above the buffers'.
         self._staging: reshard.Staged | None = None
+        self._cancelled: reshard.Staged | None = None
         #: The only version that the buffers may take for now, because the engine is about to copy them.
         self._frozen_at: int | None = frozen_at
         self._info: reshard.Info | None = None
@@ -36,6 +43,10 @@ class Follower:
         """Whether the buffers are on their way to a committed version. It never waits."""
         return self._failure is None and self._frozen_at is None and (self._reader.version or 0) < version
 
+    def received_bytes(self) -> int:
+        """What the version in the buffers has cost."""
+        return read.received_bytes if (read := self._reader.last_read) else 0
+
     def freeze(self, version: int) -> reshard.Info | None:
         """Let no other version into the buffers until `thaw`. Describe this one, if they have it."""
         with self._changed:
@@ -46,11 +57,14 @@ class Follower:
         """Freeze the buffers at a version that the caller holds, and bring them to it."""
         with self._changed:
             self._frozen_at = info.version
+            self._changed.notify_all()
             # A thread that waits for something newer than the buffers is most likely pulling this one.
             if info.version > (self._reader.version or 0):
                 self._changed.wait_for(lambda: self._staging is None, deadline.left())
             if self._staging is not None:
                 self._staging.close()
+                self._cancelled = self._staging
+                self._changed.notify_all()
                 self._changed.wait_for(lambda: self._staging is None)
             if self._reader.version != info.version:
                 self._reader.fetch(info.version, timeout=deadline.left())
@@ -84,15 +98,23 @@ class Follower:
                     self._failure = str(error)
                     self._changed.wait(RETRY_S)
 
+    def _is_decided(self, staging: reshard.Staged) -> bool:
+        """Whether a version that was pulled can now be put in the buffers, or dropped."""
+        is_asked = self._frozen_at not in (None, self._reader.version)
+        return self.ahead == "fill" or is_asked or self._cancelled is staging or self._closed
+
     def _take_next(self) -> None:
         with self._changed:
-            self._changed.wait_for(lambda: self._frozen_at is None or self._closed)
+            self._changed.wait_for(
+                lambda: (self._frozen_at is None and self.ahead != "nothing") or self._closed
+            )
             self._staging = staging = self._reader.stage(
                 after=self._reader.version or 0, wait=False, lease=True
             )
         try:
             info = staging.info
             with self._changed:
+                self._changed.wait_for(lambda: self._is_decided(staging))
                 if self._frozen_at in (None, info.version):
                     staging.apply()
                     self._info = info

@@ -8,6 +8,12 @@ from collections.abc import Callable
 from typing import Any
 
 
+def uses_reshard(it: Any) -> bool:
+    """Whether a worker, a core or a client belongs to an engine with this back end."""
+    config = getattr(it.vllm_config, "weight_transfer_config", None)
+    return config is not None and config.backend == "reshard"
+
+
 def replace(kind: type[Any], name: str, ours: Callable[..., Any]) -> None:
     """Have `ours(it, call)` run in place of a method, where `call` is the original with its arguments.
 
@@ -21,8 +27,7 @@ def replace(kind: type[Any], name: str, ours: Callable[..., Any]) -> None:
     @functools.wraps(theirs)
     def method(it: Any, *arguments: Any, **keywords: Any) -> Any:
         call = functools.partial(theirs, it, *arguments, **keywords)
-        config = getattr(it.vllm_config, "weight_transfer_config", None)
-        return ours(it, call) if config is not None and config.backend == "reshard" else call()
+        return ours(it, call) if uses_reshard(it) else call()
 
     setattr(kind, name, method)
 

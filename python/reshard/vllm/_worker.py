@@ -14,6 +14,7 @@ from vllm.v1.executor.multiproc_executor import MultiprocExecutor
 from vllm.v1.worker.gpu_worker import Worker
 
 import reshard
+from reshard.serving import Update
 
 from ._errand import Errand
 from ._follower import logger
@@ -58,6 +59,9 @@ def extend_worker() -> None:
     Worker.reshard_label = lambda worker: worker.weight_transfer_engine.label
     Worker.reshard_staging = _staging
     Worker.reshard_dtype = _dtype
+    Worker.reshard_loaded = lambda worker: worker.weight_transfer_engine.served()
+    Worker.reshard_stage = _stage
+    Worker.reshard_apply = _apply
 
 
 def _failing_last(worker: Worker, call: Callable[[], T], *, fails_on_all: bool = False) -> T | None:
@@ -111,6 +115,8 @@ def _begin(worker: Worker, method: str, *arguments: Any) -> bool:
             engine.errand = Errand(engine.receiving(engine.parse_update_info(_own(worker, *arguments))))
         elif method == "shutdown_weight_transfer_engine" and not is_updating:
             engine.errand = Errand(engine.disconnecting())
+        elif method in ("reshard_stage", "reshard_apply"):
+            engine.errand = Errand(engine.following(Update(*arguments[0])))
     return _advance(worker)
 
 
@@ -125,6 +131,27 @@ def _own(worker: Worker, update_info: Any) -> Any:
 def _advance(worker: Worker) -> bool:
     errand = worker.weight_transfer_engine.errand
     return errand is None or errand.advance(PATIENCE_S)
+
+
+def _stage(worker: Worker, update: list[Any]) -> int | None:
+    """It opens no update of vLLM's, in which the engine might have to do without its KV cache."""
+    return _failing_last(worker, lambda: int(worker.weight_transfer_engine.stage(Update(*update))))
+
+
+def _apply(worker: Worker, fields: list[Any]) -> None:
+    """vLLM's three calls of an update, as one, so that a follower which dies can't leave the update open."""
+
+    def apply() -> None:
+        # The replacements would hide a failure from every rank but the last, and the others would go on.
+        def call(name: str, *arguments: Any) -> None:
+            getattr(type(worker), name).__wrapped__(worker, *arguments)
+
+        if not worker._weight_update_active:
+            call("start_weight_update")
+        call("update_weights", {"version": Update(*fields).version})
+        call("finish_weight_update")
+
+    _failing_last(worker, apply)
 
 
 def _staging(worker: Worker, version: int | str) -> Any:

@@ -26,13 +26,14 @@ import reshard
 from reshard import _native
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
 from reshard._fleet import group_name
+from reshard.serving import Update
 from reshard.torch._team import describe
 from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
 from . import _fit, _packing, _reload
 from ._errand import Errand, Steps, aside
 from ._fingerprint import fingerprint_of
-from ._follower import Follower
+from ._follower import Ahead, Follower
 from ._load import Load
 from ._worker import extend_worker, of_all_ranks
 
@@ -46,12 +47,16 @@ class InitInfo(WeightTransferInitInfo):
         url: The cluster's URL. The default is the worker's `$RESHARD_URL`.
         timeout: The seconds that an update may wait for its version.
         version: Start to stage versions with this one's tensors now, and not only after the first update.
+        name: What the replica is listed as.
+        ahead: What is done for a newer version before an update asks for it.
     """
 
     model: str
     url: str | None = field(default=None, repr=False)
     timeout: float | None = field(default=None, compare=False)
     version: int | None = field(default=None, compare=False)
+    name: str | None = None
+    ahead: Ahead = field(default="fill", compare=False)
 
 
 @dataclass
@@ -161,11 +166,13 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         else:
             store = yield from aside(lambda: reshard.connect(init.url))
             rank = list(names).index(dist.get_rank())
-            name = names[min(names)] if len(names) > 1 else None
+            name = init.name or (names[min(names)] if len(names) > 1 else None)
             listing = yield from aside(lambda: store._listing(init.model, name, rank, len(names)))
             yield from self.disconnecting()
             self._listing = listing
         self._session = store, replace(init, version=None)
+        if self._follower:
+            self._follower.ahead = init.ahead
         if init.version is None:
             return
         version = natural("version", init.version)
@@ -184,6 +191,20 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             yield from self._thaw()
             raise
 
+    def following(self, update: Update) -> Steps[None]:
+        """All that a version from `reshard follow` needs before `finish_weight_update`."""
+        ahead: Ahead = "pull" if update.ahead else "nothing"
+        yield from self.initialising(
+            InitInfo(update.model, timeout=update.timeout, name=update.name, ahead=ahead)
+        )
+        yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint))
+
+    def stage(self, update: Update) -> int:
+        """Bring a version to the buffers, where it stays until the next call. Return the bytes pulled."""
+        self._run(self.following(update))
+        self._release()
+        return self._follower.received_bytes() if self._follower else 0
+
     def disconnecting(self) -> Steps[None]:
         yield from aside(self._detach())
 
@@ -191,6 +212,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         """For when the model gets weights that are no version's."""
         self._loaded, self.label = None, "unknown"
         self._list(None)
+
+    def served(self) -> list[str | int | None]:
+        """The model and the version whose weights the engine has."""
+        return [self._session[1].model if self._session else None, self._loaded]
 
     def progress(self, version: int) -> dict[str, str | int | None]:
         """The model that is planned for, the version that is loaded, and whether this one is on its way."""
@@ -265,7 +290,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             reader = yield from aside(lambda: store._unlisted_reader(init.model, load.shards))
             # Pinned buffers are the process's own, though the kernel lists them as shared.
             reader._native.set_arrays_private(True)
-            self._follower = Follower(reader, info.version)
+            self._follower = Follower(reader, info.version, init.ahead)
         self._load = load
         return load
 

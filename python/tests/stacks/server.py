@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import requests
 import torch
@@ -49,6 +50,29 @@ class Server:
         (likeliest,) = choice["logprobs"]["top_logprobs"]
         return {int(token.removeprefix("token_id:")): value for token, value in likeliest.items()}
 
+    def versions_of_an_answer(self) -> list[str]:
+        options = {"max_tokens": 16, "ignore_eos": True, "return_weight_versions": True}
+        (choice,) = self.post("v1/completions", prompt=[5, 17], **options)["choices"]
+        return [it["version"] for it in choice["weight_versions"]]
+
+    @contextlib.contextmanager
+    def under_load(self) -> Iterator[set[str]]:
+        """Ask before, throughout and after the block, and give the versions that the answers name."""
+        versions, is_over = set(self.versions_of_an_answer()), threading.Event()
+
+        def ask() -> None:
+            while not is_over.is_set():
+                versions.update(self.versions_of_an_answer())
+            versions.update(self.versions_of_an_answer())
+
+        with ThreadPoolExecutor() as pool:
+            asking = pool.submit(ask)
+            try:
+                yield versions
+            finally:
+                is_over.set()
+            asking.result()
+
     def answers_as(self, model: torch.nn.Module, prompt: list[int]) -> bool:
         """Whether the server's answer is the model's, within what bf16 allows."""
         with torch.no_grad():
@@ -78,7 +102,7 @@ def balancer(route: Callable[[str, bytes], tuple[int, bytes]]) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def serving(checkpoint, *options: str) -> Iterator[Server]:
+def serving(checkpoint, *options: str, dev_mode: bool = True) -> Iterator[Server]:
     # The port stays bound, without listening, so that no other process is given it while vLLM starts.
     reserved = socket.socket()
     reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -88,7 +112,7 @@ def serving(checkpoint, *options: str) -> Iterator[Server]:
     command += ["--weight-transfer-config", json.dumps({"backend": "reshard"}), "--enforce-eager"]
     command += ["--dtype", "bfloat16", "--max-model-len", "512", "--kv-cache-memory-bytes", "100000000"]
     # vLLM 0.34 reloads in place only when it is told to.
-    environment = {"VLLM_RELOAD_MODE": "direct", **os.environ, "VLLM_SERVER_DEV_MODE": "1"}
+    environment = {"VLLM_RELOAD_MODE": "direct", **os.environ, "VLLM_SERVER_DEV_MODE": str(int(dev_mode))}
     with reserved, subprocess.Popen(command, env=environment, start_new_session=True) as process:
         try:
             server = Server(f"http://127.0.0.1:{port}", process.pid)
@@ -103,6 +127,6 @@ def serving(checkpoint, *options: str) -> Iterator[Server]:
 
 def _is_up(server: Server) -> bool:
     try:
-        return requests.get(f"{server.url}/health").ok
+        return requests.get(f"{server.url}/version").ok
     except requests.ConnectionError:
         return False

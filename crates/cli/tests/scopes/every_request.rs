@@ -66,7 +66,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
         Names | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
         Revocations { .. } | Revoke { .. } | Promote { .. } => Gets::Refusal,
-        Report(_) | Readers { .. } | WaitApplied { .. } => Gets::Refusal,
+        Report(_) | Readers { .. } | WaitApplied { .. } | Follow(_) => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
         Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => Gets::Refusal,
@@ -171,6 +171,15 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Readers { model: model() },
         Fleets,
         WaitApplied { model: model(), version: 1, among: reshard_proto::Among::count(1), within_ms: 0 },
+        Follow(message::FollowerReport {
+            model: model(),
+            pin: None,
+            follower: 1,
+            sequence: 0,
+            limit: std::num::NonZeroU32::MIN,
+            replica: Default::default(),
+            heard: Default::default(),
+        }),
     ];
     requests.extend(changes(store).map(|change| Change { request: 1.into(), change }));
     requests.extend(heartbeats(known).map(Heartbeat));

@@ -1,5 +1,6 @@
 //! Who has which version: listing this process's readers, and asking about everyone's.
 
+mod following;
 mod listing;
 mod reports;
 

@@ -433,7 +433,7 @@ fn is_heartbeat(request: &CatalogRequest) -> bool {
     match request {
         CatalogRequest::Heartbeat(beat) => beat.inventory.is_none(),
         CatalogRequest::Attend { .. } | CatalogRequest::Renew { .. } | CatalogRequest::Ping => true,
-        CatalogRequest::Lifeline(_) | CatalogRequest::AwaitRoll { .. } => true,
+        CatalogRequest::Lifeline(_) | CatalogRequest::AwaitRoll { .. } | CatalogRequest::Follow(_) => true,
         CatalogRequest::Report(report) => report.changed.is_empty() && report.closed.is_empty(),
         _ => false,
     }

@@ -21,6 +21,7 @@ mod presence;
 mod publishing;
 mod repair;
 mod reverting;
+mod rollouts;
 mod rosters;
 mod saving;
 mod status;
@@ -120,6 +121,7 @@ enum Pending {
     Nothing,
     Read(Call, Box<CatalogRequest>, Scope),
     Question(Call, fleet::Question),
+    Follower(Call, Box<crate::message::FollowerReport>),
     Reply(Call),
     Answer(Call, Box<CatalogResponse>),
     Drain(Call),
@@ -194,6 +196,7 @@ struct State {
     surplus: surplus::Surplus,
     timeline: timeline::Timeline,
     fleets: fleet::Fleets,
+    rollouts: rollouts::Rollouts,
     /// The catalog's size, and when it is measured next.
     catalog_bytes: (u64, Time),
 }
@@ -215,6 +218,7 @@ impl Leader {
             surplus: Default::default(),
             timeline: Default::default(),
             fleets: fleet::Fleets::new(term, now),
+            rollouts: rollouts::Rollouts::new(now),
             catalog_bytes: (0, now),
         };
         Self { outbox: Outbox::default(), state }
@@ -351,6 +355,7 @@ impl State {
             Report(_) | AwaitRoll { .. } | Readers { .. } | WaitApplied { .. } => {
                 self.fleets.request(step, &self.holds, call, request)?
             }
+            Follow(report) => _ = step.start(Pending::Follower(call, Box::new(report)), Action::Barrier),
             ByHash(_) | Answer(_) | Vet { .. } | Revocations { .. } | Revoke { .. } => {
                 return Err(Error::invalid("this request can't be answered by its hash"));
             }
@@ -442,6 +447,7 @@ impl State {
             },
             (Pending::Answer(call, response), _) => step.reply(call, Ok(*response)),
             (Pending::Question(call, question), _) => self.fleets.ask(call, question),
+            (Pending::Follower(call, report), _) => self.rollouts.hear(step, call, *report),
             (Pending::Reply(call) | Pending::Drain(call), Event::Applied(_, outcome)) => {
                 step.reply(call, outcome.map(response))
             }
@@ -533,6 +539,7 @@ impl State {
         self.holds.tick(step);
         self.fleets.tick(step, &self.holds);
         self.repair.tick(step, &self.nodes, |_| absences::Urge::None);
+        self.rollouts.tick(step);
         self.reverts.settle(step, &self.nodes, &self.repair);
         self.drains.settle(step, &self.nodes);
         self.surplus.tick(step, &self.nodes, &self.publishes);

@@ -136,6 +136,8 @@ pub enum CatalogRequest {
     /// Answered with the `Names` of those that have confirmed the version once they are enough, or with `Shortfall` after about
     /// `within_ms` at most.
     WaitApplied { model: String, version: u64, among: Among, within_ms: u64 },
+    /// Takes part in a rolling update. Answered with `Rollout` once that differs from what the follower has heard, or after a while.
+    Follow(super::FollowerReport),
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
@@ -212,6 +214,7 @@ pub enum CatalogResponse {
     Roll(Roll),
     Fleets(Vec<Fleet>),
     Shortfall(Shortfall),
+    Rollout(super::RolloutOrder),
 }
 
 /// One rank's wish to join a group.

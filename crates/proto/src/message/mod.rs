@@ -8,6 +8,7 @@ mod parcels;
 mod patches;
 mod put;
 mod readers;
+mod rollout;
 mod roster;
 mod subject;
 
@@ -17,5 +18,6 @@ pub use parcels::*;
 pub use patches::*;
 pub use put::*;
 pub use readers::*;
+pub use rollout::*;
 pub use roster::*;
 pub use subject::*;

@@ -16,6 +16,7 @@ mod repairs;
 mod restarts;
 mod reverts;
 mod rig;
+mod rollouts;
 mod scopes;
 mod sources;
 mod stand_ins;

@@ -1,0 +1,45 @@
+//! `reshard follow`.
+
+use std::num::NonZeroU32;
+
+use reshard_base::Result;
+use reshard_follow::{DEFAULT_MAX_BEHIND, Follower, Options};
+use tokio::sync::OnceCell;
+
+use crate::{client::Client, logs, runtime};
+
+#[derive(clap::Args)]
+pub struct FollowArgs {
+    model: String,
+    /// The replica's own address, such as http://127.0.0.1:8000
+    #[arg(long, value_name = "URL")]
+    engine: String,
+    /// Follow this pin, and not the newest version
+    #[arg(long, value_name = "NAME")]
+    pin: Option<String>,
+    /// What `reshard readers` lists the replica as
+    #[arg(long)]
+    name: Option<String>,
+    /// The replica is unready once it has missed more versions than this
+    #[arg(long, value_name = "VERSIONS", default_value_t = DEFAULT_MAX_BEHIND)]
+    max_behind: usize,
+    /// Take turns with the other followers of this model and pin, so that only so many pause at once
+    #[arg(long, value_name = "REPLICAS")]
+    max_paused: Option<NonZeroU32>,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn follow(args: FollowArgs) -> Result<()> {
+    let FollowArgs { model, engine, pin, name, max_behind, max_paused, client } = args;
+    logs::start("warn,reshard_follow=info", client.format.json);
+    let timeout = client.bulk_timeout();
+    let follower = Follower::new(Options { model, pin, engine, name, max_behind, max_paused, timeout })?;
+    let store = OnceCell::new();
+    let connect = || async { store.get_or_try_init(|| client.connect()).await.cloned() };
+    let outcome = follower.run(connect, runtime::stop_signal()?).await;
+    if let Some(store) = store.get() {
+        store.close(reshard_base::timing::PATIENCE).await;
+    }
+    outcome
+}

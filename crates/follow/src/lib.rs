@@ -1,0 +1,179 @@
+//! Keeps one replica of an inference engine at a model's newest version, or at a pin.
+//!
+//! A follower moves no tensors. It tells the engine when to stage a version and when to load it, and whether it is too
+//! far behind to be ready. `reshard follow` and Python's `Store.follow` both run this. See `journal/following.md`.
+
+#![forbid(unsafe_code)]
+
+mod engine;
+mod state;
+mod update;
+mod watching;
+
+use std::{
+    convert::Infallible,
+    num::NonZeroU32,
+    sync::{OnceLock, atomic::AtomicU64},
+    time::Duration,
+};
+
+use reshard_base::{Error, Result};
+use reshard_client::Store;
+use reshard_proto::limits::{check_name, check_pin};
+pub use state::{Status, Update};
+use tokio::{sync::watch, time::timeout};
+
+use crate::{
+    engine::Engine,
+    state::{MAX_COUNTED, State},
+    watching::unless_fatal,
+};
+
+/// A model keeps four versions by default, so a replica whose own has just gone is unready.
+pub const DEFAULT_MAX_BEHIND: usize = 3;
+/// The default of [`Options::timeout`].
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(1800);
+/// Stands for a timeout that never comes, which JSON and Python's locks lack. It is over 30 years.
+const MAX_TIMEOUT: Duration = Duration::from_secs(1_000_000_000);
+/// How long a follower that stops tries to say so.
+const LEAVES_WITHIN: Duration = Duration::from_secs(2);
+
+/// What to follow, and how.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The model.
+    pub model: String,
+    /// The pin to follow, or else the newest version.
+    pub pin: Option<String>,
+    /// The replica's own HTTP address.
+    pub engine: String,
+    /// What the replica is listed as among the model's readers.
+    pub name: Option<String>,
+    /// The replica is unready once it has missed more versions than this.
+    pub max_behind: usize,
+    /// How many replicas may pause at once, of those whose followers have the same model and pin, and a limit.
+    pub max_paused: Option<NonZeroU32>,
+    /// The longest that staging or loading one version may take.
+    pub timeout: Duration,
+}
+
+/// One replica's follower. It does nothing until [`Self::run`].
+pub struct Follower {
+    options: Options,
+    engine: Engine,
+    state: watch::Sender<State>,
+    id: u64,
+    reports: AtomicU64,
+}
+
+impl Follower {
+    /// Checks the options.
+    pub fn new(mut options: Options) -> Result<Self> {
+        check_name("model", &options.model)?;
+        options.pin.as_deref().map_or(Ok(()), check_pin)?;
+        options.name.as_deref().map_or(Ok(()), |name| check_name("reader", name))?;
+        if options.max_behind >= MAX_COUNTED {
+            return Err(Error::invalid(format!("the limit on versions behind must be below {MAX_COUNTED}")));
+        }
+        options.timeout = options.timeout.min(MAX_TIMEOUT);
+        let (engine, state) = (Engine::new(&options)?, watch::Sender::new(State::new(&options)));
+        Ok(Self { options, engine, state, id: reshard_base::random_u64(), reports: AtomicU64::new(0) })
+    }
+
+    /// Follows until `stop` resolves. It outwaits an engine or a cluster that is away, and fails only if one of them
+    /// refuses the follower itself.
+    pub async fn run<Connecting: Future<Output = Result<Store>>>(
+        &self,
+        connect: impl Fn() -> Connecting,
+        stop: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let connected = OnceLock::new();
+        let with_cluster = async {
+            let store = loop {
+                match unless_fatal(connect().await)? {
+                    Ok(store) => break connected.get_or_init(|| store),
+                    Err(error) => self.outwait(error).await,
+                }
+            };
+            tokio::try_join!(self.watch_model(store), self.watch_rollout(store), self.keep_updating(store))
+        };
+        tokio::select! {
+            failure = with_cluster => return failure.map(drop),
+            failure = self.watch_engine() => return failure,
+            never = self.narrate() => match never {},
+            () = stop => {}
+        }
+        _ = timeout(LEAVES_WITHIN, self.leave(connected.get())).await;
+        Ok(())
+    }
+
+    async fn leave(&self, store: Option<&Store>) {
+        let (stale, attempt, turn) = self.read(|it| (it.stale(), it.replica.attempt, it.order.turn));
+        let from_rollout = async {
+            // An engine finishes its load by itself, so a turn that is in use is left to run out.
+            let limit = self.options.max_paused.filter(|_| attempt.is_none() || attempt != turn)?;
+            store?.report_follower(self.report(limit, Default::default(), Default::default())).await.ok()
+        };
+        _ = tokio::join!(self.engine.leave(stale), from_rollout);
+    }
+
+    /// How the replica is doing.
+    pub fn status(&self) -> Status {
+        self.read(State::status)
+    }
+
+    /// Waits until the replica is ready, and has this version if one is given. Without a pin, a later one will do.
+    pub async fn ready(&self, version: Option<u64>) -> u64 {
+        self.until(|state| state.replica.version.filter(|_| state.has_reached(version))).await
+    }
+
+    /// Logs each change of the status.
+    async fn narrate(&self) -> Infallible {
+        let (engine, mut last) = (&self.options.engine, String::new());
+        loop {
+            last = self.until(|state| Some(self.describe(state)).filter(|line| *line != last)).await;
+            match self.status().error {
+                Some(_) => tracing::warn!("{engine} is {last}"),
+                None => tracing::info!("{engine} is {last}"),
+            }
+        }
+    }
+
+    /// The status in words.
+    pub fn summary(&self) -> String {
+        self.read(|state| self.describe(state))
+    }
+
+    fn describe(&self, state: &State) -> String {
+        let (status, model) = (state.status(), &self.options.model);
+        let mut line = match (status.version, &self.options.pin) {
+            (None, None) => format!("unready, with no version of model {model:?}"),
+            (None, Some(pin)) => format!("unready, with no version for pin {pin:?} of model {model:?}"),
+            (Some(version), _) if status.ready => format!("ready, with version {version}"),
+            (Some(version), _) => format!("unready, since version {version} is {} behind", status.behind),
+        };
+        if let Some(error) = &status.error {
+            line += &format!("; {error}");
+        } else if let Some(update) = status.last_update.filter(|it| Some(it.version) == status.version) {
+            let Update { received_bytes, stage_s, pause_s, .. } = update;
+            let megabytes = received_bytes as f64 / 1e6;
+            line +=
+                &format!("; it staged {megabytes:.1} MB in {stage_s:.2} s, and paused for {pause_s:.3} s");
+        }
+        line
+    }
+
+    fn read<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(&self.state.borrow())
+    }
+
+    async fn until<T>(&self, look: impl Fn(&State) -> Option<T>) -> T {
+        let mut changes = self.state.subscribe();
+        loop {
+            if let Some(found) = look(&changes.borrow_and_update()) {
+                return found;
+            }
+            changes.changed().await.expect("the follower has the sender");
+        }
+    }
+}

@@ -1,0 +1,77 @@
+"""What `reshard follow` needs of vLLM, in the process of its HTTP server."""
+
+from __future__ import annotations
+
+import functools
+from typing import Any
+
+import reshard
+from reshard import serving
+
+from ._patch import uses_reshard
+
+
+class Followed(serving.Followed):
+    """For `vllm serve --middleware reshard.vllm.Followed`. The server is unready until it has a version."""
+
+    def engine(self, scope: serving.Scope) -> Replica:
+        client = scope["app"].state.engine_client
+        if not uses_reshard(client):
+            raise reshard.InvalidArgument(
+                """start vLLM with --weight-transfer-config '{"backend": "reshard"}'"""
+            )
+        return Replica(client)
+
+
+class Replica:
+    """A `serving.Engine` over all the data-parallel engines of one server."""
+
+    def __init__(self, client: Any) -> None:
+        self._client = client
+
+    async def stage(self, update: serving.Update) -> int:
+        return sum(await self._ask("reshard_stage", list(update)))
+
+    async def apply(self, update: serving.Update) -> None:
+        client, config = self._client, self._client.vllm_config
+        # Each engine loads between two of its own steps, but those that share experts must all be stopped.
+        shares_experts = config.parallel_config.data_parallel_size > 1 and config.model_config.is_moe
+        pauses = shares_experts and not await client.is_paused()
+        try:
+            if pauses:
+                await client.pause_generation(mode="keep", clear_cache=True)
+            await self._ask("reshard_apply", list(update))
+        finally:
+            if pauses:
+                await client.resume_generation()
+
+    async def loaded(self) -> tuple[str, int] | None:
+        first, *others = {(model, version) for model, version in await self._ask("reshard_loaded")}
+        return None if others or None in first else first
+
+    async def remember(self, note: str) -> None:
+        await self._ask("reshard_note", note)
+
+    async def recall(self) -> str | None:
+        note: str | None = (await self._ask("reshard_note"))[0]
+        return note
+
+    async def _ask(self, method: str, *arguments: Any) -> list[Any]:
+        answers: list[Any] = await self._client.collective_rpc(method, args=arguments)
+        return answers
+
+
+@functools.cache
+def extend_server() -> None:
+    """Let a server be followed if it has vLLM's own routes for updates, and uses this back end."""
+    from vllm.entrypoints import serve
+
+    theirs = serve.register_vllm_dev_api_routers
+
+    @functools.wraps(theirs)
+    def ours(app: Any) -> None:
+        theirs(app)
+        if getattr(getattr(app.state.args, "weight_transfer_config", None), "backend", None) == "reshard":
+            app.add_middleware(Followed, optional=True)
+
+    serve.register_vllm_dev_api_routers = ours

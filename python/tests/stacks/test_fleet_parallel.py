@@ -1,0 +1,50 @@
+"""A real `vllm serve` of a mixture of experts follows a trainer, with pipeline and expert parallelism."""
+
+from pathlib import Path
+
+import pytest
+
+from reshard.torch import Publisher
+
+from .models import mixture, nudge, save
+from .server import serving
+
+PROMPT = [5, 17, 400, 23, 999]
+LAYOUTS = {
+    "pipeline": ["--pipeline-parallel-size", "2"],
+    # Each engine has half of the experts, and the HTTP server has two processes.
+    "experts": [
+        "--data-parallel-size=2",
+        "--enable-expert-parallel",
+        "--worker-extension-cls=stacks.shared_experts.Extension",
+    ],
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(
+    store, model, tmp_path, monkeypatch, layout
+):
+    # Any value lets the engines share a NUMA node.
+    monkeypatch.setenv("VLLM_CPU_SIM_MULTI_NUMA", "0")
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1]), prepend=":")
+    save(last := mixture(0).bfloat16(), tmp_path)
+    nudge(trainer := mixture(0).bfloat16(), by=0.3)
+    with (
+        serving(tmp_path, *LAYOUTS[layout]) as server,
+        Publisher(store, model, trainer, names="checkpoint") as publisher,
+    ):
+        cold_start, answer = server.checksums(), server.answer(PROMPT)
+        with store.follow(model, server.url) as follower:
+            follower.wait(publisher.publish().wait(), timeout=240)
+            size = store.info(model).nbytes
+            assert 0.99 * size < follower.status().last_update.received_bytes < 1.7 * size
+            assert server.checksums() != cold_start and server.answers_as(trainer, PROMPT)
+            assert not server.answers_as(last, PROMPT)
+
+            trainer.load_state_dict(last.state_dict())
+            with server.under_load() as versions:
+                follower.wait(publisher.publish().wait(), timeout=240)
+            assert follower.status().last_update.received_bytes < size / 5
+        assert versions == {"1", "2"}
+        assert (server.checksums(), server.answer(PROMPT)) == (cold_start, answer)

@@ -1,0 +1,226 @@
+"""`Store.follow` and `reshard follow`, on a real cluster. `stacks/test_fleet*.py` have the real engines."""
+
+import contextlib
+import gc
+import json
+import subprocess
+import time
+
+import numpy as np
+import pytest
+from conftest import COMMAND
+from toy_engine import SIZE, ToyServer
+
+import reshard
+from reshard import serving
+
+
+def until(condition):
+    deadline = time.monotonic() + 120
+    while not (found := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+    return found
+
+
+@pytest.fixture
+def replica(store):
+    with contextlib.ExitStack() as servers:
+        yield lambda on=store, **options: servers.enter_context(contextlib.closing(ToyServer(on, **options)))
+        # Its followers stop before the ports are freed.
+        store.close()
+
+
+@pytest.fixture
+def command(replica):
+    processes = []
+
+    def start(*words):
+        processes.append(subprocess.Popen([*COMMAND, "follow", *words], stderr=subprocess.PIPE, text=True))
+        return processes[-1]
+
+    yield start
+    for process in processes:
+        process.kill()
+        process.communicate()
+
+
+def publish(store, model, value, size=SIZE, **options):
+    with store.writer(model, [reshard.Shard("w", np.full(size, value, np.int32))]) as writer:
+        return writer.publish(**options).wait()
+
+
+def test_a_replica_is_unready_until_it_has_a_version_and_then_takes_each(store, model, replica):
+    server = replica()
+    assert "no follower" in server.unready()
+    follower = store.follow(model, server.url)
+    until(lambda: "no version" in server.unready())
+    for value in (7, 8):
+        version = publish(store, model, value)
+        assert follower.wait(version) == version and server.unready() is None
+        assert (server.weights == value).all()
+    status = follower.status()
+    assert status[:5] == (2, 2, 0, True, None) and status.last_update[:2] == (2, 4 * SIZE)
+    assert server.applied == [1, 2]
+
+
+def test_an_engine_that_restarts_gets_its_version_again(store, model, replica):
+    publish(store, model, 7)
+    store.follow(model, (server := replica()).url).wait()
+    gc.collect()
+    server.restart()
+    until(lambda: server.applied == [1, 1] and server.unready() is None)
+
+
+def test_a_pin_is_followed_in_both_directions(store, model, replica):
+    follower = store.follow(model, (server := replica()).url, pin="live")
+    for value in (1, 2, 3):
+        publish(store, model, value)
+    for version in (2, 1):
+        store.pin(model, version, "live", move=True)
+        assert follower.wait(version) == version and (server.weights == version).all()
+    assert server.applied == [2, 1]
+
+
+def test_a_replica_that_refuses_versions_is_ready_until_it_has_missed_too_many(store, model, replica):
+    publish(store, model, 7)
+    follower = store.follow(model, (server := replica()).url, max_behind=1)
+    follower.wait()
+    # Numbers that leap count as one version each.
+    publish(store, model, 8, size=5, version=100)
+    assert "version 100" in until(lambda: follower.status().error)
+    with pytest.raises(reshard.Timeout, match=r"ready, with version 1; version 100 .* shape"):
+        follower.wait(100, timeout=0)
+    assert server.unready() is None
+    publish(store, model, 9, size=5, version=200)
+    assert "too far behind" in until(server.unready)
+    assert follower.status()[:4] == (1, 200, 2, False) and (server.weights == 7).all()
+    assert follower.wait(publish(store, model, 10)) == 201 and server.unready() is None
+    assert follower.status().error is None
+
+
+def test_a_follower_goes_back_to_the_newest_that_exists_if_its_version_is_gone(store, model, replica):
+    publish(store, model, 7)
+    publish(store, model, 8, size=5)
+    follower = store.follow(model, replica().url)
+    until(lambda: follower.status().error)
+    store.remove(model, 2)
+    assert follower.wait() == 1 and follower.status().behind == 0
+
+
+def test_a_replica_stays_ready_while_the_cluster_is_away(own_cluster, model, replica):
+    with reshard.connect(own_cluster.url) as store:
+        publish(store, model, 7)
+        follower = store.follow(model, (server := replica(store)).url)
+        follower.wait()
+        with own_cluster.paused():
+            until(lambda: follower.status().error)
+            assert follower.status().ready and server.unready() is None
+        assert follower.wait(publish(store, model, 8)) == 2
+
+
+def test_a_rolling_update_takes_turns_and_keeps_its_version(store, model, replica):
+    store.configure(model, retain=1)
+    publish(store, model, 1)
+    servers = [replica() for _ in range(4)]
+    followers = [store.follow(model, it.url, max_paused=2) for it in servers]
+    for follower, server in zip(followers, servers, strict=True):
+        follower.wait()
+        server.may_apply.clear()
+    publish(store, model, 2)
+    until(lambda: sum(it.is_paused for it in servers) >= 2 and all(2 in it.staged for it in servers))
+    for value in (3, 4):
+        publish(store, model, value)
+    # A new replica needs no turn, and gets what the others are getting.
+    assert store.follow(model, replica().url, max_paused=2).wait() == 2
+    assert sum(it.is_paused for it in servers) == 2 and store.versions(model) == [2, 4]
+    for server in servers:
+        server.may_apply.set()
+    assert [it.wait(4) for it in followers] == [4] * 4
+    assert [it.applied for it in servers] == [[1, 2, 4]] * 4
+    until(lambda: store.versions(model) == [4])
+
+
+@pytest.mark.parametrize("victim", ["engine", "follower"])
+def test_a_dead_replica_frees_its_turn(store, model, replica, command, victim):
+    publish(store, model, 1)
+    servers = [replica(), replica()]
+    processes = [command(model, "--engine", it.url, "--max-paused", "1") for it in servers]
+    for server in servers:
+        until(lambda it=server: it.unready() is None)
+        server.may_apply.clear()
+    publish(store, model, 2)
+    (first,) = until(lambda: [index for index, it in enumerate(servers) if it.is_paused])
+    (other := servers[1 - first]).may_apply.set()
+    servers[first].die() if victim == "engine" else processes[first].kill()
+    until(lambda: (other.weights == 2).all())
+
+
+def test_a_version_that_is_removed_during_a_rollout_goes_no_further(store, model, replica):
+    publish(store, model, 1)
+    servers = [replica(), replica()]
+    for server in servers:
+        store.follow(model, server.url, max_paused=1).wait()
+        server.may_apply.clear()
+    publish(store, model, 2)
+    until(lambda: any(it.is_paused for it in servers) and all(2 in it.staged for it in servers))
+    store.remove(model, 2)
+    publish(store, model, 3)
+    for server in servers:
+        server.may_apply.set()
+    until(lambda: all((it.weights == 3).all() for it in servers))
+    assert sorted(it.applied for it in servers) == [[1, 2, 3], [1, 3]]
+
+
+def test_a_replica_is_unready_after_its_follower_has_died_but_not_after_it_was_stopped(
+    store, model, replica, command, monkeypatch
+):
+    publish(store, model, 1)
+    stopped, orphan = replica(), replica()
+    processes = [command(model, "--engine", it.url, "--json") for it in (stopped, orphan)]
+    until(lambda: "ready, with version 1" in json.loads(processes[0].stderr.readline())["fields"]["message"])
+    until(lambda: orphan.unready() is None)
+    processes[0].terminate()
+    assert processes[0].wait() == 0
+    processes[1].kill()
+    monkeypatch.setattr(serving, "FOLLOWER_SILENT_S", 0)
+    assert "silent" in until(orphan.unready) and stopped.unready() is None
+
+
+def test_a_second_follower_with_another_aim_waits_for_the_first(store, model, replica):
+    publish(store, model, 1, pin="old")
+    publish(store, model, 2)
+    server = replica(optional=True)
+    assert server.unready() is None
+    with store.follow(model, server.url) as first:
+        first.wait()
+        second = store.follow(model, server.url, pin="old")
+        assert "another follower" in until(lambda: second.status().error) and server.applied == [2]
+    assert second.wait(1) == 1
+
+
+def test_a_follower_on_another_host_needs_the_token(store, model, replica, monkeypatch):
+    publish(store, model, 1)
+    (server := replica()).client = "192.0.2.1"
+    with pytest.raises(reshard.Denied, match="RESHARD_ENGINE_TOKEN"):
+        store.follow(model, server.url).wait()
+    monkeypatch.setenv("RESHARD_ENGINE_TOKEN", "one")
+    follower = store.follow(model, server.url)
+    assert follower.wait() == 1
+    monkeypatch.setenv("RESHARD_ENGINE_TOKEN", "two")
+    with pytest.raises(reshard.Denied):
+        follower.wait(2)
+
+
+def test_mistakes_are_named(store, model, replica, command):
+    url = replica().url
+    for options, words in [
+        ({"engine": url.removeprefix("http://")}, "plain HTTP address"),
+        ({"engine": url, "max_paused": 0}, "at least 1"),
+        ({"engine": url, "max_behind": 5000}, "below 4096"),
+        ({"engine": url, "pin": "7"}, "pin"),
+    ]:
+        with pytest.raises(reshard.InvalidArgument, match=words):
+            store.follow(model, **options)
+    process = command(model, "--engine", f"{url}/v1")
+    assert "lacks reshard's routes" in process.stderr.read() and process.wait() == 2

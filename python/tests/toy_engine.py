@@ -1,0 +1,117 @@
+"""A replica with one tensor, behind the routes that every engine's adapter uses."""
+
+import asyncio
+import contextlib
+import http.client
+import http.server
+import json
+import threading
+
+import numpy as np
+
+import reshard
+from reshard import serving
+
+SIZE = 4096
+
+
+class ToyEngine:
+    """It loads only while `may_apply` is set. `applied` lists the versions that it began to load."""
+
+    def __init__(self, store: reshard.Store) -> None:
+        self.weights, self._buffer = np.zeros(SIZE, np.int32), np.zeros(SIZE, np.int32)
+        self.may_apply, self.is_paused = threading.Event(), False
+        self.may_apply.set()
+        self.staged, self.applied = [], []
+        self._store = store
+        self.restart()
+
+    def restart(self) -> None:
+        self.version = self.note = None
+
+    async def stage(self, update):
+        with self._store.reader(update.model, [reshard.Shard("w", self._buffer, shape=[SIZE])]) as reader:
+            await reshard.to_thread(reader.fetch, update.version)
+            self.staged.append(update.version)
+            return reader.last_read.received_bytes
+
+    async def apply(self, update):
+        self.is_paused = True
+        self.applied.append(update.version)
+        await asyncio.to_thread(self.may_apply.wait)
+        self.weights[:], self.version, self.is_paused = self._buffer, (update.model, update.version), False
+
+    async def loaded(self):
+        return self.version
+
+    async def remember(self, note):
+        self.note = note
+
+    async def recall(self):
+        return self.note
+
+
+async def _own_routes(scope, receive, send):
+    await send({"type": "http.response.start", "status": 200 if scope["path"] == "/health" else 404})
+    await send({"type": "http.response.body", "body": b"{}"})
+
+
+class ToyServer(ToyEngine, serving.Followed):
+    """`client` is the address that it takes every request to come from."""
+
+    def __init__(self, store: reshard.Store, optional: bool = False) -> None:
+        ToyEngine.__init__(self, store)
+        serving.Followed.__init__(self, _own_routes, optional)
+        self.client, self._loop, outer = "127.0.0.1", asyncio.new_event_loop(), self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                status, body = outer._answer(self)
+                with contextlib.suppress(ConnectionError):
+                    self.send_response_only(status)
+                    self.end_headers()
+                    self.wfile.write(body)
+
+            do_GET = do_POST
+
+        self._listener = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.url = f"http://127.0.0.1:{self._listener.server_port}"
+        threading.Thread(target=self._loop.run_forever, daemon=True).start()
+        threading.Thread(target=self._listener.serve_forever, args=[0.05], daemon=True).start()
+
+    def engine(self, scope):
+        return self
+
+    def unready(self) -> str | None:
+        """The reason that `/health` gives."""
+        with contextlib.closing(http.client.HTTPConnection(*self._listener.server_address)) as connection:
+            connection.request("GET", "/health")
+            reply = connection.getresponse()
+            reason = json.load(reply).get("message")
+        assert reply.status == (503 if reason else 200)
+        return reason
+
+    def die(self) -> None:
+        """From now on it hangs up on every request. It keeps its port, which another test might be given."""
+        self._listener.verify_request = lambda *_: False
+
+    def close(self) -> None:
+        self.may_apply.set()
+        self._listener.shutdown()
+        self._listener.server_close()
+        self._loop.call_soon_threadsafe(self._loop.stop)
+
+    def _answer(self, request) -> tuple[int, bytes]:
+        body, sent = request.rfile.read(int(request.headers.get("content-length", 0))), []
+        headers = [(name.lower().encode(), value.encode()) for name, value in request.headers.items()]
+        scope = {"type": "http", "method": request.command, "path": request.path, "headers": headers}
+        scope |= {"client": (self.client, 1), "server": self._listener.server_address}
+
+        async def receive():
+            return {"body": body}
+
+        async def send(part):
+            sent.append(part)
+
+        asyncio.run_coroutine_threadsafe(self(scope, receive, send), self._loop).result()
+        return sent[0]["status"], sent[1]["body"]
