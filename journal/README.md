@@ -26,7 +26,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [dense-deltas](dense-deltas.md) | Dense changes are masks and layers, and an extent goes whole if its delta is over half of it. | |
 | [cutting-deltas](cutting-deltas.md) | A delta is decoded once, and cut for all views by an index or a table. | [Owners](owners.md) do most of the cutting. |
 | [linear-sums](linear-sums.md) | A linear sum modulo a prime checks a reader's arrays and a source's cuts. | |
-| [sum-in-the-seal](sum-in-the-seal.md) | An extent's header has room for a linear sum, which nothing fills in yet. | |
+| [sum-in-the-seal](sum-in-the-seal.md) | A store checks each arriving delta against a linear sum in its seal, which needs no base. | |
 
 ## Writers
 

@@ -35,6 +35,8 @@ macro_rules! codes {
 
 // In the order of the alphabet. A released name never changes.
 codes! {
+    /// What a store was sent doesn't agree with its seal.
+    DamagedPut = "damaged_put",
     /// A change was answered so late that the catalog can't tell whether it has made it.
     ForgottenRequest = "forgotten_request",
     /// A rank's own tensors were refused, before it joined its writer group.

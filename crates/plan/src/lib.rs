@@ -19,6 +19,8 @@ mod apply;
 #[forbid(unsafe_code)]
 pub mod changes;
 #[forbid(unsafe_code)]
+mod checksums;
+#[forbid(unsafe_code)]
 mod class;
 #[forbid(unsafe_code)]
 mod codec;
@@ -85,6 +87,7 @@ mod view;
 
 pub use apply::ApplyPlan;
 pub use changes::{Delta, Lanes};
+pub use checksums::{Checksums, Summed};
 pub use cutter::Cutter;
 pub use declaration::Declaration;
 pub use demand::Demand;

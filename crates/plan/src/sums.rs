@@ -3,6 +3,7 @@
 mod digits;
 
 use std::{
+    cell::RefCell,
     iter,
     ops::{Add, AddAssign, Mul, Neg, Sub},
 };
@@ -11,7 +12,10 @@ use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::digits::DigitKeys;
-use crate::MAX_EXTENT_BYTES;
+use crate::{
+    MAX_EXTENT_BYTES,
+    kernel::{Boxes, Buffer, Summer},
+};
 
 /// The first safe prime from 2^63 divided by the golden ratio on. A prime near a power of two would not do,
 /// since a small change at one byte could then cancel a small change at another.
@@ -168,6 +172,22 @@ impl Sub for Steps {
 }
 
 impl Sum {
+    /// The sum of adjacent bytes that begin at this offset of an extent.
+    ///
+    /// # Panics
+    /// If they reach past the longest extent.
+    pub fn of_bytes(bytes: &[u8], offset: usize) -> Self {
+        thread_local! {
+            static SUMMER: RefCell<Summer> = RefCell::default();
+        }
+        assert!(offset + bytes.len() <= MAX_EXTENT_BYTES);
+        if bytes.is_empty() {
+            return Self::default();
+        }
+        let run = Boxes::in_buffer(Buffer::of(bytes), bytes.len(), iter::empty(), iter::once(0), [0]);
+        SUMMER.with_borrow_mut(|summer| summer.sum(&run, iter::empty(), iter::once(offset as u32)))
+    }
+
     /// A value that stands for one state of one extent.
     pub(crate) fn of_digest(digest: Hash) -> Self {
         Self((u128::from_le_bytes(digest.0) % u128::from(PRIME)) as u64)
@@ -239,7 +259,7 @@ impl iter::Sum for Sum {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::kernel::{Boxes, Buffer, Summer, vectors::Level};
+    use crate::kernel::vectors::Level;
 
     fn times(a: u64, b: u64) -> u64 {
         (u128::from(a) * u128::from(b) % u128::from(PRIME)) as u64

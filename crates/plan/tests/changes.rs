@@ -265,10 +265,13 @@ fn an_update_leaves_the_arrays_bytes_however_much_changed() {
         let (sources, mut old) = (Sources::contiguous(arrays.iter().map(Vec::as_slice)), snapshot.clone());
         let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
         assert!(snapshot == [&arrays[2][..], &arrays[1], &arrays[0]].concat(), "{percent}%");
-        assert_eq!(updated.sums, snapshot.chunks(CHUNK_BYTES).map(checksum).collect::<Vec<_>>());
+        assert_eq!(updated.sums, reshard_plan::Checksums::of(&snapshot));
+        assert_eq!(updated.sums.chunks, snapshot.chunks(CHUNK_BYTES).map(checksum).collect::<Vec<_>>());
         assert_eq!(updated.delta.is_some(), has_delta, "{percent}%");
         if let Some(delta) = updated.delta {
-            Delta::parse(&delta).unwrap().patch(0, &mut old).unwrap();
+            let delta = Delta::parse(&delta.bytes).unwrap();
+            assert_eq!(reshard_plan::Sum::of_bytes(&old, 0) + delta.value().unwrap(), updated.sums.linear);
+            delta.patch(0, &mut old).unwrap();
             assert!(old == snapshot, "{percent}%");
         }
     }
@@ -306,8 +309,8 @@ fn arrays_that_are_written_during_an_update_give_a_delta_that_fits_the_snapshot(
         let update = || {
             let mut old = snapshot.clone();
             let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
-            Delta::parse(&updated.delta.unwrap()).unwrap().patch(0, &mut old).unwrap();
-            assert!(old == snapshot && updated.sums == [checksum(&snapshot)], "{dtype} as {stored}");
+            Delta::parse(&updated.delta.unwrap().bytes).unwrap().patch(0, &mut old).unwrap();
+            assert!(old == snapshot && updated.sums.chunks == [checksum(&snapshot)], "{dtype} as {stored}");
         };
         std::thread::scope(|scope| {
             scope.spawn(|| {

@@ -83,7 +83,7 @@ pub struct Seal {
     /// One checksum for each chunk.
     pub sums: Vec<u64>,
     /// The linear sum of all the bytes, if it is known. The digest leaves it out, since it follows from them.
-    /// No writer gives it yet: see `journal/sum-in-the-seal.md`.
+    /// Files of releases up to 0.4.0 lack it. See `journal/sum-in-the-seal.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub linear_sum: Option<Sum>,
 }

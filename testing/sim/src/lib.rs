@@ -19,6 +19,7 @@
 mod disk;
 mod drills;
 mod faults;
+mod flips;
 mod judge;
 mod link;
 mod log;
@@ -38,6 +39,7 @@ mod world;
 
 use std::{collections::BTreeMap, panic::resume_unwind, thread, time::Duration};
 
+pub use flips::Flips;
 pub use judge::{Promise, Violation};
 pub use silences::Case;
 use tokio::{runtime::Builder, time::timeout};

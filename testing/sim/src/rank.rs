@@ -9,7 +9,9 @@ use reshard_proto::PublishId;
 use tokio::sync::oneshot;
 
 use crate::{
-    drills, judge,
+    drills,
+    flips::Flipping,
+    judge,
     operator::SERVED,
     process::Process,
     tensor::Content,
@@ -48,8 +50,10 @@ pub async fn run(process: &Rc<Process>, launch: &Rc<Launch>, rank: u32) -> Resul
         Rank { process, launch, rank, waits: chance(0.5), runs_ahead, savings: Vec::new(), judged: None };
     let (mut next_step, mut recoveries) = (0, 0);
     loop {
-        let mut writer =
-            store.writer(launch.model, launch.part(rank).shards(), options.clone(), DEADLINE).await?;
+        let memory = |layout| Flipping::new(layout, launch.flips);
+        let mut writer = store
+            .writer_in(memory, launch.model, launch.part(rank).shards(), options.clone(), DEADLINE)
+            .await?;
         let result = trainer.train(&mut writer, &mut next_step).await;
         _ = writer.close(DEADLINE).await;
         if result.is_ok() || recoveries == launch.recoveries || next_step >= launch.steps {
@@ -65,7 +69,7 @@ pub async fn run(process: &Rc<Process>, launch: &Rc<Launch>, rank: u32) -> Resul
 }
 
 impl Rank<'_> {
-    async fn train(&mut self, writer: &mut Writer, next_step: &mut u64) -> Result<()> {
+    async fn train(&mut self, writer: &mut Writer<Flipping>, next_step: &mut u64) -> Result<()> {
         let mut unjudged = None;
         while *next_step < self.launch.steps {
             let content = Content { launch: self.launch.id, step: *next_step };
@@ -83,7 +87,7 @@ impl Rank<'_> {
         Ok(())
     }
 
-    async fn publish(&self, writer: &mut Writer, content: Content) -> Result<Commit> {
+    async fn publish(&self, writer: &mut Writer<Flipping>, content: Content) -> Result<Commit> {
         let mut array = content.bytes(&self.launch.part(self.rank));
         if mishap(0.01) {
             note("wrong array given", self.launch.id);

@@ -5,6 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use tokio::time::timeout;
 
 use crate::{
+    flips::Flips,
     process::Process,
     rank,
     tensor::{COLUMNS, Content, Part, ROWS},
@@ -17,7 +18,7 @@ pub struct Launch {
     pub run: String,
     pub world_size: u32,
     pub steps: u64,
-    by_rows: bool,
+    pub by_rows: bool,
     /// How often its ranks open a new writer after a failure, as the docs say.
     pub recoveries: u32,
     /// Whether their `step` tells the steps apart even if they never open again. If not, only the order of their
@@ -27,6 +28,8 @@ pub struct Launch {
     pub epoch: u64,
     /// Whether they publish a failed step again.
     pub retries: bool,
+    /// What goes wrong in their memory.
+    pub flips: Flips,
     /// How often its ranks were told that a version is saved.
     pub acknowledgements: Cell<u64>,
 }
@@ -45,6 +48,7 @@ impl Launch {
             gives_steps: chance(0.5),
             epoch: u64::MAX,
             retries: chance(0.3),
+            flips: Flips::Rare,
             acknowledgements: Cell::new(0),
         })
     }

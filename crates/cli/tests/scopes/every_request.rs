@@ -241,7 +241,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         holders,
         stand_ins: vec![],
         is_for_stand_in: false,
-        change: message::Change::of_delta(b"x"),
+        change: message::Change::of_delta(&reshard_plan::Summed::new(b"x".into()), Default::default()),
     };
     let order = RepairOrder {
         id,

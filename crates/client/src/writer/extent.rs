@@ -4,13 +4,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::{
-    Context, ErrorKind, Hash, NodeId, Result,
+    Context, ErrorCode, ErrorKind, NodeId, Result,
     timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
 };
 use reshard_net::{Address, Lane};
+use reshard_plan::{Sum, Summed};
 use reshard_proto::{
-    Durability, ExtentId, Footprint, Placed, PublishId, Seal,
-    message::{Base, Body, Change, DataRequest, DataResponse, Descent},
+    Durability, ExtentId, Footprint, Placed, PublishId,
+    message::{Base, Body, Change, DataRequest, DataResponse, Descent, Witness},
     placement::StoreEntry,
 };
 use reshard_session::{exchange, expect};
@@ -20,6 +21,7 @@ use super::{
     holders::Parent,
     memory::WholeBytes,
     rank::Rank,
+    sealed::Sealed,
     snapshot::{Difference, Packed},
     waiting::{Shortfall, Waiting},
 };
@@ -58,7 +60,9 @@ struct Kept {
 struct Link {
     parent: Parent,
     /// The changes from the parent's bytes, if the snapshot had those.
-    delta: Option<Vec<u8>>,
+    delta: Option<Summed>,
+    /// The linear sum of the bytes that `delta` was made from.
+    parent_sum: Sum,
 }
 
 /// One extent on its way.
@@ -66,8 +70,7 @@ pub(super) struct Extent {
     rank: Arc<Rank>,
     /// Its place among its host's extents.
     turn: u32,
-    seal: Seal,
-    digest: Hash,
+    seal: Sealed,
     whole: Box<dyn WholeBytes>,
     link: Option<Link>,
     footprint: Footprint,
@@ -76,12 +79,7 @@ pub(super) struct Extent {
 impl Extent {
     pub fn new(rank: Arc<Rank>, publish: PublishId, packed: Packed) -> Self {
         let Packed { index, whole, sums, difference, mut footprint } = packed;
-        let seal = Seal {
-            id: ExtentId { publish, index },
-            len: rank.layout.extent(index).len as u32,
-            sums,
-            linear_sum: None,
-        };
+        let seal = Sealed::new(ExtentId { publish, index }, rank.layout.extent(index).len as u32, sums);
         let parent = rank.outlook.lock().parent(index).cloned();
         let has_delta = matches!(difference, Difference::Delta { .. });
         let link = parent.and_then(|parent| Link::new(parent, &seal, difference));
@@ -90,7 +88,7 @@ impl Extent {
             (footprint.compared, footprint.changed) = (0, 0);
         }
         let turn = rank.turn + index - rank.layout.extents_of(rank.rank).start;
-        Self { rank, turn, digest: seal.digest(), seal, whole, link, footprint }
+        Self { rank, turn, seal, whole, link, footprint }
     }
 
     pub fn index(&self) -> u32 {
@@ -103,7 +101,7 @@ impl Extent {
     }
 
     pub fn as_base(&self) -> Base {
-        Base { publish: self.seal.id.publish, digest: self.digest }
+        Base { publish: self.seal.id.publish, digest: self.seal.digest() }
     }
 
     pub fn footprint(&self, holders: &[Holder]) -> Footprint {
@@ -114,7 +112,7 @@ impl Extent {
     pub fn placed(&self, holders: [&Holder; 2]) -> Placed {
         let is_delta = holders.iter().any(|holder| holder.kept.is_delta);
         Placed {
-            digest: self.digest,
+            digest: self.seal.digest(),
             holders: holders.map(|holder| holder.store.peer.id).into(),
             is_delta,
             stand_in: None,
@@ -202,7 +200,7 @@ impl Extent {
         let delta = self.link.as_ref().and_then(|link| link.delta.as_ref());
         // Deltas share the link with more others than whole extents do, and a long one takes seconds on a healthy store.
         let share =
-            |delta: &Vec<u8>| delta.len() as f64 / f64::from(self.seal.len) * DELTAS_PER_WHOLE_IN_FLIGHT;
+            |delta: &Summed| delta.bytes.len() as f64 / f64::from(self.seal.len) * DELTAS_PER_WHOLE_IN_FLIGHT;
         match (self.rank.outlook.lock().slowest_whole, delta.map(share)) {
             (Some(slowest), share) => at_least.max(slowest.mul_f64(share.unwrap_or(1.0)) * SLOW_FACTOR),
             (None, Some(_)) => at_least,
@@ -239,6 +237,11 @@ impl Extent {
         match send(self.link.as_ref()).await {
             // A store that can't use the delta can still use the whole.
             Err(error) if error.kind == ErrorKind::InvalidArgument && self.link.is_some() => send(None).await,
+            Err(error) if error.code == ErrorCode::DamagedPut => {
+                tracing::warn!("{error}, so store {} gets the extent whole", store.peer.address);
+                self.seal.mend(&*self.whole, &self.rank.session.environment).await?;
+                send(None).await
+            }
             result => result,
         }
         .context(|| format!("store {}", store.peer.address))
@@ -258,11 +261,13 @@ impl Extent {
         // Patience grows only once every store has been tried, and then a slow disk is better than none.
         let insists = patience > PATIENCE;
         let offer =
-            DataRequest::Put { store, turn: self.turn, insists, seal: self.seal.clone(), durability, base };
+            DataRequest::Put { store, turn: self.turn, insists, seal: self.seal.get(), durability, base };
         let mut response = exchange(&mut connection, &offer).await?;
         if let DataResponse::Admitted { delta: wants_delta } = response {
             match link.and_then(|link| link.delta.as_ref()).filter(|_| wants_delta) {
-                Some(delta) => connection.send_with(&Body::Delta(delta.len() as u32), delta).await?,
+                Some(Summed { bytes, .. }) => {
+                    connection.send_with(&Body::Delta(bytes.len() as u32), bytes).await?
+                }
                 None => self.whole.fetch().await?.send(&mut connection).await?,
             }
             response = connection.recv::<Result<DataResponse>>().await??;
@@ -275,7 +280,9 @@ impl Extent {
 
     fn descent(&self, link: &Link) -> Descent {
         let change = match &link.delta {
-            Some(delta) => Change::of_delta(delta),
+            Some(delta) => {
+                Change::of_delta(delta, Witness { parent_sum: link.parent_sum, guard: self.seal.guard() })
+            }
             None => Change::Unknown(self.rank.layout.lanes(self.index())),
         };
         let holders = self.rank.outlook.lock().sources(&link.parent);
@@ -284,18 +291,18 @@ impl Extent {
 }
 
 impl Link {
-    /// No store can tell a delta from the wrong bytes before the commit. So one is offered only if the bytes that
-    /// it was made from have the parent's digest. After a skipped publish, for one, they don't.
-    fn new(parent: Parent, seal: &Seal, difference: Difference) -> Option<Self> {
-        let delta = match difference {
+    /// A store can tell a delta from the wrong bytes only if it has the parent's sum. So one is offered only if the bytes
+    /// that it was made from have the parent's digest. After a skipped publish, for one, they don't.
+    fn new(parent: Parent, seal: &Sealed, difference: Difference) -> Option<Self> {
+        let (parent_sum, delta) = match difference {
             Difference::Whole => return None,
-            Difference::Unknown => None,
+            Difference::Unknown => Default::default(),
             Difference::Delta { from, delta } => {
                 let id = ExtentId { publish: parent.base.publish, ..seal.id };
-                let compared = Seal { id, len: seal.len, sums: from, linear_sum: None };
-                (compared.digest() == parent.base.digest).then_some(delta)
+                let (parent_sum, compared) = (from.linear, Sealed::new(id, seal.len, from));
+                (parent_sum, (compared.digest() == parent.base.digest).then_some(delta))
             }
         };
-        Some(Self { parent, delta })
+        Some(Self { parent, delta, parent_sum })
     }
 }

@@ -14,6 +14,7 @@ mod memory;
 mod options;
 mod progress;
 mod rank;
+mod sealed;
 mod seat;
 mod session;
 mod snapshot;

@@ -9,7 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::Result;
-use reshard_plan::{ReplicaSums, Updated};
+use reshard_plan::{Checksums, ReplicaSums, Summed, Updated};
 use reshard_proto::Footprint;
 
 use super::{
@@ -25,14 +25,14 @@ pub(super) enum Difference {
     /// Too much has changed for a delta, or deltas are off.
     Whole,
     /// `delta` has been proved to lead here from the bytes with the checksums `from`.
-    Delta { from: Vec<u64>, delta: Vec<u8> },
+    Delta { from: Checksums, delta: Summed },
 }
 
 /// One extent of a publish, ready to be sent.
 pub(super) struct Packed {
     pub index: u32,
     pub whole: Box<dyn WholeBytes>,
-    pub sums: Vec<u64>,
+    pub sums: Checksums,
     pub difference: Difference,
     /// It has no stored bytes yet.
     pub footprint: Footprint,
@@ -40,10 +40,10 @@ pub(super) struct Packed {
 
 impl Packed {
     /// `before` has the checksums that the extent was last given, if it had any.
-    fn new(Compared { index, updated, whole }: Compared, before: Option<Vec<u64>>, deltas: bool) -> Self {
+    fn new(Compared { index, updated, whole }: Compared, before: Option<Checksums>, deltas: bool) -> Self {
         let Updated { sums, delta, old_sums, lanes, changed } = updated;
         let difference = match (before, delta) {
-            (Some(from), Some(delta)) if from == old_sums => Difference::Delta { from, delta },
+            (Some(from), Some(delta)) if from.chunks == old_sums => Difference::Delta { from, delta },
             // That delta would lead every reader that has the true old bytes to wrong new ones.
             (Some(_), Some(_)) => {
                 tracing::warn!("the snapshot of extent {index} was damaged in memory, so it is sent whole");
@@ -66,7 +66,7 @@ pub(super) struct Snapshot<Memory> {
     extents: Range<u32>,
     deltas: bool,
     /// The checksums of each extent that has been filled or compared, unless its last comparison didn't finish.
-    sums: BTreeMap<u32, Vec<u64>>,
+    sums: BTreeMap<u32, Checksums>,
     fill: Option<Fill>,
 }
 
@@ -190,7 +190,7 @@ mod tests {
         ) -> Result<()> {
             let old = std::mem::replace(&mut self.0, new);
             let (sums, old_sums, delta) =
-                (vec![new.into()], vec![old.into()], wants_deltas.then(|| vec![old, new]));
+                (sums_of(new), vec![old.into()], wants_deltas.then(|| Summed::new(vec![old, new])));
             let updated = Updated { sums, delta, old_sums, lanes: 1, changed: None };
             ready(Compared {
                 index: extents[0],
@@ -228,8 +228,12 @@ mod tests {
         difference.into_inner().unwrap()
     }
 
+    fn sums_of(byte: u8) -> Checksums {
+        Checksums::new(vec![byte.into()], u64::from(byte).into())
+    }
+
     fn delta(old: u8, new: u8) -> Difference {
-        Difference::Delta { from: vec![old.into()], delta: vec![old, new] }
+        Difference::Delta { from: sums_of(old), delta: Summed::new(vec![old, new]) }
     }
 
     #[test]
@@ -251,9 +255,9 @@ mod tests {
     }
 
     /// How many of its 9 seconds a publish waits for the third extent, after two with this checksum have come in turn.
-    async fn seconds_waited(sum: u64) -> u64 {
+    async fn seconds_waited(sum: u8) -> u64 {
         let ((sender, filled), began) = (mpsc::unbounded_channel(), Instant::now());
-        let fill = |index| _ = sender.send(Filled { index, sums: Some(vec![sum]) });
+        let fill = |index| _ = sender.send(Filled { index, sums: Some(sums_of(sum)) });
         fill(0);
         let mut snapshot = Snapshot::new(Byte(1), 0..3, true, Some(Fill::of(filled)));
         let ready = |packed: Packed| _ = (packed.index == 0).then(|| fill(1));

@@ -15,10 +15,12 @@ use super::{
     list::{ListReader, read_number, write_number},
     passes::next_steps,
     section::{SectionCodec, is_list},
+    value::read_value,
 };
 use crate::{
-    CHUNK_BYTES,
+    CHUNK_BYTES, Sum,
     kernel::vectors::{GROUP, Level, Vectors, with_vectors},
+    sums::DigitKeys,
 };
 
 /// A delta of format 1 is one of this format in which every section is a list.
@@ -26,6 +28,7 @@ const FORMAT: usize = 2;
 
 thread_local! {
     static CODEC: RefCell<SectionCodec> = RefCell::default();
+    static DIGIT_KEYS: RefCell<DigitKeys> = RefCell::default();
 }
 
 /// What changed in one extent. Each chunk can be applied alone.
@@ -33,7 +36,7 @@ thread_local! {
 pub struct Delta<'a> {
     lanes: Lanes,
     /// The chunks that changed, in order.
-    chunks: Vec<Chunk<'a>>,
+    pub(super) chunks: Vec<Chunk<'a>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -146,6 +149,21 @@ impl<'a> Delta<'a> {
     /// step is wider than its lane.
     pub fn decode(&self, out: &mut Changes) -> Result<()> {
         CODEC.with_borrow_mut(|codec| self.decode_as_list(codec, out))
+    }
+
+    /// What it adds to its extent's linear sum. That takes no base, and checks every section's code.
+    pub fn value(&self) -> Result<Sum> {
+        let mut total = Sum::default();
+        for chunk in &self.chunks {
+            chunk.read_sections(&self.lanes, |input, section, width| {
+                let (count, value) = CODEC.with_borrow_mut(|codec| {
+                    DIGIT_KEYS.with_borrow_mut(|keys| read_value(codec, keys, input, section, width))
+                })?;
+                total += value;
+                Ok(count)
+            })?;
+        }
+        Ok(total)
     }
 
     /// The bytes of each chunk that changed.

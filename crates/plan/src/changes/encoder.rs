@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use reshard_base::{Checksum, checksum};
+
 use super::{
     Delta, Lanes, SECTION_BYTES,
     delta::{Chunk, write_header},
@@ -9,7 +11,7 @@ use super::{
     section::SectionCodec,
 };
 use crate::{
-    CHUNK_BYTES,
+    CHUNK_BYTES, Summed,
     kernel::vectors::{Level, Vectors, with_vectors},
 };
 
@@ -46,7 +48,7 @@ pub fn encode(lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
         let (old, new) = (&old[section.clone()], &new[section.clone()]);
         encoder.add(section.start, width, old, new)?;
     }
-    encoder.finish()
+    encoder.finish().map(|delta| delta.bytes)
 }
 
 /// The most bytes in a delta of this extent.
@@ -119,7 +121,11 @@ pub(crate) struct Encoder {
     chunk: usize,
     sections: Vec<u8>,
     chunk_changes: usize,
-    changes: usize,
+    /// The checksum of `sections`, to which each was added before its proof.
+    checksum: Checksum,
+    /// The number, the count of changes and the checksum of each chunk in `delta`.
+    chunks: Vec<(usize, usize, u64)>,
+    lanes: Lanes,
     max_len: usize,
 }
 
@@ -133,7 +139,9 @@ impl Encoder {
             chunk: 0,
             sections: Vec::new(),
             chunk_changes: 0,
-            changes: 0,
+            checksum: Checksum::default(),
+            chunks: Vec::new(),
+            lanes: lanes.clone(),
             max_len: max_len(lanes),
         }
     }
@@ -148,7 +156,7 @@ impl Encoder {
         let code_start = self.sections.len();
         let changes = self.codec.encode(width, old, new, &mut self.sections);
         self.chunk_changes += changes;
-        self.changes += changes;
+        self.checksum.update(&self.sections[code_start..]);
         (self.delta.len() + self.sections.len() <= self.max_len).then_some(code_start)
     }
 
@@ -168,7 +176,9 @@ impl Encoder {
     }
 
     fn end_chunk(&mut self) {
+        let checksum = std::mem::take(&mut self.checksum).finish();
         if self.chunk_changes > 0 {
+            self.chunks.push((self.chunk, self.chunk_changes, checksum));
             Chunk { number: self.chunk, changes: self.chunk_changes, sections: &self.sections }
                 .write(&mut self.delta);
         }
@@ -176,11 +186,40 @@ impl Encoder {
         self.chunk_changes = 0;
     }
 
-    /// The delta, unless it is too long.
-    pub fn finish(mut self) -> Option<Vec<u8>> {
+    /// The delta, unless it is too long, or was damaged in memory after a section's proof.
+    ///
+    /// It is checksummed first and compared with what was proved afterwards, so no moment leaves it unguarded.
+    pub fn finish(mut self) -> Option<Summed> {
         self.end_chunk();
-        let parsed = Delta::parse(&self.delta).expect("a delta's own headers are sound");
-        assert_eq!(parsed.changes(), self.changes as u64);
-        (self.delta.len() <= self.max_len).then_some(self.delta)
+        let delta = Summed::new(Some(self.delta).filter(|delta| delta.len() <= self.max_len)?);
+        let parsed = Delta::parse(&delta.bytes).ok()?;
+        let chunks = parsed.chunks.iter().map(|it| (it.number, it.changes, checksum(it.sections)));
+        (*parsed.lanes() == self.lanes && chunks.eq(self.chunks)).then_some(delta)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bit_that_flips_after_its_sections_proof_gives_no_delta() {
+        let (old, mut new) = (vec![5; CHUNK_BYTES + 400], vec![5; CHUNK_BYTES + 400]);
+        [10, 700, CHUNK_BYTES + 20].into_iter().for_each(|at| new[at] = 6);
+        let proved = || {
+            let (lanes, mut old) = (Lanes::uniform(2, old.len()), old.clone());
+            let mut encoder = Encoder::new(&lanes);
+            for (at, width) in lanes.sections(0..old.len()) {
+                assert!(encoder.add_and_prove(at.start, width, &mut old[at.clone()], &new[at]));
+            }
+            encoder
+        };
+        let sound = proved();
+        for at in 0..sound.delta.len() + sound.sections.len() {
+            let mut encoder = proved();
+            *encoder.delta.iter_mut().chain(&mut encoder.sections).nth(at).unwrap() ^= 1 << (at % 8);
+            assert_eq!(encoder.finish(), None, "byte {at}");
+        }
+        assert!(sound.finish().is_some());
     }
 }

@@ -29,8 +29,8 @@ impl Delta<'_> {
             }
         }
         let Some(inverse) = encoder.finish() else { return Ok(None) };
-        self.check_inverse(&Delta::parse(&inverse)?)?;
-        Ok(Some(inverse))
+        self.check_inverse(&Delta::parse(&inverse.bytes)?)?;
+        Ok(Some(inverse.bytes))
     }
 
     fn check_inverse(&self, inverse: &Delta<'_>) -> Result<()> {

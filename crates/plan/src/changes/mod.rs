@@ -18,6 +18,7 @@ pub(crate) mod passes;
 mod section;
 #[cfg(test)]
 mod tests;
+mod value;
 
 pub use delta::Delta;
 pub use encoder::encode;

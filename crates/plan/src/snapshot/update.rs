@@ -6,7 +6,7 @@ use reshard_base::{Checksum, Error, Result};
 
 use super::SnapshotPlan;
 use crate::{
-    CHUNK_BYTES, DType, Layout, Sources,
+    CHUNK_BYTES, Checksums, DType, Layout, Sources, Sum, Summed,
     changes::{Encoder, Sample},
     kernel::{Held, cast},
     region,
@@ -19,10 +19,10 @@ const COPY_BYTES: usize = 256 << 10;
 /// What [`SnapshotPlan::update`] made of an extent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Updated {
-    /// The checksum of each chunk of its new bytes.
-    pub sums: Vec<u64>,
+    /// The checksums of its new bytes.
+    pub sums: Checksums,
     /// The [`Delta`](crate::Delta) from its old bytes, unless it was copied whole.
-    pub delta: Option<Vec<u8>>,
+    pub delta: Option<Summed>,
     /// With a delta, the checksum of each chunk of the old bytes as they were compared.
     pub old_sums: Vec<u64>,
     /// How many lanes it has.
@@ -88,7 +88,7 @@ impl SnapshotPlan {
             None => packer.sample(lanes.sections(0..lanes.bytes()), snapshot_of_extent),
         });
         let mut encoder = is_worth_it.then(|| Encoder::new(&lanes));
-        let (mut sums, mut old_sums) = (Vec::new(), Vec::new());
+        let (mut sums, mut old_sums) = (Checksums::default(), Vec::new());
         for start in (0..snapshot_of_extent.len()).step_by(CHUNK_BYTES) {
             let (mut sum, end) = (Checksum::default(), snapshot_of_extent.len().min(start + CHUNK_BYTES));
             let (mut proved, mut old_sum) = (start, Checksum::default());
@@ -98,6 +98,7 @@ impl SnapshotPlan {
                 old_sum.update(old);
                 if encoding.add_and_prove(section.start, width, old, new) {
                     sum.update(old);
+                    sums.linear += Sum::of_bytes(new, section.start);
                     proved = section.end;
                 } else {
                     encoder = None;
@@ -107,13 +108,14 @@ impl SnapshotPlan {
                 let bytes = &mut snapshot_of_extent[start..end.min(start + COPY_BYTES)];
                 packer.copy(start, bytes);
                 sum.update(bytes);
+                sums.linear += Sum::of_bytes(bytes, start);
             }
             sums.push(sum.finish());
             old_sums.push(old_sum.finish());
         }
         let (delta, lanes) = (encoder.and_then(Encoder::finish), lanes.count() as u64);
         let changed = match &delta {
-            Some(delta) => Some(crate::Delta::parse(delta)?.changes()),
+            Some(delta) => Some(crate::Delta::parse(&delta.bytes)?.changes()),
             None => sample.map(|sample| (sample.changed_share() * lanes as f64).round() as u64),
         };
         Ok(Updated { sums, delta, old_sums, lanes, changed })

@@ -36,7 +36,8 @@ pub fn snapshot(layout: &Layout, rank: u32, shards: &[Shard], sources: &Sources<
 
 /// Checks that an update gives the bytes of a whole copy, both as a copy and through a delta.
 fn check_update(layout: &Layout, plan: &SnapshotPlan, extent: u32, sources: &Sources<'_>, expected: &[u8]) {
-    let sums: Vec<_> = expected.chunks(CHUNK_BYTES).map(reshard_base::checksum).collect();
+    let chunks = expected.chunks(CHUNK_BYTES).map(reshard_base::checksum).collect();
+    let sums = reshard_plan::Checksums::new(chunks, reshard_plan::Sum::of_bytes(expected, 0));
     let mut bytes = vec![0xee; expected.len()];
     let copied = plan.update(layout, extent, sources, &mut bytes, false).unwrap();
     assert_eq!((&copied.sums, copied.delta), (&sums, None));
@@ -49,7 +50,8 @@ fn check_update(layout: &Layout, plan: &SnapshotPlan, extent: u32, sources: &Sou
     // A delta's headers would be most of a tiny extent.
     let Some(delta) = updated.delta else { return assert!(expected.len() < 40, "few bytes changed") };
     assert_eq!(updated.old_sums, Vec::from_iter(old.chunks(CHUNK_BYTES).map(reshard_base::checksum)));
-    let delta = Delta::parse(&delta).unwrap();
+    let delta = Delta::parse(&delta.bytes).unwrap();
+    assert_eq!(reshard_plan::Sum::of_bytes(&old, 0) + delta.value().unwrap(), sums.linear);
     assert_eq!((delta.changes(), delta.lanes()), (changes as u64, &layout.lanes(extent)));
     delta.patch(0, &mut old).unwrap();
     assert!(old == expected);

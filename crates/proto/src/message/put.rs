@@ -1,8 +1,8 @@
 //! What a writer says about an extent's past when it offers the extent to a store.
 
 use bytes::Bytes;
-use reshard_base::{Hash, checksum};
-use reshard_plan::Lanes;
+use reshard_base::Hash;
+use reshard_plan::{Lanes, Sum, Summed};
 use serde::{Deserialize, Serialize};
 
 use crate::PublishId;
@@ -58,13 +58,25 @@ pub enum Change {
         sum: u64,
         /// The delta, unless it is long. Then it is sent once the store asks.
         inline: Option<Bytes>,
+        /// What the store checks it and the seal against.
+        #[serde(default)]
+        witness: Witness,
     },
+}
+
+/// What lets a store check a delta and its seal with no base, and no file of the parent's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// The linear sum of the parent's bytes. With the delta's value it must give the seal's.
+    pub parent_sum: Sum,
+    /// The [guard](reshard_plan::Checksums::guard) of the seal's checksums.
+    pub guard: u64,
 }
 
 impl Change {
     /// Offers a delta.
-    pub fn of_delta(delta: &[u8]) -> Self {
+    pub fn of_delta(Summed { bytes: delta, checksum }: &Summed, witness: Witness) -> Self {
         let inline = (delta.len() <= MAX_INLINE_DELTA_BYTES).then(|| Bytes::copy_from_slice(delta));
-        Self::Delta { len: delta.len() as u32, sum: checksum(delta), inline }
+        Self::Delta { len: delta.len() as u32, sum: *checksum, inline, witness }
     }
 }

@@ -10,7 +10,7 @@ use reshard_plan::{CHUNK_BYTES, Delta, Lanes, changes};
 use reshard_proto::{
     Durability, Seal,
     chain::{Link, State},
-    message::{Body, Change, DataResponse},
+    message::{Body, Change, DataResponse, Witness},
 };
 use reshard_session::{
     Session,
@@ -19,7 +19,7 @@ use reshard_session::{
 
 use super::Ingest;
 use crate::{
-    arrival::{Arrival, Offer, check_delta},
+    arrival::{Arrival, Offer, check_new_delta},
     chain::{Chain, MAX_CHAIN_LENGTH},
     chains::Part,
     copy::ExtentCopy,
@@ -72,12 +72,12 @@ impl Ingest {
         parent: State,
         change: Change,
     ) -> Served {
-        let Change::Delta { len, sum, inline, .. } = change else {
+        let Change::Delta { len, sum, inline, witness } = change else {
             return Err(Error::invalid("a stand-in takes only deltas").into());
         };
         let link = Link { seal: offer.seal.clone(), parent, count: 0, len, sum };
         link.check()?;
-        let arrival = self.receive_delta(connection, offer, &link, inline).await?;
+        let arrival = self.receive_delta(connection, offer, &link, witness, inline).await?;
         self.for_writer(connection, offer, self.keep_delta(link, arrival, offer.durability)).await
     }
 
@@ -87,6 +87,7 @@ impl Ingest {
         connection: &mut Connection,
         offer: &Offer,
         link: &Link,
+        witness: Witness,
         inline: Option<Bytes>,
     ) -> Result<Arrival, Failure> {
         let transfer = inline.is_none().then(|| offer.transfer(link.len, connection));
@@ -105,8 +106,11 @@ impl Ingest {
             None => ask_for_delta(connection, delta).await?,
         }
         drop(permit);
-        check_delta(link, delta)?;
-        Ok(arrival)
+        let link = link.clone();
+        let check = move |_: &Self| {
+            check_new_delta(&link, witness, &arrival.buffer[DeltaFrame::of(&link).delta()]).map(|()| arrival)
+        };
+        self.for_writer(connection, offer, self.blocking(check)).await
     }
 
     /// Returns once the delta itself is as safe as asked.

@@ -24,7 +24,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::admission::{Admission, Transfer};
 use crate::{
-    arrival::{Arrival, Offer, check_arrival, read_chunks},
+    arrival::{Arrival, Offer, check_arrival, check_parent, read_chunks},
     cache::Cache,
     chains::{Chains, Part},
     compactor::Compactor,
@@ -156,7 +156,7 @@ impl Ingest {
             }
             Some((
                 parent,
-                Descent { holders, stand_ins, change: Change::Delta { len, sum, inline }, .. },
+                Descent { holders, stand_ins, change: Change::Delta { len, sum, inline, witness }, .. },
             )) => {
                 let link = Link { seal: offer.seal.clone(), parent, count: 0, len, sum };
                 let _anchor = self.chains.index.lock().anchor(parent.id);
@@ -165,10 +165,11 @@ impl Ingest {
                     && !self.has_refused(&link)
                     && let Some(chain) = self.for_writer(connection, offer, footing).await?
                 {
+                    check_parent(&link, witness, &chain.head().seal)?;
                     let count = chain.next_count(&self.chains.index.lock());
                     drop(chain);
                     let link = Link { count, ..link.clone() };
-                    let arrival = self.receive_delta(connection, offer, &link, inline).await?;
+                    let arrival = self.receive_delta(connection, offer, &link, witness, inline).await?;
                     return self
                         .for_writer(connection, offer, self.save_delta(link, arrival, offer.durability))
                         .await;

@@ -288,9 +288,10 @@ pub(super) fn discarded(machine: usize, id: ExtentId) {
     let had_a_copy = |&holder: &NodeId| {
         let is_good = host_with(holder, id, |_| true).is_some();
         let was_good = record.losses.get(&(id, holder)).is_some_and(|loss| loss.time >= moved);
-        // A copy in the cache keeps the loss of a file below it from being counted as its own.
+        // A copy in the cache keeps the loss of a file below it from being counted as its own. So does a delta that
+        // compaction is about to delete, if the fault hits the whole file that replaces it.
         let is_spoiled_below = record.spoiled.iter().any(|((file, at), time)| {
-            *at == holder && file.index == id.index && *file < id && *time >= moved
+            *at == holder && file.index == id.index && *file <= id && *time >= moved
         });
         let was_good_at_move = record.good_at_move.get(&id).is_some_and(|good| good.contains(&holder));
         is_good || was_good || was_good_at_move && is_spoiled_below

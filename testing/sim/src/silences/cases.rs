@@ -35,6 +35,11 @@ pub enum Case {
     SilentForOverAnHour,
     DisksFill,
     LeaderIsReplaced,
+    /// See `tests/flips.rs`.
+    BitsFlip {
+        flips: crate::Flips,
+        trusts_disk: bool,
+    },
 }
 
 impl Case {
@@ -50,6 +55,7 @@ impl Case {
             Self::ReleasedBelowAChain => released_below_a_chain(&session).await,
             Self::SilentForOverAnHour => silent_for_over_an_hour().await,
             Self::LeaderIsReplaced => super::leader::is_left_for_its_successor(&session).await,
+            Self::BitsFlip { flips, trusts_disk } => flips.play(trusts_disk).await,
             Self::DisksFill => super::publish_past_silent_readers(&session).await,
         }
     }

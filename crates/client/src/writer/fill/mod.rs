@@ -10,6 +10,7 @@ use std::{ops::Range, sync::Arc};
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use reshard_memory::Memory;
+use reshard_plan::{Checksums, Sum};
 use tokio::{sync::mpsc, task::JoinSet};
 
 use self::fetch::Fetcher;
@@ -27,7 +28,7 @@ const MAX_AT_ONCE: usize = 8;
 pub(super) struct Filled {
     pub index: u32,
     /// The checksums that the snapshot should now have there, unless the extent couldn't be filled.
-    pub sums: Option<Vec<u64>>,
+    pub sums: Option<Checksums>,
 }
 
 /// The way into the snapshot. It is locked while an extent goes in, and is `None` once the fill has been stopped.
@@ -127,6 +128,8 @@ impl Filler {
         let sums = self.fetcher.whole(index, &parent, &mut memory).await?.sums;
         let gate = self.gate.clone();
         let put_in = move || {
+            // The seals of earlier releases have no linear sum.
+            let sums = Checksums::new(sums, Sum::of_bytes(&memory, 0));
             let gate = gate.lock();
             let (inlet, done) = gate.as_ref().ok_or_else(|| Error::conflict("the fill has been stopped"))?;
             let spare = inlet.fill(index, Pages::new(memory))?;
