@@ -24,7 +24,7 @@ the simulation at every commit and patrol, and chaos at every survey. Without th
 A version may be logged as lost only if two machines have lost files since the cluster was last whole. Two stores that are merely away are no reason. Chaos destroys one store's data at a time, so there no version on disk may be lost,
 unless a user removed it or a forced majority forgot its saving.
 
-A fault at a random moment would seldom meet a window of some milliseconds. The simulation therefore aims a fault at one unsaved commit in ten. In chaos a rank asks for its version's state after the commit, and marks a file if
+A fault at a random moment would seldom meet a window of some milliseconds. The simulation therefore aims a fault at one unsaved commit in four. In chaos a rank asks for its version's state after the commit, and marks a file if
 that is unsaved. Half of the kills, pauses, wipes, power cuts and flips wait for such a mark.
 
 ## What is weaker than before
@@ -36,3 +36,10 @@ that is unsaved. Half of the kills, pauses, wipes, power cuts and flips wait for
 ## How the rules were tested
 
 The checkers were changed before the product had a window. So each rule has a test with a made-up record (`chaos/src/check/tests/window.rs`), or with made-up entries over a real cluster's disks (`sim/src/judge/tests.rs`).
+
+## Wrong guesses
+
+The first run against a product with a window failed 22 of 100 seeds, all through the judge's fault. It compared each version's state before and after an entry, and so missed a version that one entry saves and deletes (18 seeds).
+It also didn't expect that a version which a user removes in its window is logged as lost (4 seeds).
+
+At first every rank waited for each saving, if only in the background. The leader hurries repair for a caller that waits, so the usual trainer's case would never have run. A third of the launches now only look.

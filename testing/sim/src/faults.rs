@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The chance that a fault is aimed between a version's commit and its saving.
-const WINDOW_STRUCK: f64 = 0.1;
+const WINDOW_STRUCK: f64 = 0.25;
 
 /// Injects faults until it is dropped.
 pub async fn inject() {

@@ -15,8 +15,8 @@ use crate::{
     operator::SERVED,
     process::Process,
     tensor::Content,
-    trainer::Launch,
-    world::{DEADLINE, chance, mishap, note, sleep_ms},
+    trainer::{Launch, Waiting},
+    world::{DEADLINE, chance, mishap, note, sleep_ms, until},
 };
 
 struct Rank<'a> {
@@ -25,8 +25,6 @@ struct Rank<'a> {
     rank: u32,
     /// A rank that waits hears of a failure from its commit, and any other from its next publish.
     waits: bool,
-    /// Whether it publishes on while its versions are unsaved.
-    runs_ahead: bool,
     /// Each ends when the rank has heard whether one of its versions is saved.
     savings: Vec<oneshot::Receiver<()>>,
     /// The newest publish whose outcome has been judged.
@@ -44,10 +42,7 @@ pub async fn run(process: &Rc<Process>, launch: &Rc<Launch>, rank: u32) -> Resul
         run: launch.run.clone(),
         aliases: Vec::new(),
     };
-    // The launch decides, since one rank that waits holds up all. The id's low bits pick the contents.
-    let runs_ahead = !(launch.id >> 8).is_multiple_of(3);
-    let mut trainer =
-        Rank { process, launch, rank, waits: chance(0.5), runs_ahead, savings: Vec::new(), judged: None };
+    let mut trainer = Rank { process, launch, rank, waits: chance(0.5), savings: Vec::new(), judged: None };
     let (mut next_step, mut recoveries) = (0, 0);
     loop {
         let memory = |layout| Flipping::new(layout, launch.flips);
@@ -122,7 +117,7 @@ impl Rank<'_> {
             Err(error) if is_skip(&error) => note("step skipped", (content, self.rank)),
             Err(error) => return Err(error),
         }
-        if !self.runs_ahead {
+        if self.launch.waiting() == Waiting::BeforePublishing {
             self.await_savings().await;
         }
         Ok(())
@@ -133,6 +128,9 @@ impl Rank<'_> {
         let (launch, (heard, saving)) = (self.launch.clone(), oneshot::channel());
         self.savings.push(saving);
         self.process.spawn(async move {
+            if launch.waiting() == Waiting::Never {
+                until(100, || !judge::window::is_open(launch.model, number)).await;
+            }
             let outcome = commit.wait(FOREVER).await.map(drop);
             judge::told_of_saving(launch.model, number, &outcome);
             launch.acknowledgements.update(|count| count + u64::from(outcome.is_ok()));

@@ -12,6 +12,16 @@ use crate::{
     world::{below, chance, note, random, sleep_ms, some_ms, until, world},
 };
 
+/// How a launch's ranks wait for the saving of their versions.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Waiting {
+    BeforePublishing,
+    /// They publish on meanwhile.
+    Aside,
+    /// They ask only afterwards, since the leader hurries repair for a caller that waits.
+    Never,
+}
+
 pub struct Launch {
     pub id: u64,
     pub model: &'static str,
@@ -58,6 +68,11 @@ impl Launch {
         let usual = Rc::into_inner(Self::new(model, None)).expect("it isn't shared yet");
         let id = Content::sparse_launch(usual.id);
         Rc::new(Self { id, world_size, steps, by_rows: true, recoveries: 0, ..usual })
+    }
+
+    /// The id's low bits pick the contents.
+    pub fn waiting(&self) -> Waiting {
+        [Waiting::BeforePublishing, Waiting::Aside, Waiting::Never][(self.id >> 8) as usize % 3]
     }
 
     pub fn part(&self, rank: u32) -> Part {

@@ -6,7 +6,7 @@ use reshard_base::{ErrorKind, Result};
 use reshard_client::{Commit, Durability, LaunchId, PublishOptions, Sources, Writer, WriterOptions};
 use serde::{Deserialize, Serialize};
 
-use super::{Client, Mark, TIMEOUT, saving};
+use super::{Client, Mark, TIMEOUT, saving::Waiting};
 use crate::{
     models::{Cut, Edition, Model},
     record::{Call, Time},
@@ -107,8 +107,9 @@ impl Client {
                     tokio::time::sleep(super::TEND_EVERY).await
                 }
                 (Ok(version), Ok(commit)) => {
-                    let saving = self.watch_saving(model, version, commit.clone());
-                    if !saving::runs_ahead(edition.launch) {
+                    let waiting = Waiting::of(edition.launch);
+                    let saving = self.watch_saving(model, version, commit.clone(), waiting);
+                    if waiting == Waiting::BeforePublishing {
                         // A panic is found in the log.
                         _ = saving.await;
                     }

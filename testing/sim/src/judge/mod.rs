@@ -25,7 +25,12 @@ pub mod saving;
 mod tests;
 pub mod window;
 
-use std::{cell::RefCell, collections::BTreeMap, fmt, sync::atomic::Ordering::Relaxed};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    fmt,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_proto::{
@@ -151,6 +156,9 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     }
     let is_deleted = |(model, old): &(&String, &Version)| state_in(after, model, old.info.number).is_none();
     for (model, version) in versions(before).filter(is_deleted) {
+        settled_by(command, version).inspect(|it| leaves_window(model, it, version.info.state));
+    }
+    for (model, version) in versions(before).filter(is_deleted) {
         note("version deleted", (model, version.info.number));
         refusals::deleted(version);
         deletion::deleted(model, &version.info, after);
@@ -182,9 +190,23 @@ fn appears(model: &str, version: &Version, command: &Command, before: &Catalog) 
     }
 }
 
+/// An unsaved version as it was for an instant, in an entry that has saved or lost it and then deleted it.
+fn settled_by(command: &Command, version: &Version) -> Option<Version> {
+    let state = match command {
+        _ if version.info.state != VersionState::Committed => return None,
+        Command::Save(publishes) if publishes.contains(&version.info.publish) => VersionState::Saved,
+        Command::Lose { publish, .. } if *publish == version.info.publish => VersionState::Lost,
+        _ => return None,
+    };
+    let mut settled = version.clone();
+    Arc::make_mut(&mut settled.info).state = state;
+    Some(settled)
+}
+
 fn leaves_window(model: &str, version: &Version, before: VersionState) {
     let VersionInfo { number, state, .. } = *version.info;
-    window::ends(version, before);
+    let is_removed = committed(model, number).is_some_and(|it| it.hidden.is_some());
+    window::ends(version, before, is_removed);
     world().judge.history.borrow_mut().entry((model.into(), number)).and_modify(|it| it.info.state = state);
     if state == VersionState::Lost {
         return hide(model, Some(number));

@@ -39,6 +39,11 @@ pub fn is_unsaved(catalog: &Catalog, publish: PublishId) -> bool {
     catalog.version_of(publish).is_some_and(|version| version.info.state == VersionState::Committed)
 }
 
+/// The same for a version's number.
+pub fn is_open(model: &str, number: u64) -> bool {
+    super::state_in(&world().log.borrow().catalog, model, number) == Some(VersionState::Committed)
+}
+
 /// Comes after a fault on a machine, which had these [`copies::parts`] as that store.
 pub(super) fn count(machine: usize, store: NodeId, mut lost: copies::Parts, is_silent: bool) {
     let (world, left) = (world(), copies::parts(machine));
@@ -117,14 +122,14 @@ pub(super) fn check_survival(version: &Version) {
     }
 }
 
-/// The log has changed a version's state.
-pub(super) fn ends(version: &Version, before: VersionState) {
+/// The log has changed a version's state. One that a user has removed needn't be saved.
+pub(super) fn ends(version: &Version, before: VersionState, is_removed: bool) {
     let (publish, state) = (version.info.publish, version.info.state);
     require!(Saving, before == VersionState::Committed, "{publish:?} was {before:?}, and is {state:?}");
-    if state == VersionState::Lost {
+    if state == VersionState::Lost && !is_removed {
         note("version lost", publish);
         require!(Saving, may_be_lost(publish), "{publish:?} is logged as lost, after one fault at most");
-    } else {
+    } else if state == VersionState::Saved {
         world().judge.window.borrow_mut().parents.remove(&publish);
     }
 }
