@@ -1,0 +1,214 @@
+"""Publish and fetch trees of sharded `jax.Array`s. Every process of a job makes each call.
+
+A leaf's name is its path in the tree, joined with dots.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from typing import Any
+
+import jax
+import numpy as np
+from jax.experimental.multihost_utils import process_allgather
+from numpy.typing import NDArray
+
+from reshard import Commit, InvalidArgument, LastRead, Shard, Store, Unavailable
+
+from ._closing import Closing, ClosingAfterCommits
+
+__all__ = ["Publisher", "Subscriber"]
+
+#: Room for a launch's id, a version's number, or the start of an error.
+_NOTE_BYTES = 256
+#: For each axis, where a box starts and stops.
+_Box = tuple[tuple[int, int], ...]
+
+
+class Publisher(ClosingAfterCommits):
+    """Publishes trees that have the names, shapes, dtypes and shardings of `like`.
+
+    `store_as` is the dtype in which floating-point leaves are stored. The rest is as for `Store.writer`.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        model: str,
+        like: Any,
+        *,
+        store_as: object = None,
+        run: str | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        self._store_as, rank = store_as, jax.process_index()
+        with _together() as notes:
+            shards = list(self._shards(like, has_values=False))
+            notes.append(store.launch() if rank == 0 else "")
+        self._writer = store.writer(
+            model, shards, rank=rank, world_size=len(notes), launch=notes[0], run=run, timeout=timeout
+        )
+
+    def publish(self, tree: Any, **options: Any) -> Commit:
+        """Copy this process's shards, and return. It takes the options of `Writer.publish`."""
+        return self._writer.publish(self._shards(tree, has_values=True), **options)
+
+    def close(self, timeout: float | None = None) -> None:
+        """Wait until the last version is saved, and end the group."""
+        self._writer.close(timeout)
+
+    def _shards(self, tree: Any, *, has_values: bool) -> Iterator[Shard]:
+        """A writer keeps the shards that it was opened with, so those have no memory."""
+        leaves = _leaves(tree, (jax.Array,))
+        own = [
+            (name, it) for name, leaf in leaves.items() for it in leaf.addressable_shards if not it.replica_id
+        ]
+        for _, shard in own if has_values else ():
+            shard.data.copy_to_host_async()
+        for name, shard in own:
+            leaf = leaves[name]
+            store_as = self._store_as if _is_float(leaf) else None
+            offset = [start for start, _ in _box(shard.index, leaf.shape)]
+            array = np.broadcast_to(shard.data if has_values else np.zeros((), leaf.dtype), shard.data.shape)
+            yield Shard(name, array, offset, leaf.shape, store_as=store_as)
+
+
+class Subscriber(Closing):
+    """Fetches trees like `like`, whose leaves are arrays or `jax.ShapeDtypeStruct`s with a sharding.
+
+    It keeps this process's shards in host memory, so only changes cross the network. With `cast`,
+    floating-point leaves may have another dtype than the stored one. The rest is as for `Store.reader`.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        model: str,
+        like: Any,
+        *,
+        cast: bool = False,
+        name: str | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        self._structure = jax.tree.structure(like)
+        with _together():
+            leaves = _leaves(like, (jax.Array, jax.ShapeDtypeStruct))
+            self._leaves = [_HostLeaf(key, it) for key, it in leaves.items()]
+            shards = [it for leaf in self._leaves for it in leaf.shards(cast)]
+            self._reader = store.reader(model, shards, name=name, timeout=timeout)
+
+    @property
+    def last_read(self) -> LastRead | None:
+        """What the last version has cost this process."""
+        return self._reader.last_read
+
+    def fetch(
+        self,
+        version: int | str | None = None,
+        *,
+        after: int | None = None,
+        changed_from: int | None = None,
+        timeout: float | None = None,
+    ) -> tuple[int, Any]:
+        """Return a version's number and a new tree. It takes the arguments of `Reader.fetch`.
+
+        All processes get the same version, or else all raise.
+        """
+        with ExitStack() as held:
+            with _together() as found:
+                staged = self._reader.stage(version, after=after, changed_from=changed_from, timeout=timeout)
+                found.append(str(held.enter_context(staged).version))
+            number = max(map(int, found))
+            # Whoever found that version holds it until the others have it too.
+            with _together():
+                if staged.version != number:
+                    staged.close()
+                    staged = held.enter_context(self._reader.stage(number, timeout=timeout))
+                staged.apply(timeout)
+                # The next fetch overwrites the host's copies.
+                arrays = [it.block_until_ready() for it in [leaf.upload() for leaf in self._leaves]]
+        return number, jax.tree.unflatten(self._structure, arrays)
+
+    def close(self) -> None:
+        """Close the reader. Trees that were fetched stay valid."""
+        self._reader.close()
+
+
+class _HostLeaf:
+    """One leaf's boxes in host memory. Devices that have the same box share it."""
+
+    def __init__(self, name: str, like: Any) -> None:
+        if like.sharding is None:
+            raise InvalidArgument(f"leaf {name!r} has no sharding; give its ShapeDtypeStruct one")
+        self._name, self._shape, self._sharding = name, like.shape, like.sharding
+        indices = like.sharding.addressable_devices_indices_map(like.shape)
+        self._boxes = {device: _box(index, like.shape) for device, index in indices.items()}
+        self._arrays = {
+            box: np.empty([stop - start for start, stop in box], like.dtype) for box in self._boxes.values()
+        }
+        self._dtype = like.dtype
+
+    def shards(self, cast: bool) -> Iterator[Shard]:
+        for box, array in self._arrays.items():
+            yield Shard(
+                self._name, array, [start for start, _ in box], self._shape, cast=cast and _is_float(array)
+            )
+
+    def upload(self) -> jax.Array:
+        # An array on a CPU may keep the memory that it was made from.
+        is_on_cpu = any(device.platform == "cpu" for device in self._boxes)
+
+        def values(index: Any) -> NDArray[Any]:
+            array = self._arrays[_box(index, self._shape)]
+            return array.copy() if is_on_cpu else array
+
+        return jax.make_array_from_callback(self._shape, self._sharding, values, self._dtype)
+
+
+def _leaves(tree: Any, kinds: tuple[type, ...]) -> dict[str, Any]:
+    leaves: dict[str, Any] = {}
+    for path, leaf in jax.tree.leaves_with_path(tree):
+        name = jax.tree_util.keystr(path, simple=True, separator=".")
+        if name in leaves:
+            raise InvalidArgument(f"two leaves have the name {name!r}")
+        leaves[name] = leaf
+        if not isinstance(leaf, kinds):
+            raise InvalidArgument(f"leaf {name!r} is a {type(leaf).__name__}, not a jax.Array")
+        if jax.numpy.issubdtype(leaves[name].dtype, jax.dtypes.prng_key):
+            raise InvalidArgument(f"leaf {name!r} is a random key; use jax.random.key_data for it")
+    return leaves
+
+
+def _box(index: tuple[slice, ...], shape: tuple[int, ...]) -> _Box:
+    return tuple(axis.indices(length)[:2] for axis, length in zip(index, shape, strict=True))
+
+
+def _is_float(array: Any) -> bool:
+    return bool(jax.numpy.issubdtype(array.dtype, np.floating))
+
+
+@contextmanager
+def _together() -> Iterator[list[str]]:
+    """Raise in every process if the block does in any.
+
+    The block may put a note in the list, which afterwards has each process's.
+    """
+    notes: list[str] = []
+    try:
+        yield notes
+    except Exception as error:
+        _exchange(f"!{error}")
+        raise
+    heard = _exchange("=" + "".join(notes))
+    for process, note in enumerate(heard):
+        if note.startswith("!"):
+            raise Unavailable(f"process {process} failed: {note[1:]}")
+    notes[:] = [note[1:] for note in heard]
+
+
+def _exchange(note: str) -> list[str]:
+    if jax.process_count() == 1:
+        return [note]
+    own = np.frombuffer(note.encode(errors="replace")[:_NOTE_BYTES].ljust(_NOTE_BYTES), np.uint8)
+    return [row.tobytes().decode(errors="replace").rstrip() for row in process_allgather(own)]

@@ -1,0 +1,88 @@
+"""One of two JAX processes with two devices each. JAX's threads must stay out of pytest, which forks."""
+
+import sys
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax.sharding import Mesh, NamedSharding
+from jax.sharding import PartitionSpec as P
+
+import reshard
+from reshard.jax import Publisher, Subscriber
+
+url, model, port, process = *sys.argv[1:4], int(sys.argv[4])
+jax.config.update("jax_num_cpu_devices", 2)
+coordinator = f"127.0.0.1:{port}"
+jax.distributed.initialize(
+    coordinator, 2, process, cluster_detection_method="deactivate", coordinator_bind_address=coordinator
+)
+mesh = Mesh(np.reshape(jax.devices(), (2, 2)), ("x", "y"))
+store = reshard.connect(url)
+ROWS = {"layers": [{"w": P(("x", "y"))}], "bias": P("y"), "count": P()}
+BLOCKS = {"layers": [{"w": P("y", "x")}], "bias": P(), "count": P()}
+
+
+def weights(step):
+    w = np.random.default_rng(0).standard_normal((256, 512), np.float32)
+    w[::7, step] += 1
+    return {
+        "layers": [{"w": w}],
+        "bias": np.arange(8, dtype=np.float32) + step,
+        "count": np.array(step, np.int32),
+    }
+
+
+def sharded(tree, specs):
+    def put(array, spec):
+        return jax.make_array_from_callback(array.shape, NamedSharding(mesh, spec), lambda at: array[at])
+
+    return jax.tree.map(put, tree, specs)
+
+
+def assert_holds(tree, step):
+    for found, whole, like in zip(*map(jax.tree.leaves, (tree, weights(step), target)), strict=True):
+        assert (found.sharding, found.dtype) == (like.sharding, like.dtype)
+        for shard in found.addressable_shards:
+            np.testing.assert_array_equal(
+                shard.data, whole.astype(jnp.bfloat16).astype(whole.dtype)[shard.index]
+            )
+
+
+target = jax.tree.map(
+    lambda it: jax.ShapeDtypeStruct(it.shape, it.dtype, sharding=it.sharding), sharded(weights(0), BLOCKS)
+)
+publisher = Publisher(store, model, sharded(weights(0), ROWS), store_as="bf16")
+subscriber = Subscriber(store, model, target, cast=True)
+trees = {}
+for step in (1, 2, 3):
+    assert publisher.publish(sharded(weights(step), ROWS), step=step).wait() == step
+    number, trees[step] = subscriber.fetch(after=step - 1)
+    assert number == step
+for step, tree in trees.items():
+    assert_holds(tree, step)
+assert subscriber.last_read.received_bytes < store.info(model).nbytes / 20
+assert set(store.info(model).tensors) == {"layers.0.w", "bias", "count"}
+
+# Processes that find different versions take the newer.
+number, tree = subscriber.fetch(1 + process)
+assert number == 2
+assert_holds(tree, 2)
+
+# A failure in one process is a failure in both, and the next call works.
+with pytest.raises(reshard.NotFound if process else reshard.Unavailable, match="99"):
+    subscriber.fetch(99 if process else 3)
+assert_holds(subscriber.fetch()[1], 3)
+
+for like, message in (
+    ({"a": 1.5}, "'a' is a float"),
+    ({"key": jax.random.key(0)}, "key_data"),
+    ({"a.b": jnp.ones(1), "a": {"b": jnp.ones(1)}}, "two leaves"),
+    ({"a": jax.ShapeDtypeStruct((1,), jnp.float32)}, "no sharding"),
+):
+    with pytest.raises(reshard.InvalidArgument, match=message):
+        Subscriber(store, model, like)
+with pytest.raises(reshard.Error, match=r"bias|layers"):
+    publisher.publish(sharded(weights(4), BLOCKS), step=4)
+print("passed")
