@@ -1,5 +1,6 @@
 """Dtypes, strides and casts, in NumPy and torch."""
 
+import ctypes
 import itertools
 import sys
 import threading
@@ -47,6 +48,8 @@ def test_scalars_and_empty_broadcast_and_unaligned_arrays(store, model):
     unaligned = np.frombuffer(bytes(range(33)), np.int64, offset=1)
     sources = {
         "scalar": np.array(7.5),
+        "scalar of ctypes": np.frombuffer(ctypes.c_double(2.5)),
+        "array of ctypes": np.ctypeslib.as_array((ctypes.c_float * 3)(1, 2, 3)),
         "torch scalar": torch.tensor(3),
         "empty": np.empty((0, 4), np.int8),
         "torch empty": torch.empty(3, 0),

@@ -126,7 +126,12 @@ fn owner_of(
         if unsafe { ffi::PyObject_CheckBuffer(base.as_ptr()) } == 0 {
             return Ok((Lender::Object(base), None));
         }
-        let buffer = PyUntypedBuffer::get(&base)?;
+        // PyO3 takes only a buffer that has a shape and strides. A scalar's has neither, and ctypes gives no strides.
+        let mut view = PyMemoryView::from(&base)?.into_any();
+        if view.getattr(intern!(base.py(), "ndim"))?.extract::<usize>()? == 0 {
+            view = view.call_method1("cast", ("B",))?;
+        }
+        let buffer = PyUntypedBuffer::get(&view)?;
         let start = buffer.buf_ptr() as usize;
         let allocation = buffer.is_c_contiguous().then(|| start..start + buffer.len_bytes());
         return Ok((Lender::Buffer(buffer), allocation));

@@ -65,6 +65,15 @@ for step, tree in trees.items():
 assert subscriber.last_read.received_bytes < store.info(model).nbytes / 20
 assert set(store.info(model).tensors) == {"layers.0.w", "bias", "count"}
 
+narrow = {name: np.arange(8).astype(getattr(jnp, name)) for name in ("bfloat16", "float8_e4m3fn", "bool")}
+tree = sharded(narrow, dict.fromkeys(narrow, P("x")))
+with Publisher(store, f"{model}-narrow", tree) as other:
+    other.publish(tree, step=1)
+for name, leaf in (
+    Subscriber(store, f"{model}-narrow", sharded(narrow, dict.fromkeys(narrow, P()))).fetch()[1].items()
+):
+    assert np.asarray(leaf).tobytes() == narrow[name].tobytes()
+
 # Processes that find different versions take the newer.
 number, tree = subscriber.fetch(1 + process)
 assert number == 2
@@ -83,6 +92,6 @@ for like, message in (
 ):
     with pytest.raises(reshard.InvalidArgument, match=message):
         Subscriber(store, model, like)
-with pytest.raises(reshard.Error, match=r"bias|layers"):
+with pytest.raises(reshard.Error, match="same boxes"):
     publisher.publish(sharded(weights(4), BLOCKS), step=4)
 print("passed")
