@@ -1,6 +1,6 @@
 import os
 from collections.abc import Callable, Sequence
-from typing import Self, TypeVar, final
+from typing import Any, Self, TypeVar, final
 
 from ._arguments import Selector
 from ._fleet import ReaderState
@@ -15,6 +15,7 @@ __all__ = [
     "Follower",
     "Held",
     "Listing",
+    "Marks",
     "Reader",
     "Staged",
     "Store",
@@ -44,13 +45,22 @@ def shut_down() -> None: ...
 @final
 class Arrays:
     def __new__(
-        cls, entries: Sequence[tuple[Shard, str, str | None]], writable: bool, workspace: object = None
+        cls,
+        entries: Sequence[tuple[Shard, str, str | None, int | None, bool]],
+        writable: bool,
+        lent: list[Any],
+        workspace: object,
     ) -> Self: ...
     def hand_over(self, successor: Arrays) -> None: ...
     def check_declarable(self, aliases: Sequence[tuple[str, str]], world_size: int) -> None: ...
     def check_like(self, opened: Arrays) -> None: ...
     @property
     def version(self) -> int | None: ...
+
+@final
+class Marks:
+    def __new__(cls, tensors: list[Any]) -> Self: ...
+    def fit(self, tensors: list[Any]) -> bool: ...
 
 @final
 class Canceller:

@@ -132,11 +132,8 @@ class Reader(Closing):
 
     def rebind(self, shards: Iterable[Shard]) -> None:
         """Use other arrays with the same boxes from now on, also for versions that are already staged."""
-        self._rebind(shards, None)
-
-    def _rebind(self, shards: Iterable[Shard], workspace: object) -> None:
         self._native.check_open()
-        arrays = examine(shards, writable=True, workspace=workspace)
+        arrays = examine(shards, writable=True)
         arrays.check_like(self._arrays)
         self._arrays.hand_over(arrays)
         self._arrays = arrays

@@ -32,30 +32,44 @@ class Shard:
     store_as: object = field(default=None, kw_only=True)
 
 
-def examine(shards: Iterable[Shard], *, writable: bool, workspace: object = None) -> _native.Arrays:
-    """Hand shards to the native module. This is the only Python work that is done per tensor.
+class Views(list[Shard]):
+    """Shards from `reshard.torch`, of which some are views of tensors that it only lends for each call.
 
-    With a `workspace` from `reshard.torch`, their arrays are tensors on its device.
+    The native module keeps no reference to those, so offloading can free them.
     """
+
+    def __init__(self, shards: Iterable[Shard] = (), workspace: object = None) -> None:
+        super().__init__(shards)
+        #: The tensors, for the length of a call.
+        self.lent: list[Any] = []
+        #: For the shards that are such views, the position of their tensor in `lent`.
+        self.positions: dict[int, int] = {}
+        #: With one, arrays may be on its device.
+        self.workspace = workspace
+
+
+def examine(shards: Iterable[Shard], *, writable: bool) -> _native.Arrays:
+    """Hand shards to the native module. This is the only Python work that is done per tensor."""
     # Imported late, so that the command and its nodes start without NumPy's threads.
     from numpy import ndarray
 
     if not isinstance(shards, Iterable):
         raise refuse("shards", "a list of reshard.Shard", shards)
-    entries = []
-    for shard in shards:
+    entries, views = [], shards if isinstance(shards, Views) else Views()
+    for at, shard in enumerate(shards):
         if not isinstance(shard, Shard):
             raise refuse("each shard", "a reshard.Shard", shard)
         try:
-            if not isinstance(shard.array, ndarray):
-                _check_tensor(shard.array, workspace is None)
+            if is_tensor := not isinstance(shard.array, ndarray):
+                _check_tensor(shard.array, views.workspace is None)
             store_as = None if shard.store_as is None else name_of(shard.store_as)
-            entries.append((shard, name_of(shard.array.dtype), store_as))
+            place = views.positions.get(at), is_tensor and not shard.array.is_cpu
+            entries.append((shard, name_of(shard.array.dtype), store_as, *place))
         except (ValueError, RuntimeError) as error:  # Ours, or what torch says of a tensor.
             raise InvalidArgument(
                 f"tensor {shard.name if isinstance(shard.name, str) else show(shard.name)!r}: {error}"
             ) from None
-    return _native.Arrays(entries, writable, workspace)
+    return _native.Arrays(entries, writable, views.lent, views.workspace)
 
 
 def _check_tensor(tensor: Any, needs_host: bool) -> None:

@@ -410,11 +410,9 @@ class Store(ClosingAfterCommits):
         wait = seconds(timeout, ASK_TIMEOUT)
         return self._native.listing(_model(model), self._reader_name(name), (rank, ranks, group), wait)
 
-    def _unlisted_reader(
-        self, model: str, shards: Iterable[Shard], timeout: float | None = None, *, workspace: object = None
-    ) -> Reader:
+    def _unlisted_reader(self, model: str, shards: Iterable[Shard], timeout: float | None = None) -> Reader:
         """Open a reader for an adapter that has a `_listing`, or that serves no version."""
-        arrays = examine(shards, writable=True, workspace=workspace)
+        arrays = examine(shards, writable=True)
         native = self._native.reader(_model(model), arrays, None, seconds(timeout, ASK_TIMEOUT))
         return Reader(self, native, arrays, self._reader_name())
 

@@ -93,7 +93,7 @@ pub use declaration::Declaration;
 pub use demand::Demand;
 pub use dtype::DType;
 pub use gather::Gather;
-pub use kernel::{Destinations, DeviceArrays, RawArray, Sources, copy_past_cache};
+pub use kernel::{Destinations, DeviceArrays, RawArray, Sources, copy_past_cache, prefetch};
 pub use layout::{ExtentInfo, Layout, TensorInfo};
 pub use limits::*;
 pub use owners::{Fleet, MAX_OWNED_BYTES, Ownership, Profile, Twins};

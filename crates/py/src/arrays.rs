@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use pyo3::{exceptions::PyException, ffi, intern, prelude::*};
+use pyo3::{exceptions::PyException, ffi, intern, prelude::*, types::PyList};
 use reshard_client::{DType, Destinations, DeviceMemory, RawArray, Shard, Sources, ViewMemory};
 use reshard_plan::{Declaration, DeviceArrays};
 use tokio::sync::{Mutex, MutexGuard};
@@ -18,21 +18,20 @@ use tokio::sync::{Mutex, MutexGuard};
 use crate::{
     device::TorchDevice,
     error::{invalid, raise},
-    memory::{Geometry, Lender, find, find_on_device},
+    memory::{Geometry, Lender},
     wait::{seconds, take_turn},
+    watched::{Access, Round, Watched, Whereabouts},
 };
 
-/// A Python `Shard`, with the names of its array's dtype and of its `store_as`.
-type Entry<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>, Option<Bound<'py, PyAny>>);
+/// A Python `Shard`, the names of its array's dtype and of its `store_as`, the position of the lent tensor that its array
+/// is a view of, and whether that is on a device.
+type Entry<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>, Option<Bound<'py, PyAny>>, Option<usize>, bool);
 
 /// The addresses that can't be written. The kernel is only asked if some array's memory is of unknown origin.
 type ReadOnly = LazyCell<Vec<Range<usize>>>;
 
 /// An array as it was first seen.
 struct Seen {
-    /// It is `None` on a device. Whoever gave such arrays keeps them, and sees that they haven't changed.
-    array: Option<Py<PyAny>>,
-    dtype: Py<PyAny>,
     geometry: Geometry,
     /// Whether it is a destination whose memory may be from elsewhere than NumPy's or torch's allocator.
     is_foreign: bool,
@@ -49,6 +48,9 @@ pub struct Arrays {
     pub shards: Vec<Shard>,
     pub bytes: u64,
     seen: Vec<Seen>,
+    watched: Vec<Watched>,
+    /// The tensors that the caller lends. It fills the list for each call.
+    lent: Py<PyList>,
     pointers: Pointers,
     /// The number of the version that they hold, or 0. It is set here, with the copy, because Ctrl-C can be raised
     /// between a native call and the next line of Python.
@@ -61,14 +63,17 @@ pub struct Arrays {
 
 #[pymethods]
 impl Arrays {
-    /// With a `workspace`, the arrays are tensors on its device.
     #[new]
-    #[pyo3(signature = (entries, writable, workspace=None))]
-    fn new(entries: Vec<Entry<'_>>, writable: bool, workspace: Option<&Bound<'_, PyAny>>) -> PyResult<Self> {
+    fn new(
+        entries: Vec<Entry<'_>>,
+        writable: bool,
+        lent: Bound<'_, PyList>,
+        workspace: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Self> {
         let read_only: ReadOnly = LazyCell::new(reshard_memory::read_only_addresses);
-        let (shards, seen): (Vec<_>, Vec<_>) = entries
+        let (shards, seen, watched): (Vec<_>, Vec<_>, Vec<_>) = entries
             .iter()
-            .map(|entry| examine(entry, writable.then_some(&read_only), workspace.is_some()))
+            .map(|entry| examine(entry, writable.then_some(&read_only), &lent))
             .collect::<PyResult<_>>()?;
         let raw = |Seen { geometry, .. }: &Seen| RawArray {
             data: geometry.address as *mut u8,
@@ -93,6 +98,8 @@ impl Arrays {
             shards,
             bytes,
             seen,
+            watched,
+            lent: lent.unbind(),
             pointers,
             version: AtomicU64::new(0),
             successor: OnceLock::new(),
@@ -185,14 +192,18 @@ impl Arrays {
 
     /// Checks that no array has changed, and keeps their memory in place until the lenders are dropped.
     pub fn lock<'py>(&self, py: Python<'py>) -> PyResult<(Locked<'_>, Vec<Lender<'py>>)> {
-        let writable = matches!(self.pointers, Pointers::Destinations(_));
-        let check = |(shard, seen): (&Shard, &Seen)| {
-            let array = seen.array.as_ref()?.bind(py);
-            Some(seen.check(array, shard.dtype, writable).map_err(|error| about(py, &shard.name, error)))
+        let mut round = Round::new(self.lent.bind(py));
+        let check = |(shard, watched): (&Shard, &Watched)| {
+            watched.check(&mut round).map_err(|error| about(py, &shard.name, error))
         };
         let lenders =
-            without_gc(py, || self.shards.iter().zip(&self.seen).filter_map(check).collect::<PyResult<_>>())?;
+            without_gc(py, || self.shards.iter().zip(&self.watched).map(check).collect::<PyResult<_>>())?;
         Ok((Locked(&self.pointers), lenders))
+    }
+
+    /// Has a reader's memory take a version's patches ahead. That touches no element, so the arrays aren't checked.
+    pub async fn preload(&self, staged: &reshard_client::Staged, timeout: f64) -> reshard_client::Result<()> {
+        staged.preload(&*Locked(&self.pointers).destinations(timeout).await?.0)
     }
 
     /// Has a reader's memory free what it has preloaded of a version, unless another call is using it.
@@ -260,42 +271,19 @@ impl<'a> Locked<'a> {
     }
 }
 
-impl Seen {
-    fn check<'py>(&self, array: &Bound<'py, PyAny>, dtype: DType, writable: bool) -> PyResult<Lender<'py>> {
-        let found = find(array, dtype.size(), writable)?;
-        let (was, is) = (&self.geometry, &found.geometry);
-        let change = if !found.dtype.is(&self.dtype) && !found.dtype.eq(&self.dtype)? {
-            format!("its dtype has changed to {}", found.dtype)
-        } else if is.size != was.size {
-            format!("it was resized from {:?} to {:?}", was.size, is.size)
-        } else if is.address != was.address && !is.is_empty() {
-            "its storage was replaced".to_owned()
-        } else if is.strides != was.strides && !is.is_empty() {
-            "its strides have changed".to_owned()
-        } else if writable && !found.writable {
-            "it was made read-only".to_owned()
-        } else {
-            return Ok(found.lender);
-        };
-        Err(invalid(format!("{change} since it was given: pass the current arrays to rebind()")))
-    }
-}
-
 /// `read_only` is given for a destination.
 fn examine(
-    (shard, dtype, store_as): &Entry<'_>,
+    &(ref shard, ref dtype, ref store_as, position, is_on_device): &Entry<'_>,
     read_only: Option<&ReadOnly>,
-    is_on_device: bool,
-) -> PyResult<(Shard, Seen)> {
+    lent: &Bound<'_, PyList>,
+) -> PyResult<(Shard, Seen, Watched)> {
     let py = shard.py();
     let name: String = field(shard, intern!(py, "name"), "a tensor's name must be a string")?;
     let parse = |name: &Bound<'_, PyAny>| name.extract::<&str>()?.parse::<DType>().map_err(raise);
     let rest = || {
         let (dtype, array) = (parse(dtype)?, shard.getattr(intern!(py, "array"))?);
-        let found = match is_on_device {
-            true => find_on_device(&array, dtype.size())?,
-            false => find(&array, dtype.size(), read_only.is_some())?,
-        };
+        let access = Access { element_bytes: dtype.size(), writes: read_only.is_some(), is_on_device };
+        let found = access.find(&array)?;
         let is_foreign = !is_on_device && read_only.is_some() && found.lender.may_be_read_only()?;
         if let Some(read_only) = read_only
             && (!found.writable || is_foreign && found.geometry.reaches(read_only, dtype.size()))
@@ -311,15 +299,21 @@ fn examine(
             cast: field(shard, intern!(py, "cast"), "cast must be True or False")?,
             store_as: store_as.as_ref().map(parse).transpose()?,
         };
-        Ok((
-            shard,
-            Seen {
-                array: (!is_on_device).then(|| array.unbind()),
-                dtype: found.dtype.unbind(),
-                geometry: found.geometry,
-                is_foreign,
-            },
-        ))
+        let seen = Seen { geometry: found.geometry.clone(), is_foreign };
+        let watched = match position {
+            None => Watched::new(&array, found, Whereabouts::Kept(array.clone().unbind()), access)?,
+            Some(position) => {
+                let whole = lent.get_item(position)?;
+                let found = if whole.is(&array) {
+                    found
+                } else {
+                    drop(found);
+                    access.find(&whole)?
+                };
+                Watched::new(&whole, found, Whereabouts::Lent(position), access)?
+            }
+        };
+        Ok((shard, seen, watched))
     };
     rest().map_err(|error| about(py, &name, error))
 }

@@ -9,8 +9,10 @@ mod follower;
 mod handle;
 mod listing;
 mod logs;
+mod marks;
 mod memory;
 mod origins;
+mod plain_loans;
 mod process;
 mod reader;
 mod storage_fields;
@@ -18,6 +20,7 @@ mod storages;
 mod store;
 mod targets;
 mod wait;
+mod watched;
 mod writer;
 
 #[pyo3::pymodule(gil_used = true)]
@@ -31,6 +34,7 @@ mod _native {
         arrays::Arrays,
         follower::Follower,
         listing::Listing,
+        marks::Marks,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},
         store::Store,

@@ -18,13 +18,17 @@ use smallvec::SmallVec;
 use crate::{
     dlpack,
     error::invalid,
+    marks::Marker,
     origins,
+    plain_loans::PlainLoan,
+    storage_fields,
     storages::{self, Loan},
 };
 
 type Dims<T> = SmallVec<[T; 4]>;
 
 /// An array's place in memory.
+#[derive(Clone)]
 pub struct Geometry {
     pub address: usize,
     pub size: Dims<usize>,
@@ -49,6 +53,10 @@ pub enum Lender<'py> {
     Buffer(PyUntypedBuffer),
     /// A tensor's storage.
     Storage(Bound<'py, PyAny>, Option<Arc<Loan>>),
+    /// The same, if its memory is from torch's own host allocator.
+    Plain(PlainLoan<'py>),
+    /// An earlier array's lender has the same storage.
+    Another,
     /// A foreign object that a NumPy array is based on.
     Object(Bound<'py, PyAny>),
 }
@@ -58,6 +66,7 @@ impl Lender<'_> {
     pub fn has_moved(&self) -> PyResult<bool> {
         match self {
             Self::Storage(storage, Some(loan)) => loan.has_moved(storage.py()),
+            Self::Plain(loan) => Ok(loan.has_moved()),
             _ => Ok(false),
         }
     }
@@ -66,7 +75,7 @@ impl Lender<'_> {
     pub fn may_be_read_only(&self) -> PyResult<bool> {
         match self {
             Self::Storage(storage, Some(loan)) => loan.is_foreign(storage.py()),
-            Self::Ndarray(_) => Ok(false),
+            Self::Ndarray(_) | Self::Plain(_) => Ok(false),
             _ => Ok(true),
         }
     }
@@ -170,6 +179,16 @@ fn storage_of<'py>(tensor: &Bound<'py, PyAny>, writes: bool) -> PyResult<(Lender
     let storage = tensor.call_method0(intern!(tensor.py(), "untyped_storage"))?;
     if let Some(torch) = torch(tensor.py())? {
         origins::check(&storage, &torch, writes)?;
+    }
+    if let Some(marker) = Marker::get(tensor.py())? {
+        // This parts it from its lazy clones.
+        storage.call_method0(intern!(tensor.py(), "data_ptr"))?;
+        // SAFETY: the head is the storage's.
+        let loan = unsafe { PlainLoan::take(marker.fields, &storage, storage_fields::head(&storage)?) };
+        if let Some(loan) = loan {
+            let allocation = loan.addresses();
+            return Ok((Lender::Plain(loan), allocation));
+        }
     }
     let (allocation, loan) = Loan::take(&storage)?;
     Ok((Lender::Storage(storage, loan), allocation))

@@ -104,7 +104,7 @@ impl Memory {
 }
 
 /// A search that fails has found nothing. An interruption is passed on.
-fn or_default<T: Default>(py: Python<'_>, result: PyResult<T>) -> PyResult<T> {
+pub fn or_default<T: Default>(py: Python<'_>, result: PyResult<T>) -> PyResult<T> {
     result
         .or_else(|error| if error.is_instance_of::<PyException>(py) { Ok(T::default()) } else { Err(error) })
 }

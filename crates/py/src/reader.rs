@@ -188,11 +188,7 @@ impl Staged {
 
     /// Has `own` take the patches ahead, if they are on a device. It touches none of their elements.
     fn preload(&self, py: Python<'_>, own: &Arrays, timeout: f64) -> PyResult<()> {
-        let (locked, _owners) = own.lock(py)?;
-        self.0.call(py, async |staging| {
-            let staged = staging.staged().await?;
-            staged.preload(&*locked.destinations(timeout).await?.0)
-        })
+        self.0.call(py, async |staging| own.preload(staging.staged().await?, timeout).await)
     }
 
     /// Undoes `preload`. It does nothing once this is closed.

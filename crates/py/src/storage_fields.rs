@@ -7,14 +7,21 @@ use pyo3::{intern, prelude::*};
 
 /// How a `StorageImpl` begins. More fields follow.
 #[repr(C)]
-struct Head {
+pub struct Head {
     class_and_counts: [usize; 2],
-    address: usize,
+    pub address: usize,
     /// The function that frees the memory, and its argument.
-    owner: [usize; 2],
+    pub owner: [usize; 2],
     device_and_size: [usize; 2],
     is_size_symbolic: u8,
-    is_resizable: u8,
+    pub is_resizable: u8,
+}
+
+impl Head {
+    /// Its address, its size and its deleter.
+    pub fn mark(&self) -> [usize; 3] {
+        [self.address, self.device_and_size[1], self.owner[0]]
+    }
 }
 
 /// Where a `StorageImpl` is expected to have the function that frees its memory, and then that function's argument.
@@ -22,7 +29,10 @@ pub const OWNER_OFFSET: usize = std::mem::offset_of!(Head, owner);
 
 /// Proves that this torch's storages begin with a [`Head`].
 #[derive(Clone, Copy)]
-pub struct Fields(());
+pub struct Fields {
+    /// The function that frees memory of torch's own host allocator.
+    pub plain_deleter: usize,
+}
 
 impl Fields {
     /// Gives `None` for a torch with another layout.
@@ -42,7 +52,7 @@ impl Fields {
             |it: &Head| (it.address, it.device_and_size[1], it.is_size_symbolic) == (address, BYTES, 0);
         let differ =
             (owning.is_resizable, lent.is_resizable) == (1, 0) && owning.owner[1] != 0 && lent.owner[1] == 0;
-        Ok((fits(&owning) && fits(&lent) && differ).then_some(Self(())))
+        Ok((fits(&owning) && fits(&lent) && differ).then_some(Self { plain_deleter: owning.owner[0] }))
     }
 
     /// Unlike `data_ptr()`, it doesn't move a storage that shares its memory with a lazy clone.
@@ -72,6 +82,6 @@ impl Fields {
     }
 }
 
-fn head(storage: &Bound<'_, PyAny>) -> PyResult<*mut Head> {
+pub fn head(storage: &Bound<'_, PyAny>) -> PyResult<*mut Head> {
     Ok(storage.getattr(intern!(storage.py(), "_cdata"))?.extract::<usize>()? as *mut Head)
 }

@@ -2,17 +2,17 @@
 
 from __future__ import annotations
 
-import functools
 import itertools
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
 
 from reshard import Shard
+from reshard._shard import Views
 
 from ._boxes import Cut, views
-from ._devices import make_ready
+from ._devices import make_ready, sample
 from ._mirrors import Mirrors
 from ._overlap import refuse_overlap
 from ._state import Entry, Scan
@@ -71,25 +71,32 @@ class Binding:
         buffers.update(zip(self._mirrored, self._mirrors.buffers, strict=True))
         #: Whether some shards are the caller's own memory.
         self.borrows = len(buffers) < len(used)
-        #: The shards that are the caller's memory, with the tensor and the cut that they come from.
-        self._borrowed: list[tuple[int, Cut, list[Shard]]] = []
+        self._sampled = sample(scan.tensors)
 
-        self.shards, self._files = list(files), {(it.name, it.array.nbytes) for it in files}
+        self.shards, self._files = Views(files, self.workspace), {(it.name, it.array.nbytes) for it in files}
         self._fingerprint, self.adapters = scan.fingerprint, scan.adapters
         self._to_compute = scan.computed
         self._geometry: list[tuple[str, Cut, torch.dtype, dict[str, Any]]] = []
         for name, (position, cut) in chosen:
             array, keywords = buffers.get(position, scan.tensors[position]), options(name)
             self._geometry.append((name, cut, array.dtype, keywords))
-            self.shards += (shards := shards_of(name, array, cut, keywords))
-            if position not in buffers and self.workspace is None:
-                self._borrowed.append((position, cut, shards))
-        self._is_lent = True
+            first = len(self.shards)
+            self.shards.extend(shards_of(name, array, cut, keywords))
+            if position not in buffers:
+                self.shards.positions.update(dict.fromkeys(range(first, len(self.shards)), position))
+        self.borrow(scan)
 
     def fits(self, scan: Scan) -> bool:
         """Whether the scan found the same memory, under the same names."""
         is_alike = scan.adapters == self.adapters and scan.computed == self._to_compute
-        return is_alike and scan.fingerprint == self._fingerprint
+        if fits := is_alike and scan.fingerprint == self._fingerprint:
+            # The next scan most likely has these very items, which are the quickest to compare.
+            self._fingerprint = scan.fingerprint
+        return fits
+
+    def samples(self, scan: Scan) -> Iterator[torch.Tensor]:
+        """Those tensors of a scan that `make_ready` must see."""
+        return map(scan.tensors.__getitem__, self._sampled)
 
     def refuse_overlap(self, scan: Scan) -> None:
         """For a target. The core checks only the shards, which may be buffers."""
@@ -99,21 +106,13 @@ class Binding:
     def let_go(self) -> None:
         """Drop every reference to the caller's memory, so that offloading frees it. `borrow` undoes this."""
         self._mirrors.let_go()
-        if self.workspace is not None:
-            # The core keeps only their addresses, for which `fits` vouches.
-            self.shards = []
-        if self._is_lent:
-            self._is_lent = False
-            for _, _, shards in self._borrowed:
-                for shard in shards:
-                    shard.array.data = _nothing(shard.array.dtype, shard.array.is_inference())
+        self.shards.lent.clear()
+        if self.borrows:
+            self.shards.clear()
 
     def borrow(self, scan: Scan) -> None:
-        """Point the shards at the tensors of a scan that fits this binding."""
-        self._is_lent = True
-        for position, cut, shards in self._borrowed:
-            for shard, view in zip(shards, _arrays(scan.tensors[position], cut), strict=True):
-                shard.array.data = view
+        """Lend the core the tensors of a scan that fits this binding."""
+        self.shards.lent[:] = scan.tensors
 
     def differences(self, other: Binding) -> set[str]:
         """The names that keep one writer or reader from serving both bindings."""
@@ -149,12 +148,6 @@ class Binding:
             assign(name, tensor, buffer.to(tensor.device, copy=True))
 
 
-@functools.cache
-def _nothing(dtype: torch.dtype, is_inference: bool) -> torch.Tensor:
-    with torch.inference_mode(is_inference):
-        return torch.empty(0, dtype=dtype, device="cpu")
-
-
 def room_like(tensor: torch.Tensor) -> torch.Tensor:
     """A new plain host tensor of the same shape and dtype."""
     # A buffer made in inference mode could not be written outside it.
@@ -163,10 +156,9 @@ def room_like(tensor: torch.Tensor) -> torch.Tensor:
 
 
 def shards_of(name: str, array: torch.Tensor, cut: Cut, keywords: dict[str, Any]) -> list[Shard]:
-    """Their arrays are tensors of their own, which can be pointed elsewhere and then keep nothing alive."""
     offsets = [box.offset for box in cut.boxes] or [(0,) * array.ndim]
     boxes = zip(offsets, _arrays(array, cut), strict=True)
-    return [Shard(name, view.detach(), offset, cut.shape, **keywords) for offset, view in boxes]
+    return [Shard(name, view, offset, cut.shape, **keywords) for offset, view in boxes]
 
 
 def _arrays(tensor: torch.Tensor, cut: Cut) -> list[torch.Tensor]:

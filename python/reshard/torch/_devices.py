@@ -17,6 +17,8 @@ from ._values import backing, storages
 #: From CUDA's driver API.
 CU_POINTER_ATTRIBUTE_MAPPED, CUDA_SUCCESS, CUDA_ERROR_INVALID_VALUE = 13, 0, 1
 CU_STREAM_CAPTURE_MODE_RELAXED = 2
+#: CUDA maps and unmaps device memory in whole pages of this size.
+CUDA_PAGE_BYTES = 2 << 20
 
 
 def make_ready(tensors: Iterable[torch.Tensor]) -> None:
@@ -32,6 +34,17 @@ def make_ready(tensors: Iterable[torch.Tensor]) -> None:
         # Waiting for a device that this process has never used would start it.
         for index in filter(torch.accelerator.memory_reserved, range(torch.accelerator.device_count())):
             torch.accelerator.synchronize(index)
+
+
+def sample(tensors: Iterable[torch.Tensor]) -> list[int]:
+    """The positions of tensors that are ready only if all are. One speaks for a whole page of a GPU's."""
+    pages = {
+        (it.data_ptr() // CUDA_PAGE_BYTES,)
+        if type(it) in PLAIN_CLASSES and it.is_cuda and it.numel()
+        else at: at
+        for at, it in enumerate(tensors)
+    }
+    return list(pages.values())
 
 
 def refuse_unmapped(tensors: Iterable[torch.Tensor]) -> None:

@@ -19,7 +19,7 @@ from . import _fsdp, _fsdp1, _names
 from ._dtypes import dtype_of
 from ._keys import Keys, pair
 from ._modules import may_take_other_keys, state_dict_of
-from ._state import Scan, Scanner, stem
+from ._state import PlainScanner, Scan, Scanner, stem
 from ._values import assign, identity, is_packed
 
 EXTRA_STATE_KEY = "_extra_state"
@@ -51,7 +51,7 @@ class Loader:
         """The tensors to fill for a version, and the stored names of the keys that only hooks may take."""
         self._state = dict(self._shown)
         # Under a checkpoint's names, the version's names and shapes are not the module's.
-        offered = {} if info is None or self._scanner is not Scan else self._fit(info)
+        offered = {} if info is None or not isinstance(self._scanner, PlainScanner) else self._fit(info)
         return self._scanner(self._state, self._module), offered
 
     def load(self, keys: Keys) -> None:

@@ -16,7 +16,7 @@ from ._bare import Bare, unwrapped
 from ._boxes import Cut
 from ._fsdp import at_rest
 from ._modules import persistent_buffers
-from ._state import Entry, Local, Scan, Scanner, stem
+from ._state import Entry, LastScan, Local, PlainScanner, Scan, Scanner, stem
 from ._tracing import boxes_from, inputs_of, stand_in
 
 if TYPE_CHECKING:
@@ -51,7 +51,7 @@ def scanner(names: Names, *, publishes: bool, merge_lora: bool = False) -> Scann
     if names not in ("module", "checkpoint"):
         raise refuse("names", '"module" or "checkpoint"', names)
     if names == "module" and not merge_lora:
-        return Scan
+        return PlainScanner()
     return _Naming(names == "checkpoint", publishes, merge_lora, names is not WITHOUT_CONFIG).scan
 
 
@@ -79,6 +79,7 @@ class _Naming:
     def __init__(self, as_checkpoint: bool, publishes: bool, merge_lora: bool, has_config: bool) -> None:
         self.as_checkpoint, self.publishes, self._merge_lora = as_checkpoint, publishes, merge_lora
         self.has_config = as_checkpoint and has_config
+        self.last = LastScan()
         #: The last plan, with what it was made for. Tensors that were only reloaded keep it.
         self._planned: tuple[tuple[list[_Form], tuple[str, ...]], _Plan] | None = None
 
@@ -139,7 +140,7 @@ class _RenamedScan(Scan):
     def __init__(
         self, state: Mapping[str, Any], live: torch.nn.Module, naming: _Naming, merge: Merge | None
     ) -> None:
-        super().__init__(state)
+        super().__init__(state, last=naming.last)
         self._state, self._live, self._naming, self._merge = state, live, naming, merge
         self.live, self.keyed_by = None if merge else live, live
         self._positions = {key: position for position, (key, *_) in enumerate(self.fingerprint)}

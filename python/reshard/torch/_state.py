@@ -5,9 +5,11 @@ from __future__ import annotations
 import hashlib
 import inspect
 import math
+from collections import OrderedDict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from operator import is_
 from typing import Any, NamedTuple, TypeAlias
 
 import torch
@@ -16,7 +18,7 @@ from torch.distributed._shard.sharded_tensor.api import ShardedTensor
 from torch.distributed.tensor import DTensor
 from torch.distributed.tensor._dtensor_spec import DTensorSpec
 
-from reshard import InvalidArgument
+from reshard import InvalidArgument, _native
 
 from ._adapters import Adapters
 from ._boxes import Box, Cut, cut_of, views, whole_cut
@@ -50,6 +52,10 @@ Found: TypeAlias = torch.nn.Module | Mapping[str, Any]
 #: How a local tensor lies in the whole: as a DTensor's, at (offset, shape), or as all of it.
 _Place: TypeAlias = DTensorSpec | tuple[tuple[int, ...], tuple[int, ...]] | None
 
+_Fingerprint: TypeAlias = list[
+    tuple[str, _Place, Hashable, torch.Size, tuple[int, ...], torch.dtype, torch.device | None]
+]
+
 
 class Chosen(dict[str, torch.Tensor]):
     """A source that is only some of a module's tensors, under the module's keys."""
@@ -81,10 +87,69 @@ class Entry(NamedTuple):
         return None
 
 
+class _Glance(NamedTuple):
+    """What a state dict has, taken without asking any tensor."""
+
+    names: list[str]
+    #: It is empty if all tensors are whole.
+    places: list[_Place]
+    given: list[torch.Tensor]
+    tensors: list[torch.Tensor]
+
+    @staticmethod
+    def at(state_dict: Mapping[str, Any]) -> _Glance | None:
+        """It is None for a mapping that may make its values anew each time that it is asked."""
+        if type(state_dict) not in (dict, OrderedDict, Chosen):
+            return None
+        values = list(state_dict.values())
+        if set(map(type, values)).issubset(PLAIN_CLASSES):
+            return _Glance(list(state_dict), [], values, values.copy())
+        names, places, given, tensors = glance = _Glance([], [], [], [])
+        for name, value in state_dict.items():
+            if isinstance(value, torch.Tensor):
+                is_sharded = type(value) is DTensor
+                names.append(name)
+                places.append(value._spec if is_sharded else None)  # type: ignore[attr-defined]
+                given.append(value)
+                tensors.append(value._local_tensor if is_sharded else value)  # type: ignore[attr-defined]
+                continue
+            for part in _parts(name, value):
+                names.append(name)
+                places.append((tuple(part.offset), tuple(part.shape)))
+                given.append(part.tensor)
+                tensors.append(part.tensor)
+        return glance
+
+
+class LastScan:
+    """Spares a scan its look at each tensor, if none has changed. It keeps no tensor alive."""
+
+    def __init__(self) -> None:
+        self._marks = _native.Marks([])
+        self._known: tuple[list[str], list[_Place], _Fingerprint] | None = None
+
+    def recall(self, glance: _Glance) -> _Fingerprint | None:
+        if self._known and self._known[:2] == glance[:2] and self._marks.fit(glance.tensors):
+            return self._known[2]
+        self._marks, self._known = _native.Marks(glance.tensors), None
+        return None
+
+    def note(self, glance: _Glance, scan: Scan) -> None:
+        """Take the scan that followed `recall`, unless another thread has changed a tensor meanwhile."""
+        is_same = len(scan.tensors) == len(glance.tensors) and all(map(is_, scan.tensors, glance.tensors))
+        if scan.all_direct and is_same and self._marks.fit(scan.tensors):
+            self._known = glance.names, glance.places, scan.fingerprint
+
+
 class Scan:
     """One look at a source or target. It is taken on every call, so it does little for each tensor."""
 
-    def __init__(self, state_dict: Mapping[str, Any], module: torch.nn.Module | None = None) -> None:
+    def __init__(
+        self,
+        state_dict: Mapping[str, Any],
+        module: torch.nn.Module | None = None,
+        last: LastScan | None = None,
+    ) -> None:
         #: The module that the keys are those of, if it is known.
         self.module = module
         #: The module that the caller gave, even under other names. It is None if its adapters are merged in.
@@ -101,9 +166,17 @@ class Scan:
         #: The tensors as they were given. Of a DTensor or a quantised one, `tensors` has what is inside.
         self.given: list[torch.Tensor] = []
         #: Equal for two scans only if every tensor is the same memory, cut the same way.
-        self.fingerprint: list[
-            tuple[str, _Place, Hashable, torch.Size, tuple[int, ...], torch.dtype, torch.device | None]
-        ] = []
+        self.fingerprint: _Fingerprint = []
+        glance = None if last is None else _Glance.at(state_dict)
+        if last is None or glance is None:
+            self._look(state_dict)
+        elif (fingerprint := last.recall(glance)) is not None:
+            self.given, self.tensors, self.fingerprint = glance.given, glance.tensors, fingerprint
+        else:
+            self._look(state_dict)
+            last.note(glance, self)
+
+    def _look(self, state_dict: Mapping[str, Any]) -> None:
         for name, value in state_dict.items():
             if type(value) in PLAIN_CLASSES:
                 self.given.append(value)
@@ -214,6 +287,16 @@ class Scan:
         # Empty tensors have no address to tell them apart.
         address = self.fingerprint[local.position][2] if tensor.numel() else tensor.untyped_storage()._cdata
         return (tensor.device, address, tensor.stride(), tensor.dtype, local.cut)
+
+
+class PlainScanner:
+    """The `Scanner` that keeps a state dict's own names."""
+
+    def __init__(self) -> None:
+        self._last = LastScan()
+
+    def __call__(self, state_dict: Mapping[str, Any], module: torch.nn.Module | None) -> Scan:
+        return Scan(state_dict, module, self._last)
 
 
 def scan_of(found: Found, scanner: Scanner) -> Scan:

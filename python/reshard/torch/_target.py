@@ -234,8 +234,9 @@ class Target:
         self._adapters.check_layers(may_be_merged=False)
         if self._lone_adapter is not None:
             self._adapters.check_base(self._lone_adapter)
-        make_ready(look.written())
-        self._opened()[1].reserve(look.scan)
+        binding = self._opened()[1]
+        make_ready(look.written() if look.loader else binding.samples(look.scan))
+        binding.reserve(look.scan)
         checked = None if self._preloaded is staged else staged._check(timeout)
         self._check_s = time.monotonic() - began
         return checked
@@ -313,9 +314,9 @@ class Target:
         binding = Binding(look.scan, keys.read, self._options, old, keys.ties, configs, may_stay=may_stay)
         binding.refuse_overlap(look.scan)
         if reader is not None and old is not None and not binding.differences(old):
-            reader._rebind(binding.shards, binding.workspace)
+            reader.rebind(binding.shards)
         else:
-            reader = self._store._unlisted_reader(self._model, binding.shards, workspace=binding.workspace)
+            reader = self._store._unlisted_reader(self._model, binding.shards)
             self.close()
         # The binding's own buffers are pinned, which the kernel lists as shared.
         reader._native.set_arrays_private(not binding.borrows)

@@ -35,9 +35,10 @@ def test_plain_layers_are_filled_in_place(store, model, kind):
     worker = traits.PLAIN[kind]()
     subscriber = Subscriber(store, model, worker)
     own = {it.data_ptr() for it in worker.state_dict().values()}
-    # Between calls the shards point at nothing.
+    # Between calls the core has none of them.
     subscriber._target.look()
-    assert {shard.array.data_ptr() for shard in subscriber._target._open[1].shards} == own
+    views = subscriber._target._open[1].shards
+    assert {views.lent[at].data_ptr() for at in views.positions.values()} == own
 
 
 def test_a_hook_that_comes_later_is_noticed(store, model):

@@ -83,9 +83,10 @@ def publish_gathered(store, model: str) -> int:
 
     with Publisher(store, model, gathered) as publisher:
         publisher.publish(step=0).wait()
-        # Between calls the shards point at nothing.
+        # Between calls the core has none of them.
         publisher._binding.borrow(Scan(publisher._copies.state))
-        copied = sum(shard.array.nbytes for shard in publisher._binding.shards)
+        views = publisher._binding.shards
+        copied = sum(views.lent[at].nbytes for at in views.positions.values())
     publish(store, model, trainer.named_parameters)
     # These are shards that were passed off as whole.
     with pytest.raises(reshard.Error, match='"w"'):

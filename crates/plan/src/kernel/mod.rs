@@ -31,7 +31,8 @@ pub use self::{
 
 /// Asks for the cache line at an address, which may be any.
 #[inline(always)]
-pub(crate) fn prefetch(address: *const u8) {
+#[allow(clippy::not_unsafe_ptr_arg_deref, reason = "nothing is read there")]
+pub fn prefetch(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch never faults.
     unsafe {
