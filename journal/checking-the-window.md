@@ -25,7 +25,7 @@ A version may be logged as lost only if two machines have lost files since the c
 unless a user removed it or a forced majority forgot its saving.
 
 A fault at a random moment would seldom meet a window of some milliseconds. The simulation therefore aims a fault at one unsaved commit in four. In chaos a rank asks for its version's state after the commit, and marks a file if
-that is unsaved. Half of the kills, pauses, wipes, power cuts and flips wait for such a mark.
+that is unsaved. Half or more of the kills, pauses, wipes, power cuts and flips wait for such a mark, and a survey comes before each is undone.
 
 ## What is weaker than before
 
@@ -43,3 +43,5 @@ The first run against a product with a window failed 22 of 100 seeds, all throug
 It also didn't expect that a version which a user removes in its window is logged as lost (4 seeds).
 
 At first every rank waited for each saving, if only in the background. The leader hurries repair for a caller that waits, so the usual trainer's case would never have run. A third of the launches now only look.
+
+After those changes the 100 default seeds commit 6,458 unsaved versions, and strike 290 of them: 106 elections, 85 deaths of the writers, 39 crashes, 35 wipes and 25 cases of silent damage to bases.

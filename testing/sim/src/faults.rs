@@ -66,17 +66,24 @@ pub async fn aim_at_window(publish: PublishId) {
     if chance(0.5) {
         sleep_ms(0..30).await;
     }
-    let holder = {
+    let holders = {
         let catalog = &world.log.borrow().catalog;
         let version = catalog.version_of(publish).filter(|_| window::is_unsaved(catalog, publish));
         let holders = version.map(|version| version.extents[below(version.extents.len())].holders);
-        holders.and_then(|holders| saving::machine_of(holders[below(holders.len())]))
+        Vec::from_iter(holders.into_iter().flatten().filter_map(saving::machine_of))
     };
-    let Some(holder) = holder.filter(|_| !world.calm.get()) else { return };
+    let Some(&holder) = random(|random| random.choice(&holders)).filter(|_| !world.calm.get()) else {
+        return;
+    };
     let what = match below(5) {
         0 if !has_memory_copies(holder) || saving::allow_loss(false) => {
             crash(holder, chance(0.5));
             "crash in the window"
+        }
+        // Where no copy is promised any more, writers and readers must still be told the truth about a loss.
+        1 if saving::is_all_excused() => {
+            holders.iter().copied().for_each(wipe);
+            "all holders wiped in the window"
         }
         1 if saving::allow_loss(false) => {
             wipe(holder);

@@ -34,7 +34,7 @@ pub(super) struct Aim {
 }
 
 impl Run<'_> {
-    /// A third of the faults that hit one node go to the leader. Half of those that could cost a committed version its
+    /// A third of the faults that hit one node go to the leader. Half or more of those that could cost a committed version its
     /// saving wait for such a version.
     pub(super) fn aim(&self, kind: FaultKind, random: &mut Rng) -> Result<Aim> {
         let host = match kind {
@@ -51,10 +51,13 @@ impl Run<'_> {
             PowerCutAll | KillWriter | PauseWriter | KillReader | PauseReader | PauseTransfer
         );
         let leader = (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten();
-        let threatens_saving =
-            matches!(kind, Kill | Pause | Wipe | FlipExtents | PowerCut | PowerCutAll | KillWriter);
-        if threatens_saving
-            && random.clone().fork().bool()
+        let quarters_in_window = match kind {
+            Kill | Pause | PowerCut | PowerCutAll => 2,
+            KillWriter => 3,
+            Wipe | FlipExtents => 4,
+            _ => 0,
+        };
+        if random.clone().fork().u32(..4) < quarters_in_window
             && let Some((rank, own_host)) = self.await_window(kind)?
         {
             // A rank's own store is one of its holders, unless that has failed before.

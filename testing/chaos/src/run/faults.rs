@@ -45,6 +45,7 @@ pub struct Active {
     host: usize,
     on: String,
     on_leader: bool,
+    is_in_window: bool,
     since: Time,
 }
 
@@ -53,6 +54,7 @@ impl Run<'_> {
         let (kind, mut random) = (fault.kind, Rng::with_seed(fault.seed));
         let Aim { host, on_leader, waiting_rank } = self.aim(kind, &mut random)?;
         let (cluster, since, mut on) = (&self.bed.cluster, self.recorder.now(), host_name(host));
+        let is_in_window = waiting_rank.is_some();
         match kind {
             Kill => cluster.kill(host),
             Stop => self.stop(host)?,
@@ -83,10 +85,17 @@ impl Run<'_> {
             }
             drill => unreachable!("{drill} is a drill"),
         }
-        Ok(Active { kind, host, on, on_leader, since })
+        Ok(Active { kind, host, on, on_leader, is_in_window, since })
     }
 
-    pub(super) fn undo(&mut self, Active { kind, host, on, on_leader, since }: Active) -> Result<()> {
+    pub(super) fn undo(
+        &mut self,
+        Active { kind, host, on, on_leader, is_in_window, since }: Active,
+    ) -> Result<()> {
+        // The versions that the fault has kept from being saved are at their weakest now.
+        if is_in_window {
+            self.survey()?;
+        }
         let cluster = &self.bed.cluster;
         match kind {
             Kill | Stop | Wipe | RollBack | FlipLog | PowerCut => cluster.start(host)?,

@@ -125,10 +125,12 @@ pub(super) fn closed(publish: PublishId) -> Time {
     world().judge.saving.borrow().closed[&publish]
 }
 
+pub fn is_all_excused() -> bool {
+    world().judge.saving.borrow().all_excused
+}
+
 pub(super) fn is_excused(publish: PublishId) -> bool {
-    let world = world();
-    let record = world.judge.saving.borrow();
-    record.all_excused || record.excused.contains(&publish)
+    is_all_excused() || world().judge.saving.borrow().excused.contains(&publish)
 }
 
 /// A running store has begun to list an extent as sound. A redo or a repair can bring that about after all ranks were done.
