@@ -86,6 +86,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [lists-of-sources](lists-of-sources.md) | An extent has a list of up to four holders. | |
 | [damage](damage.md) | A damaged file stays untouched, and damaged copies mend each other. | |
 | [parity](parity.md) | Each file has parity, and a commit first checks the files below its delta. | |
+| [committed-then-saved](committed-then-saved.md) | A version is committed before the stores read it back, and acknowledged after. | |
 | [surplus-copies](surplus-copies.md) | A moved copy is freed by an order that any later repair voids. | |
 | [freeing-on-proof](freeing-on-proof.md) | A store keeps the files below a gap in a chain. | |
 | [background-share](background-share.md) | Repair and the scrub get a share of a busy store's time. | For repair, [giving-way](giving-way.md) |

@@ -15,6 +15,8 @@ groups:
         expr: rate(reshard_stage_wait_seconds_sum[10m]) / rate(reshard_stage_wait_seconds_count[10m]) > 10
       - alert: ReshardDiskIsDamaged
         expr: increase(reshard_damaged_extents_total[1h]) > 0
+      - alert: ReshardVersionWasLost
+        expr: max(increase(reshard_cluster_lost_versions_total[1h])) > 0
       # `reshard show` says why. One whole read now and then is normal, as after a trainer is given a new layout.
       - alert: ReshardReadsAreWhole
         expr: increase(reshard_whole_reads_total[30m]) >= 3

@@ -89,7 +89,7 @@ def main() -> None:
             tokens.copy_(generated.view(task.ROLLOUTS))
             digest = task.digest(model.state_dict())
             if rollouts:
-                rollouts.publish(version=version, meta={"digest": digest}).wait()
+                rollouts.publish(version=version, meta={"digest": digest}).wait(saved=False)
     dist.destroy_process_group()
 
 

@@ -51,7 +51,7 @@ def main() -> None:
         replicas = {name: Rollouts(store, f"{options.name}-{name}") for name in ("plain", "fused")}
         for step in range(options.steps + 1):
             commit = publisher.publish(step=step)
-            ours, version = task.digest(model.state_dict()), commit.wait()
+            ours, version = task.digest(model.state_dict()), commit.wait(saved=False)
             following = list(replicas) if version >= options.join_at else ["plain"]
             samples, digests = zip(*(replicas[name].fetch(version) for name in following), strict=True)
             if set(digests) != {ours}:

@@ -4,7 +4,7 @@
 
 **How it showed.** On one of four stores, one read in 30 took 2.5 s, and a revert never committed. With that disk at an even 16 MB/s, each sparse commit took 16 to 21 s in place of 0.3 s.
 
-**Cause.** [Reading back](../../docs/operations/sizing.md#reading-back-before-a-commit) failed at the first stuck read, and each attempt of a revert began again. And a disk is judged by single calls, of which none was late.
+**Cause.** [Reading back](../../docs/operations/sizing.md#saving) failed at the first stuck read, and each attempt of a revert began again. And a disk is judged by single calls, of which none was late.
 
 **Fix.** A revert has no other store to turn to, so it waits unless the disk hangs. For a publish the leader compares the holders. If the last of three or more has taken five times as long as
 the others, and 5 s more, the ranks are sent away from it, once in each publish. A least speed would not do: where all disks are slow or busy, it would move every chain in every commit.

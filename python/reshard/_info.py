@@ -71,7 +71,7 @@ class Info:
             weren't compared, as in a writer's first version.
         stored_bytes: What one copy of it added to the disks. It is None for a version from before 0.4.
         reverted_to: If `revert` made it, the version that was first published with its contents.
-        saved: Whether it has two confirmed copies. Today every version has them from its commit on.
+        saved: Whether two stores have read it back. Until then it is only committed, and may be lost.
     """
 
     version: int

@@ -372,7 +372,7 @@ class Store(ClosingAfterCommits):
         return Traffic(*self._native.traffic())
 
     def close(self, timeout: float | None = None) -> None:
-        """Close the store's writers, readers and holds. Like `Writer.close`, it waits for commits.
+        """Close the store's writers, readers and holds. Like `Writer.close`, it waits for saving.
 
         That includes the commits of writers that are no longer referenced.
         """

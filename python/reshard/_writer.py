@@ -99,7 +99,7 @@ class Writer(ClosingAfterCommits):
                 only after its publish has failed.
             version: A number higher than any before. The default is the next one.
             meta: Anything that JSON can hold, kept with the version.
-            pin: A pin to set in the same commit.
+            pin: A pin that the version gets when it is saved.
             move_pin: Take `pin` from the version that has it, which is otherwise a `Conflict`.
             timeout: Seconds to wait for the previous commit.
         """
@@ -137,9 +137,9 @@ class Writer(ClosingAfterCommits):
         self._native.abandon(_shorten(str(reason)), "")
 
     def close(self, timeout: float | None = None) -> None:
-        """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet.
+        """Wait until its versions are saved, and end the group. It raises a failure that nobody has seen.
 
-        After a `Timeout` the writer is closed, and another call waits for that commit again.
+        After a `Timeout` the writer is closed, and another call waits again.
         """
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
         self._native.close(deadline.left())

@@ -212,6 +212,10 @@ pub const STORE_MEMORY_WAIT: Duration = Duration::from_secs(120);
 pub const REPAIR_YIELDS_AT_MOST: Duration = Duration::from_secs(2);
 /// How long a holder that answers has to fetch the deltas that a stand-in took, before it is replaced.
 pub const GAP_FILLED_WITHIN: Duration = Duration::from_secs(45);
+/// The longest that one pass of reading back gives way to syncs, in all.
+pub const SAVING_YIELDS_AT_MOST: Duration = Duration::from_secs(5);
+/// A version that has waited this long to be saved is a problem in the status.
+pub const SAVING_OVERDUE_AFTER: Duration = Duration::from_secs(300);
 /// The longest that a store may take to repair one extent for the leader.
 pub const REPAIR_DEADLINE: Duration = Duration::from_secs(180);
 /// How long an extent may wait for repair before the cluster's status says so.

@@ -43,9 +43,6 @@ fn a_seeded_run_keeps_every_promise_and_leaves_nothing_behind() {
     }
 }
 
-/// Whether the product ever commits a version before it is saved.
-const HAS_WINDOW: bool = false;
-
 #[test]
 fn faults_between_commit_and_saving_lose_nothing() {
     let (home, _turn) = (Home::new(), ONE_RUN_AT_A_TIME.lock());
@@ -53,8 +50,8 @@ fn faults_between_commit_and_saving_lose_nothing() {
     let report = home.run(&["chaos", "--seed", "1", "--seconds", "5", "--faults", kinds, "--json"]).json();
     assert_checked(&report, &["versions", "reads", "versions_on_disk"]);
     let reached = &report["reached"];
-    assert_eq!(reached["unsaved_versions"] != 0, HAS_WINDOW, "HAS_WINDOW is wrong: {report}");
-    assert_eq!(!reached["faults_in_window"].as_object().unwrap().is_empty(), HAS_WINDOW, "{report}");
+    assert_ne!(reached["unsaved_versions"], 0, "{report}");
+    assert!(!reached["faults_in_window"].as_object().unwrap().is_empty(), "{report}");
 }
 
 #[test]

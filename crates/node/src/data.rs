@@ -69,8 +69,13 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         }
         Confirm { store: id, publish, extents, durability, occasion } => {
             let confirmed = store(node, Some(id))?.verifier.confirm(publish, &extents, durability, occasion);
-            working(connection, Box::pin(confirmed)).await?;
-            reply(connection, DataResponse::Done, &[]).await
+            let is_proven = working(connection, Box::pin(confirmed)).await?;
+            reply(connection, if is_proven { DataResponse::Done } else { DataResponse::Unproven }, &[]).await
+        }
+        ReadBack { store: id, parts } => {
+            let failed =
+                working(connection, Box::pin(store(node, Some(id))?.verifier.read_back_all(&parts))).await?;
+            reply(connection, DataResponse::Unsound(failed), &[]).await
         }
         Witness => {
             working(connection, Box::pin(node.session.call(&CatalogRequest::Ping))).await?;

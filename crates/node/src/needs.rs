@@ -148,7 +148,7 @@ impl Needs {
                 let base = base.as_ref().map(|descent| descent.base.publish);
                 needs(Writer, base.into_iter().chain([seal.id.publish]).map(|it| Subject::Group(it.group)))
             }
-            Confirm { .. } | Witness | Repair { .. } | Survey { .. } | Ancestry(_) => {
+            Confirm { .. } | ReadBack { .. } | Witness | Repair { .. } | Survey { .. } | Ancestry(_) => {
                 needs(Node, [Subject::Cluster])
             }
             ReadExtent { .. }

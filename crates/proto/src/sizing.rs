@@ -1,5 +1,7 @@
 //! How much disk and memory a job needs. `docs/operations/sizing.md` explains the parts.
 
+use crate::limits::MAX_UNSAVED_VERSIONS;
+
 /// The most that a delta takes for each changed byte: the new value, and its place.
 const DELTA_BYTES_PER_CHANGED_BYTE: f64 = 1.25;
 /// Versions that are stored whole beside the chains: one that is dense, and the first of a new layout.
@@ -16,6 +18,11 @@ const BYTES_PER_FILE: f64 = 20480.0;
 const USABLE: f64 = 7.0 / 8.0;
 /// How many versions' changes a host keeps for its readers.
 const VERSIONS_STAGED: f64 = 3.0;
+
+/// The most that one copy of a model's unsaved versions may take: as much as the model, and the files' headers.
+pub(crate) fn max_unsaved_bytes(model_bytes: u64, extents: usize) -> f64 {
+    model_bytes as f64 * FILE_BYTES_PER_BYTE + (MAX_UNSAVED_VERSIONS * extents) as f64 * BYTES_PER_FILE
+}
 
 /// What the sizes follow from.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +48,9 @@ impl Job {
         let extents = (part_of_the_model * f64::from(self.extents)).ceil();
         let versions = f64::from(self.retain) + VERSIONS_IN_TRANSIT;
         let wholes = (1.0 + UPSETS + (versions - 1.0) * self.delta_share()).min(versions);
+        // Versions that are saved by their commit, as dense ones are, leave no trail.
+        let unsaved = if self.delta_share() < 1.0 { MAX_UNSAVED_VERSIONS as f64 } else { 0.0 };
+        let (versions, wholes) = (versions + unsaved, wholes + (unsaved * self.delta_share()).min(1.0));
         let extent_bytes = self.model_bytes as f64 / f64::from(self.extents.max(1));
         let bytes =
             extents * (wholes * extent_bytes * FILE_BYTES_PER_BYTE + (versions + UPSETS) * BYTES_PER_FILE);
@@ -68,7 +78,7 @@ mod tests {
         };
         assert_eq!(
             [shares(0.02, 2), shares(0.02, 32), shares(0.3, 32), shares(1.0, 32)],
-            [3.7, 4.3, 6.7, 8.3]
+            [4.2, 4.9, 8.1, 8.3]
         );
     }
 }

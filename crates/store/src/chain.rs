@@ -8,9 +8,15 @@ use std::{
 use parking_lot::Mutex;
 use reshard_memory::Buffer;
 use reshard_plan::{CHUNK_BYTES, Delta};
-use reshard_proto::Durability;
+use reshard_proto::{Durability, PublishId};
 
-use super::{copy::ExtentCopy, fault::Fault, file::Files, header::COUNT_MODULUS, index::Index};
+use super::{
+    copy::ExtentCopy,
+    fault::Fault,
+    file::{Files, chunk_len},
+    header::COUNT_MODULUS,
+    index::Index,
+};
 
 /// How many deltas a chain takes between two folds, if they are short.
 pub(super) const CHAIN_LENGTH: u32 = 32;
@@ -114,6 +120,25 @@ impl Rebuilder<'_> {
             self.fill(chunk, bytes)?;
             visit(bytes, start);
         }
+        Ok(())
+    }
+
+    /// Checks that the head, and each delta from this publish on, gives the bytes of its own seal, and marks those.
+    pub fn prove(&self, files: &Files, seals_from: PublishId) -> Result<(), Fault> {
+        let (head, mut buffer) = (self.chain.head(), files.chunk_buffer()?);
+        let is_wanted = |copy: &ExtentCopy| copy.seal.id.publish >= seals_from.min(head.seal.id.publish);
+        for chunk in 0..(head.seal.len as usize).div_ceil(CHUNK_BYTES) {
+            let bytes = &mut buffer[..chunk_len(&head.seal, chunk)];
+            self.read_start(chunk, bytes)?;
+            let is_right = self.deltas.iter().all(|(copy, delta)| {
+                delta.patch(chunk, bytes).is_ok() && (!is_wanted(copy) || copy.seal.matches(chunk, bytes))
+            });
+            if !is_right {
+                self.fill_step_by_step(chunk, bytes)?;
+            }
+        }
+        let proven = self.deltas.iter().map(|(copy, _)| *copy).filter(|copy| is_wanted(copy));
+        proven.chain([head]).for_each(|copy| copy.was_rebuilt.store(true, Relaxed));
         Ok(())
     }
 

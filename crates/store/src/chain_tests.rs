@@ -1,5 +1,7 @@
 //! The rules that keep a chain safe, each on one store and at a moment that real nodes can't be made to hit.
 
+mod passes;
+
 use std::{
     fs, io,
     os::unix::fs::FileExt,

@@ -51,7 +51,7 @@ pub(super) struct ExtentCopy {
     pub checked: AtomicBool,
     /// When it was made, or when the last reading back of its file began.
     pub proven: Mutex<Instant>,
-    /// Whether this process has seen the delta give the bytes of its seal.
+    /// Whether this process has read the delta's chain back since its publish closed, and seen it give the bytes of its seal.
     pub was_rebuilt: AtomicBool,
     pub quarantined: AtomicBool,
     freed: AtomicBool,

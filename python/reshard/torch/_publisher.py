@@ -198,7 +198,7 @@ class Publisher(ClosingAfterCommits):
             binding.let_go()
 
     def close(self, timeout: float | None = None) -> None:
-        """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
+        """Wait until its versions are saved, and end the group. It raises a failure that nobody has seen."""
         self._binding = self._copies = self._quantiser = None
         self._writer.close(timeout)
 

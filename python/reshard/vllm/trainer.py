@@ -123,7 +123,9 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     def shutdown(self) -> None:
         self._drop_publisher()
-        self._store.close()
+        # This waits until the versions are saved. A loss is logged, and the engines have had that version.
+        with contextlib.suppress(reshard.Lost):
+            self._store.close()
 
     def _call(self, operation: str, timeout: float | None = None, detail: int | None = None) -> Call:
         self._team.outwait_saves()
@@ -182,7 +184,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
     def _publish(self, publisher: Publisher, step: int) -> int:
         timeout = self._init.timeout
         publisher._vouch()
-        return publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout)
+        return publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout, saved=False)
 
     def _publish_unless_changed(self, publisher: Publisher, step: int) -> int | None:
         """None if a rank's tensors need a new publisher, as after the model was cast or sharded."""

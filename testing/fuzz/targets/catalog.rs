@@ -109,6 +109,7 @@ fn carry_out(action: Action, catalog: &mut Catalog) -> Option<Event> {
         Action::Propose(ticket, command) => Event::Applied(ticket, catalog.apply(command)),
         Action::Barrier(ticket) => Event::Passed(ticket),
         Action::Seal(ticket, job) => Event::Sealed(ticket, job.run()),
+        Action::ReadBack { ticket, .. } => Event::ReadBack(ticket, Ok(Vec::new())),
         Action::Confirm { ticket, .. } | Action::Repair { ticket, .. } => Event::Answered(ticket, Ok(())),
     })
 }

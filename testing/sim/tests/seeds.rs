@@ -64,9 +64,7 @@ const MUST_HAPPEN: &[&str] = &[
     "wipe",
 ];
 
-/// Whether the product ever commits a version before it is saved.
-const HAS_WINDOW: bool = false;
-/// The default seeds must then reach these too.
+/// They must reach these too, between a commit and its saving.
 const MUST_HAPPEN_IN_WINDOW: &[&str] = &[
     "bases damaged in the window",
     "committed on an unsaved version",
@@ -119,8 +117,7 @@ fn every_promise_is_kept() {
         failures.join("\n")
     );
     if chosen_seeds() == DEFAULT_SEEDS {
-        assert_eq!(counts.contains_key("committed unsaved"), HAS_WINDOW, "HAS_WINDOW is wrong");
-        let due = MUST_HAPPEN.iter().chain(MUST_HAPPEN_IN_WINDOW.iter().filter(|_| HAS_WINDOW));
+        let due = MUST_HAPPEN.iter().chain(MUST_HAPPEN_IN_WINDOW);
         let missed: Vec<_> = due.filter(|what| !counts.contains_key(*what)).collect();
         assert!(missed.is_empty(), "this never happened: {missed:?}");
     }

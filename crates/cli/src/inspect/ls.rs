@@ -98,9 +98,13 @@ fn versions_table(model: &ModelSummary) -> String {
             changed,
             stored,
             version.durability.to_string(),
+            version.state.name().into(),
             version.run.clone(),
             output::list(&version.pins),
         ]
     });
-    output::headed(["VERSION", "COMMITTED", "SIZE", "CHANGED", "STORED", "DURABILITY", "RUN", "PINS"], rows)
+    output::headed(
+        ["VERSION", "COMMITTED", "SIZE", "CHANGED", "STORED", "DURABILITY", "STATE", "RUN", "PINS"],
+        rows,
+    )
 }

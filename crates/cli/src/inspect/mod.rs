@@ -10,7 +10,7 @@ pub use readers::{ReadersArgs, readers};
 use reshard_proto::{Footprint, VersionInfo, percent};
 use serde_json::{Value, json};
 pub use show::{ShowArgs, show};
-pub use status::{StatusArgs, status};
+pub use status::{StatusArgs, once_saved, status};
 
 /// A version, as `ls` and `show` both describe it.
 fn version_json(version: &VersionInfo) -> Value {
@@ -25,6 +25,7 @@ fn version_json(version: &VersionInfo) -> Value {
         "run": version.run,
         "pins": version.pins,
         "durability": version.durability,
+        "state": version.state,
         "layout": version.layout.to_string(),
     })
 }

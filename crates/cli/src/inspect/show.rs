@@ -134,6 +134,7 @@ fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncR
         ("meta", output::list(&version.meta)),
         ("files", output::list(files(layout))),
         ("size", format!("{}, twice, durability {}", output::size(version.bytes), version.durability)),
+        ("state", version.state.name().into()),
         ("changed", changed),
         ("stored", stored),
         (

@@ -1,17 +1,24 @@
 //! `reshard status`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshard_base::{Error, ErrorKind, NodeId, Result};
-use reshard_proto::{ClusterStatus, ParkedStatus, limits::MAX_CATALOG_BYTES, list_ranks};
+use reshard_client::Store;
+use reshard_proto::{ClusterStatus, ParkedStatus, UnsavedStatus, limits::MAX_CATALOG_BYTES, list_ranks};
 use serde::Serialize;
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 
 use crate::{client::Client, output};
 
+const POLL: Duration = Duration::from_millis(250);
+
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// Exit with 5 unless the cluster is healthy
+    /// Wait until what is committed is saved, and exit with 5 unless the cluster is healthy
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -19,8 +26,14 @@ pub struct StatusArgs {
 }
 
 pub async fn status(args: StatusArgs) -> Result<()> {
-    let asked = async { args.client.connect().await?.status(args.client.timeout()).await };
-    let status = asked.await.map_err(|error| match error.kind {
+    let asked = async {
+        let store = args.client.connect().await?;
+        match args.check {
+            true => once_saved(&store, &args.client, |status| status.problems().is_empty()).await,
+            false => Ok((store.status(args.client.timeout()).await?, Vec::new())),
+        }
+    };
+    let (status, unsaved) = asked.await.map_err(|error| match error.kind {
         // A cluster that doesn't answer isn't healthy, and a script needs only one code for that.
         ErrorKind::Timeout if args.check => Error::unavailable(error.message),
         _ => error,
@@ -50,7 +63,26 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     if args.check && !problems.is_empty() {
         return Err(Error::unavailable(format!("the cluster is {health}: {}", problems.join("; "))));
     }
-    Ok(())
+    unsaved.first().map_or(Ok(()), |version| Err(Error::unavailable(version.to_string())))
+}
+
+/// Waits for the versions that are unsaved now, for as long as `goes_on` says. Gives the last status, and those that are left.
+pub async fn once_saved(
+    store: &Store,
+    client: &Client,
+    goes_on: impl Fn(&ClusterStatus) -> bool,
+) -> Result<(ClusterStatus, Vec<UnsavedStatus>)> {
+    let (began, mut status) = (Instant::now(), store.status(client.timeout()).await?);
+    let name = |it: &UnsavedStatus| (it.model.clone(), it.version);
+    let awaited = BTreeSet::from_iter(status.unsaved.iter().map(name));
+    loop {
+        let left = Vec::from_iter(status.unsaved.iter().filter(|it| awaited.contains(&name(it))).cloned());
+        if left.is_empty() || !goes_on(&status) || began.elapsed() >= client.bulk_timeout() {
+            return Ok((status, left));
+        }
+        sleep(POLL).await;
+        status = store.status(client.timeout()).await?;
+    }
 }
 
 fn with_id(item: &impl Serialize, id: NodeId) -> Value {
@@ -80,6 +112,13 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
     }
     fields.extend(status.parked.iter().map(|ParkedStatus { model, publish, .. }| {
         ("parked", format!("commit {publish} of {model:?} awaits `reshard promote` or `reshard discard`"))
+    }));
+    fields.extend(status.unsaved.iter().map(|version| ("unsaved", version.to_string())));
+    fields.extend(status.lost.iter().map(|(model, number)| {
+        (
+            "lost",
+            format!("version {number}, the latest of {model:?}, was never saved; publish again, or revert"),
+        )
     }));
     let mut extents = format!("{two} with two copies, {one} with one, {none} with none");
     if status.extents_unreported > 0 {

@@ -30,6 +30,7 @@ mod reverts;
 mod rig;
 mod rollout;
 mod room;
+mod saving;
 mod sending;
 mod slow_disks;
 mod spills;

@@ -93,6 +93,7 @@ fn from_node(request: &DataRequest) -> Gets {
             Gets::Refusal
         }
         Witness
+        | ReadBack { .. }
         | Survey { .. }
         | ReadChunk { .. }
         | ReadChunkScraps { .. }
@@ -258,6 +259,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         Voters,
         put(seal(), None),
         put(Seal::of(ExtentId { publish: own, index: 0 }, b"x"), Some(descent)),
+        ReadBack { store, parts: vec![] },
         Confirm { store, publish, extents: vec![], durability, occasion: message::Occasion::Revert },
         Witness,
         Repair { store, order },

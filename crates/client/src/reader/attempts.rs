@@ -321,7 +321,17 @@ impl Stager {
                 held: &Mutex::new(preferred.take()),
             };
             let error = match source.stage(&self.registration, &request).await {
-                Ok(staged) => return Ok(staged),
+                Ok((hold, supply)) => match (standing.distrusts_base(&hold.version), supply) {
+                    (true, Supply::Patches(_)) => {
+                        match Box::pin(source.stage_again((&hold, selector), None, Relapse::LostVersion))
+                            .await
+                        {
+                            Ok(whole) => return Ok((hold, whole)),
+                            Err(error) => error,
+                        }
+                    }
+                    (_, supply) => return Ok((hold, supply)),
+                },
                 Err(error) => error,
             };
             let unread = request.held.lock().filter(|_| source.wanted.misfit.lock().is_none());

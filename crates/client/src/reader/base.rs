@@ -7,7 +7,7 @@ use std::sync::{
 
 use parking_lot::Mutex;
 use reshard_memory::Sharing;
-use reshard_proto::PublishId;
+use reshard_proto::{PublishId, VersionInfo, VersionState};
 use reshard_session::Session;
 
 use super::{
@@ -65,6 +65,8 @@ pub(super) struct Standing {
     pub base: Mutex<Base>,
     /// For how many more versions the last overwrite of the arrays counts.
     overwrite_counts_for: Mutex<u32>,
+    /// How many versions the model had lost when this reader first took one that wasn't saved yet.
+    losses_known: Mutex<Option<u64>>,
 }
 
 impl Standing {
@@ -80,6 +82,7 @@ impl Standing {
             last_read: Mutex::default(),
             base: Mutex::default(),
             overwrite_counts_for: Mutex::default(),
+            losses_known: Mutex::default(),
         }
     }
 
@@ -107,6 +110,26 @@ impl Standing {
         let (count, last) = &mut *self.dense_in_a_row.lock();
         let is_another = last.replace(publish) != Some(publish);
         *count = if is_dense { count.saturating_add(is_another.into()) } else { 0 };
+    }
+
+    /// Notes a version that the base may come from.
+    pub fn note_taken(&self, version: &VersionInfo) {
+        if version.state != VersionState::Saved {
+            let mut known = self.losses_known.lock();
+            let before = version.lost_count.saturating_sub((version.state == VersionState::Lost).into());
+            *known = Some(known.map_or(before, |known| known.min(before)));
+        }
+    }
+
+    /// Forgets the base if it may have come from a version that was lost, and tells whether it has. No store has ever
+    /// checked the bytes of such a version against their seals.
+    pub fn distrusts_base(&self, next: &VersionInfo) -> bool {
+        let has_lost = self.losses_known.lock().take_if(|known| *known < next.lost_count).is_some();
+        if has_lost {
+            *self.base.lock() = Base::Nowhere;
+        }
+        self.note_taken(next);
+        has_lost
     }
 
     pub fn base(&self) -> Option<Arc<State>> {

@@ -207,6 +207,7 @@ impl Checked {
         }
         match (written, self.sharing, &self.work) {
             (Written::All, Some(_), _) => {
+                self.standing.note_taken(&self.stage.hold.version);
                 self.standing.set_version(Some(self.stage.hold.version.number));
                 self.stage.forget_progress();
             }

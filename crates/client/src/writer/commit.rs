@@ -5,19 +5,30 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use reshard_proto::{
     list_ranks,
     message::{CatalogRequest, CatalogResponse},
 };
-use tokio::{sync::watch, time::timeout as after};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout as after},
+};
 
-use super::{progress::Progress, seat::Seat, steps::Given};
+use super::{
+    progress::Progress,
+    rank::Rank,
+    saves::{Save, Saves},
+    seat::Seat,
+    steps::Given,
+};
 use crate::Store;
 
 /// How long a call that has timed out waits to learn which ranks are to blame.
 const BLAME_WITHIN: Duration = Duration::from_millis(500);
+const AWAITING_SAVE: &str = "waiting for a committed version to be saved, which may still happen: wait again";
 
 /// A rank's launch, and the way to ask about it.
 #[derive(Clone)]
@@ -54,7 +65,7 @@ impl Launch {
 /// What became of a publish.
 #[derive(Clone)]
 pub(super) enum Outcome {
-    Saved(u64),
+    Committed(Arc<Save>),
     /// The rank was behind the others. The group goes on.
     Skipped(Error),
     Failed(Error),
@@ -65,6 +76,7 @@ pub(super) enum Outcome {
 pub struct Commit {
     launch: Launch,
     progress: Arc<Mutex<Progress>>,
+    saves: Arc<Saves>,
     given: Option<Given>,
     /// Which of the writer's publishes it is, from 1.
     number: u64,
@@ -76,21 +88,23 @@ pub struct Commit {
 impl Commit {
     pub(super) fn new(
         launch: Launch,
-        progress: Arc<Mutex<Progress>>,
+        rank: &Rank,
         given: Option<Given>,
         number: u64,
         outcome: watch::Receiver<Option<Outcome>>,
     ) -> Self {
-        Self { launch, progress, given, number, outcome, seen: Arc::default() }
+        let (progress, saves) = (rank.progress.clone(), rank.saves.clone());
+        Self { launch, progress, saves, given, number, outcome, seen: Arc::default() }
     }
 
     pub(super) fn is_pending(&self) -> bool {
         self.outcome.borrow().is_none() && self.outcome.has_changed().is_ok()
     }
 
-    /// Whether it is saved, or a caller has been told why it isn't.
+    /// Whether it and its writer's earlier versions are saved, or a caller has been told why they aren't.
     pub fn is_accounted_for(&self) -> bool {
-        self.seen.get().is_some() || matches!(*self.outcome.borrow(), Some(Outcome::Saved(_)))
+        let is_committed = matches!(*self.outcome.borrow(), Some(Outcome::Committed(_)));
+        (is_committed || self.seen.get().is_some()) && self.saves.outstanding().is_empty()
     }
 
     /// Whether its writer's caller has met any failure, such as a wait for this commit that timed out.
@@ -98,25 +112,49 @@ impl Commit {
         self.progress.lock().has_failed()
     }
 
-    /// Waits as [`Self::wait`] does, but returns no failure that a caller has seen already.
+    /// Waits until it and its writer's earlier versions are saved. It returns no failure that a caller has seen already.
     pub async fn finish(&self, timeout: Duration) -> Result<()> {
-        if self.seen.get().is_none() { self.wait(timeout).await.map(drop) } else { Ok(()) }
+        let began = Instant::now();
+        if self.seen.get().is_none() {
+            self.committed(timeout).await?;
+        }
+        let (session, saves) = (self.launch.store.session(), self.saves.outstanding());
+        let all = join_all(saves.iter().map(|save| self.saves.settled(session, save)));
+        let settled = after(timeout.saturating_sub(began.elapsed()), all).await;
+        settled.map_err(|_| session.timed_out(timeout, AWAITING_SAVE))?;
+        // The first failure stands for all.
+        Vec::from_iter(saves.iter().map(|save| save.tell())).into_iter().collect()
     }
 
     /// Returns the version's number once it is saved. After a timeout the outcome is unknown: wait again.
     ///
-    /// A publish that was skipped, to let this rank catch up, gives `Conflict` and leaves the writer open.
+    /// A publish that was skipped, to let this rank catch up, gives `Conflict`. A version that was committed and can't be
+    /// saved gives `Lost`. Both leave the writer open.
     pub async fn wait(&self, timeout: Duration) -> Result<u64> {
-        self.wait_committed(timeout).await
+        let (began, session) = (Instant::now(), self.launch.store.session());
+        let save = self.committed(timeout).await?;
+        self.tell(true);
+        self.progress.lock().begin_wait(self.number);
+        let settled =
+            after(timeout.saturating_sub(began.elapsed()), self.saves.settled(session, &save)).await;
+        settled.map_err(|_| session.timed_out(timeout, AWAITING_SAVE))?;
+        save.tell()?;
+        self.progress.lock().end_wait(self.number);
+        self.tell(false);
+        Ok(save.version)
     }
 
     /// Like [`Self::wait`], but returns as soon as readers can have the version. It may still be lost then.
     pub async fn wait_committed(&self, timeout: Duration) -> Result<u64> {
+        Ok(self.committed(timeout).await?.version)
+    }
+
+    async fn committed(&self, timeout: Duration) -> Result<Arc<Save>> {
         self.tell(true);
         match self.settle(timeout).await? {
-            Outcome::Saved(version) => {
+            Outcome::Committed(save) => {
                 self.tell(false);
-                Ok(version)
+                Ok(save)
             }
             Outcome::Skipped(error) => {
                 _ = self.seen.set(());
@@ -138,7 +176,7 @@ impl Commit {
         self.progress.lock().begin_wait(self.number);
         let outcome = self.launch.within(timeout, what, async { Ok(self.outcome().await) }).await?;
         match outcome {
-            Outcome::Saved(_) | Outcome::Skipped(_) => self.progress.lock().end_wait(self.number),
+            Outcome::Committed(_) | Outcome::Skipped(_) => self.progress.lock().end_wait(self.number),
             Outcome::Failed(_) => _ = self.seen.set(()),
         }
         Ok(outcome)

@@ -14,6 +14,7 @@ mod memory;
 mod options;
 mod progress;
 mod rank;
+mod saves;
 mod sealed;
 mod seat;
 mod session;
@@ -186,7 +187,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
         async move {
             let Some(previous) = previous else { return Ok(()) };
             match previous.settle(timeout).await? {
-                Outcome::Saved(_) | Outcome::Skipped(_) => Ok(()),
+                Outcome::Committed(_) | Outcome::Skipped(_) => Ok(()),
                 Outcome::Failed(error) => Err(error),
             }
         }
@@ -263,7 +264,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let impatience = async { after(timeout / 2, ready.closed()).await };
         let updated = self.snapshot.update(arrays, impatience, |extent| _ = ready.send(extent)).await;
         _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
-        Ok(Commit::new(self.launch.clone(), self.rank.progress.clone(), given, number, receiver))
+        Ok(Commit::new(self.launch.clone(), &self.rank, given, number, receiver))
     }
 
     /// Notes the step of a publish that failed before it came to [`Self::publish`]. The launch's rule counts that too.
@@ -298,7 +299,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
         self.jobs = None;
     }
 
-    /// Waits for the last commit, and ends the group. It returns a failure that nobody has seen yet.
+    /// Waits until its versions are saved, and ends the group. It returns a failure that nobody has seen yet.
     pub async fn close(self, timeout: Duration) -> Result<()> {
         let Self { jobs, session, last, rank, .. } = self;
         drop(jobs);

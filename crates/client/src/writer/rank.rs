@@ -16,7 +16,7 @@ use reshard_proto::{
 use reshard_session::{Session, expect, unexpected_answer};
 use tokio::time::timeout;
 
-use super::{holders::Outlook, options::WriterOptions, progress::Progress, seat::Seat};
+use super::{holders::Outlook, options::WriterOptions, progress::Progress, saves::Saves, seat::Seat};
 use crate::Store;
 
 /// How long a rank tries to tell the catalog that it has left.
@@ -43,6 +43,7 @@ pub(super) struct Rank {
     /// The hash of the rank's declaration.
     pub declared: Hash,
     pub progress: Arc<Mutex<Progress>>,
+    pub saves: Arc<Saves>,
     /// Why this rank gave up. The message completes "rank N ...".
     failure: OnceLock<Error>,
     /// Why the group ended, as the catalog tells it.
@@ -108,6 +109,7 @@ impl Rank {
             seat,
             declared,
             progress,
+            saves: Saves::new(model, options.rank),
             failure: OnceLock::new(),
             ended: OnceLock::new(),
         })

@@ -7,7 +7,7 @@ use reshard_base::{Error, ErrorKind, Result};
 use reshard_plan::ReplicaSums;
 use reshard_proto::{
     Durability, Placed, PublishId, PublishOptions,
-    message::{CatalogRequest, CatalogResponse, Closing},
+    message::{CatalogRequest, CatalogResponse, Closing, Trail},
 };
 use reshard_session::expect;
 use tokio::{
@@ -19,6 +19,7 @@ use super::{
     commit::Outcome,
     inbox::{Inbox, Job},
     rank::Rank,
+    saves::Save,
     steps::Given,
     upload::Upload,
 };
@@ -75,7 +76,7 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         if !failed {
             upload.note_commit();
             rank.progress.lock().note_commit();
-            given.inspect(|given| rank.seat.steps.lock().note_saved(*given));
+            given.inspect(|given| rank.seat.steps.lock().note_committed(*given));
         }
         // The snapshot is let go first, since the next publish writes to it as soon as it hears.
         drop(upload);
@@ -83,7 +84,8 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
             // The caller may publish again as soon as it hears.
             inbox.jobs.close();
         }
-        outcome.send_replace(Some(result.map_err(admit_doubt).map_or_else(Outcome::Failed, Outcome::Saved)));
+        outcome
+            .send_replace(Some(result.map_err(admit_doubt).map_or_else(Outcome::Failed, Outcome::Committed)));
         if ended {
             return;
         } else if failed {
@@ -102,14 +104,14 @@ async fn align(rank: &Rank, publish: PublishId, given: Option<Given>) -> Result<
     let response =
         rank.session.call(&CatalogRequest::Align { publish, rank: rank.rank, first_step, step }).await;
     let response = response.inspect_err(|error| rank.fail(error))?;
-    let CatalogResponse::Behind { ahead, saved_as } = response else {
+    let CatalogResponse::Behind { ahead, committed_as } = response else {
         expect!(response, CatalogResponse::Done => ())?;
         return Ok(None);
     };
     rank.progress.lock().skip(step, ahead).inspect_err(|error| rank.fail(error))?;
-    if let Some(version) = saved_as {
-        rank.seat.steps.lock().note_saved(given);
-        return Ok(Some(Outcome::Saved(version)));
+    if let Some((version, publish)) = committed_as {
+        rank.seat.steps.lock().note_committed(given);
+        return Ok(Some(Outcome::Committed(rank.saves.add(version, publish, &Trail::default()))));
     }
     let skipped = Error::conflict(format!(
         "step {step} was skipped, since another rank was at step {ahead} when the group reopened; \
@@ -125,7 +127,7 @@ async fn commit(
     upload: &mut Upload,
     options: PublishOptions,
     replicas: oneshot::Receiver<ReplicaSums>,
-) -> Result<u64> {
+) -> Result<Arc<Save>> {
     let first_round = async {
         store_all(rank, upload).await?;
         replicas.await.map_err(|_| rank.ended())
@@ -147,10 +149,10 @@ async fn commit(
                 footprint: upload.footprint(),
             };
             let response = rank.send_receipt(upload.publish(), extents, Some(closing)).await?;
-            if let CatalogResponse::Committed { version, durability, is_unchanged } = response {
+            if let CatalogResponse::Committed { version, durability, is_unchanged, trail } = response {
                 note_sameness(rank, version, is_unchanged);
                 rank.outlook.lock().durability = durability;
-                return Ok(version);
+                return Ok(rank.saves.add(version, upload.publish(), &trail));
             }
             if response == CatalogResponse::ReplicasDiffer {
                 replica_sums = Some(replicas.boxes.clone());
@@ -192,10 +194,12 @@ fn note_sameness(rank: &Rank, version: u64, is_unchanged: bool) {
 }
 
 /// The outcome of a publish whose group has ended.
-async fn final_outcome(rank: &Rank, publish: PublishId) -> Result<u64> {
+async fn final_outcome(rank: &Rank, publish: PublishId) -> Result<Arc<Save>> {
     loop {
         match rank.send_receipt(publish, Vec::new(), None).await? {
-            CatalogResponse::Committed { version, .. } => return Ok(version),
+            CatalogResponse::Committed { version, trail, .. } => {
+                return Ok(rank.saves.add(version, publish, &trail));
+            }
             // A deposed leader that hasn't heard of the end.
             _ => sleep(PAUSE_PER_REDO).await,
         }

@@ -31,14 +31,14 @@ struct Last {
     given: Given,
     /// Whether the caller's latest news of it is an error. That is so during a call too, which may be cancelled.
     is_known_to_fail: bool,
-    is_saved: bool,
+    is_committed: bool,
     is_of_an_earlier_writer: bool,
 }
 
 impl Last {
     /// A caller that has heard of no error and has the same writer can't be retrying, even if the publish did fail.
     fn may_repeat(&self) -> bool {
-        self.is_known_to_fail || (self.is_of_an_earlier_writer && !self.is_saved)
+        self.is_known_to_fail || (self.is_of_an_earlier_writer && !self.is_committed)
     }
 }
 
@@ -73,7 +73,7 @@ impl Steps {
         let call = self.last.as_ref().map_or(0, |last| last.given.call + 1);
         let given = Given { step, first_step: *self.first.get_or_insert(step), call };
         self.last =
-            Some(Last { given, is_known_to_fail: true, is_saved: false, is_of_an_earlier_writer: false });
+            Some(Last { given, is_known_to_fail: true, is_committed: false, is_of_an_earlier_writer: false });
         Ok(given)
     }
 
@@ -86,8 +86,8 @@ impl Steps {
     }
 
     /// Notes that a publish has become a version.
-    pub fn note_saved(&mut self, given: Given) {
-        self.last.iter_mut().filter(|last| last.given == given).for_each(|last| last.is_saved = true);
+    pub fn note_committed(&mut self, given: Given) {
+        self.last.iter_mut().filter(|last| last.given == given).for_each(|last| last.is_committed = true);
     }
 
     /// Notes that the rank has opened another writer.
@@ -108,7 +108,7 @@ mod tests {
         for event in events.chars() {
             match event {
                 'e' | 'w' => steps.tell(given, event == 'e'),
-                's' => steps.note_saved(given),
+                's' => steps.note_committed(given),
                 _ => steps.note_new_writer(),
             }
         }

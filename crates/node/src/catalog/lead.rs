@@ -10,11 +10,11 @@ use reshard_base::{
 use reshard_proto::{
     Peer, Time,
     catalog::{Catalog, Command},
-    leader::{Action, Clock, Event, Leader, Ticket},
-    message::DataRequest,
+    leader::{Action, Clock, Event, Leader},
+    message::{DataRequest, DataResponse},
 };
 use reshard_raft::Leadership;
-use reshard_session::Environment;
+use reshard_session::{Environment, expect};
 use tokio::sync::mpsc;
 
 use super::{
@@ -101,25 +101,38 @@ impl<'a> Term<'a> {
             Action::Confirm { ticket, store, publish, extents, durability, occasion } => {
                 let request =
                     DataRequest::Confirm { store: store.id, publish, extents, durability, occasion };
-                self.ask(ticket, store, request, CONFIRM_DEADLINE)
+                self.ask(store, request, CONFIRM_DEADLINE, move |answer| match answer {
+                    Ok(DataResponse::Unproven) => Event::Unproven(ticket),
+                    answer => Event::Answered(ticket, answer.map(drop)),
+                })
+            }
+            Action::ReadBack { ticket, store, parts } => {
+                let request = DataRequest::ReadBack { store: store.id, parts };
+                let failed = |response| expect!(response, DataResponse::Unsound(extents) => extents);
+                self.ask(store, request, CONFIRM_DEADLINE, move |it| {
+                    Event::ReadBack(ticket, it.and_then(failed))
+                })
             }
             Action::Repair { ticket, store, order } => {
                 let request = DataRequest::Repair { store: store.id, order };
-                self.ask(ticket, store, request, REPAIR_DEADLINE)
+                self.ask(store, request, REPAIR_DEADLINE, move |it| Event::Answered(ticket, it.map(drop)))
             }
         };
         agenda.running.push(work);
     }
 
-    fn ask(&self, ticket: Ticket, store: Peer, request: DataRequest, deadline: Duration) -> Work<'a> {
+    fn ask(
+        &self,
+        store: Peer,
+        request: DataRequest,
+        deadline: Duration,
+        report: impl FnOnce(Result<DataResponse>) -> Event + Send + 'a,
+    ) -> Work<'a> {
         let routes = self.routes;
-        let asked = async move { routes.ask(&store.address, request).await.map(drop) };
-        let answered = move |result: Result<Result<()>, _>| {
+        let asked = async move { routes.ask(&store.address, request).await };
+        let answered = move |result: Result<Result<_>, _>| {
             let result = result.unwrap_or_else(|_| Err(Error::timeout("a store took too long")));
-            Ok(Event::Answered(
-                ticket,
-                result.inspect_err(|error| tracing::info!(%error, "a store failed the leader")),
-            ))
+            Ok(report(result.inspect_err(|error| tracing::info!(%error, "a store failed the leader"))))
         };
         tokio::time::timeout(deadline, asked).map(answered).boxed()
     }

@@ -141,6 +141,7 @@ impl CatalogServer {
             DataRequest::Stats
                 | DataRequest::Witness
                 | DataRequest::Confirm { .. }
+                | DataRequest::ReadBack { .. }
                 | DataRequest::Repair { .. }
         ) {
             return Err(Error::invalid("a voter passes on only the leader's questions"));

@@ -91,12 +91,17 @@ fn register_node(registry: &mut Registry, stats: &NodeStats, ready: bool) {
 }
 
 fn register_cluster(registry: &mut Registry, status: &ClusterStatus) {
+    let waited_ms = status.unsaved.iter().map(|version| version.waited_ms).max();
+    let lost = ConstCounter::new(status.lost_count);
+    registry.register("lost_versions", "Versions that were committed and couldn't be saved", lost);
     let awaited = status.groups.iter().map(|group| group.waiting_for.len() as u64).sum();
     register_gauges(
         registry,
         [
             ("problems", "The problems that `reshard status` lists", status.problems().len() as u64),
             ("repairs_running", "Copies that repair is making", status.repairs_running),
+            ("unsaved_versions", "Committed versions that have yet to be saved", status.unsaved.len() as u64),
+            ("unsaved_seconds", "How long the oldest of those has waited", waited_ms.unwrap_or(0) / 1000),
             ("holds", "Holds on versions", status.holds.iter().map(|hold| hold.holds).sum()),
             ("awaited_ranks", "Ranks that their writer groups wait for", awaited),
             (

@@ -180,11 +180,11 @@ fn clients(status: &ClusterStatus) -> Markup {
 
 fn models_table(models: &[ModelSummary], fleets: &[Fleet], status: &ClusterStatus) -> Markup {
     html! { table {
-        (headings(&["Model", "Version", "Committed", "Size", "Changed", "Stored", "Run", "Pins", "Holds"]))
+        (headings(&["Model", "Version", "Committed", "Size", "Changed", "Stored", "State", "Run", "Pins", "Holds"]))
         @for model in models {
             tr {
                 td rowspan=(1 + model.versions.len().min(SHOWN_VERSIONS)) { b { (model.name) } }
-                td.note colspan="8" {
+                td.note colspan="9" {
                     "versions: " (model.versions.len()) ", retain " (model.settings.retain) ", durability " (model.settings.durability)
                     @if let Some(fleet) = fleets.iter().find(|fleet| fleet.model == model.name) { (fleets::last_commit(fleet)) }
                 }
@@ -194,7 +194,7 @@ fn models_table(models: &[ModelSummary], fleets: &[Fleet], status: &ClusterStatu
                 tr {
                     td { (version.number) } td { (time(version.time_ms)) } td { (size(version.bytes)) }
                     (footprint_cells(version.footprint))
-                    td { (version.run) } td { (version.pins.join(", ")) } td { @if let Some(held) = held { (held.holds) } }
+                    td { (version.state.name()) } td { (version.run) } td { (version.pins.join(", ")) } td { @if let Some(held) = held { (held.holds) } }
                 }
             }
         }

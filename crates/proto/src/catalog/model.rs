@@ -124,7 +124,7 @@ impl Model {
     /// It doesn't copy the `meta` to drop it, which would make a listing copy the whole catalog.
     fn info_without_meta(&self, Version { info, .. }: &Version) -> VersionInfo {
         let pins = self.pins.on(info.number).cloned().collect();
-        VersionInfo { meta: None, run: info.run.clone(), pins, ..**info }
+        VersionInfo { meta: None, run: info.run.clone(), pins, lost_count: self.lost_count(), ..**info }
     }
 
     pub(super) fn no_version(&self, number: u64) -> Error {
@@ -176,6 +176,7 @@ impl Model {
             footprint: commit.footprint,
             reverted_to: None,
             state: commit.state,
+            lost_count: 0,
         };
         self.versions.insert(
             number,
@@ -283,13 +284,13 @@ impl Model {
         if only.is_none() {
             (self.removed, self.settings) = (true, Settings::default());
         }
-        Ok(doomed)
+        Ok(only.map_or(doomed, |number| self.with_those_beneath(number).collect()))
     }
 
     /// Whether retention or a pin keeps a version, so that it would stay without its holds.
     pub fn keeps(&self, number: u64) -> bool {
         let is_retained = number >= self.oldest_retained() && !self.versions[&number].removed;
-        is_retained || self.check_saved(number).is_err() || self.pins.on(number).next().is_some()
+        is_retained || self.is_needed_for_saving(number) || self.pins.on(number).next().is_some()
     }
 
     /// The versions after the newest saved one may all be lost, so that one stays however many they are.
@@ -311,7 +312,7 @@ impl Model {
         let take = |number: u64| {
             let version = self.versions.get(&number)?;
             let is_unkept = (version.removed || number < oldest_retained)
-                && self.check_saved(number).is_ok()
+                && !self.is_needed_for_saving(number)
                 && version.holds == 0
                 && self.pins.on(number).next().is_none();
             is_unkept.then(|| self.versions.remove(&number))?

@@ -9,7 +9,10 @@ use reshard_base::{Error, ErrorCode, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Model, Version};
-use crate::{PublishId, Selector, VersionState};
+use crate::{
+    PublishId, Selector, VersionState, limits::MAX_UNSAVED_VERSIONS, message::Trail,
+    sizing::max_unsaved_bytes,
+};
 
 /// How many of a model's losses are remembered, for callers that ask late.
 const LOSSES_KEPT: usize = 256;
@@ -41,6 +44,9 @@ pub(super) struct Saving {
     losses: VecDeque<Loss>,
     /// The last publish that has dropped out of `losses`.
     forgotten: Option<PublishId>,
+    /// How many versions have ever failed their read-back. Those that a user removed don't count.
+    #[serde(default)]
+    pub failures: u64,
 }
 
 impl Saving {
@@ -78,6 +84,37 @@ impl Model {
     /// The newest saved version that a new reader can get.
     pub fn newest_saved(&self) -> Option<u64> {
         self.visible().rfind(|it| it.info.state == VersionState::Saved).map(|it| it.info.number)
+    }
+
+    /// How many versions have ever been lost to a failed read-back.
+    pub fn lost_count(&self) -> u64 {
+        self.saving.failures
+    }
+
+    /// The latest version, if it is lost and the model is in use.
+    pub fn last_lost(&self) -> Option<u64> {
+        self.losses().map(|loss| loss.number).rfind(|number| *number == self.latest && !self.removed)
+    }
+
+    /// How far saving trails the commits, as a share of how far it may. From 1 on, a version is saved by its commit.
+    pub fn trail_share(&self) -> f64 {
+        let share = |it: &Version| {
+            it.info.stored_bytes().unwrap_or(0) as f64 / max_unsaved_bytes(it.info.bytes, it.extents.len())
+        };
+        (self.unsaved().len() as f64 / MAX_UNSAVED_VERSIONS as f64).max(self.unsaved().map(share).sum())
+    }
+
+    /// Whether a version is unsaved, or the next one is. Stores may need its files to save that, even if it was removed.
+    pub(super) fn is_needed_for_saving(&self, number: u64) -> bool {
+        let mut later = self.versions.range(number + 1..).map(|(_, version)| version.info.state);
+        self.check_saved(number).is_err()
+            || later.find(|state| *state != VersionState::Lost) == Some(VersionState::Committed)
+    }
+
+    /// This version, and those before it back to the first that isn't lost.
+    pub(super) fn with_those_beneath(&self, number: u64) -> impl Iterator<Item = u64> {
+        let parent = self.versions.range(..number).rfind(|(_, it)| it.info.state != VersionState::Lost);
+        self.versions.range(parent.map_or(0, |(parent, _)| *parent)..=number).map(|(number, _)| *number)
     }
 
     /// Why a reader can't have this version, if that is because it is lost.
@@ -146,6 +183,18 @@ impl Catalog {
         Ok(true)
     }
 
+    /// What has become of a group's versions.
+    pub fn trail(&self, id: u64) -> Trail {
+        let Some(group) = self.groups.get(&id) else { return Trail::default() };
+        let model = &self.models[&group.sealed.model];
+        let lost = model.losses().rev().filter(|loss| loss.publish.group == id);
+        Trail {
+            end: PublishId { group: id, sequence: group.committed },
+            unsaved: model.saving.unsaved.keys().copied().collect(),
+            lost: lost.take(MAX_UNSAVED_VERSIONS + 1).cloned().collect(),
+        }
+    }
+
     pub(super) fn save(&mut self, publish: PublishId) {
         self.edit_unsaved(publish, |model, number| {
             let pin = model.settle(number, VersionState::Saved)??;
@@ -156,6 +205,7 @@ impl Catalog {
 
     pub(super) fn lose(&mut self, publish: PublishId, reason: &str) {
         self.edit_unsaved(publish, |model, number| {
+            model.saving.failures += u64::from(model.check_saved(number).is_err());
             model.lose(number, reason);
             None
         });
@@ -178,7 +228,8 @@ impl Catalog {
         let model = self.models.get_mut(&name).expect("models stay");
         let kept_from = model.oldest_retained();
         let unpinned = edit(model, number);
-        let doubtful = model.unretained_since(kept_from).into_iter().chain([number]).chain(unpinned);
+        let mut doubtful = model.unretained_since(kept_from);
+        doubtful.extend(model.with_those_beneath(number).chain(unpinned));
         self.collect(&name, doubtful);
     }
 }

@@ -57,8 +57,10 @@ impl Alignment {
         let Some(ahead) = self.ahead.filter(|_| !self.calls.is_empty()) else { return };
         let newest = newest_of_launch(step.catalog, group);
         for (call, training_step) in self.calls.extract_if(.., |_, training_step| *training_step < ahead) {
-            let saved_as = newest.filter(|info| info.step == Some(training_step)).map(|info| info.number);
-            step.reply(call, Ok(CatalogResponse::Behind { ahead, saved_as }));
+            let committed_as = newest
+                .filter(|info| info.step == Some(training_step))
+                .map(|info| (info.number, info.publish));
+            step.reply(call, Ok(CatalogResponse::Behind { ahead, committed_as }));
         }
         if (0..group.tokens.len() as u32).all(|rank| self.is_ready(rank) || closings.contains_key(&rank)) {
             for call in std::mem::take(&mut self.calls).into_keys() {

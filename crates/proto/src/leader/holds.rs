@@ -178,6 +178,11 @@ impl Holds {
             self.freeing_until = step.now + FREED_WITHIN;
             step.propose(Pending::Nothing, Command::Yield(yielding));
         }
+        // Saving a version lets the one before it go.
+        let is_overfull = |it: &crate::catalog::Model| it.unsaved().len() >= it.settings.retain as usize;
+        if step.catalog.models.values().any(is_overfull) {
+            self.freeing_until = step.now + FREED_WITHIN;
+        }
         !versions.is_empty() || step.now < self.freeing_until
     }
 

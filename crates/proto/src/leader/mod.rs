@@ -41,7 +41,7 @@ use crate::{
     Durability, ExtentId, HoldId, Peer, PublishId, Time,
     catalog::{self, Catalog, Command, NewGroup, Outcome},
     limits::{check_name, check_pin},
-    message::{CatalogRequest, CatalogResponse, Occasion},
+    message::{CatalogRequest, CatalogResponse, Occasion, UnsavedPart},
     salvage::RepairOrder,
 };
 
@@ -79,6 +79,10 @@ pub enum Event {
     Sealed(Ticket, Result<(NewGroup, Bytes)>),
     /// A store answered a confirmation or a repair, or didn't.
     Answered(Ticket, Result<()>),
+    /// A store has confirmed its extents, but must read them back before they are saved.
+    Unproven(Ticket),
+    /// A store has read extents back, and these have failed.
+    ReadBack(Ticket, Result<Vec<ExtentId>>),
 }
 
 /// Something for the caller to do.
@@ -93,7 +97,7 @@ pub enum Action {
     Barrier(Ticket),
     /// Run this off the leader's thread, then send [`Event::Sealed`].
     Seal(Ticket, SealJob),
-    /// Ask exactly this store whether it has the extents, then send [`Event::Answered`].
+    /// Ask exactly this store whether it has the extents, then send [`Event::Answered`] or [`Event::Unproven`].
     Confirm {
         ticket: Ticket,
         store: Peer,
@@ -102,6 +106,8 @@ pub enum Action {
         durability: Durability,
         occasion: Occasion,
     },
+    /// Have exactly this store read its parts of unsaved versions back, then send [`Event::ReadBack`].
+    ReadBack { ticket: Ticket, store: Peer, parts: Vec<UnsavedPart> },
     /// Have exactly this store check or make its copy of the extent, then send [`Event::Answered`].
     Repair { ticket: Ticket, store: Peer, order: RepairOrder },
 }
@@ -133,6 +139,7 @@ enum Pending {
     Group(opening::Forming),
     Confirm(PublishId, NodeId),
     Commit(PublishId),
+    ReadBack(String, NodeId),
     Revert(Call, NodeId),
     Repair(ExtentId),
     Move(ExtentId),
@@ -247,6 +254,8 @@ impl Leader {
             Event::Applied(ticket, _)
             | Event::Passed(ticket)
             | Event::Sealed(ticket, _)
+            | Event::Unproven(ticket)
+            | Event::ReadBack(ticket, _)
             | Event::Answered(ticket, _) => {
                 if let Some(pending) = step.outbox.pending.remove(&ticket) {
                     self.state.finish(step, pending, event);
@@ -358,6 +367,10 @@ impl State {
             Follow(report) => _ = step.start(Pending::Follower(call, Box::new(report)), Action::Barrier),
             ByHash(_) | Answer(_) | Vet { .. } | Revocations { .. } | Revoke { .. } => {
                 return Err(Error::invalid("this request can't be answered by its hash"));
+            }
+            // Any leader that has a version tells the truth about its saving.
+            AwaitSaved(query) if query.publish.is_some_and(|it| step.catalog.name_of(it).is_some()) => {
+                self.saves.wait(step, call, query)
             }
             // A layout is named by its hash, so any copy is right. Only its absence needs a quorum.
             Layout(hash) if step.catalog.layouts.contains_key(&hash) => {
@@ -479,6 +492,13 @@ impl State {
                 }
                 self.publishes.confirmed(step, publish, ticket, store, result);
             }
+            (Pending::Confirm(publish, store), Event::Unproven(ticket)) => {
+                self.publishes.note_unproven(publish);
+                self.finish(step, Pending::Confirm(publish, store), Event::Answered(ticket, Ok(())));
+            }
+            (Pending::ReadBack(model, store), Event::ReadBack(ticket, failed)) => {
+                self.saves.answered(step, (&self.nodes, &self.repair), (&model, store), ticket, failed)
+            }
             (Pending::Commit(publish), _) => {
                 if let Some(asked) = self.publishes.confirming_since(publish) {
                     self.nodes.note_commit(step, publish, asked);
@@ -505,9 +525,9 @@ impl State {
         }
         if applied {
             self.publishes.settle(step);
-            self.saves.answer(step);
             self.reverts.settle(step, &self.nodes, &self.repair);
             self.watchers.answer(step, &self.publishes);
+            self.saves.advance(step, &self.nodes);
         }
     }
 
@@ -538,6 +558,8 @@ impl State {
         self.publishes.pass_laggards_by(step);
         self.holds.tick(step);
         self.fleets.tick(step, &self.holds);
+        self.saves.tick(step, &self.nodes, &self.repair);
+        self.repair.obstacles = self.saves.obstacles(step, &self.nodes);
         self.repair.tick(step, &self.nodes, |_| absences::Urge::None);
         self.rollouts.tick(step);
         self.reverts.settle(step, &self.nodes, &self.repair);

@@ -7,7 +7,7 @@ use reshard_plan::{Layout, ReplicaSums};
 
 use super::{Call, Pending, Step, Ticket, aligning::Alignment, confirming::Confirmation, durability};
 use crate::{
-    Durability, Placed, PublishId, PublishOptions, Time,
+    Durability, Placed, PublishId, PublishOptions, Time, VersionState,
     catalog::{Catalog, Command, Commit, NewGroup},
     launch::{Footing, unequal_first_steps},
     limits::{MAX_VERSION, check_rank},
@@ -34,6 +34,8 @@ pub(super) struct OpenPublish {
     confirming_since: Time,
     /// Whether a holder has been passed by for being slow to confirm.
     has_passed_by: bool,
+    /// Whether a holder has said that it must read something back before the version is saved.
+    is_unproven: bool,
     pub extents: BTreeMap<u32, Placed>,
     /// Extents in the order of their first receipts.
     pub arrivals: Vec<(u32, Time)>,
@@ -94,7 +96,11 @@ impl OpenPublish {
         let extents = self.extents.iter().map(|(index, placed)| (*index, placed));
         let pending = |holder| Pending::Confirm(id, holder);
         let closed_for = step.now.saturating_sub(*self.closed.get_or_insert(step.now));
-        let (durability, occasion) = (self.durability(), Occasion::Publish { closed_for });
+        // Waiting for the earlier versions could last for ever, if they have lost stores that this one doesn't need.
+        let may_trail = catalog.models[&group.model].trail_share() < 1.0;
+        let occasion = if may_trail { Occasion::Commit } else { Occasion::Publish { closed_for } };
+        let durability = self.durability();
+        self.is_unproven = false;
         self.phase = Phase::Confirming(Confirmation::start(step, id, extents, durability, occasion, pending));
         self.confirming_since = step.now;
         self.commit_if_confirmed(step, id);
@@ -110,7 +116,7 @@ impl OpenPublish {
                 durability: self.durability(),
                 extents: self.extents.values().copied().collect(),
                 footprint: Some(self.closings.values().map(|closing| closing.footprint).sum()),
-                state: crate::VersionState::Saved,
+                state: if self.is_unproven { VersionState::Committed } else { VersionState::Saved },
             };
             step.propose(Pending::Commit(id), Command::Commit(commit));
         }
@@ -264,6 +270,10 @@ impl Publishes {
         Ok(())
     }
 
+    pub fn note_unproven(&mut self, id: PublishId) {
+        self.open.entry(id).and_modify(|publish| publish.is_unproven = true);
+    }
+
     pub fn confirmed(
         &mut self,
         step: &mut Step,
@@ -350,6 +360,7 @@ fn outcome(catalog: &Catalog, id: PublishId) -> Option<Result<CatalogResponse>> 
         version,
         is_unchanged,
         durability: durability(catalog, model),
+        trail: catalog.trail(id.group),
     };
     catalog.outcome(id).transpose().map(|outcome| outcome.map(committed))
 }

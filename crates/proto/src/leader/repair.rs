@@ -117,6 +117,8 @@ struct Loss {
 pub(super) struct Repair {
     pub levelling: Levelling,
     pub absences: Absences,
+    /// The copies of unsaved versions that don't wait for their stores to count as lost.
+    pub obstacles: BTreeSet<(crate::PublishId, NodeId)>,
     next_scan: Time,
     /// Copies that the last scan missed. An inventory trails a commit, so one miss means nothing.
     missed: BTreeSet<(ExtentId, NodeId)>,
@@ -232,7 +234,7 @@ impl Repair {
                 if missed {
                     self.missed.insert((extent, holder));
                 }
-                if lost.contains(&holder) {
+                if lost.contains(&holder) || self.obstacles.contains(&(extent.publish, holder)) {
                     self.wanted.insert((Need::Lost, Reverse(extent), holder));
                 } else if missed && missed_before.contains(&(extent, holder)) {
                     self.wanted.insert((Need::Missing, Reverse(extent), holder));
@@ -318,6 +320,7 @@ impl Repair {
         let placed = placement(step, extent)?;
         let fits = |id: &NodeId| {
             room.contains_key(id)
+                && !self.obstacles.contains(&(extent.publish, *id))
                 && catalog.can_move(placed.holders, from, *id)
                 && catalog.spares_stand_in(&placed, from, *id)
         };

@@ -103,6 +103,9 @@ impl Reverts {
             Err(reason) => return step.propose(Pending::Reply(call), Command::Refuse { request, reason }),
         };
         let attempt = Attempt { call, request, model, source };
+        if matches!(source, Source::Version(_)) && info.state != crate::VersionState::Saved {
+            return attempt.fail(step, nodes, repair, "it isn't saved yet");
+        }
         // The other holders are spared their work while the attempt can't succeed.
         let holders = extents.iter().flat_map(|placed| placed.holders);
         if let Some(obstacle) = silent(step, nodes, holders).or_else(|| sharing_a_host(step, extents)) {

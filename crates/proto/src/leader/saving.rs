@@ -1,12 +1,183 @@
-//! Callers that wait for a version to be saved.
+//! Having the stores read committed versions back, and logging each as saved or as lost.
+//!
+//! Each model has one round at a time. A round asks every holder once, for all the versions that were unsaved at its start.
+//! A version is saved only if all its holders pass it in the same round. After a failure the next round asks them all
+//! again, which costs little, since a store reads a version back only once. Repair does any mending meanwhile.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use super::{Call, Step};
-use crate::message::{CatalogResponse, SaveQuery};
+use reshard_base::{NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
+
+use super::{Action, Call, Pending, Step, Ticket, nodes::Nodes, repair::Repair};
+use crate::{
+    ExtentId, Peer, Placed, PublishId, Time, UnsavedStatus, VersionState,
+    catalog::{Catalog, Command, Model, Version},
+    message::{CatalogResponse, SaveQuery, UnsavedPart},
+};
+
+/// The pause between two rounds, unless a version has been committed since the first began.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A round goes on without a store that takes this much longer than [`LAG_FACTOR`] times the longest pass of any other.
+const LAGS_AFTER: Duration = reshard_base::timing::SAVING_YIELDS_AT_MOST;
+const LAG_FACTOR: u32 = 4;
+
+/// One version in a round.
+#[derive(Debug)]
+struct Candidate {
+    extents: Arc<[Placed]>,
+    /// The holders that have yet to pass it.
+    unpassed: BTreeSet<NodeId>,
+}
+
+#[derive(Debug, Default)]
+struct Round {
+    began: Time,
+    awaited: BTreeMap<Ticket, NodeId>,
+    answers: usize,
+    candidates: BTreeMap<PublishId, Candidate>,
+    /// The holders that have said that they have no sound copy of an extent.
+    denials: BTreeMap<ExtentId, BTreeSet<NodeId>>,
+}
+
+/// The saving of one model's versions, while it has unsaved ones.
+#[derive(Debug, Default)]
+struct Saver {
+    /// When this leader first saw each unsaved version.
+    seen: BTreeMap<PublishId, Time>,
+    /// Those whose entry is on its way through the log.
+    decided: BTreeSet<PublishId>,
+    /// The round that runs, or else the last.
+    round: Round,
+    /// The stores that have yet to answer an earlier round.
+    laggards: BTreeSet<NodeId>,
+    /// Since when each store has failed every pass.
+    failing: BTreeMap<NodeId, Time>,
+    longest_pass: Duration,
+}
+
+impl Saver {
+    fn advance(&mut self, step: &mut Step, nodes: &Nodes, name: &str, model: &Model) {
+        let since = |publish| (publish, self.seen.get(&publish).copied().unwrap_or(step.now));
+        self.seen = model.unsaved().map(|version| since(version.info.publish)).collect();
+        self.decided.retain(|publish| self.seen.contains_key(publish));
+        let round = &mut self.round;
+        let is_late = step.now > round.began + LAGS_AFTER + self.longest_pass * LAG_FACTOR;
+        if is_late && round.answers > round.awaited.len() {
+            self.laggards.extend(std::mem::take(&mut round.awaited).into_values());
+        }
+        let due = Vec::from_iter(model.unsaved().filter(|it| !self.decided.contains(&it.info.publish)));
+        let has_news = due.iter().any(|version| !round.candidates.contains_key(&version.info.publish));
+        if round.awaited.is_empty() && !due.is_empty() && (has_news || step.now >= round.began + RETRY_AFTER)
+        {
+            self.round = self.start_round(step, nodes, name, &due);
+        }
+    }
+
+    fn start_round(&self, step: &mut Step, nodes: &Nodes, name: &str, versions: &[&Version]) -> Round {
+        let mut round = Round { began: step.now, ..Round::default() };
+        let mut passes = BTreeMap::<NodeId, Vec<UnsavedPart>>::new();
+        for Version { info, extents, .. } in versions {
+            let (publish, durability) = (info.publish, info.durability);
+            let mut by_holder = BTreeMap::<NodeId, Vec<_>>::new();
+            for (index, placed) in (0..).zip(extents.iter()) {
+                placed
+                    .holders
+                    .iter()
+                    .for_each(|id| by_holder.entry(*id).or_default().push((index, placed.digest)));
+            }
+            let unpassed = by_holder.keys().copied().collect();
+            round.candidates.insert(publish, Candidate { extents: extents.clone(), unpassed });
+            for (holder, extents) in by_holder {
+                passes.entry(holder).or_default().push(UnsavedPart { publish, extents, durability });
+            }
+        }
+        passes.retain(|id, _| !self.laggards.contains(id) && nodes.silence(step, *id) <= NODE_DEAD_AFTER);
+        for (id, parts) in passes {
+            let store = Peer { id, address: step.catalog.address(id) };
+            let read_back = |ticket| Action::ReadBack { ticket, store, parts };
+            round.awaited.insert(step.start(Pending::ReadBack(name.to_owned(), id), read_back), id);
+        }
+        round
+    }
+
+    fn note_answer(&mut self, now: Time, ticket: Ticket, store: NodeId, failed: Result<Vec<ExtentId>>) {
+        self.laggards.remove(&store);
+        let (belongs, round) = (self.round.awaited.remove(&ticket).is_some(), &mut self.round);
+        let Ok(failed) = failed else {
+            self.failing.entry(store).or_insert(now);
+            return;
+        };
+        self.failing.remove(&store);
+        if !belongs {
+            return;
+        }
+        round.answers += 1;
+        self.longest_pass = self.longest_pass.max(now.saturating_sub(round.began));
+        for (publish, candidate) in &mut round.candidates {
+            if failed.iter().all(|extent| extent.publish != *publish) {
+                candidate.unpassed.remove(&store);
+            }
+        }
+        failed.into_iter().for_each(|extent| _ = round.denials.entry(extent).or_default().insert(store));
+    }
+
+    /// Saves the versions that every holder has passed, unless one is known to have lost a copy since.
+    fn save_passed(&mut self, step: &mut Step, nodes: &Nodes) {
+        let has_passed = |&(&publish, candidate): &(&PublishId, &Candidate)| {
+            let is_safe = |(index, placed): (u32, &Placed)| {
+                let has_it = |id: &NodeId| {
+                    nodes.silence(step, *id) <= NODE_DEAD_AFTER
+                        && !nodes.lacks(*id, ExtentId { publish, index })
+                };
+                placed.holders.iter().all(has_it) && step.catalog.are_apart(placed.holders)
+            };
+            candidate.unpassed.is_empty()
+                && !self.decided.contains(&publish)
+                && (0..).zip(candidate.extents.iter()).all(is_safe)
+        };
+        let passed = Vec::from_iter(self.round.candidates.iter().filter(has_passed).map(|(id, _)| *id));
+        if !passed.is_empty() {
+            self.decided.extend(&passed);
+            step.propose(Pending::Nothing, Command::Save(passed));
+        }
+    }
+
+    /// An inventory may be older than the commit, so a loss also takes the word of each holder that hasn't been replaced.
+    fn lose_hopeless(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair) {
+        let Round { candidates, denials, .. } = &self.round;
+        for (&publish, _) in candidates.iter().filter(|(_, candidate)| !candidate.unpassed.is_empty()) {
+            let is_unsaved = |version: &&Version| version.info.state == VersionState::Committed;
+            let Some(version) = step.catalog.version_of(publish).filter(is_unsaved) else { continue };
+            let is_hopeless = |&(index, placed): &(u32, &Placed)| {
+                let extent = ExtentId { publish, index };
+                let denies = |id| denials.get(&extent).is_some_and(|stores| stores.contains(id));
+                placed.holders.iter().all(|id| denies(id) || nodes.is_replaced(step, *id))
+                    && !repair.is_copying(extent)
+                    && repair.is_beyond_repair(step, nodes, extent)
+            };
+            if let Some((index, _)) = (0..).zip(version.extents.iter()).find(is_hopeless)
+                && self.decided.insert(publish)
+            {
+                let reason = format!("every copy of its extent {index} is gone, or damaged beyond repair");
+                step.propose(Pending::Nothing, Command::Lose { publish, reason });
+            }
+        }
+    }
+
+    fn is_an_obstacle(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
+        nodes.silence(step, store) > NODE_DEAD_AFTER
+            || self.laggards.contains(&store)
+            || self.failing.get(&store).is_some_and(|since| step.now > *since + NODE_DEAD_AFTER)
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Saves {
+    savers: BTreeMap<String, Saver>,
     waiting: BTreeMap<SaveQuery, Vec<Call>>,
 }
 
@@ -16,7 +187,76 @@ impl Saves {
         self.answer(step);
     }
 
-    pub fn answer(&mut self, step: &mut Step) {
+    pub fn hangup(&mut self, call: Call) {
+        self.waiting.values_mut().for_each(|calls| calls.retain(|other| *other != call));
+    }
+
+    /// Answers the callers whose versions are settled, and starts the rounds that are due.
+    pub fn advance(&mut self, step: &mut Step, nodes: &Nodes) {
+        self.answer(step);
+        let models = &step.catalog.models;
+        // A round outlasts its versions, so that no store gets a second pass while it is busy with one.
+        self.savers
+            .retain(|name, it| models[name].unsaved().len() + it.round.awaited.len() + it.laggards.len() > 0);
+        for (name, model) in models.iter().filter(|(_, model)| model.unsaved().len() > 0) {
+            self.savers.entry(name.clone()).or_default().advance(step, nodes, name, model);
+        }
+    }
+
+    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair) {
+        for saver in self.savers.values_mut().filter(|saver| saver.round.awaited.is_empty()) {
+            saver.lose_hopeless(step, nodes, repair);
+        }
+        self.advance(step, nodes);
+    }
+
+    /// Takes a store's answer: the extents that it has failed to read back.
+    pub fn answered(
+        &mut self,
+        step: &mut Step,
+        (nodes, repair): (&Nodes, &Repair),
+        (model, store): (&str, NodeId),
+        ticket: Ticket,
+        failed: Result<Vec<ExtentId>>,
+    ) {
+        let Some(saver) = self.savers.get_mut(model) else { return };
+        saver.note_answer(step.now, ticket, store, failed);
+        saver.save_passed(step, nodes);
+        if saver.round.awaited.is_empty() {
+            self.tick(step, nodes, repair);
+        }
+    }
+
+    /// Whether a caller waits for one of the model's versions to be saved, or its commits soon will.
+    pub fn is_awaited(&self, catalog: &Catalog, model: &str) -> bool {
+        self.waiting.keys().any(|query| query.model == model) || catalog.models[model].trail_share() >= 0.5
+    }
+
+    /// The stores that keep an awaited version from being saved, since they are down, fail, or read far too slowly.
+    pub fn obstacles(&self, step: &Step, nodes: &Nodes) -> BTreeSet<(PublishId, NodeId)> {
+        let mut found = BTreeSet::new();
+        for (name, saver) in self.savers.iter().filter(|(name, _)| self.is_awaited(step.catalog, name)) {
+            for &store in step.catalog.stores.keys().filter(|id| saver.is_an_obstacle(step, nodes, **id)) {
+                found.extend(step.catalog.models[name].unsaved().map(|it| (it.info.publish, store)));
+            }
+        }
+        found
+    }
+
+    pub fn status(&self, step: &Step, scope: &Scope) -> Vec<UnsavedStatus> {
+        let status = |(model, version): (&str, &Version)| {
+            let since = self.savers.get(model).and_then(|saver| saver.seen.get(&version.info.publish));
+            let waited = step.now.saturating_sub(since.copied().unwrap_or(step.now));
+            UnsavedStatus {
+                model: model.into(),
+                version: version.info.number,
+                waited_ms: waited.as_millis() as u64,
+            }
+        };
+        step.catalog.unsaved().filter(|(model, _)| scope.has(model)).map(status).collect()
+    }
+
+    fn answer(&mut self, step: &mut Step) {
         self.waiting.retain(|query, calls| {
             let is_saved = step.catalog.is_saved(&query.model, query.version, query.publish);
             if is_saved != Ok(false) {
@@ -25,9 +265,5 @@ impl Saves {
             }
             !calls.is_empty()
         });
-    }
-
-    pub fn hangup(&mut self, call: Call) {
-        self.waiting.values_mut().for_each(|calls| calls.retain(|other| *other != call));
     }
 }

@@ -94,6 +94,7 @@ impl State {
     pub(super) fn status(&self, step: &Step, scope: &Scope, answers: Option<&Answers>) -> ClusterStatus {
         let catalog = step.catalog;
         let (copies, by_store) = (self.copies(step, scope, answers), self.expected_extents(catalog, scope));
+        let models = || catalog.models.iter().filter(|(name, _)| scope.has(name));
         let last_copies = self.nodes.last_copies(step, scope);
         let ids: BTreeSet<_> = catalog.stores.keys().chain(self.nodes.heard.keys()).collect();
         let nodes = ids.into_iter().filter_map(|id| {
@@ -136,6 +137,9 @@ impl State {
             extents_with_no_copy: copies.counts[0],
             extents_unreported: copies.unreported,
             unreadable: copies.unreadable(catalog, scope),
+            unsaved: self.saves.status(step, scope),
+            lost: models().flat_map(|(name, model)| model.last_lost().map(|it| (name.clone(), it))).collect(),
+            lost_count: models().map(|(_, model)| model.lost_count()).sum(),
             repairs_running: self.repair.running() as u64,
             repairs_overdue: self.repair.overdue(step.now) as u64,
             copies_moving: (self.repair.to_level() + self.surplus.pending()) as u64,

@@ -7,7 +7,7 @@ use reshard_base::{Hash, NodeId, Scope};
 use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
-use super::{Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
+use super::{Reading, Report, Roll, Roster, RosterKey, SaveQuery, Shortfall, Subject, Trail};
 use crate::{
     Among, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus, HolderId,
     Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings, Standing,
@@ -162,6 +162,8 @@ pub enum CatalogResponse {
         is_unchanged: bool,
         version: u64,
         durability: Durability,
+        #[serde(default)]
+        trail: Trail,
     },
     /// The rank must store its extents again: those on `lost`, or all if they are less durable than this.
     Redo {
@@ -173,10 +175,10 @@ pub enum CatalogResponse {
     Waiting(u64),
     /// The rank must close again, with its `replica_sums`.
     ReplicasDiffer,
-    /// Another rank is at the step `ahead`. The asker's step may have been saved before it reopened.
+    /// Another rank is at the step `ahead`. The asker's step may have been committed before it reopened.
     Behind {
         ahead: i64,
-        saved_as: Option<u64>,
+        committed_as: Option<(u64, PublishId)>,
     },
     Resolved(Resolved),
     /// The catalog doesn't have the `lapsed` holds. Unless this leader `has_lifeline`, the holder opens another.
@@ -300,17 +302,6 @@ pub struct Closing {
     pub replica_sums: Option<Vec<u32>>,
     /// What the rank's extents have changed and added.
     pub footprint: crate::Footprint,
-}
-
-/// A version whose saving a caller waits for.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SaveQuery {
-    /// The model.
-    pub model: String,
-    /// The version's number.
-    pub version: u64,
-    /// A writer names its publish, and then gets an answer even if the version has been deleted since.
-    pub publish: Option<PublishId>,
 }
 
 /// A version and where its bytes are.

@@ -20,6 +20,10 @@ pub enum Occasion {
     /// It has just taken their deltas as a stand-in, and has nothing that they rest on.
     StandIn,
     /// They have just been stored. It reads their chains, but for the files that it has read since the ranks were done.
+    /// They have just been stored, and may be saved after their commit. It only looks at their files.
+    Commit,
+    /// They have just been stored, and must be saved by their commit.
+    /// It reads their chains, but for the files that it has read since the ranks were done.
     Publish {
         /// How long ago this leader first had the word of all ranks.
         closed_for: Duration,
@@ -48,6 +52,7 @@ pub enum DataRequest {
     /// unless the writer `insists` because it has tried every store.
     Put { store: NodeId, turn: u32, insists: bool, seal: Seal, durability: Durability, base: Option<Descent> },
     /// Answered with `Done` if the node is this store and has all these extents, checked as the `occasion` asks.
+    /// `Unproven` says the same, but that a `ReadBack` must come before they are saved.
     Confirm {
         store: NodeId,
         publish: PublishId,
@@ -55,6 +60,8 @@ pub enum DataRequest {
         durability: Durability,
         occasion: Occasion,
     },
+    /// Has this store read back what the extents of committed versions rest on. Answered with `Unsound`: those that failed.
+    ReadBack { store: NodeId, parts: Vec<super::UnsavedPart> },
     /// Answered with `Done` once the node has called the leader, and so has seen its present state.
     Witness,
     /// Has this store read its copy back, or make one. Answered with `Done`. `NotFound` means that every source
@@ -126,6 +133,8 @@ pub enum DataRequest {
 #[allow(missing_docs, reason = "described with their requests")]
 pub enum DataResponse {
     Done,
+    Unproven,
+    Unsound(Vec<ExtentId>),
     Stats(NodeStats),
     Layout(Bytes),
     Answer(Bytes),

@@ -10,6 +10,7 @@ mod put;
 mod readers;
 mod rollout;
 mod roster;
+mod saving;
 mod subject;
 
 pub use catalog::*;
@@ -20,4 +21,5 @@ pub use put::*;
 pub use readers::*;
 pub use rollout::*;
 pub use roster::*;
+pub use saving::*;
 pub use subject::*;

@@ -1,6 +1,6 @@
 //! Judging a [`ClusterStatus`], for the command, the page and the metrics alike.
 
-use reshard_base::timing::REPAIR_OVERDUE_AFTER;
+use reshard_base::timing::{REPAIR_OVERDUE_AFTER, SAVING_OVERDUE_AFTER};
 
 use crate::{
     ClusterStatus, DiskTrouble, GroupPhase, HoldStatus, NodeStatus, SourceKey, StagingReport, StagingState,
@@ -50,6 +50,9 @@ impl ClusterStatus {
             let (count, seconds) = (self.repairs_overdue, REPAIR_OVERDUE_AFTER.as_secs());
             problems.push(format!("repair is overdue: {count} extents have waited for over {seconds} s"));
         }
+        let overdue =
+            self.unsaved.iter().filter(|it| u128::from(it.waited_ms) > SAVING_OVERDUE_AFTER.as_millis());
+        problems.extend(overdue.take(MAX_NAMED_VERSIONS).map(crate::UnsavedStatus::to_string));
         problems.extend(check_size(self.catalog_bytes).err().map(|full| full.message));
         // A rolling restart that went on now would pile one hand-over on another, until no store had room.
         if self.copies_moving > 0 && !self.has_room_for_a_loss {
@@ -123,6 +126,13 @@ impl ClusterStatus {
                 Some(format!("retried pulls: {} ({} from {host})", staging.failed_pulls, worst.failed))
             }
         }
+    }
+}
+
+impl std::fmt::Display for crate::UnsavedStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (Self { model, version, .. }, seconds) = (self, self.waited_ms / 1000);
+        write!(formatter, "version {version} of model {model:?} has waited {seconds} s to be saved")
     }
 }
 

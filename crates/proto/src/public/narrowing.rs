@@ -8,7 +8,7 @@ use crate::{ClusterStatus, NodeStats, NodeStatus, Usage};
 
 impl ClusterStatus {
     /// Leaves out other scopes' models and stagers, and the totals that they count towards. The leader has counted only
-    /// the scope's extents, and listed only its unreadable versions, parked commits and refusals.
+    /// the scope's extents, and listed only its versions, parked commits and refusals.
     pub fn narrow(&mut self, scope: &Scope) {
         if !scope.is_limited() {
             return;
@@ -21,6 +21,9 @@ impl ClusterStatus {
             extents_with_no_copy: _,
             extents_unreported: _,
             unreadable: _,
+            unsaved: _,
+            lost: _,
+            lost_count: _,
             repairs_running,
             repairs_overdue,
             copies_moving,

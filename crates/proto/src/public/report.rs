@@ -32,6 +32,17 @@ pub struct ParkedStatus {
     pub is_lost: bool,
 }
 
+/// A version that is committed, and has yet to be saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsavedStatus {
+    /// Its model.
+    pub model: String,
+    /// Its number.
+    pub version: u64,
+    /// How long it has waited under this leader.
+    pub waited_ms: u64,
+}
+
 /// The cluster as its leader sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -49,6 +60,15 @@ pub struct ClusterStatus {
     pub extents_unreported: u64,
     /// The versions that have an extent with no copy, as (model, number).
     pub unreadable: Vec<(String, u64)>,
+    /// The versions that have yet to be saved.
+    #[serde(default)]
+    pub unsaved: Vec<UnsavedStatus>,
+    /// The models whose latest version is lost, each with its number.
+    #[serde(default)]
+    pub lost: Vec<(String, u64)>,
+    /// How many versions have ever been lost between their commit and their saving.
+    #[serde(default)]
+    pub lost_count: u64,
     /// Copies that repair is making now.
     pub repairs_running: u64,
     /// Extents that have waited too long for repair.

@@ -94,6 +94,7 @@ pub enum Relapse {
     SpillFailed,
     WrongPatches,
     AllDense,
+    LostVersion,
 }
 
 impl Relapse {
@@ -105,6 +106,7 @@ impl Relapse {
             Self::NeedsMirror => "it had no mirror to copy from; mirror=True keeps one from the start",
             Self::SpillFailed => "its node's spill file failed",
             Self::AllDense => "too much of the last versions has changed, so it has kept none to patch",
+            Self::LostVersion => "a version that it may have read was lost before it was saved",
             Self::WrongPatches => "its patches didn't add up to their stores' sums",
         }
     }

@@ -83,7 +83,7 @@ pub struct PublishOptions {
     pub version: Option<u64>,
     /// JSON to keep with the version.
     pub meta: Option<String>,
-    /// A pin to set in the same commit.
+    /// A pin to set in the entry that saves the version.
     pub pin: Option<String>,
     /// The training step. If one rank gives it, all must give the same. It need not grow.
     pub step: Option<i64>,
@@ -135,6 +135,9 @@ pub struct VersionInfo {
     /// How safe it is.
     #[serde(default)]
     pub state: VersionState,
+    /// How many versions its model had lost when this was asked. A reader that sees it grow no longer trusts its base.
+    #[serde(default)]
+    pub lost_count: u64,
 }
 
 /// How safe a version is.
@@ -148,6 +151,17 @@ pub enum VersionState {
     Saved,
     /// It was committed, and can never be saved.
     Lost,
+}
+
+impl VersionState {
+    /// The word for it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Committed => "committed",
+            Self::Saved => "saved",
+            Self::Lost => "lost",
+        }
+    }
 }
 
 impl VersionInfo {

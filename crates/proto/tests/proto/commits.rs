@@ -5,13 +5,17 @@ use reshard_proto::{
     Durability, PublishId, PublishOptions,
     catalog::Change,
     limits::MAX_VERSION,
-    message::{CatalogRequest, CatalogResponse, Receipt},
+    message::{CatalogRequest, CatalogResponse, Receipt, Trail},
 };
 
 use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, placed, register};
 
-const COMMITTED: Option<Result<CatalogResponse>> =
-    Some(Ok(CatalogResponse::Committed { version: 1, is_unchanged: false, durability: Durability::Disk }));
+const COMMITTED: Option<Result<CatalogResponse>> = Some(Ok(CatalogResponse::Committed {
+    version: 1,
+    is_unchanged: false,
+    durability: Durability::Disk,
+    trail: Trail { end: PublishId { sequence: 1, ..FIRST }, unsaved: Vec::new(), lost: Vec::new() },
+}));
 
 fn close(rank: u32, holders: [u64; 2]) -> CatalogRequest {
     closing(FIRST, rank, holders, PublishOptions::default())

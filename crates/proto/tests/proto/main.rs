@@ -17,6 +17,7 @@ mod restarts;
 mod reverts;
 mod rig;
 mod rollouts;
+mod saving;
 mod scopes;
 mod sources;
 mod stand_ins;

@@ -35,11 +35,11 @@ fn reopened() -> Rig {
 #[test]
 fn a_rank_that_is_behind_is_sent_on_until_it_is_level() {
     let mut rig = reopened();
-    let behind = |saved_as| Ok(CatalogResponse::Behind { ahead: 12, saved_as });
+    let behind = |committed_as| Ok(CatalogResponse::Behind { ahead: 12, committed_as });
     let early = rig.send(align(0, 10));
     assert_eq!(rig.reply(early), None);
     let ahead = rig.send(align(1, 12));
-    assert_eq!(rig.reply(early), Some(behind(Some(1))));
+    assert_eq!(rig.reply(early), Some(behind(Some((1, FIRST)))));
     assert_eq!(rig.ask(align(0, 11)), behind(None));
     assert_eq!(rig.reply(ahead), None);
     assert_eq!(rig.ask(align(0, 12)), Ok(CatalogResponse::Done));
@@ -54,7 +54,10 @@ fn a_rank_that_is_behind_gets_the_number_of_its_publish_and_not_of_a_revert() {
     rig.confirm_all();
     assert_eq!(rig.catalog.latest(MODEL), Some(2));
     rig.send(align(1, 12));
-    assert_eq!(rig.ask(align(0, 10)), Ok(CatalogResponse::Behind { ahead: 12, saved_as: Some(1) }));
+    assert_eq!(
+        rig.ask(align(0, 10)),
+        Ok(CatalogResponse::Behind { ahead: 12, committed_as: Some((1, FIRST)) })
+    );
 }
 
 #[test]
@@ -170,5 +173,5 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
         rig.send(changed(reopening(rank, u64::from(rank) + 10), |it| it.launch = launch("b")));
     }
     rig.send(align(1, 12));
-    assert_eq!(rig.ask(align(0, 10)), Ok(CatalogResponse::Behind { ahead: 12, saved_as: None }));
+    assert_eq!(rig.ask(align(0, 10)), Ok(CatalogResponse::Behind { ahead: 12, committed_as: None }));
 }

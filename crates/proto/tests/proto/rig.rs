@@ -9,7 +9,7 @@ use reshard_proto::{
     catalog::{Catalog, Command},
     launch::LaunchId,
     leader::{Action, Call, Clock, Event, Leader, Ticket},
-    message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
+    message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Occasion, Opening, Receipt},
 };
 
 pub const MODEL: &str = "m";
@@ -108,6 +108,9 @@ pub struct Rig {
     pub proposals: VecDeque<(Option<Ticket>, Command)>,
     /// The confirmations and repairs that stores haven't answered, each with its store.
     pub asked: Vec<(u64, Ticket)>,
+    /// The passes of reading that they haven't answered, each with its store and its number of versions.
+    pub passes: Vec<(u64, Ticket, usize)>,
+    pub last_occasion: Option<Occasion>,
     pub leader: Leader,
     now: Time,
     calls: u64,
@@ -117,9 +120,23 @@ pub struct Rig {
 
 impl Rig {
     pub fn new() -> Self {
-        let (stalled, proposals, asked, now, calls, barriers, replies) = Default::default();
+        let (stalled, proposals, asked, passes, last_occasion, now, calls, barriers, replies) =
+            Default::default();
         let (catalog, leader) = (with_stores(), Leader::new(1, now));
-        Self { catalog, stalled, scope: Scope::ALL, proposals, asked, leader, now, calls, barriers, replies }
+        Self {
+            catalog,
+            stalled,
+            scope: Scope::ALL,
+            proposals,
+            asked,
+            passes,
+            last_occasion,
+            leader,
+            now,
+            calls,
+            barriers,
+            replies,
+        }
     }
 
     /// With group 1 open, of run "a", and ranks whose tokens are their numbers.
@@ -142,6 +159,7 @@ impl Rig {
         self.leader = Leader::new(2, self.now);
         self.proposals.iter_mut().for_each(|(ticket, _)| *ticket = None);
         self.asked.clear();
+        self.passes.clear();
     }
 
     pub fn handle(&mut self, event: Event) {
@@ -151,7 +169,12 @@ impl Rig {
                 Action::Propose(ticket, command) => self.proposals.push_back((Some(ticket), command)),
                 Action::Barrier(ticket) => self.barriers.push(ticket),
                 Action::Seal(ticket, job) => self.handle(Event::Sealed(ticket, job.run())),
-                Action::Confirm { ticket, store, .. } | Action::Repair { ticket, store, .. } => {
+                Action::ReadBack { ticket, store, parts } => {
+                    self.passes.push((store.id.0, ticket, parts.len()))
+                }
+                Action::Repair { ticket, store, .. } => self.asked.push((store.id.0, ticket)),
+                Action::Confirm { ticket, store, occasion, .. } => {
+                    self.last_occasion = Some(occasion);
                     self.asked.push((store.id.0, ticket));
                 }
             }

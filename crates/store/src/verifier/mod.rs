@@ -1,6 +1,7 @@
 //! Making sure of a whole chain before anything counts on it: each copy is checked, and synced if it must be.
 
 mod confirm;
+mod pass;
 mod presence;
 mod scrub;
 mod standing_in;
@@ -40,14 +41,14 @@ impl Check {
     }
 }
 
-/// Reads a store's files back: before a commit, before a delta comes on top, and now and then.
+/// Reads a store's files back: before a version is saved, before a delta comes on top, and now and then.
 pub struct Verifier {
     chains: Arc<Chains>,
     cache: Arc<Cache>,
     compactor: Arc<Compactor>,
     /// Whether it confirms chains without reading them back.
     trusts_disk: AtomicBool,
-    /// The chains that are being read back for a commit.
+    /// The chains that are being read back for a version.
     proofs: Gates<State>,
     scrub_deadline: scrub::Deadline,
 }

@@ -47,11 +47,11 @@ fn retention_keeps_the_newest_saved_version_and_every_unsaved_one() {
     (0..3).for_each(|_| subject.commit_unsaved(None));
     assert_eq!(subject.stored(), [2, 3, 4, 5]);
     subject.save(4);
-    assert_eq!((subject.stored(), subject.is_saved(3)), (vec![3, 4, 5], Ok(false)));
+    assert_eq!((subject.stored(), subject.is_saved(3)), (vec![2, 3, 4, 5], Ok(false)));
     subject.save(3);
     assert_eq!((subject.stored(), subject.is_saved(3)), (vec![4, 5], Ok(true)));
     subject.publish(PublishOptions::default()).unwrap();
-    assert_eq!(subject.stored(), [5, 6]);
+    assert_eq!(subject.stored(), [4, 5, 6]);
 }
 
 #[test]
@@ -101,4 +101,15 @@ fn a_pin_that_waits_for_its_version_is_taken_until_it_is_unpinned() {
     subject.remove(Some(2)).unwrap();
     assert_refused(subject.is_saved(2), Lost, "it was removed");
     assert_eq!((subject.stored(), subject.best()), (vec![1], None));
+}
+
+#[test]
+fn removed_and_lost_versions_stay_beneath_an_unsaved_one() {
+    let mut subject = Subject::with_versions(1);
+    (0..2).for_each(|_| subject.commit_unsaved(None));
+    subject.remove(Some(1)).unwrap();
+    subject.lose(2);
+    assert_eq!(subject.stored(), [1, 2, 3]);
+    subject.save(3);
+    assert_eq!(subject.stored(), [3]);
 }

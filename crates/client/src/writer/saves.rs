@@ -1,0 +1,119 @@
+//! A rank's versions, from their commit until its caller knows whether they were saved.
+
+use std::sync::{Arc, Once, OnceLock};
+
+use parking_lot::Mutex;
+use reshard_base::{ErrorKind, Result};
+use reshard_proto::{
+    PublishId,
+    message::{CatalogRequest, SaveQuery, Trail},
+};
+use reshard_session::Session;
+use tokio::sync::watch;
+
+/// A committed version.
+pub(super) struct Save {
+    pub version: u64,
+    publish: PublishId,
+    verdict: Verdict,
+    outcome: watch::Receiver<Option<Result<()>>>,
+    asked: Once,
+    /// Set once a caller has been told of a failure.
+    seen: OnceLock<()>,
+}
+
+impl Save {
+    /// Gives the caller the outcome, after [`Saves::settled`].
+    pub fn tell(&self) -> Result<()> {
+        self.outcome.borrow().clone().expect("it has settled").inspect_err(|_| _ = self.seen.set(()))
+    }
+
+    fn is_accounted_for(&self) -> bool {
+        self.seen.get().is_some() || matches!(*self.outcome.borrow(), Some(Ok(())))
+    }
+}
+
+/// Where the news of a version goes.
+#[derive(Clone)]
+struct Verdict {
+    outcome: watch::Sender<Option<Result<()>>>,
+    warns: bool,
+}
+
+impl Verdict {
+    fn give(&self, news: Result<()>) {
+        self.outcome.send_modify(|outcome| {
+            outcome.get_or_insert_with(|| {
+                news.map_err(|error| match error.kind {
+                    ErrorKind::Lost => {
+                        self.warns.then(|| tracing::warn!("{error}"));
+                        error
+                    }
+                    _ => error
+                        .context("the publish has committed, but this rank can't tell whether it was saved"),
+                })
+            });
+        });
+    }
+}
+
+/// The versions that aren't known to be saved, and those whose loss no caller has been told of.
+pub(super) struct Saves {
+    model: String,
+    /// The first rank warns of each loss, since its caller may wait only for commits.
+    warns: bool,
+    open: Mutex<Vec<Arc<Save>>>,
+}
+
+impl Saves {
+    pub fn new(model: &str, rank: u32) -> Arc<Self> {
+        Arc::new(Self { model: model.to_owned(), warns: rank == 0, open: Mutex::default() })
+    }
+
+    /// Follows a new version, and takes the news that came with its commit.
+    pub fn add(&self, version: u64, publish: PublishId, trail: &Trail) -> Arc<Save> {
+        let (sender, outcome) = watch::channel(None);
+        let verdict = Verdict { outcome: sender, warns: self.warns };
+        let new =
+            Arc::new(Save { version, publish, verdict, outcome, asked: Once::new(), seen: OnceLock::new() });
+        let mut open = self.open.lock();
+        open.push(new.clone());
+        let covered = PublishId { sequence: 0, ..trail.end }..trail.end;
+        for save in
+            open.iter().filter(|it| covered.contains(&it.publish) && !trail.unsaved.contains(&it.version))
+        {
+            let loss = trail.lost.iter().find(|loss| loss.publish == save.publish);
+            save.verdict.give(loss.map_or(Ok(()), |loss| Err(loss.error(&self.model))));
+        }
+        open.retain(|save| !save.is_accounted_for());
+        new
+    }
+
+    /// Returns once a version is saved or lost. The question outlasts this call, so a loop of short waits gets its answer.
+    ///
+    /// Nothing is asked before a caller waits, since the leader hurries repair for a version that is waited for.
+    pub async fn settled(&self, session: &Arc<Session>, save: &Save) {
+        if save.outcome.borrow().is_none() {
+            save.asked.call_once(|| self.ask(session.clone(), save));
+        }
+        _ = save.outcome.clone().wait_for(Option::is_some).await;
+    }
+
+    /// Those that `close` must wait for, or tell of.
+    pub fn outstanding(&self) -> Vec<Arc<Save>> {
+        self.open.lock().iter().filter(|save| !save.is_accounted_for()).cloned().collect()
+    }
+
+    fn ask(&self, session: Arc<Session>, save: &Save) {
+        let query =
+            SaveQuery { model: self.model.clone(), version: save.version, publish: Some(save.publish) };
+        let (request, verdict) = (CatalogRequest::AwaitSaved(query), save.verdict.clone());
+        session.environment.clone().spawn(async move {
+            tokio::select! {
+                biased;
+                answer = session.call(&request) => verdict.give(answer.map(drop)),
+                () = verdict.outcome.closed() => {}
+            }
+        });
+    }
+}

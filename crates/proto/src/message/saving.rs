@@ -1,0 +1,39 @@
+//! What is said about versions between their commit and their saving.
+
+use reshard_base::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{Durability, PublishId, catalog::Loss};
+
+/// A version whose saving a caller waits for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SaveQuery {
+    /// The model.
+    pub model: String,
+    /// The version's number.
+    pub version: u64,
+    /// A writer names its publish, and then gets an answer even if the version has been deleted since.
+    pub publish: Option<PublishId>,
+}
+
+/// What has become of a writer group's versions. It comes with each commit, so a rank that never waits needn't ask.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    /// It speaks of the group's publishes before this one. Those that it doesn't list are saved.
+    pub end: PublishId,
+    /// The numbers of the versions that have yet to be saved.
+    pub unsaved: Vec<u64>,
+    /// The last versions that were lost. They include all that were unsaved at the commit before.
+    pub lost: Vec<Loss>,
+}
+
+/// One store's part of a version that has yet to be saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsavedPart {
+    /// The version's publish.
+    pub publish: PublishId,
+    /// The index and the digest of each extent.
+    pub extents: Vec<(u32, Hash)>,
+    /// How they must be stored.
+    pub durability: Durability,
+}

@@ -1,0 +1,165 @@
+//! From a commit to the entry that saves or loses it.
+
+use reshard_base::{Error, ErrorKind::*, Result};
+use reshard_proto::{
+    ExtentId, Inventory, PublishId, Selector, VersionState,
+    leader::{Call, Event, Ticket},
+    limits::MAX_UNSAVED_VERSIONS,
+    message::{CatalogRequest, CatalogResponse, Occasion, SaveQuery},
+};
+
+use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat};
+
+const EXTENT: ExtentId = ExtentId { publish: FIRST, index: 0 };
+const SAVED: Option<Result<CatalogResponse>> = Some(Ok(CatalogResponse::Done));
+
+/// The heartbeat of a store that has the first version's extent, or doesn't.
+fn beat(store: u64, has_it: bool) -> CatalogRequest {
+    let sound = has_it.then_some(EXTENT).into_iter().collect();
+    heartbeat(store, store, Some(Inventory { sound, ..Default::default() }))
+}
+
+impl Rig {
+    fn with_unsaved() -> Self {
+        let mut rig = Self::with_group(1);
+        rig.commit_unproven(0, [1, 2]);
+        rig
+    }
+
+    fn commit_unproven(&mut self, sequence: u64, holders: [u64; 2]) -> Call {
+        let call = self.send(closing(PublishId { sequence, ..FIRST }, 0, holders, Default::default()));
+        std::mem::take(&mut self.asked).into_iter().for_each(|(_, it)| self.handle(Event::Unproven(it)));
+        call
+    }
+
+    /// Each store that is reading, with the number of versions that it was asked for.
+    fn reading(&self) -> Vec<(u64, usize)> {
+        self.passes.iter().map(|(store, _, versions)| (*store, *versions)).collect()
+    }
+
+    fn take_pass(&mut self, store: u64) -> Ticket {
+        self.passes.remove(self.passes.iter().position(|it| it.0 == store).expect("it was asked")).1
+    }
+
+    fn read_back(&mut self, store: u64, failed: &[ExtentId]) {
+        let ticket = self.take_pass(store);
+        self.handle(Event::ReadBack(ticket, Ok(failed.to_vec())));
+    }
+
+    fn await_first(&mut self) -> Call {
+        self.send(CatalogRequest::AwaitSaved(SaveQuery { model: MODEL.into(), version: 1, publish: None }))
+    }
+
+    fn unsaved(&mut self) -> Vec<u64> {
+        self.status().unsaved.iter().map(|it| it.version).collect()
+    }
+}
+
+#[test]
+fn a_version_with_nothing_to_read_back_is_saved_by_its_commit() {
+    let mut rig = Rig::with_version();
+    let call = rig.await_first();
+    assert_eq!((rig.reply(call), rig.reading()), (SAVED, vec![]));
+}
+
+#[test]
+fn a_pass_saves_the_commits_before_its_start_and_no_other() {
+    let mut rig = Rig::with_unsaved();
+    let call = rig.await_first();
+    (1..3).for_each(|sequence| _ = rig.commit_unproven(sequence, [1, 2]));
+    assert_eq!(rig.reading(), [(1, 1), (2, 1)]);
+    rig.read_back(1, &[]);
+    assert_eq!((rig.reply(call), rig.unsaved()), (None, vec![1, 2, 3]));
+    rig.read_back(2, &[]);
+    assert_eq!((rig.reply(call), rig.unsaved(), rig.reading()), (SAVED, vec![2, 3], vec![(1, 2), (2, 2)]));
+    [1, 2].into_iter().for_each(|store| rig.read_back(store, &[]));
+    assert_eq!((rig.unsaved(), rig.reading()), (vec![], vec![]));
+}
+
+#[test]
+fn both_holders_pass_in_one_round_also_after_a_failure_or_an_election() {
+    for has_election in [false, true] {
+        let mut rig = Rig::with_unsaved();
+        rig.read_back(1, &[]);
+        let ticket = rig.take_pass(2);
+        match has_election {
+            true => rig.change_leader(),
+            false => rig.handle(Event::ReadBack(ticket, Err(Error::unavailable("it restarts")))),
+        }
+        rig.pass(1, &[]);
+        rig.read_back(2, &[]);
+        assert_eq!(rig.unsaved(), [1]);
+        rig.read_back(1, &[]);
+        assert_eq!(rig.unsaved(), [0; 0]);
+    }
+}
+
+#[test]
+fn a_holder_that_has_gone_since_its_pass_does_not_count() {
+    let mut rig = Rig::with_unsaved();
+    rig.read_back(1, &[]);
+    rig.pass(4, &[beat(2, true)]);
+    rig.read_back(2, &[]);
+    assert_eq!(rig.unsaved(), [1]);
+}
+
+#[test]
+fn a_copy_is_made_early_only_for_a_version_that_is_waited_for() {
+    let (mut rig, beats) = (Rig::with_unsaved(), [beat(2, true), beat(3, false)]);
+    rig.pass(6, &beats);
+    assert_eq!(rig.asked_stores(), [0; 0]);
+    rig.await_first();
+    rig.pass(2, &beats);
+    assert_eq!(rig.asked_stores(), [3]);
+}
+
+#[test]
+fn a_version_is_lost_only_on_the_word_of_both_holders_and_its_writer_hears_of_it() {
+    let (mut rig, beats) = (Rig::with_unsaved(), [1, 2, 3].map(|store| beat(store, false)));
+    let call = rig.await_first();
+    rig.pass(10, &beats);
+    rig.read_back(1, &[EXTENT]);
+    rig.read_back(2, &[]);
+    rig.pass(1, &beats);
+    assert_eq!(rig.reply(call), None);
+    [1, 2].into_iter().for_each(|store| rig.read_back(store, &[EXTENT]));
+    assert_refused(rig.reply(call).unwrap(), Lost, "extent 0");
+    let status = rig.status();
+    assert_eq!((status.lost, status.lost_count), (vec![(MODEL.into(), 1)], 1));
+
+    let next = rig.commit_unproven(1, [1, 2]);
+    let Some(Ok(CatalogResponse::Committed { trail, .. })) = rig.reply(next) else { panic!("no commit") };
+    assert_eq!((trail.unsaved, trail.lost[0].number), (vec![2], 1));
+}
+
+#[test]
+fn a_version_whose_holders_are_both_away_is_not_lost() {
+    let mut rig = Rig::with_unsaved();
+    rig.change_leader();
+    rig.pass(301, &[beat(3, false)]);
+    assert_eq!(rig.unsaved(), [1]);
+    assert!(rig.status().problems().iter().any(|problem| problem.ends_with("to be saved")));
+}
+
+#[test]
+fn a_publish_behind_a_full_trail_is_read_back_before_its_commit() {
+    let (mut rig, count) = (Rig::with_group(1), MAX_UNSAVED_VERSIONS as u64);
+    (0..count).for_each(|sequence| _ = rig.commit_unproven(sequence, [1, 2]));
+    assert_eq!(rig.last_occasion, Some(Occasion::Commit));
+    rig.send(closing(PublishId { sequence: count, ..FIRST }, 0, [2, 3], Default::default()));
+    assert!(matches!(rig.last_occasion, Some(Occasion::Publish { .. })));
+    rig.confirm_all();
+    assert_eq!(rig.catalog.models[MODEL].versions[&(count + 1)].info.state, VersionState::Saved);
+}
+
+#[test]
+fn a_revert_waits_until_its_version_is_saved() {
+    let mut rig = Rig::with_unsaved();
+    let revert =
+        CatalogRequest::Revert { request: 1.into(), model: MODEL.into(), selector: Selector::Latest };
+    assert!(matches!(rig.ask(revert.clone()), Ok(CatalogResponse::Unconfirmed(..))));
+    [1, 2].into_iter().for_each(|store| rig.read_back(store, &[]));
+    rig.send(revert);
+    rig.confirm_all();
+    assert_eq!(rig.catalog.latest(MODEL), Some(2));
+}

@@ -1,0 +1,97 @@
+//! Reading committed versions back.
+
+use reshard_proto::message::UnsavedPart;
+
+use super::*;
+
+impl Rig {
+    /// Whether the store would have the version saved by its commit.
+    async fn is_proven(&self, sequence: u64) -> bool {
+        let State { id, digest } = state(sequence);
+        self.store
+            .verifier
+            .confirm(id.publish, &[(0, digest)], Durability::Disk, Occasion::Commit)
+            .await
+            .unwrap()
+    }
+
+    /// Gives the versions that fail.
+    async fn pass(&self, sequences: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        let part = |State { id, digest }| UnsavedPart {
+            publish: id.publish,
+            extents: vec![(0, digest)],
+            durability: Durability::Disk,
+        };
+        let parts = Vec::from_iter(sequences.into_iter().map(state).map(part));
+        let failed = self.store.verifier.read_back_all(&parts).await.unwrap();
+        failed.iter().rev().map(|extent| extent.publish.sequence).collect()
+    }
+}
+
+#[tokio::test]
+async fn a_commit_reads_nothing_and_its_pass_finds_silent_damage() {
+    let rig = Rig::with_chain(1).await;
+    assert_eq!((rig.pass([1]).await, rig.is_proven(1).await), (vec![], true));
+    rig.harm_base();
+    rig.add(2, &bytes(2)).await;
+    rig.openings.store(0, Relaxed);
+    assert_eq!([rig.is_proven(0).await, rig.is_proven(2).await], [true, false]);
+    assert_eq!(rig.openings.load(Relaxed), 0);
+    assert_eq!(rig.pass([2]).await, [2]);
+}
+
+#[tokio::test]
+async fn a_store_that_trusts_its_disk_needs_no_pass() {
+    let rig = Rig::with_chain(1).await;
+    rig.store.verifier.trust_disk();
+    assert!(rig.is_proven(1).await);
+}
+
+#[tokio::test]
+async fn a_pass_reads_no_more_for_many_versions_than_for_one_and_nothing_a_second_time() {
+    let mut openings = Vec::new();
+    for oldest in [8, 1] {
+        let rig = Rig::with_chain(8).await.restart();
+        for _ in 0..2 {
+            rig.openings.store(0, Relaxed);
+            assert_eq!(rig.pass(oldest..=8).await, [0; 0]);
+            openings.push(rig.openings.load(Relaxed));
+        }
+    }
+    assert!(openings[0] > 0 && openings[1..] == [0, openings[0], 0], "{openings:?}");
+}
+
+#[tokio::test]
+async fn a_pass_checks_each_unsaved_seal_and_not_only_the_newest() {
+    let rig = Rig::with_chain(0).await;
+    // The second delta undoes the mistake of the first.
+    for (sequence, mistake) in [(1, 1), (2, u8::MAX)] {
+        let mut wrong = bytes(sequence);
+        wrong[LEN - 1] = mistake;
+        rig.add(sequence, &wrong).await;
+    }
+    assert_eq!(rig.pass(1..=2).await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_gives_way_to_a_sync_but_ends_on_a_store_that_is_never_idle() {
+    let rig = Rig::with_chain(2).await.restart();
+    let mut took = Vec::new();
+    for (sequence, is_busy) in [(1, false), (2, true)] {
+        sleep(Duration::from_secs(1)).await;
+        let (began, traffic) = (tokio::time::Instant::now(), &rig.store.chains.traffic);
+        let syncs = async {
+            loop {
+                traffic.note();
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = syncs, if is_busy => {}
+            failed = rig.pass([sequence]) => assert_eq!(failed, [0; 0]),
+        }
+        took.push(began.elapsed().as_millis());
+    }
+    assert_eq!(took, [0, 1]);
+}

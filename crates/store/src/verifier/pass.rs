@@ -1,0 +1,121 @@
+//! One pass of reading, after which committed versions can be saved.
+//!
+//! The versions of an extent mostly share a chain. The newest goes first, and its proof covers those beneath it, so each
+//! file is read once however many versions wait.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use reshard_base::{Result, timing::SAVING_YIELDS_AT_MOST};
+use reshard_proto::{
+    Durability, ExtentId, PublishId, chain::State, limits::MAX_UNSAVED_VERSIONS, message::UnsavedPart,
+};
+use tokio::time::Instant;
+
+use super::{
+    Check, Verifier,
+    confirm::{CHAINS_AT_ONCE, Proof},
+};
+use crate::{chain::Chain, fault::Fault};
+
+/// A pass gives way to syncs for as long in all as it would take to read its files at this rate.
+const YIELDS_AT_BYTES_PER_SECOND: f64 = 400e6;
+/// A pass stops giving way once the writers are this many publishes ahead of it, since they would soon wait for it.
+const HURRIES_AT_PUBLISHES: u64 = MAX_UNSAVED_VERSIONS as u64 / 2;
+
+/// The unsaved states of one extent, the newest first.
+type States = Vec<(State, Durability)>;
+
+impl Verifier {
+    /// Reads back what these extents rest on, and gives those of which this store has no sound copy.
+    pub async fn read_back_all(self: &Arc<Self>, parts: &[UnsavedPart]) -> Result<Vec<ExtentId>> {
+        self.chains.check_fit()?;
+        let mut by_index = BTreeMap::<u32, States>::new();
+        for UnsavedPart { publish, extents, durability } in parts {
+            for &(index, digest) in extents {
+                let state = State { id: ExtentId { publish: *publish, index }, digest };
+                by_index.entry(index).or_default().push((state, *durability));
+            }
+        }
+        by_index.values_mut().for_each(|states| states.sort_by_key(|(state, _)| Reverse(state.id)));
+        let Some(oldest) = parts.iter().map(|part| part.publish).min() else { return Ok(Vec::new()) };
+        let proof = Proof { check: Check::Since(Instant::now()), seals_from: oldest, is_patient: true };
+
+        let bytes: u64 = by_index.values().map(|states| self.bytes_to_read(states)).sum();
+        let allowance = Duration::from_secs_f64(bytes as f64 / YIELDS_AT_BYTES_PER_SECOND);
+        let allowance = &Mutex::new(allowance.min(SAVING_YIELDS_AT_MOST));
+        let turns = stream::iter(Vec::from_iter(by_index.values().cloned())).then(|states| async move {
+            self.give_way(&states, allowance).await;
+            states
+        });
+        let proofs = turns.map(|states| self.prove_all(states, proof));
+        proofs.buffer_unordered(CHAINS_AT_ONCE).boxed().try_collect::<()>().await?;
+        let all = Vec::from_iter(by_index.into_values().flatten());
+        self.unsound(&all).await
+    }
+
+    /// The state's chain, if it has one that is yet to be read back.
+    fn unproven(&self, state: State) -> Option<Chain> {
+        self.chains.index.lock().chain(state).filter(|chain| self.awaits_proof(chain))
+    }
+
+    /// A whole extent rests on nothing, and was written and synced by its own publish or later.
+    pub(super) fn awaits_proof(&self, chain: &Chain) -> bool {
+        !self.trusts_disk.load(Relaxed) && !chain.deltas.is_empty() && !chain.head().was_rebuilt.load(Relaxed)
+    }
+
+    fn bytes_to_read(&self, states: &States) -> u64 {
+        let newest = states.iter().find_map(|(state, _)| self.unproven(*state));
+        newest.map_or(0, |chain| chain.copies().map(|copy| copy.bytes()).sum())
+    }
+
+    /// Waits for the end of a sync in flight, while some of the pass's `allowance` is left.
+    async fn give_way(&self, states: &States, allowance: &Mutex<Duration>) {
+        let Some((State { id, .. }, _)) = states.iter().rfind(|(it, _)| self.unproven(*it).is_some()) else {
+            return;
+        };
+        let publish =
+            PublishId { sequence: id.publish.sequence.saturating_add(HURRIES_AT_PUBLISHES), ..id.publish };
+        if !self.chains.index.lock().is_listed(ExtentId { publish, ..*id }) {
+            let (began, left) = (Instant::now(), *allowance.lock());
+            self.chains.traffic.lull_or(left).await;
+            *allowance.lock() = left.saturating_sub(began.elapsed());
+        }
+    }
+
+    async fn prove_all(self: &Arc<Self>, states: States, proof: Proof) -> Result<()> {
+        for (state, durability) in states {
+            let prove = async {
+                if self.unproven(state).is_some() {
+                    self.prove(state, proof).await?;
+                }
+                // A store that has restarted reads back even what needs no proof.
+                self.settle(state, durability, Check::Unchecked).await
+            };
+            if let Err(Fault::Failed(error)) = prove.await {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a last look at the files, since the first may have been read long ago.
+    async fn unsound(self: &Arc<Self>, states: &States) -> Result<Vec<ExtentId>> {
+        let mut copies = BTreeMap::new();
+        for chain in states.iter().filter_map(|(state, _)| self.chains.index.lock().chain(*state)) {
+            copies.extend(chain.copies().map(|copy| (copy.seal.id, copy.clone())));
+        }
+        self.look_at(copies.into_values().collect()).await?;
+        self.chains.check_fit()?;
+        let fails = |(state, durability): &&(State, Durability)| {
+            !self.vouch_for(*state, *durability).is_ok_and(|chain| !self.awaits_proof(&chain))
+        };
+        Ok(states.iter().filter(fails).map(|(state, _)| state.id).collect())
+    }
+}
