@@ -47,6 +47,13 @@ Exceeding the limit costs capacity for one pause, and never a byte.
 A rollout's version is fixed, so that replicas stay in one roster and share their pulls. Without a bound, one replica that stages slowly would stop the fleet for its whole timeout, so the rollout goes on 30 s after the last turn.
 The first sketch let followers propose the next version. A follower with an old view could then take the fleet back, so the leader reads it from the catalog.
 
+## Trainers
+
+TRL's constructor waits for the server's `/health`, and no replica is ready before the first version. One that starts without a checkpoint isn't even running. So `published` makes TRL's client only after the first publish.
+Publishing in the constructor would have been simpler, but a trainer that resumes loads its checkpoint later, and the fleet would have served the initial weights meanwhile. For the same reason the asynchronous trainer must be given its `token_budget`.
+
+verl owns its replicas and makes its managers itself, so the follower runs in each server's process, where it dies with the server and needs no token. verl's router ignores `/health`, so the driver turns unreadiness into a wait.
+
 ## Expert parallelism on CPUs
 
 The first test of it killed the engine. vLLM's CPU kernel ignores `expert_map`, so it reads past a rank's experts, and with data parallelism its communicator lacks two collectives and fails before any update.

@@ -42,6 +42,7 @@ class Update(NamedTuple):
         ahead: Whether the next newer version is wanted next, and so may be pulled as it is published. The
             engine must still be able to stage any other version by its changes.
         timeout: The seconds that the call may take.
+        step: The training step that it was published with, or None.
     """
 
     model: str
@@ -50,6 +51,7 @@ class Update(NamedTuple):
     name: str | None
     ahead: bool
     timeout: float
+    step: int | None = None
 
 
 class Engine(Protocol):
@@ -214,9 +216,16 @@ class Followed(ABC):
 
 
 def _update(
-    model: str, pin: str | None, version: int, run: str, time_ms: int, name: str | None, timeout: float
+    model: str,
+    pin: str | None,
+    version: int,
+    run: str,
+    time_ms: int,
+    name: str | None,
+    timeout: float,
+    step: int | None,
 ) -> Update:
-    return Update(model, version, fingerprint(run, time_ms / 1000), name, pin is None, timeout)
+    return Update(model, version, fingerprint(run, time_ms / 1000), name, pin is None, timeout, step)
 
 
 def _is_loopback(host: str) -> bool:

@@ -1,21 +1,30 @@
-"""Has a trainer of TRL 1.21 send its weights to `vllm serve` through reshard.
+"""Has a trainer of TRL 1.21 send its weights through reshard, to one `vllm serve` or to a fleet.
 
 trainer = reshard.trl.synced(GRPOTrainer, "policy")(model=..., args=...)
+trainer = reshard.trl.published(GRPOTrainer, Fleet("policy", replicas=64))(model=..., args=...)
 """
 
 from __future__ import annotations
 
-import contextlib
-from collections.abc import Iterator
+import functools
+import tempfile
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import KW_ONLY, dataclass
+from pathlib import Path
 from typing import Any, TypeVar
+from unittest import mock
 
 import torch
 from accelerate.utils import broadcast_object_list, is_peft_model
+from trl.generation import vllm_generation
 from trl.generation.vllm_client import VLLMClient
 from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 
 import reshard
+from reshard._arguments import natural, refuse
 from reshard.vllm._precision import Precision
+from reshard.vllm._publishing import Publishing
 from reshard.vllm._questions import patience
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
@@ -35,16 +44,56 @@ def synced(
     """
 
     def __init__(self: Any, *arguments: Any, **keywords: Any) -> None:
-        with _without_the_check_for_nccl():
+        # The constructor refuses any device but CUDA's, for NCCL's sake. `_Sender` checks the server.
+        with mock.patch.object(VLLMClient, "_check_weight_transfer"):
             trainer.__init__(self, *arguments, **keywords)
-        generation = getattr(self, "vllm_generation", None)
-        if generation is None or generation.mode != "server":
-            raise reshard.InvalidArgument('reshard needs a trainer with use_vllm=True and vllm_mode="server"')
+        generation = _generation_of(self)
         # TRL would otherwise hand a LoRA adapter to the server through a shared folder.
         generation.lora_sync = False
         generation._weight_transfer_engine = _Sender(self, model, url, timeout)
 
     return type(trainer.__name__, (trainer,), {"__init__": __init__})
+
+
+@dataclass(frozen=True)
+class Fleet:
+    """The replicas that follow one model.
+
+    Attributes:
+        model: The model's name in the store.
+        replicas: How many must have each version before training goes on. With 0, nothing waits.
+        dtype: What they compute in. f32 weight matrices are published in it.
+        quantize: The format that they serve, as a `Publisher` takes it.
+    """
+
+    model: str
+    _: KW_ONLY
+    replicas: int
+    dtype: torch.dtype = torch.bfloat16
+    quantize: Any = None
+
+    def __post_init__(self) -> None:
+        natural("replicas", self.replicas)
+
+
+def published(
+    trainer: type[Trainer], *fleets: Fleet, url: str | None = None, timeout: float | None = None
+) -> type[Trainer]:
+    """Return a subclass of a trainer that only publishes, for replicas that `reshard follow` updates.
+
+    Args:
+        trainer: Such as `GRPOTrainer` or `AsyncGRPOTrainer`. Its server's URL may be a load balancer's.
+        fleets: One for each format that is served.
+        url: The cluster's URL. The default is `$RESHARD_URL`.
+        timeout: Seconds for each wait of a sync, such as for the replicas to start.
+    """
+    models = {it.model for it in fleets if isinstance(it, Fleet)}
+    if not fleets or len(models) < len(fleets):
+        raise refuse("fleets", 'one or more like Fleet("policy", replicas=4), each of its own model', fleets)
+    methods = _asynchronous if hasattr(trainer, "_sync_weight_merged") else _taking_turns
+    return type(
+        trainer.__name__, (trainer,), methods(trainer, lambda it: _FleetSender(it, fleets, url, timeout))
+    )
 
 
 class _Sender:
@@ -75,27 +124,128 @@ class _Sender:
         self._engine.send_weights(self._trainer.state.global_step)
 
     def _connect(self) -> TrainerEngine:
-        generation = self._generation
-        source, backend = generation.model, generation._dist
-        precision = Precision(source, self._dtype)
-        if backend.is_zero3 or backend.fsdp_version == 1 or getattr(source, "is_quantized", False):
-            # No rank has plain boxes of these, so TRL gathers or dequantises each tensor in turn.
-            source = lambda: precision.cast(generation._iter_named_params())  # noqa: E731
-        else:
-            # transformers' own `add_adapter` leaves the model unwrapped.
-            has_lora = is_peft_model(source) or getattr(source, "_hf_peft_config_loaded", False)
-            options = {"merge_lora": has_lora, "store_as": precision.store_as()}
-            self._init.publisher = {"names": "checkpoint", **options}
+        source, self._init.publisher = _source_of(self._trainer, self._dtype)
         client = HTTPVLLMWeightSyncClient(self._url, timeout=patience(self._init.timeout))
         return TrainerEngine(self._init, client, source)
 
 
-@contextlib.contextmanager
-def _without_the_check_for_nccl() -> Iterator[None]:
-    """A trainer's constructor refuses any device but CUDA's, for NCCL's sake. `_Sender` checks the server."""
-    check = VLLMClient._check_weight_transfer
-    VLLMClient._check_weight_transfer = lambda client, device: device
-    try:
-        yield
-    finally:
-        VLLMClient._check_weight_transfer = check
+def _source_of(trainer: Any, dtype: torch.dtype) -> tuple[Any, dict[str, Any]]:
+    """What to publish for engines of this dtype, and the publisher's keywords."""
+    generation = getattr(trainer, "vllm_generation", None)
+    model = trainer.model if generation is None else generation.model
+    precision = Precision(model, dtype)
+    if generation is not None:
+        backend = generation._dist
+        if backend.is_zero3 or backend.fsdp_version == 1 or getattr(model, "is_quantized", False):
+            # No rank has plain boxes of these, so TRL gathers or dequantises each tensor in turn.
+            return lambda: precision.cast(generation._iter_named_params()), {}
+    # transformers' own `add_adapter` leaves the model unwrapped.
+    has_lora = is_peft_model(model) or getattr(model, "_hf_peft_config_loaded", False)
+    return model, {"names": "checkpoint", "merge_lora": has_lora, "store_as": precision.store_as()}
+
+
+class _FleetSender:
+    """Publishes a trainer's model for each fleet, and waits for their replicas. Every rank calls it."""
+
+    def __init__(self, trainer: Any, fleets: Sequence[Fleet], url: str | None, timeout: float | None) -> None:
+        self._trainer, self._fleets, self._url, self._timeout = trainer, fleets, url, timeout
+
+    def send(self) -> None:
+        versions = [it.commit(self._trainer.state.global_step) for it in self._publishings]
+        first = self._publishings[0]
+
+        def wait() -> None:
+            for fleet, version in zip(self._fleets, versions, strict=True):
+                if fleet.replicas and self._trainer.accelerator.is_main_process:
+                    first.store.wait_applied(
+                        fleet.model, version, count=fleet.replicas, timeout=self._timeout
+                    )
+
+        first.call("wait for the replicas").agree(wait)
+
+    # The model is wrapped and sharded only once training has begun.
+    @functools.cached_property
+    def _publishings(self) -> list[Publishing]:
+        rank, files, publishings = self._trainer.accelerator.process_index, self._tokenizer_files(), []
+        for fleet in self._fleets:
+            source, options = _source_of(self._trainer, fleet.dtype)
+            options |= {"quantize": fleet.quantize, "files": files}
+            init = ReshardTrainerInitInfo(fleet.model, self._url, self._timeout, publisher=options, rank=rank)
+            publishings.append(Publishing(init, source))
+        return publishings
+
+    def _tokenizer_files(self) -> dict[str, bytes]:
+        """With these a replica needs nothing on its disk."""
+        with tempfile.TemporaryDirectory() as folder:
+            self._trainer.processing_class.save_pretrained(folder)
+            return {it.name: it.read_bytes() for it in Path(folder).iterdir() if it.is_file()}
+
+
+def _taking_turns(trainer: type[Any], sender_of: Callable[[Any], _FleetSender]) -> dict[str, Any]:
+    """The methods of a trainer that generates between its steps."""
+
+    def __init__(self: Any, *arguments: Any, **keywords: Any) -> None:
+        # TRL's constructor would wait for a ready replica, and none is ready before the first version.
+        with (
+            mock.patch.object(vllm_generation, "VLLMClient", _ClientToBe),
+            mock.patch.object(vllm_generation, "select_adapter_sync", return_value=False),
+        ):
+            trainer.__init__(self, *arguments, **keywords)
+        generation, sender = _generation_of(self), sender_of(self)
+
+        def sync_weights() -> None:
+            sender.send()
+            if isinstance(client := getattr(generation, "vllm_client", None), _ClientToBe):
+                generation.vllm_client = VLLMClient(**client.keywords)
+
+        generation.sync_weights = sync_weights
+
+    return {"__init__": __init__}
+
+
+def _asynchronous(trainer: type[Any], sender_of: Callable[[Any], _FleetSender]) -> dict[str, Any]:
+    """The methods of a trainer whose generation never stops."""
+
+    def __init__(self: Any, *arguments: Any, **keywords: Any) -> None:
+        trainer.__init__(self, *arguments, **keywords)
+        if self.args.token_budget is None:
+            raise reshard.InvalidArgument(
+                "give the trainer a token_budget, such as the replicas' max_model_len: TRL would ask a "
+                "replica for it, and none is ready before the first version"
+            )
+        self.weight_transfer, self._fleet_sender = None, sender_of(self)
+
+    def _sync_weight_merged(self: Any, start: float) -> tuple[float, float, float]:
+        self._fleet_sender.send()
+        # A sample gets this label as it begins, so the label must not run ahead of the replicas.
+        if self.accelerator.is_main_process:
+            self.model_version += 1
+            self.rollout_worker.update_model_version(self.model_version)
+        return start, start, time.time()
+
+    return {
+        "__init__": __init__,
+        "_sync_weight_merged": _sync_weight_merged,
+        "_init_lora_sync": lambda *_: False,
+    }
+
+
+class _ClientToBe:
+    """Stands for TRL's client while a trainer is made."""
+
+    def __init__(self, **keywords: Any) -> None:
+        self.keywords = keywords
+
+    def _check_weight_transfer(self, device: torch.device) -> None:
+        pass
+
+    def get_server_info(self) -> dict[str, Any]:
+        """How the manual says to start the replicas."""
+        return {"model_config": {"logprobs_mode": "processed_logprobs", "return_sampling_mask": False}}
+
+
+def _generation_of(trainer: Any) -> Any:
+    generation = getattr(trainer, "vllm_generation", None)
+    if generation is None or generation.mode != "server":
+        raise reshard.InvalidArgument('reshard needs a trainer with use_vllm=True and vllm_mode="server"')
+    return generation

@@ -224,3 +224,17 @@ def test_mistakes_are_named(store, model, replica, command):
             store.follow(model, **options)
     process = command(model, "--engine", f"{url}/v1")
     assert "lacks reshard's routes" in process.stderr.read() and process.wait() == 2
+
+
+def test_an_export_without_weights_waits_for_the_small_files(store, model, tmp_path):
+    export = [*COMMAND, "export", model, tmp_path, "--no-weights"]
+    with subprocess.Popen([*export, "--version", "live"]) as waiting:
+        publish(store, model, 1)
+        refusal = subprocess.run(export, capture_output=True, text=True).stderr
+        config = reshard.Shard(".files/config.json", np.frombuffer(b"{}", np.uint8))
+        with store.writer(model, [config, reshard.Shard("w", np.zeros(SIZE))]) as writer:
+            writer.publish(pin="live").wait()
+    assert "has no small files" in refusal and waiting.returncode == 0
+    assert {it.name: it.read_text() for it in tmp_path.iterdir()} == {"config.json": "{}"}
+    (tmp_path / "model.safetensors").touch()
+    assert "a folder without weights" in subprocess.run(export, capture_output=True, text=True).stderr

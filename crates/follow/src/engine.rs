@@ -94,7 +94,7 @@ impl Engine {
     async fn update<T: DeserializeOwned>(&self, route: &str, version: &VersionInfo) -> Result<T> {
         let Options { name, timeout, .. } = &self.options;
         let (number, run, time_ms) = (version.number, &version.run, version.time_ms);
-        let body = json!({"version": number, "run": run, "time_ms": time_ms, "name": name, "timeout": timeout.as_secs_f64()});
+        let body = json!({"version": number, "step": version.step, "run": run, "time_ms": time_ms, "name": name, "timeout": timeout.as_secs_f64()});
         self.call(route, body, timeout.saturating_add(OVERRUN)).await
     }
 

@@ -16,14 +16,19 @@ from verl.checkpoint_engine.vllm_weight_transfer import (
 
 import reshard
 
+from . import _fleet
+
 
 class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
-    """verl stops its servers' requests before each sync, and resets their caches after it.
+    """Without `follow`, verl stops its servers' requests for each sync, and then resets their caches.
 
     Args:
         model: The name that its versions get in the store.
         url: The cluster's URL, for the trainer. The default is `$RESHARD_URL`.
         timeout: Seconds for each wait of a sync.
+        follow: Only publish, and have each replica follow by itself while it generates.
+        max_behind: With `follow`, training waits for a replica that has missed more versions than this.
+        max_paused: With `follow`, how many replicas may pause at once.
     """
 
     vllm_backend = "reshard"
@@ -34,6 +39,9 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         model: str = "policy",
         url: str | None = None,
         timeout: float | None = None,
+        follow: bool = False,
+        max_behind: int | None = None,
+        max_paused: int | None = None,
         **options: Any,
     ) -> None:
         super().__init__(bucket_size, **options)
@@ -41,7 +49,9 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
             raise reshard.InvalidArgument(
                 f"engine_kwargs.reshard has no setting {min(self.trainer_kwargs)!r}"
             )
-        self._settings = model, url, timeout
+        if not follow and (max_behind, max_paused) != (None, None):
+            raise reshard.InvalidArgument("max_behind and max_paused need engine_kwargs.reshard.follow=true")
+        self._settings, self._follow = (model, url, timeout), follow
         self._is_dtype_given = "rollout_dtype" in options
 
     async def send_weights(self, engine: Any, global_steps: int | None = None) -> dict[str, float] | None:
@@ -73,7 +83,9 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
                     # A quantiser's scales are f32 matrices, and must stay so.
                     return exported if _quantises(engine) else precision.cast(exported)
 
-            self._trainer_engine = TrainerEngine(init, self._client, source)
+            self._trainer_engine = (
+                _fleet.Sender(init, source) if self._follow else TrainerEngine(init, self._client, source)
+            )
         return self._trainer_engine
 
     def _served_dtype(self) -> torch.dtype:
@@ -108,3 +120,4 @@ def _quantises(engine: Any) -> bool:
 # The second has verl start its vLLM servers with our back end.
 CheckpointEngineRegistry.register("reshard")(CheckpointEngine)
 VLLM_NATIVE_BACKENDS["reshard"] = "reshard"
+_fleet.extend_manager()

@@ -3,12 +3,16 @@
 from __future__ import annotations
 
 import functools
+from collections.abc import Callable
 from typing import Any
 
 import reshard
 from reshard import serving
 
 from ._patch import uses_reshard
+
+#: What a framework that embeds the server wants called before each load.
+BEFORE_LOAD: list[Callable[[serving.Update], None]] = []
 
 
 class Followed(serving.Followed):
@@ -34,6 +38,8 @@ class Replica:
 
     async def apply(self, update: serving.Update) -> None:
         client, config = self._client, self._client.vllm_config
+        for listener in BEFORE_LOAD:
+            listener(update)
         # Each engine loads between two of its own steps, but those that share experts must all be stopped.
         shares_experts = config.parallel_config.data_parallel_size > 1 and config.model_config.is_moe
         pauses = shares_experts and not await client.is_paused()

@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, ClassVar, Self, TypeVar
+from typing import Any, ClassVar, Self
 
 import requests
 import torch.distributed as dist
@@ -19,17 +18,11 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
-from reshard.torch import Publisher
-from reshard.torch._state import refuse_state_dict
-from reshard.torch._team import Call, Team
 
-from . import _buffers, _questions
+from . import _questions
 from ._fingerprint import fingerprint_of
 from ._polling import pause_after
-from ._renaming import with_checkpoints_names
-from ._sources import module_of, publishable, whole_buffers
-
-T = TypeVar("T")
+from ._publishing import Publishing
 
 #: The workers' timeout in place of `math.inf`, which JSON lacks. It is over 30 years.
 ENDLESS_S = 1e9
@@ -66,21 +59,15 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     def __init__(self, init: ReshardTrainerInitInfo, client: VLLMWeightSyncClient, source: Any) -> None:
         super().__init__(client=client, source=source, is_sender=init.is_sender, rank=init.rank)
-        self._init = init
-        self._team = Team(dist.group.WORLD if init.group is None and dist.is_initialized() else init.group)
-        self._publisher: Publisher | None = None
-        self._meta: dict[str, list[str]] | None = None
-        #: What each rank's `_own_buffers` gave when the publisher was made.
-        self._buffers: list[tuple[set[str], set[str]]] = []
-        self._sends = 0
+        self._init, self._publishing = init, Publishing(init, source)
         self._staged: int | None = None
         #: That of the version which the sender has last staged.
         self._fingerprint: str | None = None
-        #: Whether the workers have planned for this publisher's tensors, as far as the sender knows.
-        self._prepared = False
+        #: The opening whose tensors the workers have planned for, as far as the sender knows.
+        self._prepared: int | None = None
         #: What the workers said when the sender last staged.
         self._seen: list[dict[str, Any]] = []
-        self._call("trainer_init", init.timeout).agree(self._connect)
+        self._publishing.call("connection to vLLM").agree(self._connect)
 
     @classmethod
     def trainer_init(
@@ -110,7 +97,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         """
         staged, self._staged = self._staged, None
         if staged is not None:
-            self._meet("load", lambda: None)
+            self._publishing.meet("load", lambda: None)
         version = self._commit(step) if staged is None else staged
 
         def load() -> None:
@@ -122,29 +109,11 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         return version
 
     def shutdown(self) -> None:
-        self._drop_publisher()
-        # This waits until the versions are saved. A loss is logged, and the engines have had that version.
-        with contextlib.suppress(reshard.Lost):
-            self._store.close()
-
-    def _call(self, operation: str, timeout: float | None = None, detail: int | None = None) -> Call:
-        self._team.outwait_saves()
-        return self._team.call(f"{operation} of model {self._init.model!r}", timeout, detail)
-
-    def _meet(self, operation: str, look: Callable[[], T]) -> list[T]:
-        """Give up on a rank that is late. Later votes have no timeout, since they wait for others' work."""
-        # The count keeps a late rank from taking the others' next send for its own.
-        return self._call(operation, self._init.timeout, self._sends).agree(look)
+        self._publishing.close()
 
     def _connect(self) -> None:
-        if self._init.rank != self._team.rank:
-            raise reshard.InvalidArgument(
-                f"`rank` is {self._init.rank}, but this is rank {self._team.rank} of the process group"
-            )
-        refuse_state_dict(self.source)
         timeout = None if self._init.timeout is None else min(seconds(self._init.timeout, 0), ENDLESS_S)
         self._workers = {"model": self._init.model, "timeout": timeout}
-        self._store = reshard.connect(self._init.url)
         if self.is_sender:
             with _questions.answered("keeps its weights"):
                 self._survey(0)
@@ -158,88 +127,28 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     def _commit(self, step: int | None) -> int:
         self._staged = None
-        self._sends += 1
-        try:
-            # A publisher sees no change if a buffer becomes a parameter, or the reverse.
-            if (buffers := self._meet("send", self._own_buffers)) != self._buffers:
-                self._drop_publisher()
-                self._buffers = buffers
-            step = self._sends if step is None else step
-            if (publisher := self._publisher) is not None:
-                versions = self._call("publish").agree(lambda: self._publish_unless_changed(publisher, step))
-                if versions[0] is not None:
-                    return versions[0]
-                self._drop_publisher()
-            fresh = self._open()
-            return self._call("publish").agree(lambda: self._publish(fresh, step))[0]
-        except BaseException:
-            self._drop_publisher()
-            raise
-
-    def _own_buffers(self) -> tuple[set[str], set[str]]:
-        """The names of those that this rank has whole, and the endings that mark all."""
-        module = module_of(self.source)
-        return whole_buffers(self.source), set() if module is None else _buffers.endings_of(module)
-
-    def _publish(self, publisher: Publisher, step: int) -> int:
-        timeout = self._init.timeout
-        publisher._vouch()
-        return publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout, saved=False)
-
-    def _publish_unless_changed(self, publisher: Publisher, step: int) -> int | None:
-        """None if a rank's tensors need a new publisher, as after the model was cast or sharded."""
-        try:
-            return self._publish(publisher, step)
-        except reshard.Error as error:
-            if error.code != "tensors_changed":
-                raise
-            return None
-
-    def _open(self) -> Publisher:
-        """The publisher holds votes of its own, so it is made only once all ranks are known to come."""
-        init, sources = self._init, []
-        self._prepared = False
-        rank, buffers = self._team.rank, self._buffers
-        self._meta = _buffers.meta_for({it for _, endings in buffers for it in endings})
-        of_others = {name for whole, _ in buffers[:rank] for name in whole}
-        options = {**init.publisher, "relaunch": True}
-
-        def choose() -> None:
-            if "names" not in options:
-                options.update(with_checkpoints_names(self.source, options.get("store_as")))
-            sources.append(publishable(self.source, rank, of_others, options.get("names") == "checkpoint"))
-
-        self._call("first publish").agree(choose)
-
-        def make() -> None:
-            self._publisher = Publisher(
-                self._store, init.model, sources[0], group=init.group, timeout=init.timeout, **options
-            )
-
-        # Opening the writer can still fail on some ranks alone.
-        self._call("opening").agree(make)
-        assert self._publisher is not None
-        return self._publisher
+        return self._publishing.commit(step)
 
     def _on_sender(self, calls: Callable[[], None]) -> None:
         """Make calls to vLLM on one rank, while the others wait for the outcome."""
         try:
-            self._call("update").agree(lambda: calls() if self.is_sender else None)
+            self._publishing.call("update").agree(lambda: calls() if self.is_sender else None)
         except BaseException:
-            self._prepared = False
+            self._prepared = None
             raise
 
     @_questions.answered("keeps its weights")
     def _stage(self, version: int) -> None:
         start, deadline = time.monotonic(), Deadline(self._init.timeout, TRANSFER_TIMEOUT)
         self._fingerprint = fingerprint_of(
-            self._store.info(self._init.model, version, timeout=deadline.left())
+            self._publishing.store.info(self._init.model, version, timeout=deadline.left())
         )
         workers = self._seen = self._survey(version)
+        opening = self._publishing.openings
         # A server that has restarted, or that another trainer has used, reads no model or another.
-        if not self._prepared or any(it["model"] != self._init.model for it in workers):
+        if self._prepared != opening or any(it["model"] != self._init.model for it in workers):
             self.client.init_weight_transfer_engine({**self._workers, "version": version})
-            self._prepared, workers = True, _questions.progress(self.client, version, self._init.timeout)
+            self._prepared, workers = opening, _questions.progress(self.client, version, self._init.timeout)
         while any(it["staging"] for it in workers):
             if not deadline.left():
                 raise reshard.Timeout(
@@ -285,13 +194,6 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
                 f"another trainer has updated vLLM meanwhile, so it doesn't serve version {version} of model "
                 f"{self._init.model!r}; give each server one trainer at a time"
             )
-
-    def _drop_publisher(self) -> None:
-        publisher, self._publisher = self._publisher, None
-        if publisher is not None:
-            # Every commit has been waited for, so a failure here was raised already.
-            with contextlib.suppress(reshard.Error):
-                publisher.close(timeout=0)
 
 
 WeightTransferTrainerFactory.register_engine("reshard", TrainerEngine)

@@ -14,13 +14,15 @@ from trl.generation.vllm_client import VLLMClient
 from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient
 
 import reshard
-from reshard.torch import iter_weights
+from reshard.torch import Publisher, iter_weights
 
-from . import trainers, trl_job
+from . import trainers, trl_async_job, trl_job
 from .models import llama, save
 from .server import serving
 
 pytestmark = pytest.mark.xdist_group("trl")
+
+TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr", "127.0.0.1"]
 
 
 @pytest.fixture(scope="module")
@@ -36,9 +38,9 @@ def server(cluster, checkpoint):
         yield server
 
 
-def test_the_example_finds_each_steps_weights_on_the_server(server, checkpoint):
-    example = Path(__file__).parents[3] / "examples/trl_grpo.py"
-    command = [sys.executable, example, "--model", checkpoint, "--server", server.url, "--steps", "4"]
+def test_a_trainer_finds_each_steps_weights_on_the_server(server, checkpoint):
+    job = Path(__file__).with_name("trl_checked_job.py")
+    command = [sys.executable, job, "--model", checkpoint, "--server", server.url, "--steps", "4"]
     steps = re.findall(
         r"^step (\d): .*\((\w+)\), with all 14", subprocess.check_output(command, text=True), re.M
     )
@@ -50,9 +52,8 @@ def test_the_example_finds_each_steps_weights_on_the_server(server, checkpoint):
 def test_a_trainer_leaves_its_last_weights_on_the_server(
     server, checkpoint, store, model, tmp_path, ranks, job
 ):
-    torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr", "127.0.0.1"]
     job = [trl_job.__file__, checkpoint, server.url, model, tmp_path, *job]
-    subprocess.run([*torchrun, f"--nproc-per-node={ranks}", *job], check=True)
+    subprocess.run([*TORCHRUN, f"--nproc-per-node={ranks}", *job], check=True)
     assert [store.info(model, it).step for it in store.versions(model)] == [0, 1, 2, 3]
     assert server.version() == str(store.latest(model))
     # Matrices go in the server's dtype, so that they have deltas.
@@ -145,3 +146,28 @@ def test_a_trainer_that_cannot_sync_is_refused_with_the_remedy(server, checkpoin
     ):
         trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
     assert VLLMClient._check_weight_transfer is check
+
+
+@pytest.mark.parametrize(
+    ("ranks", "job", "kind"), [(2, trl_job, ["fleet", "lora"]), (1, trl_async_job, [])], ids=["lora", "async"]
+)
+def test_a_trainer_only_publishes_for_a_replica_that_follows(
+    server, checkpoint, store, model, tmp_path, ranks, job, kind
+):
+    follower = store.follow(model, server.url)
+    job = [job.__file__, checkpoint, server.url, model, tmp_path, *kind]
+    subprocess.run([*TORCHRUN, f"--nproc-per-node={ranks}", *job], check=True)
+    assert [store.info(model, it).step for it in store.versions(model)] == [0, 1, 2, 3]
+    assert server.version() == "4" and follower.wait(4) == 4
+    followed, trained = server.checksums(), AutoModelForCausalLM.from_pretrained(tmp_path)
+    for weights, same in [(llama(0), False), (trained, True)]:
+        with Publisher(store, model, weights, names="checkpoint") as publisher:
+            follower.wait(publisher.publish().wait())
+        assert (server.checksums() == followed) == same
+
+
+def test_a_trainer_that_cannot_publish_is_refused_with_the_remedy(server, checkpoint, model, tmp_path):
+    with pytest.raises(reshard.InvalidArgument, match="token_budget"):
+        trl_async_job.make(checkpoint, server.url, model, tmp_path, token_budget=None)
+    with pytest.raises(reshard.InvalidArgument, match="replicas=4"):
+        reshard.trl.published(object, "policy")

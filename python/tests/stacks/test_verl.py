@@ -19,6 +19,10 @@ from .verl_job import THE_LINE
 ALONE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
 LORA = ["actor_rollout_ref.model.lora_rank=8", "actor_rollout_ref.model.lora.merge=true"]
 NAME = "+actor_rollout_ref.rollout.checkpoint_engine.engine_kwargs.reshard.model=team-a"
+FOLLOW = [
+    "+actor_rollout_ref.rollout.checkpoint_engine.engine_kwargs.reshard.follow=true",
+    "+actor_rollout_ref.rollout.engine_kwargs.vllm.middleware=reshard.vllm.Followed",
+]
 
 
 def seen_by(job: str, folder: Path, *arguments: str):
@@ -43,12 +47,15 @@ def seen_by(job: str, folder: Path, *arguments: str):
 # The job starts six processes that each import verl or vLLM, which takes minutes on two cores.
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize(
-    ("settings", "name"), [([], "policy"), ([*LORA, NAME], "team-a")], ids=["full", "lora"]
+    ("settings", "name"),
+    [([], "policy"), ([*LORA, NAME, *FOLLOW], "team-a")],
+    ids=["full", "lora-and-follow"],
 )
 def test_one_line_has_a_replica_follow_the_trainer(tmp_path, settings, name):
     syncs = seen_by("verl_job", tmp_path, THE_LINE, *settings)
     assert [it["step"] for it in syncs] == [0, 1, 2, 1, 2, 3]
     for sync in syncs:
+        assert sync["label"] == sync["step"] and (sync["tokens"] == 60 or not settings)
         assert (sync["models"], sync["dtypes"]) == ([name], ["bf16"])
         # Every weight is the trainer's, bit for bit. A merged one may be rounded the other way.
         assert sync["roundings"] <= (1 if settings else 0)

@@ -1,6 +1,6 @@
 """A few steps of a trainer of TRL's, on the ranks that torchrun starts. It saves its last model.
 
-Usage: trl_job.py CHECKPOINT SERVER NAME FOLDER grpo|rloo [lora]
+Usage: trl_job.py CHECKPOINT SERVER NAME FOLDER grpo|rloo|fleet [lora]
 """
 
 import sys
@@ -13,7 +13,13 @@ import reshard.trl
 
 
 def make(checkpoint, server, name, folder, kind, lora=False, timeout=None, **changes):
-    trainer, config = (getattr(trl, f"{kind.upper()}{part}") for part in ("Trainer", "Config"))
+    trainer, config = (
+        (trl.RLOOTrainer, trl.RLOOConfig) if kind == "rloo" else (trl.GRPOTrainer, trl.GRPOConfig)
+    )
+    if kind == "fleet":
+        trainer = reshard.trl.published(trainer, reshard.trl.Fleet(name, replicas=1))
+    else:
+        trainer = reshard.trl.synced(trainer, name, timeout=timeout)
     options = {"use_vllm": True, "vllm_mode": "server", "vllm_server_base_url": server, "max_steps": 3}
     options |= {"per_device_train_batch_size": 2, "num_generations": 2, "max_completion_length": 8}
     options |= {
@@ -23,7 +29,7 @@ def make(checkpoint, server, name, folder, kind, lora=False, timeout=None, **cha
         "save_strategy": "no",
         "report_to": "none",
     }
-    return reshard.trl.synced(trainer, name, timeout=timeout)(
+    return trainer(
         model=checkpoint,
         reward_funcs=lambda completion_ids, **_: [sum(it) / 1000 for it in completion_ids],
         args=config(folder, **{**options, **changes}),

@@ -140,7 +140,13 @@ async def main(config) -> list[dict]:
             on_all(workers, train, turn)
         expected = on_all(workers, predict)[0]
         before = statistics.mean(await errors(expected))
+        # verl aborts a request during a sync, unless the replica follows.
+        long = {"max_tokens": 60, "ignore_eos": True}
+        during = replica.server_handle.generate.remote(PROMPT, long, f"during-{turn}")
         metrics = await manager.update_weights(step)
+        await manager.wait_for_weight_update()
+        after = await replica.server_handle.generate.remote(PROMPT, {"max_tokens": 1}, f"after-{turn}")
+        labels = {"label": after.extra_fields["global_steps"], "tokens": len((await during).token_ids)}
         with reshard.connect() as store:
             info = store.info(store.models()[0], metrics["checkpoint_engine/version"])
             dtypes = sorted({it.dtype for it in info.tensors.values() if len(it.shape) > 1})
@@ -150,7 +156,7 @@ async def main(config) -> list[dict]:
             await replica.server_handle.collective_rpc.remote(save_served_weights, args=(file.name,))
             trained = on_all(workers, trained_weights)[0]
             apart["roundings"] = roundings_apart(torch.load(file.name), trained)
-        seen.append({"step": info.step, "models": models, "dtypes": dtypes, **apart})
+        seen.append({"step": info.step, "models": models, "dtypes": dtypes, **labels, **apart})
     return seen
 
 

@@ -24,7 +24,7 @@ use serde_json::json;
 
 use super::{
     batches::{Batch, batches},
-    extras::{Extras, file_in},
+    extras::{Extras, file_in, holds_weights},
     header::{Entry, Header},
     meta::Kept,
     replace::Replacement,
@@ -55,11 +55,17 @@ pub struct ExportArgs {
     /// The most tensor bytes in one of a folder's files, unless one tensor is larger [default: 5GB]
     #[arg(long, value_name = "SIZE")]
     shard_size: Option<ByteSize>,
+    /// Write only the small files, such as the config and the tokenizer, for an engine that will follow the model
+    #[arg(long, conflicts_with = "shard_size")]
+    no_weights: bool,
     #[command(flatten)]
     client: Client,
 }
 
 pub async fn export(args: ExportArgs) -> Result<()> {
+    if args.no_weights {
+        return export_small_files(args).await;
+    }
     let path = &args.path;
     let one_file = target::is_one_file(path)?;
     if one_file && args.shard_size.is_some() {
@@ -95,6 +101,42 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     args.client.format.announce(json, || {
         let size = output::size(bytes);
         format!("Exported {tensors} tensors ({size}) of version {version} of {:?} to {path:?}.", args.model)
+    })
+}
+
+/// A replica may start before its trainer, so this waits for the model's first version, or for the pin.
+async fn export_small_files(ExportArgs { model, path, version, client, .. }: ExportArgs) -> Result<()> {
+    let is_weights = |entry: fs::DirEntry| holds_weights(&entry.file_name().to_string_lossy());
+    if target::is_one_file(&path)? || fs::read_dir(&path).into_iter().flatten().flatten().any(is_weights) {
+        return Err(Error::invalid(format!(
+            "--no-weights needs a folder without weights, and {path:?} is none"
+        )));
+    }
+    let selector = match version {
+        None => Selector::After(0),
+        Some(Selector::Pin(pin)) => Selector::Changed(pin, 0),
+        Some(number) => number,
+    };
+    let store = client.connect().await?;
+    let held = store.hold_for(&model, selector, reshard_client::Tenure::Lease, client.bulk_timeout()).await?;
+    let (version, extras) = (held.version().number, Extras::in_version(&held, client.bulk_timeout()).await);
+    drop(held);
+    store.close(client.timeout()).await;
+    let extras = extras?;
+    let files: Vec<_> = extras.names().map(|name| path.join(name).to_string_lossy().into_owned()).collect();
+    if files.is_empty() {
+        return Err(Error::not_found(format!(
+            "version {version} of model {model:?} has no small files; give them to its Publisher as files="
+        )));
+    }
+    fs::create_dir_all(&path).map_err(|error| path_error("create", &path, error))?;
+    Draft::remove_abandoned(&path);
+    let drafts = extras.drafts(&path)?;
+    runtime::last_chance_to_stop().await;
+    Draft::commit(drafts)?;
+    let json = json!({ "model": model, "version": version, "tensors": 0, "bytes": 0, "files": files });
+    client.format.announce(json, || {
+        format!("Exported {} files of version {version} of {model:?} to {path:?}.", files.len())
     })
 }
 

@@ -1,7 +1,5 @@
 """GRPO in TRL, with a `vllm serve` that gets its weights through reshard.
 
-docs/guides/stacks.md has the commands.
-
 A small model learns to answer in 40 characters. Before each optimiser step, this checks that the server
 has exactly the trainer's weights in bf16, and that it predicts what the trainer does.
 """

@@ -1,0 +1,137 @@
+"""The trainer's half of a sync: publishing a source on all ranks, whatever is then done with the version."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import torch.distributed as dist
+
+import reshard
+from reshard.torch import Publisher
+from reshard.torch._state import refuse_state_dict
+from reshard.torch._team import Call, Team
+
+from . import _buffers
+from ._renaming import with_checkpoints_names
+from ._sources import module_of, publishable, whole_buffers
+
+if TYPE_CHECKING:
+    from .trainer import ReshardTrainerInitInfo
+
+T = TypeVar("T")
+
+
+class Publishing:
+    """Every rank makes every call. A failure on any rank raises on all, and the next call starts afresh.
+
+    Attributes:
+        store: This rank's connection.
+        openings: How many publishers it has made. Each may have other tensors.
+    """
+
+    def __init__(self, init: ReshardTrainerInitInfo, source: Any) -> None:
+        self._init, self.source, self.openings = init, source, 0
+        self._team = Team(dist.group.WORLD if init.group is None and dist.is_initialized() else init.group)
+        self._publisher: Publisher | None = None
+        self._meta: dict[str, list[str]] | None = None
+        #: What each rank's `_own_buffers` gave when the publisher was made.
+        self._buffers: list[tuple[set[str], set[str]]] = []
+        self._sends = 0
+        self.call("trainer_init", init.timeout).agree(self._connect)
+
+    def close(self) -> None:
+        self._drop_publisher()
+        # This waits until the versions are saved. A loss is logged, and the engines have had that version.
+        with contextlib.suppress(reshard.Lost):
+            self.store.close()
+
+    def call(self, operation: str, timeout: float | None = None, detail: int | None = None) -> Call:
+        self._team.outwait_saves()
+        return self._team.call(f"{operation} of model {self._init.model!r}", timeout, detail)
+
+    def meet(self, operation: str, look: Callable[[], T]) -> list[T]:
+        """Give up on a rank that is late. Later votes have no timeout, since they wait for others' work."""
+        # The count keeps a late rank from taking the others' next send for its own.
+        return self.call(operation, self._init.timeout, self._sends).agree(look)
+
+    def _connect(self) -> None:
+        if self._init.rank != self._team.rank:
+            raise reshard.InvalidArgument(
+                f"`rank` is {self._init.rank}, but this is rank {self._team.rank} of the process group"
+            )
+        refuse_state_dict(self.source)
+        self.store = reshard.connect(self._init.url)
+
+    def commit(self, step: int | None) -> int:
+        """Publish, and return the version's number once readers can have it."""
+        self._sends += 1
+        try:
+            # A publisher sees no change if a buffer becomes a parameter, or the reverse.
+            if (buffers := self.meet("send", self._own_buffers)) != self._buffers:
+                self._drop_publisher()
+                self._buffers = buffers
+            step = self._sends if step is None else step
+            if (publisher := self._publisher) is not None:
+                versions = self.call("publish").agree(lambda: self._publish_unless_changed(publisher, step))
+                if versions[0] is not None:
+                    return versions[0]
+                self._drop_publisher()
+            fresh = self._open()
+            return self.call("publish").agree(lambda: self._publish(fresh, step))[0]
+        except BaseException:
+            self._drop_publisher()
+            raise
+
+    def _own_buffers(self) -> tuple[set[str], set[str]]:
+        """The names of those that this rank has whole, and the endings that mark all."""
+        module = module_of(self.source)
+        return whole_buffers(self.source), set() if module is None else _buffers.endings_of(module)
+
+    def _publish(self, publisher: Publisher, step: int) -> int:
+        timeout = self._init.timeout
+        publisher._vouch()
+        return publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout, saved=False)
+
+    def _publish_unless_changed(self, publisher: Publisher, step: int) -> int | None:
+        """None if a rank's tensors need a new publisher, as after the model was cast or sharded."""
+        try:
+            return self._publish(publisher, step)
+        except reshard.Error as error:
+            if error.code != "tensors_changed":
+                raise
+            return None
+
+    def _open(self) -> Publisher:
+        """The publisher holds votes of its own, so it is made only once all ranks are known to come."""
+        init, sources = self._init, []
+        self.openings += 1
+        rank, buffers = self._team.rank, self._buffers
+        self._meta = _buffers.meta_for({it for _, endings in buffers for it in endings})
+        of_others = {name for whole, _ in buffers[:rank] for name in whole}
+        options = {**init.publisher, "relaunch": True}
+
+        def choose() -> None:
+            if "names" not in options:
+                options.update(with_checkpoints_names(self.source, options.get("store_as")))
+            sources.append(publishable(self.source, rank, of_others, options.get("names") == "checkpoint"))
+
+        self.call("first publish").agree(choose)
+
+        def make() -> None:
+            self._publisher = Publisher(
+                self.store, init.model, sources[0], group=init.group, timeout=init.timeout, **options
+            )
+
+        # Opening the writer can still fail on some ranks alone.
+        self.call("opening").agree(make)
+        assert self._publisher is not None
+        return self._publisher
+
+    def _drop_publisher(self) -> None:
+        publisher, self._publisher = self._publisher, None
+        if publisher is not None:
+            # Every commit has been waited for, so a failure here was raised already.
+            with contextlib.suppress(reshard.Error):
+                publisher.close(timeout=0)
