@@ -17,6 +17,7 @@ from unittest import mock
 
 import torch
 from accelerate.utils import broadcast_object_list, is_peft_model
+from transformers import TrainerCallback
 from trl.generation import vllm_generation
 from trl.generation.vllm_client import VLLMClient
 from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
@@ -144,11 +145,17 @@ def _source_of(trainer: Any, dtype: torch.dtype) -> tuple[Any, dict[str, Any]]:
     return model, {"names": "checkpoint", "merge_lora": has_lora, "store_as": precision.store_as()}
 
 
-class _FleetSender:
+class _FleetSender(TrainerCallback):
     """Publishes a trainer's model for each fleet, and waits for their replicas. Every rank calls it."""
 
     def __init__(self, trainer: Any, fleets: Sequence[Fleet], url: str | None, timeout: float | None) -> None:
         self._trainer, self._fleets, self._url, self._timeout = trainer, fleets, url, timeout
+        trainer.add_callback(self)
+
+    def on_train_end(self, *_: Any, **__: Any) -> None:
+        """Wait until the last version is saved, and free the snapshots. A later sync opens new publishers."""
+        for publishing in vars(self).pop("_publishings", ()):
+            publishing.close()
 
     def send(self) -> None:
         versions = [it.commit(self._trainer.state.global_step) for it in self._publishings]
