@@ -184,14 +184,14 @@ def send_behind_saves(rank: int, url: str, name: str, seed: int, folder) -> None
 
     dist.barrier()
     sender = behind_a_save(lambda: engine(rank, url, name, llama(seed), timeout=HASTY_S))
-    meet = sender._meet
+    meet = sender._publishing.meet
 
     def hastily(*arguments):
         with mock.patch.object(sender._init, "timeout", HASTY_S):
             return meet(*arguments)
 
     sender._init.timeout = None
-    with mock.patch.object(sender, "_meet", hastily):
+    with mock.patch.object(sender._publishing, "meet", hastily):
         behind_a_save(sender.send_weights)
     sender.shutdown()
 
