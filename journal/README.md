@@ -62,6 +62,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [shared-memory](shared-memory.md) | Memory that others share is patched through a private copy. | |
 | [view-memory](view-memory.md) | The reader reaches its arrays through one trait. | |
 | [reader-on-a-device](reader-on-a-device.md) | A GPU sums and patches its own tensors, by a few flat operations in torch. | |
+| [writer-on-a-device](writer-on-a-device.md) | A GPU compares its own tensors with the snapshot, and only the changes come down. | |
 | [many-tensors](many-tensors.md) | A call compares each tensor's fields with those that passed the last close look. | |
 | [spill](spill.md) | A whole version that doesn't fit in memory goes through a file. | |
 | [short-calls](short-calls.md) | A call that times out keeps its work for the next call. | Its overruns of the timeout are superseded by [watches](watches.md). |

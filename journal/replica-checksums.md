@@ -18,3 +18,7 @@ A rank must now read all its replicas on every publish, not only its share. That
 through a buffer: a box that the rank stores is summed in its snapshot, and a plain array where it lies. Only a box that
 is cast or strided, and stored by another rank, is still packed. A rank without replicas does nothing. None of this was
 timed.
+
+## Later
+
+A box's checksum is now taken of its linear sum, and not of its bytes, so that [a device](writer-on-a-device.md) can give it.

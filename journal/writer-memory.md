@@ -9,7 +9,7 @@ kind of memory.
 ## The interface
 
 `WriterMemory` owns the snapshot and has one operation, `compare`. For each extent it gives the new checksums, the old ones, the delta, and a handle that can
-fetch the whole bytes. `HostMemory` is the only implementation so far. It has the old code, and the only pointers.
+fetch the whole bytes. `HostMemory` was the first implementation, and [a device's](writer-on-a-device.md) came later. The first has the old code, and the only pointers.
 
 The decisions stay outside, in `snapshot.rs` and `extent.rs`: whether the old checksums are those of the last publish, whether the delta's base is the
 committed version, and which store gets what. So every memory gets the check for a damaged snapshot, and none knows of stores.

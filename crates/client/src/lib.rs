@@ -54,8 +54,8 @@ pub use reshard_proto::{
 };
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{
-    Commit, Compared, HostMemory, Inlet, LaunchState, Pages, RankLayout, WholeBytes, Writer, WriterMemory,
-    WriterOptions,
+    Commit, Compared, Comparer, DeviceSnapshot, DeviceSource, HostMemory, Inlet, LaunchState, Pages,
+    RankLayout, WholeBytes, Writer, WriterMemory, WriterOptions,
 };
 
 /// A timeout that never comes.

@@ -43,7 +43,7 @@ pub struct PatchPlan {
     bytes: u64,
 }
 
-/// Equal only for one and the same [`PatchPlan`], also after that has been dropped.
+/// Equal only for one and the same plan, also after that has been dropped.
 #[derive(Clone, Debug, Default)]
 pub struct PlanId(Arc<()>);
 

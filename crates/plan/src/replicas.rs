@@ -1,9 +1,11 @@
 //! Checksums of the boxes that several ranks hold, of which only one rank's bytes are stored.
+//!
+//! A box's checksum is taken of its linear sum, since a device can take that too.
 
-use reshard_base::{Checksum, Hash, Result, checksum, encode};
+use reshard_base::{Hash, Result, checksum, encode};
 
 use crate::{
-    DType, Sources,
+    DType, Sources, Sum,
     class::Replica,
     kernel::{Forms, Held},
     region,
@@ -42,6 +44,13 @@ pub(crate) struct Shared {
     pub packed: Option<u64>,
 }
 
+impl Shared {
+    /// The length of its stored form.
+    pub fn bytes(&self, forms: &Forms) -> u64 {
+        forms.get(self.shard).size.iter().product::<u64>() * self.stored_dtype.bytes()
+    }
+}
+
 /// One cell of every member of a class. Those boxes have the same holders.
 #[derive(Debug)]
 struct Cell {
@@ -68,22 +77,53 @@ impl Replicas {
         }
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Shared> {
+        self.0.iter().flat_map(|cell| &cell.shards)
+    }
+
     pub fn sums(&self, forms: &Forms, sources: &Sources<'_>, snapshot: &[&[u8]]) -> Result<ReplicaSums> {
-        let mut sums = ReplicaSums::default();
         if self.0.is_empty() {
-            return Ok(sums);
+            return Ok(ReplicaSums::default());
         }
         forms.check(&sources.0)?;
         let mut summer = Summer { arrays: sources.held(forms), snapshot, buffer: Vec::new() };
+        Ok(self.join(self.all().map(|shared| summer.sum(shared))))
+    }
+
+    /// Takes the sum of each box, in order.
+    pub fn join(&self, mut boxes: impl Iterator<Item = Sum>) -> ReplicaSums {
+        let mut sums = ReplicaSums::default();
         for cell in &self.0 {
             let start = sums.boxes.len();
-            sums.boxes.extend(cell.shards.iter().map(|shared| summer.sum(shared) as u32));
-            // A CRC is linear, so differences in two places could cancel without a real hash.
+            sums.boxes.extend(
+                boxes
+                    .by_ref()
+                    .take(cell.shards.len())
+                    .map(|sum| checksum(&u64::from(sum).to_le_bytes()) as u32),
+            );
+            // Sums are linear, so differences in two places could cancel without a real hash.
             let hash = Hash::of(&encode(&(cell.id, &sums.boxes[start..])));
             let term = checksum(&encode(&hash)).wrapping_mul(cell.weight.cast_unsigned());
             sums.balance = sums.balance.wrapping_add(term);
         }
-        Ok(sums)
+        sums
+    }
+}
+
+/// The sum of bytes that come in parts, however many they are.
+#[derive(Default)]
+struct RunningSum {
+    sum: Sum,
+    len: u64,
+}
+
+impl RunningSum {
+    fn update(&mut self, bytes: &[u8]) -> Sum {
+        for part in bytes.chunks(crate::MAX_EXTENT_BYTES) {
+            self.sum += Sum::of_bytes(part, 0).moved_by(self.len);
+            self.len += part.len() as u64;
+        }
+        self.sum
     }
 }
 
@@ -96,37 +136,37 @@ struct Summer<'a> {
 
 impl Summer<'_> {
     /// A box is copied only if its stored form exists nowhere yet.
-    fn sum(&mut self, &Shared { shard, stored_dtype, packed }: &Shared) -> u64 {
+    fn sum(&mut self, shared @ &Shared { shard, stored_dtype, packed }: &Shared) -> Sum {
         let form = self.arrays.forms.get(shard);
-        let len = (form.size.iter().product::<u64>() * stored_dtype.bytes()) as usize;
+        let len = shared.bytes(self.arrays.forms) as usize;
         if let Some(start) = packed {
             return self.sum_of_snapshot(start as usize, len);
         }
         match self.arrays.row_major(shard) {
-            Some(bytes) if form.dtype == stored_dtype => checksum(bytes),
+            Some(bytes) if form.dtype == stored_dtype => RunningSum::default().update(bytes),
             _ => self.pack_and_sum(shard, stored_dtype),
         }
     }
 
-    fn sum_of_snapshot(&self, mut start: usize, len: usize) -> u64 {
-        let (part_len, end, mut sum) = (self.snapshot[0].len(), start + len, Checksum::default());
+    fn sum_of_snapshot(&self, mut start: usize, len: usize) -> Sum {
+        let (part_len, end, mut sum) = (self.snapshot[0].len(), start + len, RunningSum::default());
         while start < end {
             let bytes = &self.snapshot[start / part_len][start % part_len..];
             let taken = (part_len - start % part_len).min(end - start);
             sum.update(&bytes[..taken]);
             start += taken;
         }
-        sum.finish()
+        sum.sum
     }
 
-    fn pack_and_sum(&mut self, shard: u32, stored_dtype: DType) -> u64 {
+    fn pack_and_sum(&mut self, shard: u32, stored_dtype: DType) -> Sum {
         self.buffer.resize(SUM_BUFFER_BYTES as usize, 0);
         // The extra axis gives a scalar one to be split along.
         let mut size = self.arrays.forms.get(shard).size.clone();
         size.insert(0, 1);
         let (elements, step) = (size.iter().product(), SUM_BUFFER_BYTES / stored_dtype.bytes());
         let bundle = Bundle { stored_dtype, members: vec![Member { position: 0, shard }], batches: vec![] };
-        let mut sum = Checksum::default();
+        let mut sum = RunningSum::default();
         for start in (0..elements).step_by(step as usize) {
             region::split_range(&size, start..(start + step).min(elements), |origin, size| {
                 let batch = Batch::dense(1, &origin[1..], &size[1..], stored_dtype, 0);
@@ -134,6 +174,6 @@ impl Summer<'_> {
                 sum.update(&self.buffer[..batch.cut.position_stride as usize]);
             });
         }
-        sum.finish()
+        sum.sum
     }
 }

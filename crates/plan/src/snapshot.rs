@@ -1,12 +1,13 @@
 //! The writer's copy: from its arrays to its snapshot.
 
+mod flat;
 mod update;
 
+pub use self::{flat::Load, update::Updated};
 use reshard_base::{Error, Hash, Result};
-pub use update::Updated;
 
 use crate::{
-    Layout, Shard, Sources,
+    Layout, PlanId, Shard, Sources,
     codec::OrderedMap,
     kernel::Forms,
     layout::Slot,
@@ -19,6 +20,7 @@ use crate::{
 /// How one rank's arrays become its snapshot: the bytes of its extents, end to end.
 #[derive(Debug)]
 pub struct SnapshotPlan {
+    id: PlanId,
     layout: Hash,
     rank: u32,
     forms: Forms,
@@ -77,6 +79,7 @@ impl SnapshotPlan {
         let bundles: Vec<_> = blocks.into_iter().map(bundle).collect();
         let stretches = update::stretches(&bundles);
         Ok(Self {
+            id: PlanId::default(),
             layout: layout.hash(),
             rank,
             forms: Forms::of(shards),

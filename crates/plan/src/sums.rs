@@ -188,6 +188,13 @@ impl Sum {
         SUMMER.with_borrow_mut(|summer| summer.sum(&run, iter::empty(), iter::once(offset as u32)))
     }
 
+    /// The sum that the same bytes have when they lie so much further on, even past the longest extent.
+    pub(crate) fn moved_by(mut self, bytes: u64) -> Self {
+        const STEP: u64 = MAX_EXTENT_BYTES as u64 / 2;
+        (0..bytes / STEP).for_each(|_| self = self * Key::at(STEP as u32));
+        self * Key::at((bytes % STEP) as u32)
+    }
+
     /// A value that stands for one state of one extent.
     pub(crate) fn of_digest(digest: Hash) -> Self {
         Self((u128::from_le_bytes(digest.0) % u128::from(PRIME)) as u64)

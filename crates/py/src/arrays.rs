@@ -11,14 +11,15 @@ use std::{
 };
 
 use pyo3::{exceptions::PyException, ffi, intern, prelude::*, types::PyList};
-use reshard_client::{DType, Destinations, DeviceMemory, RawArray, Shard, Sources, ViewMemory};
-use reshard_plan::{Declaration, DeviceArrays};
+use reshard_client::{DType, Destinations, DeviceMemory, DeviceSource, RawArray, Shard, Sources, ViewMemory};
+use reshard_plan::{Declaration, DeviceArrays, DeviceSources};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::{
     device::TorchDevice,
     error::{invalid, raise},
     memory::{Geometry, Lender},
+    snapshot::{Snapshot, Source},
     wait::{seconds, take_turn},
     watched::{Access, Round, Watched, Whereabouts},
 };
@@ -38,7 +39,7 @@ struct Seen {
 }
 
 enum Pointers {
-    Sources(Sources<'static>),
+    Sources(Source),
     /// Two threads may apply at once.
     Destinations(Box<Mutex<dyn ViewMemory>>),
 }
@@ -86,11 +87,21 @@ impl Arrays {
         // operations, keeping other threads off the elements meanwhile is the caller's part.
         let pointers = unsafe {
             match (workspace, writable) {
-                (Some(workspace), _) => on_device(workspace, &shards, raw)?,
+                (Some(workspace), true) => {
+                    let arrays = DeviceArrays::new(&shards, raw).map_err(raise)?;
+                    let device = TorchDevice::new(workspace, arrays.span())?;
+                    Pointers::Destinations(Box::new(Mutex::new(DeviceMemory::new(device, arrays))))
+                }
+                (Some(workspace), false) => {
+                    let is_on_device = entries.iter().map(|entry| entry.4).collect();
+                    let arrays = DeviceSources::new(&shards, raw, is_on_device).map_err(raise)?;
+                    let device = TorchDevice::new(workspace, arrays.span())?;
+                    Pointers::Sources(Source::Device(DeviceSource::new(device, arrays).into()))
+                }
                 (None, true) => Pointers::Destinations(Box::new(Mutex::new(
                     Destinations::strided(&shards, raw).map_err(raise)?.with_mapped_at_most(foreign),
                 ))),
-                (None, false) => Pointers::Sources(Sources::strided(raw)),
+                (None, false) => Pointers::Sources(Source::Host(Sources::strided(raw))),
             }
         };
         let bytes = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add);
@@ -201,6 +212,11 @@ impl Arrays {
         Ok((Locked(&self.pointers), lenders))
     }
 
+    /// A snapshot for a writer's arrays. Making it reads no element, so the arrays aren't checked.
+    pub async fn snapshot(&self, rank: reshard_client::RankLayout) -> reshard_client::Result<Snapshot> {
+        Snapshot::new(rank, Locked(&self.pointers).sources()?).await
+    }
+
     /// Has a reader's memory take a version's patches ahead. That touches no element, so the arrays aren't checked.
     pub async fn preload(&self, staged: &reshard_client::Staged, timeout: f64) -> reshard_client::Result<()> {
         staged.preload(&*Locked(&self.pointers).destinations(timeout).await?.0)
@@ -230,12 +246,6 @@ impl Arrays {
     }
 }
 
-fn on_device(workspace: &Bound<'_, PyAny>, shards: &[Shard], raw: Vec<RawArray>) -> PyResult<Pointers> {
-    let arrays = DeviceArrays::new(shards, raw).map_err(raise)?;
-    let device = TorchDevice::new(workspace, arrays.origin(), arrays.reach())?;
-    Ok(Pointers::Destinations(Box::new(Mutex::new(DeviceMemory::new(device, arrays)))))
-}
-
 /// Owners are objects that Python's collector counts, so making many would have it scan the whole heap.
 fn without_gc<T>(_: Python<'_>, work: impl FnOnce() -> T) -> T {
     // SAFETY: the GIL is held.
@@ -252,7 +262,7 @@ fn without_gc<T>(_: Python<'_>, work: impl FnOnce() -> T) -> T {
 pub struct Locked<'a>(&'a Pointers);
 
 impl<'a> Locked<'a> {
-    pub fn sources(&self) -> reshard_client::Result<&'a Sources<'static>> {
+    pub fn sources(&self) -> reshard_client::Result<&'a Source> {
         match self.0 {
             Pointers::Sources(sources) => Ok(sources),
             Pointers::Destinations(_) => Err(reshard_client::Error::invalid("these arrays are a reader's")),

@@ -1,20 +1,25 @@
 //! A device whose operations are written in torch. `python/reshard/torch/_flat.py` is the other half.
 
+use std::{ops::Range, sync::Arc};
+
 use pyo3::{prelude::*, pybacked::PyBackedBytes, types::PyTuple};
-use reshard_client::{Device, Error, Result};
-use reshard_plan::flat::{Batch, List, Op};
+use reshard_client::{Comparer, Device, Error, Result};
+use reshard_plan::flat::{Batch, List, Op, Run};
 
 /// A Python `Space`.
+#[derive(Clone)]
 pub struct TorchDevice {
-    space: Py<PyAny>,
+    space: Arc<Py<PyAny>>,
     scratch_bytes: usize,
+    tray_bytes: usize,
 }
 
 impl TorchDevice {
-    /// The addresses from `origin` on, on the device of a Python `Workspace`.
-    pub fn new(workspace: &Bound<'_, PyAny>, origin: u64, reach: u64) -> PyResult<Self> {
-        let space = workspace.call_method1("space", (origin, reach))?.unbind();
-        Ok(Self { space, scratch_bytes: workspace.getattr("scratch_bytes")?.extract()? })
+    /// These addresses, on the device of a Python `Workspace`.
+    pub fn new(workspace: &Bound<'_, PyAny>, span: Range<u64>) -> PyResult<Self> {
+        let space = workspace.call_method1("space", (span.start, span.end - span.start))?.unbind().into();
+        let size = |name| workspace.getattr(name)?.extract();
+        Ok(Self { space, scratch_bytes: size("scratch_bytes")?, tray_bytes: size("tray_bytes")? })
     }
 
     /// Calls Python on a new thread. No signal's handler can raise there in mid-write, and none of the caller's modes,
@@ -62,6 +67,34 @@ impl Device for TorchDevice {
     }
 }
 
+impl Comparer for TorchDevice {
+    type Extent = Py<PyAny>;
+    type Bytes = PyBackedBytes;
+
+    fn tray_bytes(&self) -> usize {
+        self.tray_bytes
+    }
+
+    fn extent(&self, len: usize) -> Result<Self::Extent> {
+        self.call(|space| space.call_method1("extent", (len,)).map(Bound::unbind))
+    }
+
+    fn write(&self, extent: &Self::Extent, bytes: &[u8]) -> Result<()> {
+        let lent = (bytes.as_ptr().expose_provenance(), bytes.len());
+        self.call(|space| space.call_method1("write", (extent, lent)).map(drop))
+    }
+
+    fn read(&self, extent: &Self::Extent, bytes: &mut [u8]) -> Result<()> {
+        let lent = (bytes.as_mut_ptr().expose_provenance(), bytes.len());
+        self.call(|space| space.call_method1("read", (extent, lent)).map(drop))
+    }
+
+    fn take(&self, extent: &Self::Extent, runs: &[Run]) -> Result<Vec<[Self::Bytes; 4]>> {
+        let runs: Vec<_> = runs.iter().map(|run| (run.bytes.start, run.bytes.end, run.width)).collect();
+        self.call(|space| space.call_method1("take", (extent, runs))?.extract())
+    }
+}
+
 fn totals(bytes: &PyBackedBytes) -> Vec<i64> {
     bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect()
 }
@@ -76,6 +109,11 @@ fn describe<'py>(py: Python<'py>, op: &Op) -> PyResult<Bound<'py, PyTuple>> {
         }
         Op::Add { word_bytes, gap_bytes, gaps, jump_places, jumps, steps } => {
             ("add", word_bytes, gap_bytes, at(gaps), at(jump_places), at(jumps), at(steps)).into_pyobject(py)
+        }
+        Op::Pack { shape, sources, narrows, word_bytes, offsets, starts } => {
+            let (from, to) =
+                ((shape.word_bytes, &shape.axes[..], at(sources)), (word_bytes, at(offsets), at(starts)));
+            ("pack", from, narrows, to).into_pyobject(py)
         }
         Op::Fill { word_bytes, offsets, sources, starts } => {
             ("fill", word_bytes, at(offsets), at(sources), at(starts)).into_pyobject(py)

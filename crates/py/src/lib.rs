@@ -15,6 +15,7 @@ mod origins;
 mod plain_loans;
 mod process;
 mod reader;
+mod snapshot;
 mod storage_fields;
 mod storages;
 mod store;

@@ -107,7 +107,7 @@ impl Store {
             let run = run.or_else(|| launch.clone()).unwrap_or_else(|| WriterOptions::default().run);
             let launch = launch.as_deref().map(str::parse).transpose()?;
             let options = WriterOptions { rank, world_size, launch, run, aliases };
-            store.writer(model, shards, options, seconds(timeout)).await
+            store.writer_in(|rank| arrays.snapshot(rank), model, shards, options, seconds(timeout)).await
         })?;
         Ok(Writer(self.handle.child("writer", Some(writer).into())))
     }

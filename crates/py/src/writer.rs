@@ -7,6 +7,7 @@ use tokio::{sync::Mutex, time::Instant};
 use crate::{
     arrays::Arrays,
     handle::Handle,
+    snapshot::Snapshot,
     wait::{seconds, take_turn},
 };
 
@@ -30,7 +31,7 @@ pub fn draw_launch() -> String {
 /// Empty while it is being closed. No call keeps the lock while it waits, since a signal's handler may close the
 /// writer from inside that wait.
 #[pyclass(frozen, module = "reshard._native")]
-pub struct Writer(pub Handle<Mutex<Option<client::Writer>>>);
+pub struct Writer(pub Handle<Mutex<Option<client::Writer<Snapshot>>>>);
 
 #[pymethods]
 impl Writer {
@@ -108,9 +109,9 @@ impl Writer {
 
 impl Writer {
     /// It never waits, so that it works in a call that was cancelled.
-    fn tell(&self, news: impl FnOnce(&mut client::Writer) + Send + 'static) {
+    fn tell(&self, news: impl FnOnce(&mut client::Writer<Snapshot>) + Send + 'static) {
         let Ok(writer) = self.0.get() else { return };
-        let tell = move |writer: &mut Option<client::Writer>| {
+        let tell = move |writer: &mut Option<client::Writer<Snapshot>>| {
             if let Some(writer) = writer {
                 news(writer);
             }

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import math
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -15,9 +16,9 @@ from ._boxes import Cut, views
 from ._devices import make_ready, sample
 from ._mirrors import Mirrors
 from ._overlap import refuse_overlap
-from ._state import Entry, Scan
+from ._state import Entry, Local, Scan
 from ._values import assign, is_direct, values_of
-from ._workspace import Workspace, is_switched_on, workspace_for
+from ._workspace import Workspace, is_switched_on, readers_workspace, writers_workspace
 
 
 class Binding:
@@ -26,7 +27,8 @@ class Binding:
     They point at host buffers where a tensor is on an accelerator, or its memory is not its values. The
     shards of `discarded` names point at buffers that nothing reads. `files` are further shards, as they are.
 
-    If it `may_stay` on a device, and needs no host buffer, the core works on the tensors where they are.
+    With a `workspace`, the core works on that device's tensors where they are. A target gets one only if it
+    `may_stay` there and needs no host buffer. A source that `publishes` keeps the one that it first got.
     """
 
     def __init__(
@@ -39,6 +41,7 @@ class Binding:
         files: Sequence[Shard] = (),
         *,
         may_stay: bool = False,
+        publishes: bool = False,
     ) -> None:
         chosen = [(name, local) for name, entry in entries.items() for local in entry.locals]
         buffers: dict[int, torch.Tensor] = {}
@@ -60,10 +63,13 @@ class Binding:
                 self._mirrored.append(position)
         self._used = {position: name for position, name in used.items() if name not in discarded}
         self.workspace: Workspace | None = None
-        if may_stay and not files and len(self._mirrored) == len(used) and is_switched_on():
-            self.workspace = workspace_for(self._remote(scan), previous.workspace if previous else None)
-        if self.workspace is not None:
-            self._mirrored = []
+        if publishes:
+            self._stay_to_publish(
+                scan, [(local, options(name)["store_as"]) for name, local in chosen], previous, files
+            )
+        elif may_stay and not files and len(self._mirrored) == len(used) and is_switched_on():
+            self.workspace = readers_workspace(self._remote(scan), previous.workspace if previous else None)
+            self._mirrored = [] if self.workspace else self._mirrored
         remote = self._remote(scan)
         self._mirrors: Mirrors = (
             previous._mirrors if previous and previous._mirrors.fit(remote) else Mirrors(remote)
@@ -85,6 +91,31 @@ class Binding:
             if position not in buffers:
                 self.shards.positions.update(dict.fromkeys(range(first, len(self.shards)), position))
         self.borrow(scan)
+
+    def _stay_to_publish(
+        self,
+        scan: Scan,
+        stored: Sequence[tuple[Local, torch.dtype | None]],
+        previous: Binding | None,
+        files: Sequence[Shard],
+    ) -> None:
+        """Take a workspace, and leave on its device the tensors that it can store as the host would."""
+        if not (previous.workspace if previous else self._mirrored and is_switched_on()):
+            return
+        able, stored_bytes = set(self._mirrored), sum(it.array.nbytes for it in files)
+        for (position, cut), dtype in stored:
+            own = scan.tensors[position].dtype
+            # No cast gives more than four bytes.
+            stored_bytes += sum(math.prod(box.size) for box in cut.boxes) * max(own.itemsize, 4 * bool(dtype))
+            if dtype not in (None, own) and (own, dtype) != (torch.float32, torch.bfloat16):
+                able.discard(position)
+        if previous is None:
+            others = sum(scan.tensors[at].nbytes for at in self._used if at not in able)
+            self.workspace = writers_workspace([scan.tensors[at] for at in able], others, stored_bytes)
+        else:
+            self.workspace = previous.workspace
+        device = self.workspace.device if self.workspace else None
+        self._mirrored = [at for at in self._mirrored if at not in able or scan.tensors[at].device != device]
 
     def fits(self, scan: Scan) -> bool:
         """Whether the scan found the same memory, under the same names."""
@@ -125,7 +156,9 @@ class Binding:
 
     def download(self, scan: Scan) -> None:
         """Brings the host buffers up to date with the tensors."""
-        make_ready(scan.tensors)
+        make_ready(self.samples(scan))
+        if self.workspace is not None:
+            self.workspace.wait_for_caller()
         self._mirrors.download(self._remote(scan))
         for name, position, buffer in self._indirect:
             buffer.copy_(values_of(name, scan.tensors[position]))

@@ -23,6 +23,8 @@ ALIGNMENT_BYTES = 256
 KEY_DIGITS, FACTOR_DIGITS = 8, 4
 #: A product of integer matrices is given a multiple of this many rows.
 PRODUCT_ROWS = 32
+#: What the host's cast makes of any NaN. Devices differ in theirs.
+BF16_NAN = 0x7FC0
 
 #: Where a list starts and ends in its batch's bytes.
 List: TypeAlias = tuple[int, int]
@@ -46,14 +48,18 @@ def at_address(address: int, size: int, device: torch.device) -> torch.Tensor:
     return torch.empty(0, dtype=torch.uint8, device=device).set_(storage)
 
 
-def upload(lent: Lent, room: torch.Tensor) -> torch.Tensor:
+def on_host(lent: Lent) -> torch.Tensor:
+    return at_address(*lent, torch.device("cpu"))
+
+
+def upload(tensor: torch.Tensor, room: torch.Tensor) -> torch.Tensor:
     """All that goes up the bus passes here."""
-    return room.copy_(at_address(*lent, torch.device("cpu")))
+    return room.copy_(tensor)
 
 
-def download(tensor: torch.Tensor) -> bytes:
+def download(tensor: torch.Tensor, room: torch.Tensor | None = None) -> torch.Tensor:
     """All that comes down the bus passes here."""
-    return tensor.cpu().numpy().tobytes()
+    return (torch.empty_like(tensor, device="cpu") if room is None else room).copy_(tensor)
 
 
 class Space:
@@ -65,20 +71,23 @@ class Space:
     def keep(self, lent: Lent, ops: Sequence[Op], pieces: int) -> Kept | None:
         with self._workspace.working():
             room = self._workspace.spare(lent[1])
-            return None if room is None else Kept(upload(lent, room), ops, pieces)
+            return None if room is None else Kept(upload(on_host(lent), room), ops, pieces)
 
     def run(self, lent: Lent, ops: Sequence[Op], pieces: int) -> bytes:
         with self._workspace.turn, self._workspace.working():
             scratch = Scratch(self._workspace.scratch)
-            lists = upload(lent, scratch.take(torch.uint8, lent[1]))
-            return _Runner(self._memory(), scratch, Kept(lists, ops, pieces)).run()
+            lists = upload(on_host(lent), scratch.take(torch.uint8, lent[1]))
+            return _Runner(self, scratch, Kept(lists, ops, pieces)).run()
 
     def run_kept(self, batches: Sequence[Kept]) -> list[bytes]:
         with self._workspace.turn, self._workspace.working():
-            memory = self._memory()
-            return [_Runner(memory, Scratch(self._workspace.scratch), batch).run() for batch in batches]
+            return [_Runner(self, Scratch(self._workspace.scratch), batch).run() for batch in batches]
 
-    def _memory(self) -> torch.Tensor:
+    def memory(self) -> torch.Tensor:
+        """What is summed and written."""
+        return self.arrays()
+
+    def arrays(self) -> torch.Tensor:
         return at_address(*self._span, self._workspace.device)
 
 
@@ -104,8 +113,8 @@ class Scratch:
 class _Runner:
     """Runs one batch."""
 
-    def __init__(self, memory: torch.Tensor, scratch: Scratch, batch: Kept) -> None:
-        self._memory, self._batch = memory, batch
+    def __init__(self, space: Space, scratch: Scratch, batch: Kept) -> None:
+        self._space, self._memory, self._batch = space, space.memory(), batch
         if batch.pieces:
             self._products = scratch.take(torch.int64, batch.pieces, FACTOR_DIGITS, KEY_DIGITS).zero_()
         self._free = scratch.free
@@ -118,7 +127,7 @@ class _Runner:
         totals = Scratch(self._free).take(torch.int64, pieces, KEY_DIGITS + 2 * FACTOR_DIGITS - 2).zero_()
         for digit in range(FACTOR_DIGITS):
             totals[:, 2 * digit : 2 * digit + KEY_DIGITS].add_(self._products[:, digit])
-        return download(totals)
+        return download(totals).numpy().tobytes()
 
     def _list(self, where: List, item_bytes: int = 8) -> torch.Tensor:
         return self._batch.lists[where[0] : where[1]].view(WORDS[item_bytes])
@@ -133,10 +142,8 @@ class _Runner:
         factors: List,
         pieces: List,
     ) -> None:
-        counts, strides = zip(*axes, strict=True)
-        words, last = self._memory.view(WORDS[word_bytes]), sum((count - 1) * step for count, step in axes)
-        # Row `i` is the tile that starts at word `i`.
-        tiles = words.as_strided((len(words) - last, *counts), (1, *strides))
+        tiles = _tiles(self._memory, word_bytes, axes)
+        counts = tiles.shape[1:]
         digits = self._list(keys, 1).view(KEY_DIGITS, -1).t()
         lists = self._list(starts), self._list(factors, 2).view(-1, FACTOR_DIGITS, 1), self._list(pieces, 4)
         rows, narrow, wide, scaled = scratch.rows(
@@ -147,7 +154,7 @@ class _Runner:
             (torch.int64, FACTOR_DIGITS * KEY_DIGITS),
             multiple=PRODUCT_ROWS,
         )
-        gathered = rows.view(words.dtype)[:, : math.prod(counts)].view(len(rows), *counts)
+        gathered = rows.view(tiles.dtype)[:, : math.prod(counts)].view(len(rows), *counts)
         for some_starts, some_factors, some_pieces in _runs(lists, len(rows)):
             count = len(some_starts)
             padded = -(-count // PRODUCT_ROWS) * PRODUCT_ROWS
@@ -182,8 +189,49 @@ class _Runner:
         for some_sources, some_starts in _runs(lists, len(values)):
             count = len(some_starts)
             torch.ops.aten.index.Tensor_out(tiles, [some_sources], out=values[:count])
-            torch.add(some_starts[:, None], within, out=indices[:count])
-            words.index_copy_(0, indices[:count].view(-1), values[:count].view(-1))
+            _scatter(words, (some_starts, within), values, indices)
+
+    def pack(
+        self,
+        scratch: Scratch,
+        source: tuple[int, Sequence[tuple[int, int]], List],
+        narrows: bool,
+        target: tuple[int, List, List],
+    ) -> None:
+        tiles, words = _tiles(self._space.arrays(), *source[:2]), self._memory.view(WORDS[target[0]])
+        within, lists = self._list(target[1]), (self._list(source[2]), self._list(target[2]))
+        narrowed = len(within) * words.itemsize // 2 if narrows else 0
+        gathered, indices, narrow, is_nan = scratch.rows(
+            len(lists[0]),
+            (tiles.dtype, math.prod(tiles.shape[1:])),
+            (torch.int64, len(within)),
+            (torch.bfloat16, narrowed),
+            (torch.bool, narrowed),
+        )
+        for some_sources, some_starts in _runs(lists, len(gathered)):
+            count = len(some_starts)
+            values = gathered[:count]
+            torch.ops.aten.index.Tensor_out(tiles, [some_sources], out=values.view(count, *tiles.shape[1:]))
+            if narrows:
+                values = narrow[:count].copy_(values.view(torch.float32))
+                values.view(torch.int16).masked_fill_(torch.ne(values, values, out=is_nan[:count]), BF16_NAN)
+            _scatter(words, (some_starts, within), values.view(words.dtype), indices)
+
+
+def _tiles(memory: torch.Tensor, word_bytes: int, axes: Sequence[tuple[int, int]]) -> torch.Tensor:
+    """Its row `i` is the tile that starts at word `i`."""
+    counts, strides = zip(*axes, strict=True)
+    words, last = memory.view(WORDS[word_bytes]), sum((count - 1) * stride for count, stride in axes)
+    return words.as_strided((len(words) - last, *counts), (1, *strides))
+
+
+def _scatter(
+    words: torch.Tensor, places: tuple[torch.Tensor, torch.Tensor], values: torch.Tensor, room: torch.Tensor
+) -> None:
+    """Write a row of `values` for each tile. `places` has the tiles' starts, and the offsets within one."""
+    starts, offsets = places
+    indices = torch.add(starts[:, None], offsets, out=room[: len(starts)])
+    words.index_copy_(0, indices.view(-1), values[: len(starts)].view(-1))
 
 
 def _runs(lists: Sequence[torch.Tensor], length: int) -> Iterator[tuple[torch.Tensor, ...]]:

@@ -333,7 +333,12 @@ class Publisher(ClosingAfterCommits):
         )
         stored = {name: entries[name] for name in self._stored}
         return Binding(
-            scan, stored, lambda name: {"store_as": self._dtypes[name]}, self._binding, files=self._files
+            scan,
+            stored,
+            lambda name: {"store_as": self._dtypes[name]},
+            self._binding,
+            files=self._files,
+            publishes=True,
         )
 
     def _stored_dtype(self, name: str, scan: Scan, entry: Entry) -> torch.dtype | None:

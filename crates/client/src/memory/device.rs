@@ -49,7 +49,7 @@ pub struct DeviceMemory<D: Device> {
     loaded: Mutex<Option<Loaded<D>>>,
 }
 
-/// The batches that sum some pieces.
+/// The batches that sum some pieces. They run in the order in which they were made.
 pub(crate) struct Summer<D: Device> {
     empty: Totals,
     kept: Vec<D::Kept>,
@@ -101,7 +101,7 @@ fn unless_full<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 impl<D: Device> DeviceMemory<D> {
-    /// The device must count words from the arrays' origin.
+    /// The device must count words from the start of the arrays' span.
     pub fn new(device: D, arrays: DeviceArrays) -> Self {
         assert!(device.scratch_bytes() >= Batch::MIN_SCRATCH_BYTES, "a device needs more scratch memory");
         Self { device, arrays, summer: Mutex::default(), loaded: Mutex::default() }

@@ -21,7 +21,7 @@ pub use self::{
     batches::{PatchSet, Patched, Pieces, Prior, Window, WriteError},
     device::{Device, DeviceMemory},
 };
-pub(crate) use self::{packed::Packed, shared::settle, threads::Threads};
+pub(crate) use self::{device::Summer, packed::Packed, shared::settle, threads::Threads};
 
 /// Memory that holds a reader's view, or some shards of a version. [`Destinations`](crate::Destinations) is that of
 /// arrays on the host, and [`DeviceMemory`] that of arrays on a device.

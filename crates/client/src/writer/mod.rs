@@ -30,7 +30,12 @@ use commit::{Launch, Outcome};
 use fill::Fill;
 use futures::future::OptionFuture;
 use inbox::{Job, Unbegun, Vacancy};
-pub use memory::{Compared, Inlet, RankLayout, WholeBytes, WriterMemory, host::HostMemory, pages::Pages};
+pub use memory::{
+    Compared, Inlet, RankLayout, WholeBytes, WriterMemory,
+    device::{Comparer, DeviceSnapshot, DeviceSource},
+    host::HostMemory,
+    pages::Pages,
+};
 pub use options::WriterOptions;
 use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};

@@ -76,7 +76,7 @@ impl Lanes {
     }
 
     /// The number of lanes.
-    pub(crate) fn count(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.lane_at(self.bytes())
     }
 

@@ -3,7 +3,7 @@
 use reshard_base::Result;
 
 use super::{
-    Batch, MAX_WORD_BYTES, Op, Sink,
+    Batch, MAX_WORD_BYTES, MAX_WRITTEN_WORD_BYTES, Op, Sink,
     tiles::{Grid, TileShape, offsets},
 };
 use crate::{
@@ -15,8 +15,6 @@ use crate::{
 
 /// The device needs the rest of its scratch memory for an index of 8 bytes for each word.
 const SCRATCH_PER_BYTE: usize = 8;
-/// Longer words are no integers to a device, and its scatter might compute with them.
-const MAX_WRITTEN_WORD_BYTES: usize = 8;
 const INDEX_BYTES: usize = size_of::<i64>();
 
 /// Where those tiles of one shape begin that are in the batch: there, and on the device.

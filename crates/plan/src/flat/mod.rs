@@ -1,10 +1,14 @@
 //! Plans as flat operations, for memory that only a device can reach. See `journal/reader-on-a-device.md`.
 //!
 //! An operation knows nothing of tensors or pieces. It sees all of a device's arrays as one row of *words* that begins at
-//! their [origin](DeviceArrays::origin), and names places by their index in that row. So the number of operations follows
+//! the start of their [span](DeviceArrays::span), and names places by their index in that row. So the number of operations follows
 //! the bytes and the kinds of strides, and not the number of tensors.
+//!
+//! A writer's arrays are only read, by [`Op::Pack`]. Its other operations act on a *tray*, which holds one extent at a time.
 
+mod differences;
 mod fills;
+mod packs;
 mod steps;
 mod sums;
 mod tiles;
@@ -13,17 +17,20 @@ use std::ops::Range;
 
 use reshard_base::Result;
 
-pub(crate) use self::fills::FillBatcher;
 pub use self::{
+    differences::{Change, Differences, Run},
     steps::StepBatcher,
     sums::{SumBatcher, Totals},
     tiles::TileShape,
 };
+pub(crate) use self::{fills::FillBatcher, packs::PackBatcher};
 #[cfg(doc)]
 use crate::DeviceArrays;
 
 /// The most bytes in a word. The origin and every list are aligned to it.
 pub(crate) const MAX_WORD_BYTES: usize = 16;
+/// Longer words are no integers to a device, and its scatter might compute with them.
+const MAX_WRITTEN_WORD_BYTES: usize = 8;
 
 /// Where a list of little-endian signed integers lies in its batch's bytes.
 pub type List = Range<usize>;
@@ -70,6 +77,21 @@ pub enum Op {
         /// The first word of each tile in the batch's bytes, as `i64`.
         sources: List,
         /// The first word of each tile on the device, as `i64`.
+        starts: List,
+    },
+    /// Copies tiles from a writer's arrays to the tray.
+    Pack {
+        /// That of all tiles in the arrays.
+        shape: TileShape,
+        /// The first word of each tile there, as `i64`.
+        sources: List,
+        /// Whether the elements go from f32 to bf16. They round to even, and any NaN becomes 0x7fc0.
+        narrows: bool,
+        /// The bytes in a word of the tray.
+        word_bytes: usize,
+        /// Each word's distance from its tile's first on the tray, as `i64`.
+        offsets: List,
+        /// The first word of each tile there, as `i64`.
         starts: List,
     },
 }

@@ -26,7 +26,7 @@ pub(crate) use self::{
 pub use self::{
     arrays::{Destinations, RawArray, Sources},
     copy::copy_past_cache,
-    device::DeviceArrays,
+    device::{DeviceArrays, DeviceSources},
 };
 
 /// Asks for the cache line at an address, which may be any.

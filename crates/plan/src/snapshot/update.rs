@@ -34,9 +34,9 @@ pub struct Updated {
 /// Where one array is in the snapshot.
 #[derive(Debug)]
 pub(super) struct Stretch {
-    bytes: Range<u64>,
-    bundle: u32,
-    member: u32,
+    pub bytes: Range<u64>,
+    pub bundle: u32,
+    pub member: u32,
 }
 
 /// The stretches of all members, in the snapshot's order.
@@ -147,7 +147,7 @@ impl SnapshotPlan {
     }
 }
 
-fn overlapping(stretches: &[Stretch], bytes: Range<u64>) -> &[Stretch] {
+pub(super) fn overlapping(stretches: &[Stretch], bytes: Range<u64>) -> &[Stretch] {
     let stretches = &stretches[stretches.partition_point(|stretch| stretch.bytes.end <= bytes.start)..];
     &stretches[..stretches.partition_point(|stretch| stretch.bytes.start < bytes.end)]
 }

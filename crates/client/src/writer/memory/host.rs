@@ -93,7 +93,7 @@ impl WholeBytes for Arc<Pages> {
 }
 
 /// Works through `items` in their order, on this thread and `threads - 1` others.
-fn for_each_on_threads<T>(
+pub(super) fn for_each_on_threads<T>(
     threads: usize,
     items: impl Iterator<Item = T> + Send,
     work: impl Fn(T) -> Result<()> + Sync,

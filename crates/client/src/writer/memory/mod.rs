@@ -4,6 +4,7 @@
 //! deltas and checksums, so arrays and snapshot may be where the host can't address them, as on an accelerator. An
 //! extent's whole bytes are asked for only when a store needs them.
 
+pub(super) mod device;
 pub(super) mod host;
 pub(super) mod pages;
 
