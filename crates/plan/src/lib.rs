@@ -83,6 +83,8 @@ mod tiling;
 #[forbid(unsafe_code)]
 mod transfer;
 #[forbid(unsafe_code)]
+mod translation;
+#[forbid(unsafe_code)]
 mod view;
 
 pub use apply::ApplyPlan;
@@ -104,4 +106,5 @@ pub use shard::Shard;
 pub use snapshot::{Load, SnapshotPlan, Updated};
 pub use stencil::Stencil;
 pub use sums::Sum;
+pub use translation::{Excerpt, Translation};
 pub use view::View;

@@ -90,6 +90,15 @@ impl Plan {
     /// Plans a demand. Unknown tensors and boxes of the wrong rank are skipped, and the rest are clipped
     /// to their tensors, so that one reader's mistake doesn't stop its host.
     pub fn new(layout: &Layout, demand: &Demand) -> Self {
+        Self::in_parcels(layout, demand, MIN_PARCEL_BYTES)
+    }
+
+    /// [`Plan::new`] for a transfer that no twins share.
+    pub(crate) fn in_few_parcels(layout: &Layout, demand: &Demand) -> Self {
+        Self::in_parcels(layout, demand, MAX_PARCEL_BYTES as u64)
+    }
+
+    fn in_parcels(layout: &Layout, demand: &Demand, min_parcel_bytes: u64) -> Self {
         let selection = Selection::new(layout, demand);
         let (mut segments, mut shares, mut bytes) = (Vec::<Segment>::new(), Vec::<Share>::new(), 0);
         for (extent, take, packed) in cut_at_extents(layout, &selection) {
@@ -113,7 +122,7 @@ impl Plan {
             }
             bytes += len;
         }
-        let target = (bytes / WANTED_PARCELS).clamp(MIN_PARCEL_BYTES, MAX_PARCEL_BYTES as u64) as u32;
+        let target = (bytes / WANTED_PARCELS).clamp(min_parcel_bytes, MAX_PARCEL_BYTES as u64) as u32;
         let mut parcel_count = 0;
         for share in &mut shares {
             share.parcel_bytes = share.len.div_ceil(share.len.div_ceil(target)).next_multiple_of(8);

@@ -16,7 +16,7 @@ pub(crate) struct Slab<'a> {
     pub take: &'a Take,
     pub positions: Range<u32>,
     /// The tensors' numbers in their class.
-    members: &'a [u32],
+    pub members: &'a [u32],
     pub region: Region,
     pub staged: u64,
 }

@@ -110,6 +110,18 @@ impl Stencil {
         sum
     }
 
+    /// The sum of its bytes, where they lie in the whole `extent`.
+    pub fn sum_in(&self, extent: &[u8]) -> Sum {
+        let mut summer = Summer::default();
+        let sum = |(_, piece): (u32, &Piece)| {
+            let loops = piece.loops.iter().map(|&(count, stride)| (count.into(), stride.into()));
+            let start = [u64::from(piece.offset)].into_iter();
+            let boxes = Boxes::in_buffer(Buffer::of(extent), piece.run as usize, loops, start, [0]);
+            summer.sum(&boxes, piece.loops.iter().map(|&(_, stride)| stride), [piece.offset].into_iter())
+        };
+        self.pieces().map(sum).sum()
+    }
+
     /// All of its lanes, in packed order. With `is_padded`, a row counts as whole groups.
     pub(crate) fn tiles(&self, is_padded: bool) -> impl Iterator<Item = Tile> {
         let mut packed = 0;

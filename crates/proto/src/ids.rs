@@ -3,24 +3,52 @@
 //! The names are frozen. Messages and files share them on purpose, since a name must be the same wherever it stands.
 //! A [`Seal`] may grow: what is hashed and stored of it is its [`record`](Seal::record).
 
-use std::fmt;
+use std::{cmp::Ordering, fmt};
 
 use reshard_base::{Hash, checksum, encode};
 use reshard_plan::{CHUNK_BYTES, Sum};
 use serde::{Deserialize, Serialize};
 
 /// The k-th publish of one writer group. Never reused, and known before the version's number is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PublishId {
     /// The group, numbered by the catalog.
     pub group: u64,
-    /// k, from 0.
+    /// k, from 0. As a signed number, that of an [origin](Self::origin) is negative.
     pub sequence: u64,
+}
+
+impl PublishId {
+    /// Names the *origin* of a group that has changed the layout: the bytes of `version` in the group's own layout. The
+    /// stores have it as the base of the group's chains. It is never committed, and comes before the group's publishes.
+    pub fn origin(group: u64, version: Self) -> Self {
+        Self { group, sequence: checksum(&encode(&(version.group, version.sequence))) | 1 << 63 }
+    }
+
+    /// Whether it names an [origin](Self::origin).
+    pub fn is_origin(self) -> bool {
+        self.sequence.cast_signed() < 0
+    }
+}
+
+impl Ord for PublishId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.group, self.sequence.cast_signed()).cmp(&(other.group, other.sequence.cast_signed()))
+    }
+}
+
+impl PartialOrd for PublishId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl fmt::Display for PublishId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}.{}", self.group, self.sequence)
+        match self.is_origin() {
+            true => write!(formatter, "{}.origin", self.group),
+            false => write!(formatter, "{}.{}", self.group, self.sequence),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Hash, Result};
 use reshard_plan::{Cutter, Delta, Stencil};
 use reshard_proto::message::{Head, Hop, Patch};
 
@@ -32,6 +32,11 @@ impl Deltas {
     /// The bytes of the deltas.
     pub fn bytes(&self) -> u64 {
         self.hops.iter().map(|(_, delta)| delta.len() as u64).sum()
+    }
+
+    /// The digest of the state that they start from, unless there are none.
+    pub fn start(&self) -> Option<Hash> {
+        self.hops.first().map(|(hop, _)| hop.from)
     }
 
     /// The deltas as a parcel for an owner.

@@ -76,7 +76,7 @@ pub async fn deltas(rig: &Rig) -> Vec<bool> {
     manifest(rig).await.extents.iter().map(|entry| entry.is_delta).collect()
 }
 
-fn files(rig: &Rig, host: usize) -> impl Iterator<Item = Vec<u8>> {
+pub fn files(rig: &Rig, host: usize) -> impl Iterator<Item = Vec<u8>> {
     let entries = crate::common::extent_files(&rig.data_dir(host));
     entries.filter_map(|entry| fs::read(entry.path()).ok())
 }

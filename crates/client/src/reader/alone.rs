@@ -52,7 +52,7 @@ impl Alone<'_> {
             Ok(cut) => {
                 let with_digest = |(extent, patch)| ((extent, contents.digests[extent as usize]), patch);
                 let patches = cut.patches.into_iter().map(with_digest).collect();
-                let received = Received::new(base.expect("patches need a base"), None);
+                let received = Received::new(bound, base.expect("patches need a base"), None);
                 let received = verify(self.store.session(), bound, received, patches).await?;
                 return Ok(Arrival::Patches(received.into_draft(bound, contents)));
             }

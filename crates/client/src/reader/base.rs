@@ -13,6 +13,7 @@ use reshard_session::Session;
 use super::{
     last_read::Meter,
     mirror::Mirror,
+    patches::Patches,
     plans::Bound,
     state::{Contents, State},
     supply::Supply,
@@ -43,6 +44,17 @@ impl Base {
             Self::Arrays(state) => Some(state),
             Self::Mirror(mirror) => Some(&mirror.state),
         }
+    }
+
+    /// The mirror, if it is in the patches' layout, or has the version that their origin stands for and can be put in that.
+    pub fn mirror_for(&mut self, bound: &Arc<Bound>, patches: &Patches) -> Option<&mut Arc<Mirror>> {
+        let Self::Mirror(mirror) = self else { return None };
+        let (own, base) = (mirror.state.contents.basis, patches.base.contents.basis);
+        if own.layout != base.layout {
+            let is_bridged = own.base_for(base.publish, base.layout) == base.publish;
+            *mirror = Arc::new(is_bridged.then(|| mirror.translated(bound, &patches.base.contents))?.ok()?);
+        }
+        Some(mirror)
     }
 }
 
@@ -171,13 +183,14 @@ impl Standing {
     }
 
     /// Brings the mirror to a version that has just been staged, if that takes no pulling. Otherwise its check does.
-    pub fn advance_mirror(&self, bound: &Bound, supply: &Supply) {
+    pub fn advance_mirror(&self, bound: &Arc<Bound>, supply: &Supply) {
         match supply {
             Supply::Whole(whole) if self.keeps_base() => _ = self.fill_mirror(whole),
             Supply::Whole(_) => {}
             Supply::Patches(patches) => {
-                if let Base::Mirror(mirror) = &mut *self.base.lock()
+                if let Some(mirror) = self.base.lock().mirror_for(bound, patches)
                     && mirror.holds(&patches.base.contents)
+                    && patches.set.lacking(&mirror.state.sums).is_empty()
                 {
                     _ = Mirror::patch(mirror, bound, patches);
                 }

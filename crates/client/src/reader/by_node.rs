@@ -51,7 +51,7 @@ impl ByNode<'_> {
         if let (DataResponse::Patches { .. }, Some(base)) = (&response, first_base) {
             let bound =
                 self.wanted.bind(self.wanted.layout(self.store, base.contents.basis.layout).await?)?;
-            let received = Received::new(base, None);
+            let received = Received::new(&bound, base, None);
             let (received, next) = self.receive(&mut asked.connection, &bound, received, response).await?;
             (ahead, response) = (Some(received), next);
         }
@@ -100,8 +100,7 @@ impl ByNode<'_> {
         };
         let mut response = self.node.exchange(&mut held.connection, &request).await?;
         if let DataResponse::Patching { order, digests } = response {
-            let base = base.filter(|base| base.contents.basis.layout == held.version.layout);
-            let received = Received::new(base.ok_or_else(unexpected_answer)?, ahead);
+            let received = Received::new(bound, base.ok_or_else(unexpected_answer)?, ahead);
             check_order(bound.own_plan(), order)?;
             let first = self.node.next_answer(&mut held.connection).await?;
             let (received, last) = self.receive(&mut held.connection, bound, received, first).await?;

@@ -201,7 +201,9 @@ impl<'a> Check<'a> {
             return Ok(Work::Patch(patches, Some(found)));
         }
         let Some(left_as) = self.standing.base().filter(|state| self.has_layout_of(state)) else {
-            return Err(Lack::Pieces(patches, lacking, Relapse::MovedOn));
+            let is_bridged = patches.base.contents.basis.publish.is_origin();
+            let why = if is_bridged { Relapse::Unbridged } else { Relapse::MovedOn };
+            return Err(Lack::Pieces(patches, lacking, why));
         };
         let changed = lacking.iter().copied().filter(|&piece| found.sums[piece] != left_as.sums[piece]);
         let view_bytes = self.bound().own_plan().bytes();
@@ -219,9 +221,8 @@ impl<'a> Check<'a> {
         let bound = self.bound();
         let apply = self.way_from(bound.own_plan(), || bound.mirror_to_arrays().clone())?;
         let mut base = self.standing.base.lock();
-        let mirror = match &mut *base {
-            Base::Mirror(mirror) if self.has_layout_of(&mirror.state) => mirror,
-            _ => return Ok(Err(Lack::Everything(Relapse::NeedsMirror))),
+        let Some(mirror) = base.mirror_for(&self.stage.hold.bound, &patches) else {
+            return Ok(Err(Lack::Everything(Relapse::NeedsMirror)));
         };
         if !mirror.holds(&patches.target.contents) {
             let lacking = patches.set.lacking(&mirror.state.sums);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use reshard_base::{Error, Result};
 use reshard_memory::Memory;
+use reshard_plan::Translation;
 
 use super::{
     patches::Patches,
@@ -18,12 +19,13 @@ use crate::memory::{Packed, Prior, ViewMemory};
 /// A copy out of it may be under way on another thread. So it is changed only where it has one owner.
 pub(super) struct Mirror {
     pub state: Arc<State>,
+    bound: Arc<Bound>,
     memory: Memory,
 }
 
 impl Mirror {
     /// A mirror of a whole version, in the memory of the `old` one if that fits.
-    pub fn of(bound: &Bound, whole: &Whole, old: Option<Arc<Self>>) -> Result<Result<Self, Missing>> {
+    pub fn of(bound: &Arc<Bound>, whole: &Whole, old: Option<Arc<Self>>) -> Result<Result<Self, Missing>> {
         let len = bound.own_plan().bytes() as usize;
         let reused = old.and_then(Arc::into_inner).map(|old| old.memory).filter(|memory| memory.len() == len);
         let mut memory = reused.map_or_else(|| Memory::private(len), Ok)?;
@@ -38,7 +40,20 @@ impl Mirror {
             return Err(Error::invalid("the view is not all staged"));
         }
         let sums = packed.sum(bound.mirror_pieces(), None)?.into();
-        Ok(Ok(Self { state: Arc::new(State { contents: whole.contents.clone(), sums }), memory }))
+        Ok(Ok(Self {
+            state: Arc::new(State { contents: whole.contents.clone(), sums }),
+            bound: bound.clone(),
+            memory,
+        }))
+    }
+
+    /// The same elements in a new layout, where `origin` stands for them. It has the sums that they really have there.
+    pub fn translated(&self, bound: &Arc<Bound>, origin: &Contents) -> Result<Self> {
+        let mut memory = Memory::private(bound.own_plan().bytes() as usize)?;
+        let translation = Translation::new(self.bound.layout.clone(), bound.layout.clone());
+        translation.repack((self.bound.own_plan(), &self.memory), bound.own_plan(), &mut memory)?;
+        let sums = Packed::new(bound.own_plan(), &mut memory).sum(bound.mirror_pieces(), None)?.into();
+        Ok(Self { state: Arc::new(State { contents: origin.clone(), sums }), bound: bound.clone(), memory })
     }
 
     /// Brings it to the patches' target. It must lack no piece for that.
@@ -46,9 +61,9 @@ impl Mirror {
         if Arc::get_mut(mirror).is_none() {
             let mut memory = Memory::private(mirror.memory.len())?;
             memory.copy_from_slice(&mirror.memory);
-            *mirror = Arc::new(Self { state: mirror.state.clone(), memory });
+            *mirror = Arc::new(Self { state: mirror.state.clone(), bound: mirror.bound.clone(), memory });
         }
-        let Self { state, memory } = Arc::get_mut(mirror).expect("it has one owner");
+        let Self { state, memory, .. } = Arc::get_mut(mirror).expect("it has one owner");
         let mut packed = Packed::new(bound.own_plan(), memory);
         packed
             .patch(bound.mirror_pieces(), &patches.set, Prior::Summed(&state.sums))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
 use reshard_plan::{PatchPlan, Sum};
-use reshard_proto::message::Patch;
+use reshard_proto::message::{Basis, Bridge, Patch};
 
 use super::{
     plans::Bound,
@@ -24,8 +24,11 @@ pub(super) struct Patches {
 /// it leads to if it could be verified.
 pub(super) struct Received {
     base: Arc<State>,
+    layout: Hash,
     pieces: Vec<Patch>,
     ends: Vec<Option<(Hash, Sum)>>,
+    /// If they start from an origin, which stands for the base in a new layout, the sums that they start from.
+    origin: Option<Vec<Sum>>,
 }
 
 /// The patches to a committed version, with the sum that each leads to unless it was refused.
@@ -37,33 +40,46 @@ pub(super) struct Draft {
 }
 
 impl Received {
-    /// Continues the `earlier` ones if they have this base.
-    pub fn new(base: Arc<State>, earlier: Option<Self>) -> Self {
-        let count = base.sums.len();
-        let earlier = earlier.filter(|earlier| earlier.base.contents == base.contents);
+    /// Continues the `earlier` ones if they have this base and this layout.
+    pub fn new(bound: &Bound, base: Arc<State>, earlier: Option<Self>) -> Self {
+        let (layout, basis) = (bound.layout.hash(), base.contents.basis);
+        let count = bound.own_plan().extents().len();
+        let earlier = earlier.filter(|it| it.base.contents == base.contents && it.layout == layout);
         earlier.unwrap_or_else(|| Self {
             base,
+            layout,
             pieces: vec![Patch::Cuts(Vec::new()); count],
             ends: vec![None; count],
+            origin: (basis.layout != layout || basis.publish.is_origin())
+                .then(|| vec![Sum::default(); count]),
         })
     }
 
     /// Verifies and takes patches, each with its extent and the digest that it leads to.
-    pub fn add(&mut self, bound: &Bound, patches: Vec<((u32, Hash), Patch)>) -> Result<()> {
+    pub fn add(&mut self, bound: &Bound, mut patches: Vec<((u32, Hash), Patch)>) -> Result<()> {
         let plan = bound.pieces();
         let pieces: Result<Vec<_>, _> =
             patches.iter().map(|((extent, _), _)| plan.extents().binary_search(extent)).collect();
         let pieces = pieces.map_err(|_| Error::unavailable("a patch arrived for no piece of the view"))?;
         let threads = bound.threads.for_patches(patches.iter().map(|(_, patch)| patch.bytes()).sum());
+        let detach = |(_, patch): &mut (_, Patch)| self.origin.as_ref().and_then(|_| Bridge::detach(patch));
+        let bridges = Vec::from_iter(patches.iter_mut().map(detach));
         let sums = threads.map(patches.len(), |at| match (pieces[at], &patches[at]) {
-            (piece, (_, Patch::Whole(bytes))) => sum_of(plan, piece, bytes),
+            (piece, (_, Patch::Whole(bytes))) => sum_of(plan, piece, bytes).map(|sum| (sum, sum)),
+            (piece, ((_, new), Patch::Cuts(cuts))) if self.origin.is_some() => {
+                let Bridge { from, sum } = bridges[at]?;
+                Some((sum - plan.verify_between(piece, cuts, from, *new).ok()?, sum))
+            }
             (piece, ((extent, new), Patch::Cuts(cuts))) => {
-                let old = *self.base.contents.digests.get(*extent as usize)?;
-                Some(self.base.sums[piece] + plan.verify_between(piece, cuts, old, *new).ok()?)
+                let (old, sum) = (*self.base.contents.digests.get(*extent as usize)?, self.base.sums[piece]);
+                Some((sum, sum + plan.verify_between(piece, cuts, old, *new).ok()?))
             }
         });
-        for ((piece, ((_, digest), patch)), sum) in pieces.into_iter().zip(patches).zip(sums) {
-            (self.pieces[piece], self.ends[piece]) = (patch, sum.map(|sum| (digest, sum)));
+        for ((piece, ((_, digest), patch)), sums) in pieces.into_iter().zip(patches).zip(sums) {
+            (self.pieces[piece], self.ends[piece]) = (patch, sums.map(|(_, after)| (digest, after)));
+            if let (Some(origin), Some((before, _))) = (&mut self.origin, sums) {
+                origin[piece] = before;
+            }
         }
         Ok(())
     }
@@ -75,7 +91,16 @@ impl Received {
                 .map(|(_, sum)| sum)
         };
         let sums = self.ends.into_iter().zip(bound.pieces().extents()).map(committed).collect();
-        Draft { base: self.base, contents, pieces: self.pieces, sums }
+        let Basis { publish, layout } = contents.basis;
+        let basis = Basis { publish: self.base.contents.basis.base_for(publish, layout), layout };
+        let origin =
+            |sums: Vec<_>| State { contents: Contents { basis, digests: Arc::default() }, sums: sums.into() };
+        Draft {
+            base: self.origin.map_or(self.base, |sums| Arc::new(origin(sums))),
+            contents,
+            pieces: self.pieces,
+            sums,
+        }
     }
 }
 

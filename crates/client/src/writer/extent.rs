@@ -119,6 +119,13 @@ impl Extent {
         }
     }
 
+    /// Stores an extent that no version needs, so it waits for no store to come back or to make room.
+    pub async fn store_as_parent(&self) -> Result<Parent> {
+        let (mut holders, durability) = (Vec::new(), self.rank.outlook.lock().durability);
+        self.try_all_stores(&mut holders, durability, PATIENCE).await.map_err(|it| it.error())?;
+        Ok(Parent { base: self.as_base(), holders: holders.into_iter().map(|it| it.store.peer).collect() })
+    }
+
     /// Adds stores to `holders` until there are two.
     pub async fn store(&self, mut holders: Vec<Holder>, durability: Durability) -> Result<Vec<Holder>> {
         let (began, mut waiting) = (Instant::now(), Waiting::default());
@@ -213,7 +220,11 @@ impl Extent {
     /// A delta's second copy comes too soon after its first for that to gain anything.
     fn report_first_copy(&self, holder: &Holder) {
         let (rank, publish) = (self.rank.clone(), self.seal.id.publish);
-        if self.turn == 0 && self.is_whole() && rank.layout.extent_count() >= MIN_EXTENTS_TO_HURRY {
+        if self.turn == 0
+            && !publish.is_origin()
+            && self.is_whole()
+            && rank.layout.extent_count() >= MIN_EXTENTS_TO_HURRY
+        {
             let extents = vec![(self.index(), self.placed([holder; 2]))];
             self.rank.session.environment.spawn(tokio::time::timeout(PATIENCE, async move {
                 rank.send_receipt(publish, extents, None).await

@@ -76,6 +76,11 @@ impl Outlook {
         self.parents = parents;
     }
 
+    /// Notes an extent of the group's origin.
+    pub fn begin_chain(&mut self, index: u32, origin: Parent) {
+        self.parents.entry(index).or_insert(origin);
+    }
+
     pub fn parent(&self, index: u32) -> Option<&Parent> {
         self.parents.get(&index)
     }

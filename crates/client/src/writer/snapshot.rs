@@ -7,13 +7,14 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_plan::{Checksums, ReplicaSums, Summed, Updated};
 use reshard_proto::Footprint;
 
 use super::{
-    fill::{Fill, Filled},
+    fill::{Fill, Filled, Sluice},
     memory::{Compared, WholeBytes, WriterMemory},
 };
 
@@ -90,12 +91,14 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
         impatience: impl Future,
         ready: impl Fn(Packed) + Sync,
     ) -> Result<ReplicaSums> {
-        let mut left = BTreeSet::from_iter(self.extents.clone());
+        let (mut left, mut impatience) = (BTreeSet::from_iter(self.extents.clone()), pin!(impatience.fuse()));
+        let mut sluice = Sluice::new(ready);
         if let Some(mut fill) = self.fill.take() {
-            let (mut impatience, mut compared, mut deltas) = (pin!(impatience), 0, 0);
+            let (mut compared, mut deltas) = (0, 0);
             while !left.is_empty() && (deltas > 0 || compared < fill.sample) {
                 let filled = tokio::select! {
                     biased;
+                    true = sluice.release_one() => continue,
                     filled = fill.next() => filled,
                     _ = &mut impatience => Vec::new(),
                 };
@@ -104,19 +107,23 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
                 }
                 let extents = BTreeSet::from_iter(filled.iter().map(|filled| filled.index));
                 left.retain(|index| !extents.contains(index));
-                compared += self.note_filled(filled);
-                deltas += self.compare(arrays, extents, &ready)?;
+                compared += self.note_filled(filled, &mut sluice);
+                deltas += self.compare(arrays, extents, &|packed| sluice.pass(packed))?;
             }
-            self.note_filled(fill.stop());
+            self.note_filled(fill.stop(), &mut sluice);
         }
-        self.compare(arrays, left, &ready)?;
+        self.compare(arrays, left, &|packed| sluice.pass(packed))?;
+        sluice.drain(impatience).await;
         self.memory.replica_sums(arrays)
     }
 
     /// Counts those that have got their bytes.
-    fn note_filled(&mut self, filled: Vec<Filled>) -> usize {
+    fn note_filled(&mut self, filled: Vec<Filled>, sluice: &mut Sluice<impl Fn(Packed)>) -> usize {
         let before = self.sums.len();
-        self.sums.extend(filled.into_iter().filter_map(|filled| Some((filled.index, filled.sums?))));
+        for Filled { index, sums, origin } in filled {
+            self.sums.extend(sums.map(|sums| (index, sums)));
+            origin.into_iter().for_each(|storing| sluice.expect(index, storing));
+        }
         self.sums.len() - before
     }
 
@@ -156,7 +163,6 @@ mod tests {
         sync::Arc,
     };
 
-    use futures::FutureExt;
     use reshard_base::Error;
     use tokio::{
         sync::mpsc,
@@ -257,7 +263,7 @@ mod tests {
     /// How many of its 9 seconds a publish waits for the third extent, after two with this checksum have come in turn.
     async fn seconds_waited(sum: u8) -> u64 {
         let ((sender, filled), began) = (mpsc::unbounded_channel(), Instant::now());
-        let fill = |index| _ = sender.send(Filled { index, sums: Some(sums_of(sum)) });
+        let fill = |index| _ = sender.send(Filled { index, sums: Some(sums_of(sum)), origin: None });
         fill(0);
         let mut snapshot = Snapshot::new(Byte(1), 0..3, true, Some(Fill::of(filled)));
         let ready = |packed: Packed| _ = (packed.index == 0).then(|| fill(1));

@@ -225,7 +225,9 @@ impl Catalog {
     /// Whether a publish was aborted or its version deleted. Once true it stays true, so the answer is
     /// safe to act on even if it comes from an old state.
     pub fn is_dead(&self, publish: PublishId) -> bool {
-        let may_commit = |group: &Group| group.ended.is_none() && publish.sequence >= group.committed;
+        // After the first commit an origin is only an ancestor, as a deleted version is.
+        let sequence = if publish.is_origin() { 0 } else { publish.sequence };
+        let may_commit = |group: &Group| group.ended.is_none() && sequence >= group.committed;
         publish.group <= self.last_group
             && !self.published.contains_key(&publish)
             && !self.parked.contains_key(&publish)

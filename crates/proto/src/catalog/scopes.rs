@@ -24,7 +24,7 @@ impl Catalog {
 
     /// The model that a group has written to. The catalog knows it while the group is recent or has a version.
     fn model_of_group(&self, group: u64) -> Result<&str> {
-        let publishes = PublishId { group, sequence: 0 }..=PublishId { group, sequence: u64::MAX };
+        let publishes = PublishId { group, sequence: 0 }..=PublishId { group, sequence: i64::MAX as u64 };
         let parked = self.parked.range(publishes.clone()).next().map(|(_, parked)| &parked.model);
         match self.published.range(publishes).next().map(|(_, (model, _))| model).or(parked) {
             Some(model) => Ok(model),

@@ -357,8 +357,9 @@ impl Nodes {
             // The newest version won't tell, since a revert or a removal makes that an older publish.
             let mut groups =
                 step.catalog.groups.range(publish.group..).filter(|(_, it)| it.sealed.model == *name);
-            let is_overtaken =
-                groups.any(|(id, it)| it.committed > if *id == publish.group { publish.sequence } else { 0 });
+            let is_overtaken = groups.any(|(id, it)| {
+                it.committed > if *id == publish.group && !publish.is_origin() { publish.sequence } else { 0 }
+            });
             (!is_overtaken).then(|| format!("has refused a version of model {name:?}: {reason}"))
         })
     }

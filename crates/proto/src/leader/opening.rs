@@ -295,5 +295,6 @@ fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResp
         durability,
         footing: sealed.footing,
         predecessor: predecessor::of(step.catalog, sealed, rank),
+        in_other_layout: predecessor::in_other_layout(step.catalog, sealed),
     }))
 }

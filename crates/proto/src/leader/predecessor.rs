@@ -65,3 +65,9 @@ pub(super) fn of(catalog: &Catalog, group: &NewGroup, rank: u32) -> Option<Prede
     let extents = group.extents[rank as usize].clone().map(|index| (index, version.extents[index as usize]));
     Some(Predecessor { publish: version.info.publish, manifest: catalog.manifest(extents) })
 }
+
+/// The number of the model's newest version, if that has another layout than the group.
+pub(super) fn in_other_layout(catalog: &Catalog, group: &NewGroup) -> Option<u64> {
+    let newest = &catalog.models.get(&group.model)?.visible().next_back()?.info;
+    (newest.layout != group.layout).then_some(newest.number)
+}

@@ -265,6 +265,9 @@ pub struct Opened {
     pub footing: Footing,
     /// What the rank can build on.
     pub predecessor: Option<Predecessor>,
+    /// The number of the model's newest version, if that has another layout than the group.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_other_layout: Option<u64>,
 }
 
 /// One rank's extents in the model's newest version, which has the layout of the rank's group.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use reshard_base::Hash;
+use reshard_plan::Sum;
 use serde::{Deserialize, Serialize};
 
 use crate::PublishId;
@@ -13,6 +14,39 @@ pub struct Basis {
     pub publish: PublishId,
     /// The hash of its layout.
     pub layout: Hash,
+}
+
+impl Basis {
+    /// The publish that patches to `target`, which has this `layout`, would start from.
+    pub fn base_for(self, target: PublishId, layout: Hash) -> PublishId {
+        if self.layout == layout { self.publish } else { PublishId::origin(target.group, self.publish) }
+    }
+}
+
+/// What a reader needs beside the cuts from an [origin](PublishId::origin), of which it knows neither digests nor sums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bridge {
+    /// The digest of the origin's extent.
+    pub from: Hash,
+    /// The piece's sum after the cuts, which a store has taken from the committed bytes.
+    pub sum: Sum,
+}
+
+impl Bridge {
+    /// It travels as one more part of its patch, after the cuts.
+    pub fn attach(self, patch: &mut Patch) {
+        if let Patch::Cuts(cuts) = patch {
+            cuts.push([&self.from.0[..], &u64::from(self.sum).to_le_bytes()].concat().into());
+        }
+    }
+
+    /// Takes it off again.
+    pub fn detach(patch: &mut Patch) -> Option<Self> {
+        let Patch::Cuts(cuts) = patch else { return None };
+        let bytes = cuts.pop()?;
+        let (from, sum) = bytes.split_first_chunk()?;
+        Some(Self { from: Hash(*from), sum: u64::from_le_bytes(sum.try_into().ok()?).into() })
+    }
 }
 
 /// What brings one view's piece of one extent from a basis to a later publish.

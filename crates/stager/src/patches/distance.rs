@@ -61,7 +61,8 @@ impl Distance {
         };
         match answers.iter().filter_map(|(_, hops)| *hops).max() {
             _ if bytes(true) > bytes(false) => Self::OutOfReach,
-            Some(1) => Self::OneStep,
+            // An owner has only the delta, and so can't give the sums that cuts from an origin need.
+            Some(1) if !base.is_origin() => Self::OneStep,
             _ => Self::Other,
         }
     }

@@ -34,6 +34,8 @@ const MAX_EARLIER_BYTES: u64 = 128 << 20;
 const MAX_WHOLE_SHARE: f64 = 0.5;
 /// Why a version is staged whole if its writers sent it so.
 const DENSE: &str = "too much of the version has changed";
+const NEW_LAYOUT: &str = "the writers' layout has changed";
+const OUT_OF_REACH: &str = "the stores have no deltas from the version that it had";
 const TOO_FINE: &str = "its boxes are too many for the node to plan";
 
 /// A publish that patches may lead to.
@@ -121,8 +123,10 @@ impl Stagings {
         let goal = self.goal_from(basis, publish, layout)?;
         // A dense model is spared the stencils. The way back from a later version takes none of the target's own deltas.
         let needs_its_deltas = goal.base < Some(publish);
+        let unless_bridged =
+            |reason| if goal.base.is_some_and(PublishId::is_origin) { NEW_LAYOUT } else { reason };
         if needs_its_deltas && !target.has_deltas() {
-            return Err(DENSE);
+            return Err(unless_bridged(DENSE));
         }
         let covering =
             |view: Hash| self.patchings.find(|it| it.goal == goal && it.orders().place_of(view).is_some());
@@ -140,7 +144,7 @@ impl Stagings {
         let patching = match begun {
             Some(patching) => patching,
             None => match self.distance(&goal, &orders, target).await {
-                Distance::OutOfReach => return Err("the stores have no deltas from the version that it had"),
+                Distance::OutOfReach => return Err(unless_bridged(OUT_OF_REACH)),
                 distance => covering(view)
                     .unwrap_or_else(|| self.begin_patching(goal.clone(), layout, orders, distance)),
             },
@@ -187,12 +191,11 @@ impl Stagings {
         match basis {
             _ if !self.session.delta => Err("deltas are turned off"),
             None => Err("it has no earlier version to patch"),
-            Some(basis) if basis.layout != layout.hash() => Err("the writers' layout has changed"),
             Some(basis) => Ok(Goal {
                 model: self.model.clone(),
-                layout: basis.layout,
+                layout: layout.hash(),
                 publish,
-                base: Some(basis.publish),
+                base: Some(basis.base_for(publish, layout.hash())),
             }),
         }
     }

@@ -84,7 +84,10 @@ impl Cache {
         self.take_memory(&self.delta_pool, delta_capacity(link)).ok()
     }
 
-    fn uncache_before(&self, ExtentId { publish, index }: ExtentId) {
+    fn uncache_before(&self, id @ ExtentId { publish, index }: ExtentId) {
+        if publish.sequence == PUBLISHES_CACHED - 1 {
+            self.chains.index.lock().origins_of(id).for_each(|copy| _ = copy.uncache());
+        }
         let Some(sequence) = publish.sequence.checked_sub(PUBLISHES_CACHED) else { return };
         for copy in
             self.chains.index.lock().sound(ExtentId { publish: PublishId { sequence, ..publish }, index })

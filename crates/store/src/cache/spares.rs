@@ -95,7 +95,8 @@ impl Cache {
     fn wanted_spares(&self, groups: &BTreeSet<u64>) -> (Wanted, Wanted) {
         let copies: Vec<_> = {
             let index = self.chains.index.lock();
-            let open = index.listed().filter(|id| groups.contains(&id.publish.group));
+            let open =
+                index.listed().filter(|id| groups.contains(&id.publish.group) && !id.publish.is_origin());
             // An extent that was compacted came as a delta.
             open.filter_map(|id| index.sound(id).next_back()).cloned().collect()
         };

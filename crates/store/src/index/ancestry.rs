@@ -116,6 +116,22 @@ impl Index {
         found
     }
 
+    /// The whole copies of an extent in its group's [origin](PublishId::origin).
+    pub fn origins_of(&self, id: ExtentId) -> impl Iterator<Item = &Arc<ExtentCopy>> {
+        let [first, end] = [i64::MIN, 0].map(|it| ExtentId::from((id.publish.group, it.cast_unsigned(), 0)));
+        self.wholes.range(first..end).filter(move |(it, _)| it.index == id.index).map(|(_, copy)| copy)
+    }
+
+    /// Gives the room of an extent's origin to the whole extent that is about to come in its place.
+    pub fn forgo_origin(&mut self, id: ExtentId) {
+        for origin in Vec::from_iter(self.origins_of(id).map(|copy| copy.seal.id)) {
+            if origin != id && self.listed.remove(&origin) {
+                self.note_change();
+                self.collect();
+            }
+        }
+    }
+
     pub fn anchor(&mut self, id: ExtentId) -> Anchor {
         let id = Arc::new(id);
         // Only a full list is swept, so that adding stays cheap on average.

@@ -182,7 +182,7 @@ impl Ingest {
                     .for_writer(connection, offer, self.save_as_delta(offer, (parent, lanes), whole))
                     .await;
             }
-            None => {}
+            None => self.chains.index.lock().forgo_origin(offer.seal.id),
         }
         let whole = self.take_whole(connection, offer).await?;
         self.for_writer(connection, offer, self.save(offer.seal.clone(), whole, offer.durability)).await

@@ -12,7 +12,7 @@ use reshard_plan::{Delta, Gather, Stencil};
 use reshard_proto::{
     ExtentId, PublishId,
     chain::State,
-    message::{Ask, DataResponse, Form, Goal, Head, Hop, Notice, Order, ParcelName, Patch},
+    message::{Ask, Bridge, DataResponse, Form, Goal, Head, Hop, Notice, Order, ParcelName, Patch},
 };
 use reshard_session::serve::{Served, reply, working};
 use reshard_source::{Deltas, Outlet, Parcel, Workshop, check_stencils};
@@ -202,7 +202,7 @@ impl Server {
         stencils: Arc<[Stencil]>,
     ) -> Result<Parcel> {
         let (whole_bytes, base) = (check_stencils(&stencils, copy.seal.len.into())?, goal.base);
-        if let Some(patches) = self.cuts(goal, copy.state(), &stencils).await?
+        if let Some(patches) = self.cuts(goal, copy, &stencils).await?
             && patches.iter().map(Patch::bytes).sum::<u64>() <= whole_bytes.max(MIN_WHOLE_BYTES)
         {
             return Ok(Parcel::of_patches(name, base, &patches));
@@ -220,9 +220,10 @@ impl Server {
     async fn cuts(
         self: &Arc<Self>,
         goal: &Goal,
-        state: State,
+        copy: &Arc<ExtentCopy>,
         stencils: &Arc<[Stencil]>,
     ) -> Result<Option<Vec<Patch>>> {
+        let state = copy.state();
         let Some(base) = goal.base else { return Ok(None) };
         // The deltas are copied, or keeping their cuts would keep memory from the next publish.
         let read = async || {
@@ -233,7 +234,31 @@ impl Server {
         let cell = self.lately_cut.cell(base, state);
         let Some(deltas) = cell.get_or_try_init(read).await? else { return Ok(None) };
         let patches = self.workshop.cut(goal, state.id.index, deltas, stencils).await;
-        patches.map(Some).inspect_err(|_| self.lately_cut.forget(state.id))
+        let patches = patches.inspect_err(|_| self.lately_cut.forget(state.id))?;
+        match deltas.start().filter(|_| base.is_origin()) {
+            Some(from) => self.bridge(copy, from, stencils.clone(), patches).await.map(Some),
+            None => Ok(Some(patches)),
+        }
+    }
+
+    /// Adds to cuts from an origin the sums that they lead to. So nobody need trust that the origin is the old version.
+    async fn bridge(
+        &self,
+        copy: &Arc<ExtentCopy>,
+        from: Hash,
+        stencils: Arc<[Stencil]>,
+        mut patches: Vec<Patch>,
+    ) -> Result<Vec<Patch>> {
+        let permit = self.workshop.reading_turn().await;
+        let extent = self.cache.read_whole(copy).await?;
+        let attach = move || {
+            for (patch, stencil) in patches.iter_mut().zip(&*stencils) {
+                Bridge { from, sum: stencil.sum_in(&extent) }.attach(patch);
+            }
+            drop(permit);
+            patches
+        };
+        Ok(self.chains.environment.blocking(attach).await)
     }
 
     /// The deltas that lead from the extent's state in `base` to this one, in that order, if this store has them all.

@@ -46,7 +46,7 @@ async fn readers_skip_go_backwards_restart_and_meet_new_layouts() {
     job.dense_step().await;
     job.step().await;
     for worker in &mut workers {
-        for (version, cost) in [(4, Little), (2, Little), (5, Little), (6, Whole), (7, Little), (8, Whole)] {
+        for (version, cost) in [(4, Little), (2, Little), (5, Little), (6, Little), (7, Little), (8, Whole)] {
             assert_eq!(worker.fetch(&job, version).await, cost, "version {version}");
         }
         for (version, cost) in [(9, Little), (1, Whole), (2, Little)] {

@@ -3,6 +3,7 @@
 mod bases;
 mod failures;
 mod job;
+mod layouts;
 mod memories;
 mod miscuts;
 mod polling;

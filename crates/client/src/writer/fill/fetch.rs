@@ -5,16 +5,20 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Hash, NodeId, Result, timing::PATIENCE};
-use reshard_net::{Address, Connection, Lane};
+use reshard_base::{Error, Hash, NodeId, Result, encode, timing::PATIENCE};
+use reshard_net::{Address, Lane};
+use reshard_plan::Gather;
 use reshard_proto::{
     Located, Peer, PublishId, Seal,
-    message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, Tier},
+    message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
 };
 use reshard_session::{exchange, expect, unexpected_answer};
 use tokio::time::Instant;
 
-use crate::writer::{holders::Parent, rank::Rank};
+use crate::{
+    Info,
+    writer::{holders::Parent, rank::Rank},
+};
 
 /// How long a store that couldn't be reached isn't asked again.
 const SKIPPED_FOR: Duration = Duration::from_secs(10);
@@ -36,24 +40,54 @@ impl Fetcher {
     pub async fn whole(&self, index: u32, parent: &Parent, out: &mut [u8]) -> Result<Seal> {
         let goal = self.goal(self.rank.layout.hash(), parent.base.publish);
         let order = order(index, parent.base.digest, Form::Uncut);
-        let mut failure = no_holder(index);
-        for (store, address) in self.ways_to(index, &parent.holders) {
-            let read = async {
-                let (mut connection, head) = self.ask(&address, &goal, &order).await?;
-                let seal = expect!(head, Head::Extent(seal) => seal)?;
-                if seal.digest() != parent.base.digest || seal.len as usize != out.len() {
-                    return Err(unexpected_answer());
+        let check = |head, _: &[u8]| match head {
+            Head::Extent(seal) if seal.digest() == parent.base.digest => Some(seal),
+            _ => None,
+        };
+        self.read(&parent.holders, (&goal, &order), out, check).await
+    }
+
+    /// Reads some bytes of one of a version's extents, packed and checked.
+    pub async fn packed(&self, info: &Info, index: u32, gather: Gather, out: &mut [u8]) -> Result<()> {
+        let Info { version, manifest, .. } = info;
+        let entry = manifest.extents.get(index as usize).ok_or_else(unexpected_answer)?;
+        let stores = entry.holders.into_iter().filter_map(|at| manifest.stores.get(at as usize));
+        let holders =
+            Vec::from_iter(stores.map(|store| Peer { id: store.id, address: store.address.clone() }));
+        let name = ParcelName {
+            digest: entry.digest,
+            demand: Hash::default(),
+            order: Hash::of(&encode(&gather)),
+            index,
+        };
+        let goal = self.goal(version.layout, version.publish);
+        let order = order(index, entry.digest, Form::Packed(name, gather));
+        let check = |head, bytes: &[u8]| match head {
+            Head::Packed { sum } if sum == name.checksum(bytes) => Some(()),
+            _ => None,
+        };
+        self.read(&holders, (&goal, &order), out, check).await
+    }
+
+    /// Gives what `check` makes of the first answer that it accepts.
+    async fn read<T>(
+        &self,
+        holders: &[Peer],
+        (goal, order): (&Goal, &Order),
+        out: &mut [u8],
+        check: impl Fn(Head, &[u8]) -> Option<T>,
+    ) -> Result<T> {
+        let index = order.extent.index;
+        for (store, address) in self.ways_to(index, holders) {
+            match self.ask(&address, goal, order, out).await.map(|head| check(head, out)) {
+                Ok(Some(accepted)) => return Ok(accepted),
+                Err(error) if error.is_transient() => {
+                    _ = self.unreachable.lock().insert(store, Instant::now())
                 }
-                connection.read_payload(out).await?;
-                connection.recycle();
-                Ok(seal)
-            };
-            match read.await {
-                Err(error) => failure = self.note(store, error),
-                seal => return seal,
+                _ => {}
             }
         }
-        Err(failure)
+        Err(Error::not_found(format!("no store gives extent {index} of the newest version")))
     }
 
     fn goal(&self, layout: Hash, publish: PublishId) -> Goal {
@@ -77,34 +111,22 @@ impl Fetcher {
         ways
     }
 
-    /// Gives the head of a parcel whose bytes follow on the connection.
-    async fn ask(&self, address: &Address, goal: &Goal, order: &Order) -> Result<(Connection, Head)> {
+    /// Gives a parcel's head, and reads its bytes if it has any.
+    async fn ask(&self, address: &Address, goal: &Goal, order: &Order, out: &mut [u8]) -> Result<Head> {
         let endpoint = &self.rank.session.endpoint;
         let mut connection = endpoint.connect(address, Lane::Data, PATIENCE).await?.trusted_with(None)?;
         let ask =
             Ask { tier: Tier::Store, is_optional: false, goal: goal.clone(), orders: vec![order.clone()] };
         let response = exchange(&mut connection, &DataRequest::Ask(ask)).await?;
-        match expect!(response, DataResponse::Parcel { head, .. } => head)? {
-            Head::Lacking => {
-                connection.recycle();
-                Err(no_holder(order.extent.index))
-            }
-            head => Ok((connection, head)),
+        let head = expect!(response, DataResponse::Parcel { head, .. } => head)?;
+        if !matches!(head, Head::Lacking) {
+            connection.read_payload(out).await?;
         }
-    }
-
-    fn note(&self, store: NodeId, error: Error) -> Error {
-        if error.is_transient() {
-            self.unreachable.lock().insert(store, Instant::now());
-        }
-        error
+        connection.recycle();
+        Ok(head)
     }
 }
 
 fn order(index: u32, digest: Hash, form: Form) -> Order {
     Order { extent: Arc::new(Located { index, digest, sources: Vec::new(), is_delta: false }), form }
-}
-
-fn no_holder(index: u32) -> Error {
-    Error::not_found(format!("no store gives extent {index} of the newest version"))
 }

@@ -4,6 +4,8 @@
 //! parent's digest. An extent that isn't filled goes whole. See `journal/filling-the-snapshot.md`.
 
 mod fetch;
+mod origin;
+mod sluice;
 
 use std::{ops::Range, sync::Arc};
 
@@ -11,10 +13,15 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use reshard_memory::Memory;
 use reshard_plan::{Checksums, Sum};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinSet,
+};
 
-use self::fetch::Fetcher;
+pub(super) use self::sluice::Sluice;
+use self::{fetch::Fetcher, origin::Origin};
 use super::{
+    commit::Launch,
     memory::{Inlet, pages::Pages},
     rank::Rank,
 };
@@ -29,7 +36,11 @@ pub(super) struct Filled {
     pub index: u32,
     /// The checksums that the snapshot should now have there, unless the extent couldn't be filled.
     pub sums: Option<Checksums>,
+    pub origin: Option<StoringOrigin>,
 }
+
+/// It ends once an extent of the origin is stored, or can't be. Dropping it ends the storing.
+pub(super) type StoringOrigin = oneshot::Receiver<()>;
 
 /// The way into the snapshot. It is locked while an extent goes in, and is `None` once the fill has been stopped.
 type Gate = Mutex<Option<(Arc<dyn Inlet>, mpsc::UnboundedSender<Filled>)>>;
@@ -46,9 +57,10 @@ pub(super) struct Fill {
 
 impl Fill {
     /// It is `None` if there is nothing to fill from.
-    pub fn start(rank: &Arc<Rank>, model: &str, inlet: Arc<dyn Inlet>) -> Option<Self> {
+    pub fn start(rank: &Arc<Rank>, launch: &Launch, inlet: Arc<dyn Inlet>) -> Option<Self> {
         let extents = rank.layout.extents_of(rank.rank);
-        if !rank.session.delta || extents.is_empty() || rank.outlook.lock().parent(extents.start).is_none() {
+        let has_chains = rank.outlook.lock().parent(extents.start).is_some();
+        if !rank.session.delta || extents.is_empty() || !has_chains && rank.in_other_layout.is_none() {
             return None;
         }
         let sample = (extents.len() / AT_ONCE_ONE_IN).clamp(MIN_AT_ONCE, MAX_AT_ONCE);
@@ -56,7 +68,8 @@ impl Fill {
         let gate = Arc::new(Mutex::new(Some((inlet, sender))));
         let filler = Arc::new(Filler {
             rank: rank.clone(),
-            fetcher: Fetcher::new(rank.clone(), model),
+            fetcher: Fetcher::new(rank.clone(), &launch.model),
+            origin: rank.in_other_layout.map(|number| Origin::new(rank.clone(), launch.clone(), number)),
             gate: gate.clone(),
             waiting: Mutex::new(spread(extents, sample).into_iter()),
         });
@@ -97,6 +110,7 @@ impl Fill {
 struct Filler {
     rank: Arc<Rank>,
     fetcher: Fetcher,
+    origin: Option<Origin>,
     gate: Arc<Gate>,
     waiting: Mutex<std::vec::IntoIter<u32>>,
 }
@@ -109,7 +123,10 @@ impl Filler {
                 Ok(pages) => spare = Pages::into_memory(pages),
                 Err(error) => {
                     tracing::debug!(%error, "extent {index} of the snapshot isn't filled");
-                    self.gate.lock().iter().for_each(|(_, done)| _ = done.send(Filled { index, sums: None }));
+                    self.gate
+                        .lock()
+                        .iter()
+                        .for_each(|(_, done)| _ = done.send(Filled { index, sums: None, origin: None }));
                 }
             }
         }
@@ -122,19 +139,49 @@ impl Filler {
     /// Gives pages that the next extent can be fetched into.
     async fn fill(&self, index: u32, spare: Option<Memory>) -> Result<Arc<Pages>> {
         let len = self.rank.layout.extent(index).len as usize;
-        let mut memory = spare.filter(|spare| spare.len() == len).map_or_else(|| Memory::private(len), Ok)?;
+        let memory = spare.filter(|spare| spare.len() == len).map_or_else(|| Memory::private(len), Ok)?;
+        let Some(origin) = &self.origin else {
+            let (memory, sums) = self.read(index, memory).await?;
+            return self.put_in(Pages::new(memory), Filled { index, sums: Some(sums), origin: None }).await;
+        };
+        let (memory, sums) = origin.read(&self.fetcher, index, memory).await?;
+        let (pages, (mut wanted, storing)) = (Pages::new(memory), oneshot::channel());
+        let store = origin.store(index, pages.clone(), sums.clone()).await?;
+        // The task outlasts a fill that is stopped, for as long as a delta waits for it.
+        let stored = self.rank.session.environment.spawn(async move {
+            tokio::select! {
+                biased;
+                () = wanted.closed() => Ok(()),
+                stored = store => stored,
+            }
+        });
+        let spare = self.put_in(pages, Filled { index, sums: Some(sums), origin: Some(storing) }).await?;
+        if let Ok(Err(error)) = stored.await {
+            tracing::info!(%error, "readers will take this launch's first version whole");
+            *self.waiting.lock() = Default::default();
+        }
+        Ok(spare)
+    }
+
+    /// Reads an extent of a version that has the rank's layout.
+    async fn read(&self, index: u32, mut out: Memory) -> Result<(Memory, Checksums)> {
         let parent = self.rank.outlook.lock().parent(index).cloned();
         let parent = parent.ok_or_else(|| Error::not_found("the newest version has no such extent"))?;
-        let sums = self.fetcher.whole(index, &parent, &mut memory).await?.sums;
+        let chunks = self.fetcher.whole(index, &parent, &mut out).await?.sums;
+        let sum = move || {
+            // The seals of earlier releases have no linear sum.
+            let sums = Checksums::new(chunks, Sum::of_bytes(&out, 0));
+            Ok((out, sums))
+        };
+        self.rank.session.environment.blocking(sum).await
+    }
+
+    async fn put_in(&self, pages: Arc<Pages>, filled: Filled) -> Result<Arc<Pages>> {
         let gate = self.gate.clone();
         let put_in = move || {
-            // The seals of earlier releases have no linear sum.
-            let sums = Checksums::new(sums, Sum::of_bytes(&memory, 0));
             let gate = gate.lock();
             let (inlet, done) = gate.as_ref().ok_or_else(|| Error::conflict("the fill has been stopped"))?;
-            let spare = inlet.fill(index, Pages::new(memory))?;
-            _ = done.send(Filled { index, sums: Some(sums) });
-            Ok(spare)
+            inlet.fill(filled.index, pages).inspect(|_| _ = done.send(filled))
         };
         self.rank.session.environment.blocking(put_in).await
     }
