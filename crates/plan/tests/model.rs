@@ -103,6 +103,51 @@ fn check_whole_path(seed: u64, side: u64, extent_bytes: &[usize]) {
     }
 }
 
+/// The same tensors, each whole on one of a few ranks.
+fn recut(random: &mut Rng, model: &Model) -> Model {
+    let mut ranks = vec![Vec::new(); random.usize(1..4)];
+    for tensor in model.tensors.iter().filter(|tensor| stored_name(&tensor.name) == tensor.name) {
+        random.choice(&mut ranks).unwrap().push(tensor.clone());
+    }
+    Model { tensors: model.tensors.clone(), aliases: model.aliases.clone(), ranks }
+}
+
+fn check_translation(seed: u64) {
+    let random = &mut Rng::with_seed(seed);
+    let model = Model::random(random, 12);
+    let demand = Demand::of(&model.random_view(random)).unwrap();
+    let sides = [recut(random, &model), model].map(|model| {
+        let layout = common::seal(&model.ranks, &model.aliases, 8 << random.u8(..10)).unwrap();
+        (publish(random, &model, &layout), Plan::new(&layout, &demand), std::sync::Arc::new(layout))
+    });
+    for [(old_bytes, old_plan, old), (new_bytes, new_plan, new)] in
+        [[0, 1], [1, 0]].map(|it| it.map(|at| &sides[at]))
+    {
+        let translation = Translation::new(old.clone(), new.clone());
+        for index in 0..new.extent_count() {
+            let (ExtentInfo { rank, offset, len }, excerpt) = (new.extent(index), translation.extent(index));
+            let (plan, mut bytes) = (translation.plan(&excerpt).unwrap(), vec![7; len as usize]);
+            translation.fill(&excerpt, (&plan, &common::stage(old, &plan, old_bytes)), &mut bytes).unwrap();
+            assert!(bytes == new_bytes[rank as usize][offset as usize..][..len as usize], "extent {index}");
+            if let Some(stencil) = new_plan.stencil(new, index) {
+                let mut piece = vec![0; stencil.bytes() as usize];
+                stencil.pack_window(&bytes, 0, &mut piece);
+                assert_eq!(stencil.sum_in(&bytes), stencil.sum(&piece));
+            }
+        }
+        let mut mirror = vec![7; new_plan.bytes() as usize];
+        translation
+            .repack((old_plan, &common::stage(old, old_plan, old_bytes)), new_plan, &mut mirror)
+            .unwrap();
+        assert!(mirror == common::stage(new, new_plan, new_bytes), "wrong bytes in the new order");
+    }
+}
+
+#[test]
+fn a_version_is_translated_to_any_other_layout() {
+    (0..200).for_each(check_translation);
+}
+
 fn random_boxes(random: &mut Rng, shape: &[u64]) -> Vec<Shard> {
     let shard = |_| {
         let (offset, size) = random_box(random, shape);

@@ -194,6 +194,8 @@ pub enum Way {
     Mended,
     /// As patches for the reader's mirror.
     Mirrored,
+    /// As patches, though the reader had a version in another layout.
+    Bridged,
     /// As patches for two readers that wrote the same memory at once.
     Shared,
     /// As patches, through calls with a short timeout.

@@ -63,7 +63,24 @@ impl WriterMemory for Flipping {
     }
 
     fn inlet(&self) -> Arc<dyn Inlet> {
-        self.memory.inlet()
+        Arc::new(FlippingInlet(self.memory.inlet()))
+    }
+}
+
+/// It flips a bit in some of the extents that a snapshot is filled with.
+struct FlippingInlet(Arc<dyn Inlet>);
+
+impl Inlet for FlippingInlet {
+    fn fill(&self, index: u32, bytes: Arc<Pages>) -> Result<Arc<Pages>> {
+        note("snapshot filled", index);
+        if !mishap(0.05) {
+            return self.0.fill(index, bytes);
+        }
+        note("fill flipped", index);
+        let mut damaged = Memory::private(bytes.memory().len())?;
+        damaged.copy_from_slice(bytes.memory());
+        flip_a_bit(&mut damaged);
+        self.0.fill(index, Pages::new(damaged))
     }
 }
 

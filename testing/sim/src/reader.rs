@@ -2,6 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
+use reshard_base::Hash;
 use reshard_client::{Destinations, Error, ErrorKind, FOREVER, Reader, Result, Selector, Store, VersionInfo};
 use reshard_proto::{HoldId, Tenure};
 
@@ -35,6 +36,8 @@ struct Worker {
     array: Vec<u8>,
     /// What the array held before the last read.
     earlier: Vec<u8>,
+    /// The layout of the version that was applied last.
+    layout: Option<Hash>,
     watch: Watch,
     /// What it asks for in its next call.
     tenure: Tenure,
@@ -100,6 +103,7 @@ pub async fn read_after(
 
 async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part) {
     let mut worker = Worker::open(process, model, view, true).await;
+    chance(0.25).then(|| worker.reader.keep_mirror());
     let mut last = 0;
     while !world().closing.get() {
         worker.tenure = [Tenure::Lease, Tenure::Hour, Tenure::UntilClosed][below(3)];
@@ -158,6 +162,7 @@ impl Worker {
             reader,
             earlier: array.clone(),
             array,
+            layout: None,
             watch: Watch::default(),
             tenure: Tenure::UntilClosed,
         }
@@ -215,6 +220,10 @@ impl Worker {
         // `Staged::apply` does the same, but on a thread of its own if it has to pull.
         let applied =
             staged.check(&destinations, DEADLINE).await.and_then(|checked| checked.write(&mut destinations));
+        let layout = staged.version().layout;
+        if applied.is_ok() && self.layout.replace(layout) != Some(layout) && staged.is_patches() {
+            note(if self.reader.has_mirror() { "mirror bridged" } else { "array bridged" }, layout);
+        }
         self.judge(holding, staged.version(), before, applied).inspect(|_| self.watch.ended(&selector))
     }
 

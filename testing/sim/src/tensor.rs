@@ -48,6 +48,11 @@ impl Content {
         near.next_multiple_of(REGIMES.len() as u64) + 2
     }
 
+    /// The launch whose weights this one has. A launch that resumes another has that in the upper half of its id.
+    pub fn founder(launch: u64) -> u64 {
+        if launch >> 32 == 0 { launch } else { launch >> 32 }
+    }
+
     pub fn meta(self) -> String {
         format!("[{},{}]", self.launch, self.step)
     }
@@ -58,14 +63,20 @@ impl Content {
     }
 
     pub fn bytes(self, part: &Part) -> Vec<u8> {
-        let (dense_every, changes_per_step, most) = REGIMES[self.launch as usize % REGIMES.len()];
-        let mut random = Rng::with_seed(self.launch.wrapping_add(self.step / dense_every));
+        let (dense_every, changes_per_step, most) =
+            REGIMES[Self::founder(self.launch) as usize % REGIMES.len()];
+        let mut random = Rng::with_seed(Self::founder(self.launch).wrapping_add(self.step / dense_every));
         let mut matrix: Vec<u16> = (0..ELEMENTS).map(|_| random.u16(..)).collect();
         for _ in 0..(self.step % dense_every) as usize * changes_per_step {
             // As in training, most elements move to a neighbouring value.
             let change = if random.u8(..8) == 0 { random.i16(..) } else { random.i16(-most..=most) };
             let element = &mut matrix[random.usize(..ELEMENTS)];
             *element = element.wrapping_add_signed(change);
+        }
+        if Self::founder(self.launch) != self.launch {
+            // Every rank has some of these, so a mix of two launches still shows.
+            let mut own = Rng::with_seed(self.launch);
+            matrix.iter_mut().step_by(2 * COLUMNS as usize + 5).for_each(|element| *element = own.u16(..));
         }
         let places =
             part.rows.clone().flat_map(|row| part.columns.clone().map(move |column| row * COLUMNS + column));

@@ -75,6 +75,14 @@ impl Launch {
         [Waiting::BeforePublishing, Waiting::Aside, Waiting::Never][(self.id >> 8) as usize % 3]
     }
 
+    /// Starts from an earlier launch's first weights, as from a checkpoint, and often in its layout.
+    fn resume(&mut self, earlier: &Self) {
+        self.id |= Content::founder(earlier.id) << 32;
+        if chance(0.4) {
+            (self.world_size, self.by_rows) = (earlier.world_size, earlier.by_rows);
+        }
+    }
+
     pub fn part(&self, rank: u32) -> Part {
         let (rank, ranks) = (u64::from(rank), u64::from(self.world_size));
         let share = |length: u64| length * rank / ranks..length * (rank + 1) / ranks;
@@ -105,9 +113,12 @@ impl Launch {
 }
 
 pub async fn keep_launching(model: &'static str) {
-    let mut run = None;
+    let (mut run, mut earlier) = (None, None::<Rc<Launch>>);
     while !world().calm.get() {
         let mut launch = Launch::new(model, run);
+        if let Some(earlier) = earlier.filter(|_| chance(0.6)) {
+            Rc::get_mut(&mut launch).expect("it isn't shared yet").resume(&earlier);
+        }
         if chance(0.15) {
             Rc::get_mut(&mut launch).expect("it isn't shared yet").epoch = 2 + below(3) as u64;
         }
@@ -115,6 +126,7 @@ pub async fn keep_launching(model: &'static str) {
         _ = timeout(patience, launch.clone().run()).await;
         // A run's name is only a label, so ranks that are left over may share it with the next launch.
         run = chance(0.5).then(|| launch.run.clone());
+        earlier = Some(launch);
         sleep_ms(0..500).await;
     }
 }

@@ -12,6 +12,7 @@ const MAX_THREADS: usize = 8;
 /// A run that checks nothing passes too, so the default seeds must reach all of these.
 const MUST_HAPPEN: &[&str] = &[
     "all lose power",
+    "array bridged",
     "array overwritten",
     "chain whole on no store",
     "copy repaired",
@@ -21,10 +22,12 @@ const MUST_HAPPEN: &[&str] = &[
     "disk full",
     "duplicate",
     "files lost",
+    "fill flipped",
     "fresh backup restored",
     "hold lapsed",
     "leader starts afresh",
     "leases yield",
+    "mirror bridged",
     "nameless file recognised",
     "nameless files freed",
     "owner asked for bytes",
@@ -53,6 +56,7 @@ const MUST_HAPPEN: &[&str] = &[
     "rot",
     "rolling restart",
     "small disks",
+    "snapshot filled",
     "step skipped",
     "store lost for good",
     "surplus freed",

@@ -34,6 +34,7 @@ pub fn count(entries: &[Entry]) -> Reached {
                 Way::Mended => reached.patches_of_changed_arrays += 1,
                 Way::Shared => reached.patches_of_shared_memory += 1,
                 Way::Polled => reached.patches_by_polling += 1,
+                Way::Bridged => reached.patches_into_new_layouts += 1,
                 Way::Mirrored => reached.patches_of_mirrors += 1,
             },
             _ => {}

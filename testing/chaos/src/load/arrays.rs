@@ -21,6 +21,8 @@ pub struct Arrays {
     buffers: Vec<Buffer>,
     /// The version that its present reader applied last.
     pub version: Option<u64>,
+    /// The layout of the version that was applied last.
+    pub layout: Option<reshard_base::Hash>,
 }
 
 impl Arrays {
@@ -32,7 +34,7 @@ impl Arrays {
         }
         let buffers =
             shards.iter().map(|shard| Box::new(vec![POISON; shard.bytes() as usize]) as Buffer).collect();
-        Self { model, regions, shards, buffers, version: None }
+        Self { model, regions, shards, buffers, version: None, layout: None }
     }
 
     /// Two sets of arrays at different addresses, which are the same memory.

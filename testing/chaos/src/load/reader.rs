@@ -129,7 +129,11 @@ impl Client {
         let was_changed = self.meddle(arrays, habit);
         let from = self.now();
         if self.read_into(arrays, version, async |into| staged.apply(into)).await?.is_ok() {
-            self.record(model, from, Call::Came(way(reader, staged, was_changed)))?;
+            let layout = staged.version().layout;
+            let is_bridged =
+                arrays.layout.replace(layout).is_some_and(|it| it != layout) && staged.is_patches();
+            let way = if is_bridged { Way::Bridged } else { way(reader, staged, was_changed) };
+            self.record(model, from, Call::Came(way))?;
             arrays.version = Some(version);
             self.note_progress()?;
         }
