@@ -35,6 +35,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [commit-protocol](commit-protocol.md) | Only outcomes go through the log, and the leader is a state machine without I/O. | |
 | [one-snapshot](one-snapshot.md) | A rank keeps one snapshot, and compares, encodes and proves each extent in one pass. | |
 | [filling-the-snapshot](filling-the-snapshot.md) | A new writer reads the newest version into its snapshot, and then sends deltas. | |
+| [origins](origins.md) | A new layout's chains begin with the old version, and readers check it by sums from the stores. | |
 | [writer-memory](writer-memory.md) | The writer reaches its arrays and its snapshot through one trait. | |
 | [launches](launches.md) | Rank 0 draws a launch's id, and steps never fall within a launch. | |
 | [reopening-in-step](reopening-in-step.md) | Reopened ranks were put in step by counting publishes, and launches were told apart by their environment. | Superseded by [launches](launches.md). The code is gone. |

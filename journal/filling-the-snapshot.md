@@ -37,3 +37,18 @@ The stores still find the delta of a whole extent. The plan was to delete that, 
 
 `publish` must finish reading the arrays before it returns. So a first publish that comes at once blocks the trainer until the fill ends, where it used to block for one copy. It waits for
 half of its timeout at most.
+
+## Measured
+
+Two trainer hosts had the real job's 4.37 GB each, in 8 ranks and beside a store, and two hosts read. All were on one 32-core machine, with links capped at 2,200 Mbit/s. The trainer was killed, opened again, made its data, and published.
+Commits still waited for the stores' read-back. Each cell has three runs, in seconds.
+
+| | Before | With the fill |
+|---|---|---|
+| An undisturbed sync, 2% changed | 4.86, 5.11, 5.14 | 4.81, 5.01, 5.16 |
+| The sync after the relaunch | 20.86, 20.99, 21.07 | 5.21, 5.51, 5.92 |
+| The trainer was blocked in that one | 0.39 to 0.42 | 0.82 to 0.89 |
+| The stores' processor seconds in it | 47 to 52 | 16 to 18 |
+| A relaunch with all weights different, at a quarter of the size | 8.18, 8.19, 8.20 | 8.15, 8.17, 8.55 |
+
+The benchmark's ranks then made their data after opening, so the fill had a head start that was not timed.

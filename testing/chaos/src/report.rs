@@ -92,7 +92,7 @@ pub struct Reached {
 }
 
 impl Reached {
-    fn counts(&self) -> [(&'static str, u64); 17] {
+    fn counts(&self) -> [(&'static str, u64); 18] {
         [
             ("deltas in one chain", self.longest_chain),
             ("chains across launches", self.chains_across_launches),
