@@ -50,3 +50,8 @@ After a change of layout they are the real ones and may differ from the patches'
 - **An import makes no origin.** Its ranks publish in turn, so most would have stored their origins before they had compared anything. An import of other weights would move three times the bytes.
 - **A reader that was behind** when the layout changed reads whole. So does one that slept through a second launch. Serving those would take two rounds of patches in one `apply`.
 - **A publish that comes at once blocks until the origin is stored.** Comparing overwrites the snapshot, so going ahead would take a second snapshot.
+
+## A mistake on the way
+
+For a while an extent's upload began just after the snapshot had taken the extent. A publish that was waiting could compare its last extent and stop the fill in between, and that extent then went whole.
+The test of every kind of reader failed in one run of twelve under load. The upload now begins first.

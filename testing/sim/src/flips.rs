@@ -82,6 +82,13 @@ impl Inlet for FlippingInlet {
         flip_a_bit(&mut damaged);
         self.0.fill(index, Pages::new(damaged))
     }
+
+    fn tamper(&self, bytes: &mut [u8]) {
+        if mishap(0.15) {
+            note("origin flipped", ());
+            flip_a_bit(bytes);
+        }
+    }
 }
 
 impl Flips {

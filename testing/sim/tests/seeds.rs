@@ -30,6 +30,7 @@ const MUST_HAPPEN: &[&str] = &[
     "mirror bridged",
     "nameless file recognised",
     "nameless files freed",
+    "origin flipped",
     "owner asked for bytes",
     "owner asked for patches",
     "parcel relayed",

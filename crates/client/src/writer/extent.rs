@@ -122,7 +122,9 @@ impl Extent {
     /// Stores an extent that no version needs, so it waits for no store to come back or to make room.
     pub async fn store_as_parent(&self) -> Result<Parent> {
         let (mut holders, durability) = (Vec::new(), self.rank.outlook.lock().durability);
-        self.try_all_stores(&mut holders, durability, PATIENCE).await.map_err(|it| it.error())?;
+        if self.try_all_stores(&mut holders, durability, PATIENCE).await.is_err() {
+            self.try_all_stores(&mut holders, durability, 2 * PATIENCE).await.map_err(|it| it.error())?;
+        }
         Ok(Parent { base: self.as_base(), holders: holders.into_iter().map(|it| it.store.peer).collect() })
     }
 

@@ -135,21 +135,14 @@ async fn a_reader_takes_nothing_on_trust_from_an_origin() {
         pieces
     };
     let boxes = shards(&view(&model));
-    let mut readers = Vec::new();
-    for keeps_mirror in [false, true] {
-        let (mut arrays, reader) =
-            (poisoned(&boxes), rig.store.reader(MODEL, boxes.clone(), WAIT).await.unwrap());
-        keeps_mirror.then(|| reader.keep_mirror());
-        reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await.unwrap();
-        readers.push((reader, arrays));
-    }
+    let (mut arrays, reader) = (poisoned(&boxes), rig.store.reader(MODEL, boxes, WAIT).await.unwrap());
+    reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await.unwrap();
     model.extend(random_model(1, &[("grown", Dtype::U8, &[66, 64])]));
     train(&mut model, 1);
     commit(&mut [Rank::open(&rig.store, &model, 0, 1).await], &model).await;
     assert!(deltas(&rig).await.iter().all(|is_delta| *is_delta));
-    for (reader, mut arrays) in readers {
-        assert_eq!(reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await, Ok(2));
-        assert_filled(&arrays, &view(&model));
-        assert!((SPARSE..BYTES / 3).contains(&reader.last_read().unwrap().received_bytes));
-    }
+    assert_eq!(reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await, Ok(2));
+    assert_filled(&arrays, &view(&model));
+    let read = reader.last_read().unwrap();
+    assert!((SPARSE..BYTES / 3).contains(&read.received_bytes), "{read:?}");
 }

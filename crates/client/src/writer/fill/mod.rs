@@ -144,10 +144,17 @@ impl Filler {
             let (memory, sums) = self.read(index, memory).await?;
             return self.put_in(Pages::new(memory), Filled { index, sums: Some(sums), origin: None }).await;
         };
-        let (memory, sums) = origin.read(&self.fetcher, index, memory).await?;
+        let mut memory = origin.read(&self.fetcher, index, memory).await?;
+        let gate = self.gate.clone();
+        let sum = move || {
+            gate.lock().iter().for_each(|(inlet, _)| inlet.tamper(&mut memory));
+            (Checksums::of(&memory), memory)
+        };
+        let (sums, memory) = self.rank.session.environment.blocking(sum).await;
         let (pages, (mut wanted, storing)) = (Pages::new(memory), oneshot::channel());
         let store = origin.store(index, pages.clone(), sums.clone()).await?;
-        // The task outlasts a fill that is stopped, for as long as a delta waits for it.
+        // The task outlasts a fill that is stopped, for as long as a delta waits for it. So it begins before a publish
+        // can hear of the extent.
         let stored = self.rank.session.environment.spawn(async move {
             tokio::select! {
                 biased;

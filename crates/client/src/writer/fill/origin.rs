@@ -50,7 +50,7 @@ impl Origin {
     }
 
     /// Reads what the version has of one of the rank's extents.
-    pub async fn read(&self, fetcher: &Fetcher, index: u32, mut out: Memory) -> Result<(Memory, Checksums)> {
+    pub async fn read(&self, fetcher: &Fetcher, index: u32, mut out: Memory) -> Result<Memory> {
         let (environment, (info, translation)) = (&self.rank.session.environment, self.source().await?);
         let (planner, translation) = (translation.clone(), translation.clone());
         let plan = move || {
@@ -69,12 +69,9 @@ impl Origin {
             parcels.push(fetcher.packed(info, parcel.extent, plan.gather(number), out));
         }
         stream::iter(parcels).buffer_unordered(PARCELS_AT_ONCE).try_collect::<()>().await?;
-        let fill = move || {
-            translation.fill(&excerpt, (&plan, &staged), &mut out)?;
-            let sums = Checksums::of(&out);
-            Ok((out, sums))
-        };
-        environment.blocking(fill).await
+        environment
+            .blocking(move || translation.fill(&excerpt, (&plan, &staged), &mut out).map(|()| out))
+            .await
     }
 
     /// Gives the work that puts an extent on two stores, and makes it the parent of the first publish's.

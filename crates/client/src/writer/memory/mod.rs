@@ -65,6 +65,10 @@ pub trait Inlet: Send + Sync {
     ///
     /// It is called on a thread that may block, perhaps while [`WriterMemory::compare`] works on other extents.
     fn fill(&self, index: u32, bytes: Arc<Pages>) -> Result<Arc<Pages>>;
+
+    /// Lets the simulation damage an extent of an origin before it has any checksum. Only a reader can tell that.
+    #[doc(hidden)]
+    fn tamper(&self, _bytes: &mut [u8]) {}
 }
 
 /// One extent of the snapshot, just after it was brought up to date.
