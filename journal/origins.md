@@ -45,6 +45,15 @@ An origin that gets a whole extent in place of a delta would cost a version's ro
 A mirror is packed in its layout's order. It is copied into the new order once, which takes a second mirror for a moment, and is then summed. Its sums used to be trusted whenever its contents had the right name.
 After a change of layout they are the real ones and may differ from the patches', so they are now compared first.
 
+## Measured
+
+Eight trainer hosts became seven, with 2% of a 235 MB matrix changed. Sixteen workers each read a quarter of its columns. The counts are the kernel's, for each host's network namespace.
+
+| | A usual step | The first in the new layout |
+|---|---|---|
+| Workers received, of their demand | 0.014 | 0.013, where a whole read is 1.016 |
+| Store hosts received, in models | 0.012 | 0.888 from the first `publish` on, which came 2 s after opening |
+
 ## What is left out
 
 - **An import makes no origin.** Its ranks publish in turn, so most would have stored their origins before they had compared anything. An import of other weights would move three times the bytes.
