@@ -30,6 +30,9 @@ A silent cluster changes nothing, since nothing newer can be committed while it 
 The workers' thread used to put every new version in the host buffers. A pin or a rollout wants an older version than the newest, and a reader has no deltas backwards, so each such update would come whole.
 Under a follower the thread only pulls the next version, which keeps the pull ahead of the commit, and patches the buffers once that version is asked for. Under a pin it does nothing.
 
+The first build read each version by its number. Such a read never moves on, so a new replica that met a version with two dead stores waited out its 30 minutes while newer versions were readable.
+It now reads the newest or the pin, with the follower's version as the preferred answer. A version that was pulled and never asked for is let go after ten minutes, since its lease keeps it from being deleted.
+
 Staging opens no update in vLLM's sense, because `start_weight_update` may lend out the KV cache, and a turn can be minutes away.
 
 ## Turns

@@ -39,8 +39,8 @@ class Update(NamedTuple):
         version: Its number. The follower holds it meanwhile.
         fingerprint: What `fingerprint` must give for it in the engine's cluster.
         name: What to list the replica as, or None for the default.
-        ahead: Whether the next newer version is wanted next, and so may be pulled as it is published. The
-            engine must still be able to stage any other version by its changes.
+        pin: The pin that is followed. With None, the next version may be pulled as it is published, but the
+            engine must still be able to stage an earlier one by its changes.
         timeout: The seconds that the call may take.
         step: The training step that it was published with, or None.
     """
@@ -49,7 +49,7 @@ class Update(NamedTuple):
     version: int
     fingerprint: str
     name: str | None
-    ahead: bool
+    pin: str | None
     timeout: float
     step: int | None = None
 
@@ -58,7 +58,10 @@ class Engine(Protocol):
     """One replica, with all its ranks. An exception's text goes to the follower, which tries again."""
 
     async def stage(self, update: Update) -> int:
-        """Bring the version to every rank while the engine serves. Return the bytes that they pulled."""
+        """Bring the version to every rank while the engine serves. Return the bytes that they pulled.
+
+        It should fail if no store gives the version, and the newest or the pin's is now another.
+        """
 
     async def apply(self, update: Update) -> None:
         """With no step in between: load the version, drop all caches of the old one, and label it."""
@@ -189,6 +192,9 @@ class Followed(ABC):
             return f"the engine can't tell its version: {error}"
         if (note := self._note) is None:
             return None if self._optional else "no follower has called yet"
+        if note.leaving and self._loaded and self._loaded[0] != note.model:
+            # A trainer has taken the engine over.
+            return None
         if (version := self._version_of(note.model)) is None:
             return f"it has no version of model {note.model!r}"
         if version == note.stale:
@@ -225,7 +231,7 @@ def _update(
     timeout: float,
     step: int | None,
 ) -> Update:
-    return Update(model, version, fingerprint(run, time_ms / 1000), name, pin is None, timeout, step)
+    return Update(model, version, fingerprint(run, time_ms / 1000), name, pin, timeout, step)
 
 
 def _is_loopback(host: str) -> bool:

@@ -8,7 +8,7 @@ import time
 
 import numpy as np
 import pytest
-from conftest import COMMAND
+from conftest import COMMAND, running
 from toy_engine import SIZE, ToyServer
 
 import reshard
@@ -60,7 +60,8 @@ def test_a_replica_is_unready_until_it_has_a_version_and_then_takes_each(store, 
         assert follower.wait(version) == version and server.unready() is None
         assert (server.weights == value).all()
     status = follower.status()
-    assert status[:5] == (2, 2, 0, True, None) and status.last_update[:2] == (2, 4 * SIZE)
+    assert status[:5] == (2, 2, 0, True, None) and status.last_update.version == 2
+    assert 0 < status.last_update.received_bytes <= 4 * SIZE
     assert server.applied == [1, 2]
 
 
@@ -108,6 +109,37 @@ def test_a_follower_goes_back_to_the_newest_that_exists_if_its_version_is_gone(s
     assert follower.wait() == 1 and follower.status().behind == 0
 
 
+@pytest.mark.parametrize("pin", [None, "live"])
+def test_a_new_replica_gets_past_a_version_whose_stores_are_gone(model, replica, pin):
+    with running(5) as cluster, reshard.connect(node=False) as store:
+        # The first version goes to the two stores that don't vote.
+        drains = [[*COMMAND, "drain", it["address"]] for it in cluster.nodes[:3]]
+        for drain in drains:
+            subprocess.run(drain, check=True)
+        publish(store, model, 7, pin="live")
+        cluster.kill(3)
+        cluster.kill(4)
+        for drain in drains:
+            subprocess.run([*drain, "--undo"], check=True)
+        follower = store.follow(model, (server := replica(store)).url, pin=pin)
+        until(lambda: server.asked)
+        assert follower.wait(publish(store, model, 8, pin="live", move_pin=True), timeout=120) == 2
+        assert server.asked[0] == 1 and server.applied == [2] and (server.weights == 8).all()
+
+
+def test_a_version_that_was_pulled_ahead_is_let_go_if_nobody_asks_for_it(store, model, replica, monkeypatch):
+    monkeypatch.setattr("reshard.vllm._follower.UNASKED_S", 0)
+    store.configure(model, retain=1)
+    publish(store, model, 1)
+    with store.follow(model, (server := replica()).url) as follower:
+        follower.wait()
+    publish(store, model, 2)
+    until(lambda: not server.buffers.is_pulling(2))
+    publish(store, model, 3)
+    until(lambda: store.versions(model) == [3])
+    assert store.follow(model, server.url).wait(3) == 3 and (server.weights == 3).all()
+
+
 def test_a_replica_stays_ready_while_the_cluster_is_away(own_cluster, model, replica):
     with reshard.connect(own_cluster.url) as store:
         publish(store, model, 7)
@@ -133,7 +165,7 @@ def test_a_rolling_update_takes_turns_and_keeps_its_version(store, model, replic
         publish(store, model, value)
     # A new replica needs no turn, and gets what the others are getting.
     assert store.follow(model, replica().url, max_paused=2).wait() == 2
-    assert sum(it.is_paused for it in servers) == 2 and store.versions(model) == [2, 4]
+    assert sum(it.is_paused for it in servers) == 2 and store.versions(model)[0] == 2
     for server in servers:
         server.may_apply.set()
     assert [it.wait(4) for it in followers] == [4] * 4

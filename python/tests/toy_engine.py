@@ -11,8 +11,10 @@ import numpy as np
 
 import reshard
 from reshard import serving
+from reshard._arguments import Deadline
+from reshard.vllm._follower import Follower
 
-SIZE = 4096
+SIZE = 1 << 16
 
 
 class ToyEngine:
@@ -22,18 +24,27 @@ class ToyEngine:
         self.weights, self._buffer = np.zeros(SIZE, np.int32), np.zeros(SIZE, np.int32)
         self.may_apply, self.is_paused = threading.Event(), False
         self.may_apply.set()
-        self.staged, self.applied = [], []
-        self._store = store
+        self.asked, self.staged, self.applied = [], [], []
+        self._store, self.buffers = store, None
         self.restart()
 
     def restart(self) -> None:
         self.version = self.note = None
 
     async def stage(self, update):
-        with self._store.reader(update.model, [reshard.Shard("w", self._buffer, shape=[SIZE])]) as reader:
-            await reshard.to_thread(reader.fetch, update.version)
-            self.staged.append(update.version)
-            return reader.last_read.received_bytes
+        self.asked.append(update.version)
+        await asyncio.to_thread(self._fetch, update)
+        self.staged.append(update.version)
+        return self.buffers.received_bytes()
+
+    def _fetch(self, update):
+        if self.buffers is None:
+            reader = self._store.reader(update.model, [reshard.Shard("w", self._buffer, shape=[SIZE])])
+            self.buffers = Follower(reader, update.version, "nothing")
+        self.buffers.ahead = "nothing" if update.pin else "pull"
+        info = self._store.info(update.model, update.version)
+        self.buffers.fetch(info, Deadline(update.timeout, 0), update.pin)
+        self.buffers.thaw()
 
     async def apply(self, update):
         self.is_paused = True
@@ -97,6 +108,8 @@ class ToyServer(ToyEngine, serving.Followed):
 
     def close(self) -> None:
         self.may_apply.set()
+        if self.buffers:
+            self.buffers.close()
         self._listener.shutdown()
         self._listener.server_close()
         self._loop.call_soon_threadsafe(self._loop.stop)

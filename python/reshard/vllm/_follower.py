@@ -7,13 +7,15 @@ import threading
 from typing import Literal
 
 import reshard
-from reshard._arguments import Deadline
+from reshard._arguments import Deadline, selector
 
 # vLLM only shows the logs of names under its own.
 logger = logging.getLogger("vllm.reshard")
 
 #: The pause after a failed pull, so that an outage doesn't make the thread spin.
 RETRY_S = 1.0
+#: How long a version that was only pulled is held for an update that may never come.
+UNASKED_S = 600.0
 
 #: What the thread does about a newer version. "pull" brings it to the host but not into the buffers, from
 #: where an older version would have to come whole.
@@ -29,7 +31,7 @@ class Follower:
         self._changed = threading.Condition()
         #: What the thread is pulling or waiting for, which is a version above the buffers'.
         self._staging: reshard.Staged | None = None
-        self._cancelled: reshard.Staged | None = None
+        self._is_cancelled = False
         #: The only version that the buffers may take for now, because the engine is about to copy them.
         self._frozen_at: int | None = frozen_at
         self._info: reshard.Info | None = None
@@ -53,8 +55,11 @@ class Follower:
             self._frozen_at = version
             return self._info if self._reader.version == version else None
 
-    def fetch(self, info: reshard.Info, deadline: Deadline) -> None:
-        """Freeze the buffers at a version that the caller holds, and bring them to it."""
+    def fetch(self, info: reshard.Info, deadline: Deadline, pin: str | None = None) -> None:
+        """Freeze the buffers at a version that the caller holds, and bring them to it.
+
+        Under `reshard follow` it fails if no store gives that, and the newest or the `pin`'s is another.
+        """
         with self._changed:
             self._frozen_at = info.version
             self._changed.notify_all()
@@ -63,12 +68,11 @@ class Follower:
                 self._changed.wait_for(lambda: self._staging is None, deadline.left())
             if self._staging is not None:
                 self._staging.close()
-                self._cancelled = self._staging
+                self._is_cancelled = True
                 self._changed.notify_all()
                 self._changed.wait_for(lambda: self._staging is None)
             if self._reader.version != info.version:
-                self._reader.fetch(info.version, timeout=deadline.left())
-                self._info, self._failure = info, None
+                self._fill(info.version, deadline, pin)
 
     def thaw(self) -> None:
         """Follow the newest version again."""
@@ -83,6 +87,18 @@ class Follower:
             self._changed.notify_all()
         self._thread.join()
 
+    def _fill(self, version: int, deadline: Deadline, pin: str | None) -> None:
+        if self.ahead == "fill":
+            staged = self._reader.stage(version, lease=True, timeout=deadline.left())
+        else:
+            or_else = selector(None, version - 1) if pin is None else selector(pin)
+            staged = self._reader._stage(or_else, deadline.left(), True, preferred=version)
+        with staged:
+            staged.apply(timeout=deadline.left())
+            self._info, self._failure = staged.info, None
+        if self._info.version != version:
+            raise reshard.NotFound(f"no store gives it, and version {self._info.version} has replaced it")
+
     def _run(self) -> None:
         while not self._closed:
             try:
@@ -91,30 +107,32 @@ class Follower:
             except reshard.Error as error:
                 with self._changed:
                     # The engine cancels a pull by closing it, which is no failure.
-                    if self._closed or self._frozen_at is not None:
+                    if self._closed or self._is_cancelled or self._frozen_at is not None:
                         continue
                     if str(error) != self._failure:
                         logger.warning("reshard can't stage the next version, and keeps trying: %s", error)
                     self._failure = str(error)
                     self._changed.wait(RETRY_S)
 
-    def _is_decided(self, staging: reshard.Staged) -> bool:
+    def _is_decided(self) -> bool:
         """Whether a version that was pulled can now be put in the buffers, or dropped."""
         is_asked = self._frozen_at not in (None, self._reader.version)
-        return self.ahead == "fill" or is_asked or self._cancelled is staging or self._closed
+        return self.ahead == "fill" or is_asked or self._is_cancelled or self._closed
 
     def _take_next(self) -> None:
         with self._changed:
             self._changed.wait_for(
                 lambda: (self._frozen_at is None and self.ahead != "nothing") or self._closed
             )
+            self._is_cancelled = False
             self._staging = staging = self._reader.stage(
                 after=self._reader.version or 0, wait=False, lease=True
             )
         try:
             info = staging.info
             with self._changed:
-                self._changed.wait_for(lambda: self._is_decided(staging))
+                if not self._changed.wait_for(self._is_decided, UNASKED_S):
+                    self._frozen_at = self._reader.version or 0
                 if self._frozen_at in (None, info.version):
                     staging.apply()
                     self._info = info

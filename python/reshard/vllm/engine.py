@@ -49,6 +49,7 @@ class InitInfo(WeightTransferInitInfo):
         version: Start to stage versions with this one's tensors now, and not only after the first update.
         name: What the replica is listed as.
         ahead: What is done for a newer version before an update asks for it.
+        pin: The pin that `reshard follow` takes its versions from.
     """
 
     model: str
@@ -57,6 +58,7 @@ class InitInfo(WeightTransferInitInfo):
     version: int | None = field(default=None, compare=False)
     name: str | None = None
     ahead: Ahead = field(default="fill", compare=False)
+    pin: str | None = field(default=None, compare=False)
 
 
 @dataclass
@@ -193,9 +195,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     def following(self, update: Update) -> Steps[None]:
         """All that a version from `reshard follow` needs before `finish_weight_update`."""
-        ahead: Ahead = "pull" if update.ahead else "nothing"
+        ahead: Ahead = "pull" if update.pin is None else "nothing"
         yield from self.initialising(
-            InitInfo(update.model, timeout=update.timeout, name=update.name, ahead=ahead)
+            InitInfo(update.model, timeout=update.timeout, name=update.name, ahead=ahead, pin=update.pin)
         )
         yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint))
 
@@ -264,7 +266,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                 )
             load = yield from self._prepare(held.info)
             if self._follower is not None:
-                yield from aside(functools.partial(self._follower.fetch, held.info, deadline))
+                yield from aside(functools.partial(self._follower.fetch, held.info, deadline, init.pin))
             load.check(version)
         except Exception:
             yield from aside(held.close)
