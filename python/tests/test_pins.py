@@ -67,3 +67,16 @@ def test_a_moving_pin_is_never_missing(store, model):
         assert time.monotonic() < deadline, versions
         time.sleep(0.01)
     assert seen == sorted(seen) and pins(store, model) == {40: ("last",)}
+
+
+def test_a_pin_is_there_once_its_version_is_saved(store, model):
+    array = np.arange(1 << 16, dtype=np.float32)
+    with store.writer(model, [Shard("w", array)]) as writer:
+        for version in (1, 2, 3):
+            array[version] += 1
+            assert writer.publish(pin=f"step-{version}").wait(saved=False) == version == store.latest(model)
+        store.wait_saved(model, 2)
+        assert store.info(model, "step-2").saved
+    assert store.info(model, "step-3").saved
+    with pytest.raises(reshard.NotFound, match="no version 4 yet"):
+        store.wait_saved(model, 4)

@@ -160,7 +160,11 @@ impl Rig {
     }
 
     async fn add_with(&self, index: u32, sequence: u64, new: &[u8], durability: Durability) {
-        let delta = changes::encode(&Lanes::uniform(1, LEN), &bytes(sequence - 1), new).unwrap();
+        self.add_between(index, sequence, [&bytes(sequence - 1), new], durability).await;
+    }
+
+    async fn add_between(&self, index: u32, sequence: u64, [old, new]: [&[u8]; 2], durability: Durability) {
+        let delta = changes::encode(&Lanes::uniform(1, LEN), old, new).unwrap();
         let (count, len, sum) = (sequence as u32, delta.len() as u32, checksum(&delta));
         let parent = State::of(&seal_of(index, sequence - 1));
         let link = Link { seal: seal_of(index, sequence), parent, count, len, sum };

@@ -163,3 +163,26 @@ fn a_revert_waits_until_its_version_is_saved() {
     rig.confirm_all();
     assert_eq!(rig.catalog.latest(MODEL), Some(2));
 }
+
+#[test]
+fn a_store_that_reads_far_slower_than_the_rest_holds_up_no_version_that_it_has_no_part_in() {
+    let (mut rig, beats) = (Rig::with_unsaved(), [1, 2, 3].map(|store| heartbeat(store, store, None)));
+    rig.commit_unproven(1, [1, 2]);
+    rig.commit_unproven(2, [2, 3]);
+    [1, 2, 2, 3].into_iter().for_each(|store| rig.read_back(store, &[]));
+    rig.commit_unproven(3, [2, 3]);
+    assert_eq!((rig.unsaved(), rig.reading()), (vec![2, 4], vec![(1, 1)]));
+    rig.pass(6, &beats);
+    [2, 3].into_iter().for_each(|store| rig.read_back(store, &[]));
+    assert_eq!(rig.unsaved(), [2]);
+}
+
+#[test]
+fn a_publish_that_finds_no_room_waits_for_what_saving_will_free() {
+    let mut rig = Rig::with_group(1);
+    let may_come = [0, 1, 2, 3].map(|sequence| {
+        rig.commit_unproven(sequence, [1, 2]);
+        rig.ask(CatalogRequest::MakeRoom { group: 1 }) == Ok(CatalogResponse::RoomMayCome(true))
+    });
+    assert_eq!(may_come, [false, false, false, true]);
+}

@@ -65,11 +65,8 @@ async fn a_pass_reads_no_more_for_many_versions_than_for_one_and_nothing_a_secon
 async fn a_pass_checks_each_unsaved_seal_and_not_only_the_newest() {
     let rig = Rig::with_chain(0).await;
     // The second delta undoes the mistake of the first.
-    for (sequence, mistake) in [(1, 1), (2, u8::MAX)] {
-        let mut wrong = bytes(sequence);
-        wrong[LEN - 1] = mistake;
-        rig.add(sequence, &wrong).await;
-    }
+    rig.add(1, &bytes(5)).await;
+    rig.add_between(0, 2, [&bytes(5), &bytes(2)], Durability::Disk).await;
     assert_eq!(rig.pass(1..=2).await, [1, 2]);
 }
 

@@ -113,3 +113,22 @@ fn removed_and_lost_versions_stay_beneath_an_unsaved_one() {
     subject.save(3);
     assert_eq!(subject.stored(), [3]);
 }
+
+#[test]
+fn a_save_that_a_forced_majority_doubts_counts_but_frees_nothing() {
+    let mut subject = Subject::with_versions(1);
+    subject.retain(1).unwrap();
+    subject.commit_unsaved(Some("best"));
+    let era = reshard_base::Era { number: 1, ..Default::default() };
+    subject.catalog.force(era, [Command::Save(vec![publish_of(2)])]);
+    assert_eq!((subject.stored(), subject.is_saved(2), subject.best()), (vec![1, 2], Ok(true), Some(2)));
+}
+
+#[test]
+fn one_large_version_can_fill_the_trail() {
+    let mut subject = Subject::with_versions(1);
+    let footprint = Some(reshard_proto::Footprint { stored_bytes: 1 << 20, ..Default::default() });
+    let large = Commit { footprint, state: VersionState::Committed, ..commit(1, 1) };
+    subject.catalog.apply(Command::Commit(large)).unwrap();
+    assert!(subject.catalog.models[MODEL].trail_share() >= 1.0);
+}
