@@ -14,8 +14,8 @@ use crate::{
     sizing::max_unsaved_bytes,
 };
 
-/// How many of a model's losses are remembered, for callers that ask late.
-const LOSSES_KEPT: usize = 256;
+/// How many of a model's losses, and of its saves, are remembered, for callers that ask late.
+const OUTCOMES_KEPT: usize = 256;
 
 /// A version that was committed, and will never be saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,9 @@ impl Loss {
 pub(super) struct Saving {
     /// By number, those that still may be. Each has the pin that it will then get.
     unsaved: BTreeMap<u64, Option<String>>,
+    /// The last versions that were saved after their commit. Retention may delete one in the very entry that saves it.
+    #[serde(default)]
+    saved: VecDeque<u64>,
     losses: VecDeque<Loss>,
     /// The last publish that has dropped out of `losses`.
     forgotten: Option<PublishId>,
@@ -138,6 +141,9 @@ impl Model {
         let pin = self.saving.unsaved.remove(&number)?;
         Arc::make_mut(&mut self.versions.get_mut(&number).expect("an unsaved version stays").info).state =
             state;
+        let saved = &mut self.saving.saved;
+        saved.extend((state == VersionState::Saved).then_some(number));
+        saved.drain(..saved.len().saturating_sub(OUTCOMES_KEPT));
         Some(pin)
     }
 
@@ -150,7 +156,7 @@ impl Model {
         version.removed = true;
         let Saving { losses, forgotten, .. } = &mut self.saving;
         losses.push_back(Loss { number, publish: version.info.publish, reason: reason.to_owned() });
-        if losses.len() > LOSSES_KEPT {
+        if losses.len() > OUTCOMES_KEPT {
             *forgotten = losses.pop_front().map(|loss| loss.publish).max(*forgotten);
         }
     }
@@ -168,6 +174,9 @@ impl Catalog {
         let model = self.model(name)?;
         if let Some(loss) = model.losses().find(|loss| loss.number == number) {
             return Err(loss.error(name));
+        }
+        if model.saving.saved.contains(&number) {
+            return Ok(true);
         }
         let is_saved = model.check_saved(number).is_ok();
         let found = model.resolve(&Selector::Number(number));

@@ -50,6 +50,7 @@ fn retention_keeps_the_newest_saved_version_and_every_unsaved_one() {
     assert_eq!((subject.stored(), subject.is_saved(3)), (vec![2, 3, 4, 5], Ok(false)));
     subject.save(3);
     assert_eq!((subject.stored(), subject.is_saved(3)), (vec![4, 5], Ok(true)));
+    assert_eq!(subject.catalog.is_saved(MODEL, 3, None), Ok(true));
     subject.publish(PublishOptions::default()).unwrap();
     assert_eq!(subject.stored(), [4, 5, 6]);
 }
