@@ -83,7 +83,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [chains](chains.md) | Each delta is a file of its own that names its parent. | |
 | [chain-length](chain-length.md) | A chain is compacted after 8 to 32 deltas. | |
 | [room](room.md) | A store that is short of room compacts early. | |
-| [sticky-holders](sticky-holders.md) | An extent stays with the stores that have its chain. | |
+| [sticky-holders](sticky-holders.md) | An extent stays with the stores that have its chain. | A holder that fails gets a [stand-in](stand-ins.md). |
+| [stand-ins](stand-ins.md) | Another store takes the delta of a holder that is away or late. | |
 | [levelling](levelling.md) | Repair moves chains from full stores to empty ones. | |
 | [lists-of-sources](lists-of-sources.md) | An extent has a list of up to four holders. | |
 | [damage](damage.md) | A damaged file stays untouched, and damaged copies mend each other. | |

@@ -1,5 +1,7 @@
 # An extent stays with the stores that have its chain
 
+For a holder that is away or slow, this is superseded by [stand-ins](stand-ins.md).
+
 ## The problem
 
 Placement was a function of the host, the extent and the list of stores. When every version was stored whole, a change of

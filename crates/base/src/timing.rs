@@ -198,7 +198,9 @@ const _: () = {
 
 /// How long a publish or an import waits for two stores to be reachable before it fails.
 pub const STORES_UNREACHABLE_FOR: Duration = Duration::from_secs(120);
-/// An extent on a chain is never called slow sooner than this, since a third store would have to copy the chain.
+/// A holder that is late with a delta, or with its confirmation, gets a stand-in no sooner than this.
+pub const HOLDER_LATE_AT_LEAST: Duration = Duration::from_millis(300);
+/// A third store is never asked to be a chain's holder sooner than this, since it would have to copy the chain.
 pub const PUT_SLOW_ON_A_CHAIN: Duration = Duration::from_secs(5);
 /// A call to a store's disk is stuck once it takes this much longer than its bytes explain. Others stop waiting for it.
 pub const DISK_CALL_STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -226,6 +228,8 @@ const _: () = {
     assert!(ms(STORE_LOST_AFTER) < ms(STORES_UNREACHABLE_FOR));
     // A chain's holder that is silent has failed before it is called slow, so only a live one is raced.
     assert!(ms(PATIENCE) < ms(PUT_SLOW_ON_A_CHAIN));
+    // A stand-in is asked before a silent holder has failed.
+    assert!(ms(HOLDER_LATE_AT_LEAST) < ms(PATIENCE));
     // A store whose disk is stuck says so before a writer or another store gives up on it, and before it counts as silent.
     assert!(ms(DISK_CALL_STUCK_AFTER) + ms(KEEPALIVE) < ms(PUT_SLOW_ON_A_CHAIN));
     assert!(ms(DISK_CALL_STUCK_AFTER) + ms(KEEPALIVE) < ms(SOURCE_ANSWERS_WITHIN));

@@ -29,6 +29,7 @@ fn a_seeded_run_keeps_every_promise_and_leaves_nothing_behind() {
     for way in [
         "longest_chain",
         "compactions",
+        "loose_deltas",
         "patches",
         "patches_of_mirrors",
         "patches_of_shared_memory",

@@ -77,6 +77,8 @@ pub struct Reached {
     pub unsaved_versions: u64,
     /// Once for each survey that had to find such a version before its acknowledgement.
     pub unsaved_on_disk: u64,
+    /// The deltas that surveys found without their base, as a stand-in has them.
+    pub loose_deltas: u64,
     pub faults_in_window: BTreeMap<FaultKind, u64>,
     /// These count reads.
     pub patches: u64,
@@ -92,7 +94,7 @@ pub struct Reached {
 }
 
 impl Reached {
-    fn counts(&self) -> [(&'static str, u64); 18] {
+    fn counts(&self) -> [(&'static str, u64); 19] {
         [
             ("deltas in one chain", self.longest_chain),
             ("chains across launches", self.chains_across_launches),
@@ -102,6 +104,7 @@ impl Reached {
             ("pauses in a transfer", self.pauses_in_transfer),
             ("unsaved versions", self.unsaved_versions),
             ("unsaved versions on the disks", self.unsaved_on_disk),
+            ("deltas without their base", self.loose_deltas),
             ("faults before a saving", self.faults_in_window.values().sum()),
             ("patches in place", self.patches),
             ("patches of changed arrays", self.patches_of_changed_arrays),

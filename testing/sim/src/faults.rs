@@ -66,11 +66,12 @@ pub async fn aim_at_window(publish: PublishId) {
     if chance(0.5) {
         sleep_ms(0..30).await;
     }
-    let holders = {
+    let (holders, has_stand_in) = {
         let catalog = &world.log.borrow().catalog;
         let version = catalog.version_of(publish).filter(|_| window::is_unsaved(catalog, publish));
-        let holders = version.map(|version| version.extents[below(version.extents.len())].holders);
-        Vec::from_iter(holders.into_iter().flatten().filter_map(saving::machine_of))
+        let placed = version.map(|version| version.extents[below(version.extents.len())]);
+        let stores = placed.iter().flat_map(|placed| placed.stores()).filter_map(saving::machine_of);
+        (Vec::from_iter(stores), placed.is_some_and(|placed| placed.stand_in.is_some()))
     };
     let Some(&holder) = random(|random| random.choice(&holders)).filter(|_| !world.calm.get()) else {
         return;
@@ -107,6 +108,9 @@ pub async fn aim_at_window(publish: PublishId) {
         _ => return,
     };
     note(what, (publish, holder));
+    if has_stand_in {
+        note("struck beside a stand-in", what);
+    }
 }
 
 /// Undoes every fault, except that one store may be gone for good.

@@ -16,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+mod absences;
 mod disk;
 mod drills;
 mod faults;
@@ -39,6 +40,7 @@ mod world;
 
 use std::{collections::BTreeMap, panic::resume_unwind, thread, time::Duration};
 
+pub use absences::Absence;
 pub use flips::Flips;
 pub use judge::{Promise, Violation};
 pub use silences::Case;
@@ -71,6 +73,14 @@ pub fn run_case(case: Case, seed: u64, trace: bool) -> Report {
     run_on_a_thread(seed, trace, async move || {
         start(true);
         case.play().await;
+    })
+}
+
+/// Plays one story about stand-ins, with no random faults.
+pub fn run_absence(story: Absence, seed: u64, trace: bool) -> Report {
+    run_on_a_thread(seed, trace, async move || {
+        start(true);
+        story.play().await;
     })
 }
 

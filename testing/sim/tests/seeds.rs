@@ -73,9 +73,11 @@ const MUST_HAPPEN: &[&str] = &[
 const MUST_HAPPEN_IN_WINDOW: &[&str] = &[
     "bases damaged in the window",
     "committed on an unsaved version",
+    "committed with a stand-in",
     "crash in the window",
     "election in the window",
     "version lost",
+    "struck beside a stand-in",
     "wipe in the window",
     "writers killed in the window",
 ];

@@ -11,8 +11,10 @@ use std::{
 
 use futures::future::BoxFuture;
 use reshard_client::{
-    Compared, ConnectOptions, ErrorKind::Conflict, HostMemory, Inlet, Pages, PublishOptions, Result,
-    Selector, Sources, Store, WholeBytes, WriterMemory, WriterOptions,
+    Compared, ConnectOptions,
+    ErrorKind::{Conflict, Timeout},
+    HostMemory, Inlet, Pages, PublishOptions, Result, Selector, Sources, Store, WholeBytes, WriterMemory,
+    WriterOptions,
 };
 use reshard_net::Endpoint;
 use reshard_plan::ReplicaSums;
@@ -168,6 +170,30 @@ async fn a_chain_moves_without_the_writers_link_and_drifts_back_when_its_store_r
         train(&mut model, seed);
         step(&rig, &client, &mut ranks, &model).await;
         assert_eq!((holders(&rig).await, deltas(&rig).await), (level.clone(), vec![true; EXTENTS]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_restarts_cleanly_fetches_only_the_deltas_that_it_has_missed() {
+    let mut model = sized(0, BYTES);
+    let (rig, _client, [mut rank]) = with_one_rank(&model).await;
+    rig.stop(1, WAIT).await.unwrap();
+    train(&mut model, 1);
+    let commit = rank.publish(&model, None).await;
+    assert_eq!(commit.wait_committed(WAIT).await, Ok(2));
+    // A caller that waits would have had the chains of a killed store copied by then.
+    assert_error(commit.wait(std::time::Duration::from_secs(2)).await, Timeout, &[]);
+    assert!(manifest(&rig).await.extents.iter().all(|entry| entry.stand_in.is_some()));
+    rig.check(2, &model).await;
+
+    rig.start(1).unwrap();
+    assert_eq!(commit.wait(WAIT).await, Ok(2));
+    for host in 1..=4 {
+        let repaired_bytes = rig.counters(host).await.repaired_bytes;
+        assert!(
+            repaired_bytes < SPARSE && (host != 1 || repaired_bytes > 0),
+            "{repaired_bytes} on host {host}"
+        );
     }
 }
 

@@ -10,14 +10,29 @@ use reshard_proto::{
 };
 use tokio::time::Instant;
 
+use super::pace::Pace;
+
 /// How long a store that failed is tried last.
 const SHUN_FOR: Duration = Duration::from_secs(10);
+/// How many of an extent's stand-ins a holder is told of.
+const STAND_INS_REMEMBERED: usize = 4;
 
 /// An extent of the last version, on whose chain the next one can be put.
 #[derive(Clone, Debug)]
 pub(super) struct Parent {
     pub base: Base,
     pub holders: Vec<Peer>,
+    /// The stores that have stood in since both holders last had the whole chain, the latest first.
+    pub stand_ins: Vec<Peer>,
+}
+
+impl Parent {
+    /// `before` is what was known of the extent until now.
+    pub fn new(base: Base, holders: Vec<Peer>, stand_in: Option<Peer>, before: Option<&Parent>) -> Self {
+        let earlier = before.filter(|_| stand_in.is_some()).into_iter().flat_map(|it| &it.stand_ins);
+        let stand_ins = stand_in.iter().chain(earlier.filter(|it| Some(*it) != stand_in.as_ref()));
+        Self { base, holders, stand_ins: stand_ins.take(STAND_INS_REMEMBERED).cloned().collect() }
+    }
 }
 
 pub(super) struct Outlook {
@@ -25,6 +40,9 @@ pub(super) struct Outlook {
     pub durability: Durability,
     /// How long the slowest extent took in the last publish that sent any whole.
     pub slowest_whole: Option<Duration>,
+    pub pace: Pace,
+    /// Whether the leader accepts no stand-in for this publish.
+    pub needs_chains: bool,
     /// Where the leader wants chains to go on, by the extent's index.
     pub shifts: BTreeMap<u32, Shift>,
     /// How many versions in a row have equalled the one before, until that has been warned of.
@@ -42,6 +60,8 @@ impl Outlook {
             stores: Arc::new(stores),
             durability,
             slowest_whole: None,
+            pace: Pace::default(),
+            needs_chains: false,
             shifts: BTreeMap::new(),
             unchanged_versions: 0,
             failed: BTreeMap::new(),
@@ -66,13 +86,15 @@ impl Outlook {
         };
         let parents = manifest.extents.iter().filter_map(|entry| {
             let holders = entry.holders.into_iter().map(peer).collect::<Option<_>>()?;
-            Some((entry.index, Parent { base: Base { publish, digest: entry.digest }, holders }))
+            let (base, stand_in) =
+                (Base { publish, digest: entry.digest }, entry.stand_in.and_then(|it| peer(it.store)));
+            Some((entry.index, Parent::new(base, holders, stand_in, self.parent(entry.index))))
         });
         self.parents = parents.collect();
     }
 
     pub fn note_commit(&mut self, publish: PublishId, parents: BTreeMap<u32, Parent>) {
-        self.committed = Some(publish);
+        (self.committed, self.needs_chains) = (Some(publish), false);
         self.parents = parents;
     }
 
@@ -85,13 +107,31 @@ impl Outlook {
         self.parents.get(&index)
     }
 
-    /// A store that has restarted, or has come back into the leader's reach, gets a fresh chance.
+    /// A store that has restarted, or has come back into the leader's reach, gets a fresh chance. But one that has restarted
+    /// reads each chain back before it takes a delta, and isn't waited for meanwhile.
     pub fn set_stores(&mut self, stores: Stores) {
         let has_returned = |store: &&StoreEntry| store.alive && !self.stores.0.contains(store);
         for store in stores.0.iter().filter(has_returned) {
             self.failed.remove(&store.peer.id);
+            // A new leader gives 0 for a process that it has yet to hear from.
+            let was_another =
+                |old: &StoreEntry| old.peer.id == store.peer.id && ![0, store.process].contains(&old.process);
+            if store.process != 0 && self.stores.0.iter().any(was_another) {
+                self.pace.note_late(store.peer.id);
+            }
         }
         self.stores = Arc::new(stores);
+    }
+
+    /// The two stores on which a chain goes on, whether or not they answer, if either may have a stand-in.
+    pub fn holders_of_chain(&self, index: u32, parent: &Parent) -> Option<[StoreEntry; 2]> {
+        let [first, second] = &parent.holders[..] else { return None };
+        let entry = |holder: &Peer| {
+            let id = self.shifts.get(&index).filter(|it| it.from == holder.id).map_or(holder.id, |it| it.to);
+            self.stores.0.iter().find(|store| store.peer.id == id).cloned()
+        };
+        Some([entry(first)?, entry(second)?])
+            .filter(|[first, second]| first.host != second.host && !self.needs_chains)
     }
 
     /// All stores, best first, for the next delta on a chain. `spread_index` picks those that replace a holder.
@@ -122,10 +162,11 @@ impl Outlook {
         ranked.min_by_key(|store| (!store.alive, self.is_shunned(store.peer.id)))
     }
 
-    /// The addresses from which another store can take a chain, best first. A draining store isn't listed, but serves.
-    pub fn sources(&self, parent: &Parent) -> Vec<String> {
+    /// The addresses of those of these stores from which `taker` can take a chain, best first.
+    /// A draining store isn't listed, but serves.
+    pub fn sources(&self, stores: &[Peer], taker: NodeId) -> Vec<String> {
         let entry = |id| self.stores.0.iter().find(|store| store.peer.id == id);
-        let mut holders: Vec<_> = parent.holders.iter().collect();
+        let mut holders: Vec<_> = stores.iter().filter(|store| store.id != taker).collect();
         holders.retain(|holder| entry(holder.id).is_none_or(|store| store.alive));
         holders.sort_by_key(|holder| self.is_shunned(holder.id));
         holders

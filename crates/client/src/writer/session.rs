@@ -147,6 +147,7 @@ async fn commit(
                 replica_balance: replicas.balance,
                 replica_sums: replica_sums.clone(),
                 footprint: upload.footprint(),
+                stand_ins_rest_on: upload.stand_ins_rest_on(),
             };
             let response = rank.send_receipt(upload.publish(), extents, Some(closing)).await?;
             if let CatalogResponse::Committed { version, durability, is_unchanged, trail } = response {
@@ -158,9 +159,8 @@ async fn commit(
                 replica_sums = Some(replicas.boxes.clone());
                 continue;
             }
-            let (lost, durability) =
-                expect!(response, CatalogResponse::Redo { lost, durability } => (lost, durability))?;
-            upload.redo(lost, durability);
+            let (lost, durability, needs_chains) = expect!(response, CatalogResponse::Redo { lost, durability, needs_chains } => (lost, durability, needs_chains))?;
+            upload.redo(lost, durability, needs_chains);
             sleep(PAUSE_PER_REDO * redos).await;
         }
         Error::unavailable("the catalog's leader can't reach the stores that this rank can")

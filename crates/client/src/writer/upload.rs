@@ -1,7 +1,7 @@
 //! One rank's part of one publish: sending its extents as they become ready, and reporting them.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -17,7 +17,7 @@ use tokio::{
 
 use super::{
     extent::{EXTENTS_IN_FLIGHT, Extent, Holder, WHOLES_IN_FLIGHT},
-    holders::Parent,
+    pace::Usual,
     rank::Rank,
     snapshot::Packed,
 };
@@ -48,31 +48,50 @@ impl Upload {
 
     /// Makes this publish, which has committed, the base of the next.
     pub fn note_commit(&self) {
-        let parent = |(index, (extent, holders)): (&u32, &(Extent, Vec<Holder>))| {
-            let [first, second] = &holders[..] else { return None };
-            let holders = [first, second].map(|holder| holder.store.peer.clone()).into();
-            Some((*index, Parent { base: extent.as_base(), holders }))
-        };
+        let parents =
+            self.extents.iter().map(|(index, (extent, holders))| (*index, extent.as_parent(holders)));
         let mut outlook = self.rank.outlook.lock();
-        outlook.note_commit(self.publish, self.extents.iter().filter_map(parent).collect());
+        outlook.note_commit(self.publish, parents.collect());
+        outlook.pace.note_commit(self.usual());
         outlook.slowest_whole = self.slowest_whole.or(outlook.slowest_whole);
     }
 
-    /// Forgets the copies that the leader won't accept.
-    pub fn redo(&mut self, lost: Option<NodeId>, durability: Durability) {
+    fn usual(&self) -> Option<Usual> {
+        let deltas =
+            || self.extents.values().filter_map(|(extent, holders)| Some((extent.offer.delta()?, holders)));
+        let slowest = deltas().flat_map(|(_, holders)| holders).map(|holder| holder.kept.took).max()?;
+        Some(Usual { slowest, longest_bytes: deltas().map(|(delta, _)| delta.len()).max()? })
+    }
+
+    /// Forgets the copies that the leader won't accept. A stand-in counts only together with both holders of its chain.
+    pub fn redo(&mut self, lost: Option<NodeId>, durability: Durability, needs_chains: bool) {
         let all_are_lost = durability > self.durability;
         self.durability = self.durability.max(durability);
         for (_, holders) in self.extents.values_mut() {
+            let names_it =
+                |it: &Holder| it.stands_in_for.iter().chain([&it.store.peer]).any(|it| Some(it.id) == lost);
+            if needs_chains || holders.iter().any(names_it) {
+                holders.retain(|holder| holder.stands_in_for.is_none());
+            }
             holders.retain(|holder| !all_are_lost && Some(holder.store.peer.id) != lost);
         }
+        let mut outlook = self.rank.outlook.lock();
+        outlook.needs_chains |= needs_chains;
         if let Some(lost) = lost {
-            self.rank.outlook.lock().shun(lost);
+            outlook.shun(lost);
+            outlook.pace.note_unconfirmed(lost);
         }
     }
 
     /// What the stored extents have changed and added.
     pub fn footprint(&self) -> Footprint {
         self.extents.values().map(|(extent, holders)| extent.footprint(holders)).sum()
+    }
+
+    pub fn stand_ins_rest_on(&self) -> BTreeSet<PublishId> {
+        let stood_in =
+            self.extents.values().filter(|(_, holders)| holders.iter().any(|it| it.stands_in_for.is_some()));
+        stood_in.filter_map(|(extent, _)| Some(extent.offer.link.as_ref()?.parent.base.publish)).collect()
     }
 
     fn placed(&self, index: u32) -> Option<(u32, Placed)> {

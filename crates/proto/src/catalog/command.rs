@@ -1,6 +1,6 @@
 //! The entries of the catalog's log.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use reshard_base::{Error, Hash, NodeId};
@@ -151,6 +151,9 @@ pub struct Commit {
     pub durability: Durability,
     /// The manifest.
     pub extents: Vec<Placed>,
+    /// The publishes on which the deltas of its stand-ins rest.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub stand_ins_rest_on: BTreeSet<PublishId>,
     /// The sum of its ranks' footprints. Commits from before release 0.4 have none.
     pub footprint: Option<crate::Footprint>,
     /// `Committed` if a holder has yet to read something back, and otherwise `Saved`.

@@ -404,6 +404,7 @@ impl Catalog {
                 .extents
                 .iter()
                 .all(|placed| self.are_apart(placed.holders) && self.are_apart(placed.takers()))
+            || !commit.stand_ins_rest_on.iter().all(|parent| self.models[&name].bears_stand_ins(*parent))
             || commit.durability < self.model(&name)?.settings.durability
         {
             return Err(Error::unavailable("the extents aren't stored as the model asks"));

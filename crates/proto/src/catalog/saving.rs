@@ -114,6 +114,13 @@ impl Model {
             || later.find(|state| *state != VersionState::Lost) == Some(VersionState::Committed)
     }
 
+    /// Whether a stand-in's delta in the next version may rest on this publish. The absent holder keeps its base only while
+    /// that publish is a version, which retention ensures only for the version before.
+    pub fn bears_stand_ins(&self, parent: PublishId) -> bool {
+        let before = self.versions.values().rfind(|version| version.info.state != VersionState::Lost);
+        before.is_some_and(|version| version.info.publish == parent)
+    }
+
     /// This version, and those before it back to the first that isn't lost.
     pub(super) fn with_those_beneath(&self, number: u64) -> impl Iterator<Item = u64> {
         let parent = self.versions.range(..number).rfind(|(_, it)| it.info.state != VersionState::Lost);

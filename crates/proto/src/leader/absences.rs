@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use reshard_base::{NodeId, timing::GAP_FILLED_WITHIN};
 
 use super::{Step, nodes::Nodes, repair::placement};
-use crate::{ExtentId, PublishId, Time};
+use crate::{ExtentId, PublishId, Time, catalog::Catalog};
 
 /// How often the absent holders are looked at. A version's saving waits for that.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -19,6 +19,13 @@ pub(super) enum Urge {
     Caller,
     /// The next commit does, and so all readers.
     Commit,
+}
+
+impl Urge {
+    /// Whether it is worth copying chains, so as not to wait for this store. A caller waits for a restart that was announced.
+    pub fn outranks(self, catalog: &Catalog, store: NodeId) -> bool {
+        self == Self::Commit || self == Self::Caller && !catalog.restarting.contains(&store)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,18 +66,19 @@ impl Absences {
         has_just_failed: impl Fn(NodeId) -> bool,
     ) -> Vec<(Remedy, ExtentId, NodeId)> {
         self.next_review = step.now + REVIEW_EVERY;
-        let mut remedies = Vec::new();
+        let (mut remedies, mut urges) = (Vec::new(), BTreeMap::new());
         self.open.retain(|&extent, due_since| {
             let Some(stand_in) = placement(step, extent).and_then(|placed| placed.stand_in) else {
                 return false;
             };
-            let (holder, urge) = (stand_in.holder, urge(extent.publish));
+            let (holder, urge) =
+                (stand_in.holder, *urges.entry(extent.publish).or_insert_with(|| urge(extent.publish)));
             if nodes.is_lost(step, holder) || step.catalog.stores.get(&holder).is_none_or(|it| it.draining) {
                 return true;
             }
             let is_restarting = step.catalog.restarting.contains(&holder);
             let answers = nodes.is_storing(step, holder) && !is_restarting && !has_just_failed(holder);
-            let is_pressed = urge == Urge::Commit || urge == Urge::Caller && !is_restarting;
+            let is_pressed = urge.outranks(step.catalog, holder);
             let is_overdue = due_since.is_some_and(|since| step.now > since + GAP_FILLED_WITHIN);
             if is_overdue || is_pressed && (!answers || nodes.has_disk_trouble(holder)) {
                 remedies.push((Remedy::Replace, extent, holder));

@@ -1,19 +1,27 @@
 //! Asking the holders of every extent whether they have it. No commit is proposed before they all have said so.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use reshard_base::{NodeId, timing::PUT_SLOW_ON_A_CHAIN};
+use reshard_base::{
+    NodeId,
+    timing::{HOLDER_LATE_AT_LEAST, PUT_SLOW_ON_A_CHAIN},
+};
 
 use super::{Action, Pending, Step, Ticket};
 use crate::{Durability, Peer, Placed, PublishId, Time, message::Occasion};
 
-/// How many times as long as all other holders one may take, beyond what it would cost to hand its chains over.
+/// How many times as long as all other holders one may take, beyond what it would cost to store its extents elsewhere.
 const LAG_FACTOR: u32 = 4;
 
-/// One round of questions, with one for each holder.
+/// One round of questions, with one for each store and role.
 #[derive(Debug)]
 pub(super) struct Confirmation {
     awaited: BTreeMap<Ticket, NodeId>,
+    /// The stores that only a copy of a whole extent could replace.
+    dear: BTreeSet<NodeId>,
     began: Time,
     /// How many holders have answered, and how long the last of them took.
     answered: (usize, Duration),
@@ -29,18 +37,27 @@ impl Confirmation {
         occasion: Occasion,
         pending: impl Fn(NodeId) -> Pending,
     ) -> Self {
-        let mut by_store = BTreeMap::<NodeId, Vec<_>>::new();
+        let (mut by_store, mut dear) = (BTreeMap::<(NodeId, Occasion), Vec<_>>::new(), BTreeSet::new());
         for (index, placed) in extents {
-            for holder in placed.holders {
-                by_store.entry(holder).or_default().push((index, placed.digest));
+            let stand_in = placed.stand_in.filter(|_| occasion == Occasion::Commit);
+            for store in (Placed { stand_in, ..*placed }).takers() {
+                let occasion = match stand_in {
+                    Some(stand_in) if stand_in.store == store => Occasion::StandIn,
+                    Some(_) => Occasion::SoleHolder,
+                    None => occasion,
+                };
+                by_store.entry((store, occasion)).or_default().push((index, placed.digest));
+                let may_stand_in =
+                    placed.is_delta && matches!(occasion, Occasion::Commit | Occasion::StandIn);
+                dear.extend((!may_stand_in).then_some(store));
             }
         }
-        let asked = by_store.into_iter().map(|(holder, extents)| {
+        let asked = by_store.into_iter().map(|((holder, occasion), extents)| {
             let store = Peer { id: holder, address: step.catalog.address(holder) };
             let confirm = |ticket| Action::Confirm { ticket, store, publish, extents, durability, occasion };
             (step.start(pending(holder), confirm), holder)
         });
-        Self { awaited: asked.collect(), began: step.now, answered: (0, Duration::ZERO) }
+        Self { awaited: asked.collect(), dear, began: step.now, answered: (0, Duration::ZERO) }
     }
 
     /// Notes an answer, and tells whether it belongs to this round.
@@ -55,8 +72,10 @@ impl Confirmation {
     /// The one holder that is far behind two or more others. It is judged against them, since all disks may be slow.
     pub fn laggard(&self, now: Time) -> Option<NodeId> {
         let (others, took) = self.answered;
-        let is_late = now > self.began + PUT_SLOW_ON_A_CHAIN + took * LAG_FACTOR;
-        self.awaited().next().filter(|_| is_late && self.awaited.len() == 1 && others >= 2)
+        let store =
+            self.awaited().next().filter(|first| others >= 2 && self.awaited().all(|it| it == *first))?;
+        let cost = if self.dear.contains(&store) { PUT_SLOW_ON_A_CHAIN } else { HOLDER_LATE_AT_LEAST };
+        (now > self.began + cost + took * LAG_FACTOR).then_some(store)
     }
 
     /// The holders that have yet to answer.

@@ -45,11 +45,13 @@ struct Plan {
     told: Option<Time>,
     /// The last publish that a rank may have begun before it heard. Only later ones can pass the new store by.
     unaware_until: Option<PublishId>,
+    /// Whether it is repair's, which has replaced an absent holder.
+    is_adopted: bool,
 }
 
 impl Plan {
     fn new(shift: Shift, cost_bytes: u64) -> Self {
-        Self { shift, cost_bytes, moved: None, told: None, unaware_until: None }
+        Self { shift, cost_bytes, moved: None, told: None, unaware_until: None, is_adopted: false }
     }
 
     /// `next` is the publish that the model's writer group commits next. A new group has to hear of the shift anew.
@@ -118,7 +120,12 @@ impl Levelling {
         for series in self.series.values_mut() {
             series.plans.retain(|_, plan| {
                 let is_resting = self.rests.get(&plan.shift.to).is_some_and(|rest| step.now < rest.until);
-                scales.contains_key(&plan.shift.to) && !is_resting
+                // Or the chain couldn't go back before the writer's next version.
+                let is_back = scales.get(&plan.shift.from).is_some_and(|from| from.room_bytes.is_some());
+                let is_outdated = plan.is_adopted
+                    && is_back
+                    && plan.told.is_some_and(|told| step.now > told + WRITER_HEARS_WITHIN);
+                scales.contains_key(&plan.shift.to) && !is_resting && !is_outdated
             });
         }
         self.weigh(step.catalog, &mut scales);
@@ -148,7 +155,7 @@ impl Levelling {
             series.filter(|series| version.is_some_and(|it| it.info.layout == series.layout))
             && series.plans.get(&extent.index).is_none_or(|plan| plan.shift != shift)
         {
-            series.plans.insert(extent.index, Plan::new(shift, 0));
+            series.plans.insert(extent.index, Plan { is_adopted: true, ..Plan::new(shift, 0) });
         }
     }
 

@@ -560,7 +560,8 @@ impl State {
         self.fleets.tick(step, &self.holds);
         self.saves.tick(step, &self.nodes, &self.repair);
         self.repair.obstacles = self.saves.obstacles(step, &self.nodes);
-        self.repair.tick(step, &self.nodes, |_| absences::Urge::None);
+        let catalog = step.catalog;
+        self.repair.tick(step, &self.nodes, |publish| self.saves.urge(catalog, publish));
         self.rollouts.tick(step);
         self.reverts.settle(step, &self.nodes, &self.repair);
         self.drains.settle(step, &self.nodes);

@@ -41,19 +41,23 @@ pub(super) fn other_holders(catalog: &Catalog, extent: ExtentId) -> impl Iterato
     })
 }
 
-/// If the extent has a stand-in: every store that this or an earlier version of it names together with one. Between
-/// them, they have a second copy of the base and of each delta.
+/// If the extent has a stand-in: every store that its versions name, back to the last one without. Between them, they
+/// have a second copy of the base and of each delta.
 pub(super) fn stores_with_parts(catalog: &Catalog, extent: ExtentId) -> BTreeSet<NodeId> {
-    let stood_in =
-        |it: &Version| it.extents.get(extent.index as usize).copied().filter(|it| it.stand_in.is_some());
-    let Some(own) = catalog.version_of(extent.publish).filter(|own| stood_in(own).is_some()) else {
-        return BTreeSet::new();
-    };
-    let versions =
-        catalog.model_of(extent.publish).into_iter().flat_map(|it| catalog.models[it].versions.values());
-    let earlier =
-        versions.rev().filter(|it| it.info.layout == own.info.layout && it.info.publish < extent.publish);
-    [own].into_iter().chain(earlier).map_while(stood_in).flat_map(|placed| placed.stores()).collect()
+    let (mut stores, placed) =
+        (BTreeSet::new(), |it: &Version| it.extents.get(extent.index as usize).copied());
+    let own =
+        catalog.version_of(extent.publish).filter(|own| placed(own).is_some_and(|it| it.stand_in.is_some()));
+    let Some((own, model)) = own.zip(catalog.model_of(extent.publish)) else { return stores };
+    let is_earlier = |it: &&Version| it.info.layout == own.info.layout && it.info.number < own.info.number;
+    let earlier = catalog.models[model].versions.values().rev().filter(is_earlier);
+    for placed in [own].into_iter().chain(earlier).filter_map(placed) {
+        stores.extend(placed.stores());
+        if placed.stand_in.is_none() {
+            break;
+        }
+    }
+    stores
 }
 
 /// The rank's extents in the model's newest version, if that has the group's layout.

@@ -34,7 +34,7 @@ pub(super) struct OpenPublish {
     confirming_since: Time,
     /// Whether a holder has been passed by for being slow to confirm.
     has_passed_by: bool,
-    /// Whether a holder has said that it must read something back before the version is saved.
+    /// Whether a holder is absent, or has said that it must read something back before the version is saved.
     is_unproven: bool,
     pub extents: BTreeMap<u32, Placed>,
     /// Extents in the order of their first receipts.
@@ -60,16 +60,33 @@ impl OpenPublish {
         self.closings.values().map(|closing| closing.durability).min().unwrap_or_default()
     }
 
+    fn has_stand_ins(&self) -> bool {
+        self.extents.values().any(|placed| placed.stand_in.is_some())
+    }
+
+    fn stand_ins_rest_on(&self) -> impl Iterator<Item = PublishId> {
+        self.closings.values().flat_map(|closing| &closing.stand_ins_rest_on).copied()
+    }
+
+    /// Whether it has stand-ins that don't count.
+    fn needs_chains(&self, catalog: &Catalog, group: &NewGroup) -> bool {
+        let is_kept = |parent| catalog.models[&group.model].bears_stand_ins(parent);
+        self.has_stand_ins() && !(may_trail(catalog, group) && self.stand_ins_rest_on().all(is_kept))
+    }
+
     /// Sends ranks back to store extents again.
     fn redo(&mut self, step: &mut Step, group: &NewGroup, lost: Option<NodeId>) {
         let durability = durability(step.catalog, &group.model);
-        let extents = &self.extents;
-        let on_lost = |index| lost.is_some_and(|lost| extents[&index].holders.contains(&lost));
+        let (extents, needs_chains) = (&self.extents, self.needs_chains(step.catalog, group));
+        let on_lost = |index| {
+            let placed: &Placed = &extents[&index];
+            placed.stores().any(|id| Some(id) == lost) || needs_chains && placed.stand_in.is_some()
+        };
         self.closings.retain(|rank, closing| {
             closing.durability >= durability && !group.extents[*rank as usize].clone().any(on_lost)
         });
         for (call, _) in self.calls.extract_if(.., |_, rank| !self.closings.contains_key(rank)) {
-            step.reply(call, Ok(CatalogResponse::Redo { lost, durability }));
+            step.reply(call, Ok(CatalogResponse::Redo { lost, durability, needs_chains }));
         }
         self.phase = Phase::Collecting;
     }
@@ -90,17 +107,19 @@ impl OpenPublish {
             return self.blame_replicas(step, id, group);
         }
         let misplaced = self.extents.values().find_map(|placed| misplaced_holder(catalog, placed));
-        if misplaced.is_some() || self.durability() < durability(catalog, &group.model) {
+        if misplaced.is_some()
+            || self.needs_chains(catalog, group)
+            || self.durability() < durability(catalog, &group.model)
+        {
             return self.redo(step, group, misplaced);
         }
         let extents = self.extents.iter().map(|(index, placed)| (*index, placed));
         let pending = |holder| Pending::Confirm(id, holder);
         let closed_for = step.now.saturating_sub(*self.closed.get_or_insert(step.now));
-        // Waiting for the earlier versions could last for ever, if they have lost stores that this one doesn't need.
-        let may_trail = catalog.models[&group.model].trail_share() < 1.0;
-        let occasion = if may_trail { Occasion::Commit } else { Occasion::Publish { closed_for } };
+        let occasion =
+            if may_trail(catalog, group) { Occasion::Commit } else { Occasion::Publish { closed_for } };
         let durability = self.durability();
-        self.is_unproven = false;
+        self.is_unproven = self.has_stand_ins();
         self.phase = Phase::Confirming(Confirmation::start(step, id, extents, durability, occasion, pending));
         self.confirming_since = step.now;
         self.commit_if_confirmed(step, id);
@@ -115,6 +134,7 @@ impl OpenPublish {
                 time_ms: step.unix_ms,
                 durability: self.durability(),
                 extents: self.extents.values().copied().collect(),
+                stand_ins_rest_on: self.stand_ins_rest_on().collect(),
                 footprint: Some(self.closings.values().map(|closing| closing.footprint).sum()),
                 state: if self.is_unproven { VersionState::Committed } else { VersionState::Saved },
             };
@@ -293,7 +313,7 @@ impl Publishes {
         }
     }
 
-    /// Sends ranks away from a holder whose disk is far slower than the others. That happens once in a publish, since they
+    /// Sends ranks away from a store that is silent, or far slower than the others. That happens once in a publish, since they
     /// may have nowhere else to go.
     pub fn pass_laggards_by(&mut self, step: &mut Step) {
         for (id, publish) in self.open.iter_mut().filter(|(_, publish)| !publish.has_passed_by) {
@@ -333,6 +353,12 @@ impl Publishes {
     }
 }
 
+/// Whether the group's next version may be saved after its commit. If not, it is saved by its commit. Waiting for the
+/// earlier versions could last for ever, if they have lost stores that this one doesn't need.
+fn may_trail(catalog: &Catalog, group: &NewGroup) -> bool {
+    catalog.models[&group.model].trail_share() < 1.0
+}
+
 /// The catalog would call this a `Conflict`, after which a trainer reopens in vain. Old logs need it to go on doing so.
 fn check_numbers_left(catalog: &Catalog, model: &str) -> Result<()> {
     if catalog.next_number(model) > MAX_VERSION {
@@ -348,8 +374,13 @@ fn check_numbers_left(catalog: &Catalog, model: &str) -> Result<()> {
 /// logs have such commits.
 fn misplaced_holder(catalog: &Catalog, placed: &Placed) -> Option<NodeId> {
     let is_closed = |id: &NodeId| catalog.stores.get(id).is_none_or(|store| store.draining);
-    let shares_a_host = || catalog.too_close(placed.holders).map(|[_, second]| second);
-    placed.holders.into_iter().find(is_closed).or_else(shares_a_host)
+    let shares_a_host = || {
+        catalog
+            .too_close(placed.holders)
+            .or_else(|| catalog.too_close(placed.takers()))
+            .map(|[_, second]| second)
+    };
+    placed.stores().find(is_closed).or_else(shares_a_host)
 }
 
 /// The answer for a publish that isn't open.

@@ -12,7 +12,7 @@ use std::{
 
 use reshard_base::{NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
 
-use super::{Action, Call, Pending, Step, Ticket, nodes::Nodes, repair::Repair};
+use super::{Action, Call, Pending, Step, Ticket, absences::Urge, nodes::Nodes, repair::Repair};
 use crate::{
     ExtentId, Peer, Placed, PublishId, Time, UnsavedStatus, VersionState,
     catalog::{Catalog, Command, Model, Version},
@@ -64,6 +64,7 @@ impl Saver {
         let since = |publish| (publish, self.seen.get(&publish).copied().unwrap_or(step.now));
         self.seen = model.unsaved().map(|version| since(version.info.publish)).collect();
         self.decided.retain(|publish| self.seen.contains_key(publish));
+        self.failing.retain(|id, since| !nodes.has_started_since(*id, *since));
         let round = &mut self.round;
         let is_late = step.now > round.began + LAGS_AFTER + self.longest_pass * LAG_FACTOR;
         if is_late && round.answers > round.awaited.len() {
@@ -227,17 +228,24 @@ impl Saves {
         }
     }
 
-    /// Whether a caller waits for one of the model's versions to be saved, or its commits soon will.
-    pub fn is_awaited(&self, catalog: &Catalog, model: &str) -> bool {
-        self.waiting.keys().any(|query| query.model == model) || catalog.models[model].trail_share() >= 0.5
+    /// What waits for the versions of this publish's model to be saved. Commits soon do once the trail is half full.
+    pub fn urge(&self, catalog: &Catalog, publish: PublishId) -> Urge {
+        match catalog.model_of(publish) {
+            Some(model) if catalog.models[model].trail_share() >= 0.5 => Urge::Commit,
+            Some(model) if self.waiting.keys().any(|query| query.model == model) => Urge::Caller,
+            _ => Urge::None,
+        }
     }
 
     /// The stores that keep an awaited version from being saved, since they are down, fail, or read far too slowly.
     pub fn obstacles(&self, step: &Step, nodes: &Nodes) -> BTreeSet<(PublishId, NodeId)> {
-        let mut found = BTreeSet::new();
-        for (name, saver) in self.savers.iter().filter(|(name, _)| self.is_awaited(step.catalog, name)) {
-            for &store in step.catalog.stores.keys().filter(|id| saver.is_an_obstacle(step, nodes, **id)) {
-                found.extend(step.catalog.models[name].unsaved().map(|it| (it.info.publish, store)));
+        let (catalog, mut found) = (step.catalog, BTreeSet::new());
+        for (name, saver) in &self.savers {
+            for &store in catalog.stores.keys().filter(|id| saver.is_an_obstacle(step, nodes, **id)) {
+                let unsaved = catalog.models[name].unsaved().map(|it| (it.info.publish, store));
+                found.extend(
+                    unsaved.filter(|(publish, _)| self.urge(catalog, *publish).outranks(catalog, store)),
+                );
             }
         }
         found

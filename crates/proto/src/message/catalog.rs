@@ -167,6 +167,9 @@ pub enum CatalogResponse {
     },
     /// The rank must store its extents again: those on `lost`, or all if they are less durable than this.
     Redo {
+        /// Whether stand-ins don't count, because saving trails too far or their deltas rest on a version that may go.
+        #[serde(default)]
+        needs_chains: bool,
         lost: Option<NodeId>,
         durability: Durability,
     },
@@ -305,6 +308,9 @@ pub struct Closing {
     pub replica_sums: Option<Vec<u32>>,
     /// What the rank's extents have changed and added.
     pub footprint: crate::Footprint,
+    /// The publishes on which the deltas of its stand-ins rest.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub stand_ins_rest_on: BTreeSet<PublishId>,
 }
 
 /// A version and where its bytes are.

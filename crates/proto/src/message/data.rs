@@ -15,10 +15,12 @@ use crate::{
 };
 
 /// Why a store is asked to confirm extents, which says what it must read back first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Occasion {
     /// It has just taken their deltas as a stand-in, and has nothing that they rest on.
     StandIn,
+    /// Like `Commit`, while their other holder is absent. Nobody else can give their bases, so it also tries its disk.
+    SoleHolder,
     /// They have just been stored. It reads their chains, but for the files that it has read since the ranks were done.
     /// They have just been stored, and may be saved after their commit. It only looks at their files.
     Commit,

@@ -31,6 +31,7 @@ pub fn open(run: &str, tokens: &[u64]) -> Command {
 pub fn commit(group: u64, sequence: u64) -> Commit {
     Commit {
         footprint: None,
+        stand_ins_rest_on: Default::default(),
         state: Default::default(),
         publish: PublishId { group, sequence },
         options: PublishOptions::default(),

@@ -22,7 +22,11 @@ fn close(rank: u32, holders: [u64; 2]) -> CatalogRequest {
 }
 
 fn redo(lost: Option<u64>) -> Option<Result<CatalogResponse>> {
-    Some(Ok(CatalogResponse::Redo { lost: lost.map(NodeId), durability: Durability::Disk }))
+    Some(Ok(CatalogResponse::Redo {
+        lost: lost.map(NodeId),
+        durability: Durability::Disk,
+        needs_chains: false,
+    }))
 }
 
 fn manifest(rig: &Rig) -> Vec<[u64; 2]> {

@@ -2,13 +2,13 @@
 
 use reshard_base::{Error, ErrorKind::Conflict, NodeId};
 use reshard_proto::{
-    ExtentId, Inventory, Placed, PublishId, StandIn,
+    ExtentId, Inventory, Placed, PublishId, StandIn, Standing, VersionState,
     catalog::{Change, Command, RequestId},
-    message::{CatalogRequest, CatalogResponse},
+    message::{CatalogRequest, CatalogResponse, SaveQuery},
 };
 
 use crate::{
-    rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, placed},
+    rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, heartbeat_with, placed, register},
     upkeep::report,
 };
 
@@ -88,12 +88,35 @@ fn a_holder_that_returns_fills_its_gap_and_only_then_is_the_delta_freed() {
 }
 
 #[test]
+fn a_stand_in_on_the_other_holders_host_does_not_count() {
+    let mut rig = Rig::with_group(1);
+    rig.catalog.apply(register(3, 2)).unwrap();
+    assert!(matches!(rig.ask(receipt(FIRST, 1, 3)), Ok(CatalogResponse::Redo { .. })));
+}
+
+#[test]
 fn a_slow_holder_has_no_part_in_the_commit() {
     let mut rig = Rig::with_group(1);
     rig.pass(2, &with(report(1, false)));
     rig.send(receipt(FIRST, 1, 3));
+    assert_eq!(rig.asked_stores(), [2, 3]);
     rig.confirm_all();
+    assert_eq!(rig.catalog.version_of(FIRST).unwrap().info.state, VersionState::Committed);
     assert_eq!(rig.status().extents_with_one_copy, 1);
+}
+
+#[test]
+fn a_caller_waits_for_an_announced_restart_under_a_new_leader_too() {
+    for is_stopping in [false, true] {
+        let mut rig = with_stand_in();
+        rig.ask(heartbeat_with(1, None, Standing { is_stopping, ..Default::default() })).unwrap();
+        rig.change_leader();
+        rig.send(CatalogRequest::AwaitSaved(SaveQuery { model: MODEL.into(), version: 1, publish: None }));
+        rig.pass(10, &present());
+        assert_eq!(rig.asked_stores(), if is_stopping { vec![] } else { vec![3] });
+        rig.send(report(1, false));
+        assert!(rig.catalog.restarting.is_empty());
+    }
 }
 
 #[test]

@@ -44,8 +44,12 @@ impl Verifier {
         let states = Vec::from_iter(states);
         let mut chains = self.vouch_for_all(&states, durability)?;
         self.look_at(chains.iter().flat_map(Chain::copies).cloned().collect()).await?;
+        if let (Occasion::SoleHolder, Some(chain)) = (occasion, chains.iter().find(|it| it.base.is_on_disk()))
+        {
+            self.touch(chain.base.clone()).await?;
+        }
         let (since, is_new) = match occasion {
-            Occasion::Commit | Occasion::StandIn => {
+            Occasion::Commit | Occasion::SoleHolder | Occasion::StandIn => {
                 // The readers come next, and the pass that follows the commit gives way to them.
                 self.chains.traffic.note();
                 return Ok(!self.vouch_for_all(&states, durability)?.iter().any(|it| self.awaits_proof(it)));

@@ -48,6 +48,10 @@ impl Verifier {
         let Some(place) = round.checked_rem(copies.len()) else { return Ok(()) };
         let copy = copies.swap_remove(place);
         drop(copies);
+        self.touch(copy).await
+    }
+
+    pub(super) async fn touch(self: &Arc<Self>, copy: Arc<ExtentCopy>) -> Result<(), Fault> {
         self.on_disk(move |part| copy.with_file(&part.chains.index, |file| file.touch())).await
     }
 

@@ -13,7 +13,8 @@ pub fn count(entries: &[Entry]) -> Reached {
     let (mut reached, mut compacted, mut unsaved) = (Reached::default(), BTreeSet::new(), BTreeSet::new());
     for entry in entries {
         match &entry.event {
-            Event::Listing { node, chains, .. } => {
+            Event::Listing { node, chains, loose, .. } => {
+                reached.loose_deltas += loose.len() as u64;
                 reached.longest_chain = reached.longest_chain.max(chains.longest);
                 reached.chains_across_launches += u64::from(chains.spans_launches);
                 compacted.extend(chains.compacted.iter().map(|base| (node, base)));

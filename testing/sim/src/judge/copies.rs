@@ -129,7 +129,7 @@ fn has_headerless_file(machine: usize, extent: (ExtentId, Hash)) -> bool {
 }
 
 /// Each extent of which the machine has a delta, synced or only in memory, and the extent on which that rests.
-pub(super) fn parents(machine: usize) -> BTreeSet<(ExtentId, ExtentId)> {
+pub fn parents(machine: usize) -> BTreeSet<(ExtentId, ExtentId)> {
     let store = world().node(machine).and_then(|node| node.store.clone());
     let in_memory = store.iter().flat_map(|store| store.parents_in_memory());
     audit(machine).parents.iter().copied().chain(in_memory).collect()

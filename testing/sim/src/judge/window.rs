@@ -85,6 +85,9 @@ pub(super) fn may_be_lost(publish: PublishId) -> bool {
 pub(super) fn committed(version: &Version) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
     note("committed unsaved", publish);
+    if version.has_stand_ins() {
+        note("committed with a stand-in", publish);
+    }
     let links = (0..world.store_count()).flat_map(copies::parents);
     let parents = links.filter(|(child, _)| child.publish == publish).map(|(_, parent)| parent.publish);
     let parents = BTreeSet::from_iter(parents);
