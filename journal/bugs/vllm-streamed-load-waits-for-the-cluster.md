@@ -18,6 +18,9 @@ Whole tensors that take more than a 16th of the host's memory have no buffers, s
 None yet. Spooling them to disk beforehand would take a copy of the model for each rank, which is 1.1 TB for 70B parameters on eight ranks. One copy for a host, shared
 by its ranks, would end it.
 
+It used to affect every large model under layerwise reload, `--enable-lora` or online quantisation. Those now keep [only their own boxes](../rehearsed-loads.md), and stream nothing.
+EPLB is left, and loaders that compute with a whole tensor before they slice it.
+
 ## Test
 
 `test_a_streamed_version_is_loaded_without_the_cluster`, in `python/tests/stacks/test_vllm_engine.py`, which is expected to fail.

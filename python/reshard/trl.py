@@ -9,7 +9,7 @@ from __future__ import annotations
 import functools
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -26,14 +26,19 @@ import reshard
 from reshard._arguments import natural, refuse
 from reshard.vllm._precision import Precision
 from reshard.vllm._publishing import Publishing
-from reshard.vllm._questions import patience
+from reshard.vllm._questions import patience, served_format
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 Trainer = TypeVar("Trainer")
 
 
 def synced(
-    trainer: type[Trainer], model: str = "policy", *, url: str | None = None, timeout: float | None = None
+    trainer: type[Trainer],
+    model: str = "policy",
+    *,
+    url: str | None = None,
+    timeout: float | None = None,
+    frozen: Collection[str] = (),
 ) -> type[Trainer]:
     """Return a subclass of a trainer that generates with `use_vllm=True` and `vllm_mode="server"`.
 
@@ -42,6 +47,7 @@ def synced(
         model: The name that its versions get in the store.
         url: The cluster's URL. The default is `$RESHARD_URL`.
         timeout: Seconds for each wait of a sync, such as for the server to plan its first load.
+        frozen: The modules that versions leave out, as a `Publisher` takes them.
     """
 
     def __init__(self: Any, *arguments: Any, **keywords: Any) -> None:
@@ -51,7 +57,7 @@ def synced(
         generation = _generation_of(self)
         # TRL would otherwise hand a LoRA adapter to the server through a shared folder.
         generation.lora_sync = False
-        generation._weight_transfer_engine = _Sender(self, model, url, timeout)
+        generation._weight_transfer_engine = _Sender(self, model, url, timeout, frozen)
 
     return type(trainer.__name__, (trainer,), {"__init__": __init__})
 
@@ -65,6 +71,7 @@ class Fleet:
         replicas: How many must have each version before training goes on. With 0, nothing waits.
         dtype: What they compute in. f32 weight matrices are published in it.
         quantize: The format that they serve, as a `Publisher` takes it.
+        frozen: The modules that they keep, and that versions leave out.
     """
 
     model: str
@@ -72,6 +79,7 @@ class Fleet:
     replicas: int
     dtype: torch.dtype = torch.bfloat16
     quantize: Any = None
+    frozen: Collection[str] = ()
 
     def __post_init__(self) -> None:
         natural("replicas", self.replicas)
@@ -100,9 +108,12 @@ def published(
 class _Sender:
     """What TRL calls in place of vLLM's NCCL engine. TRL resets the server's caches afterwards."""
 
-    def __init__(self, trainer: Any, model: str, url: str | None, timeout: float | None) -> None:
+    def __init__(
+        self, trainer: Any, model: str, url: str | None, timeout: float | None, frozen: Collection[str]
+    ) -> None:
         self._trainer, self._generation = trainer, trainer.vllm_generation
         self._init = ReshardTrainerInitInfo(model, url, timeout, rank=trainer.accelerator.process_index)
+        self._init.publisher = {"frozen": frozen}
         self._engine: TrainerEngine | None = None
         client = self._generation.vllm_client if self._init.is_sender else None
         ((self._url, server),) = broadcast_object_list(
@@ -113,9 +124,9 @@ class _Sender:
                 f"""start {self._url} with --weight-transfer-config '{{"backend": "reshard"}}'"""
             )
         if server["model_config"]["quantization"] is not None:
-            raise reshard.InvalidArgument(
-                f"the server at {self._url} has a quantised model, which can't load the trainer's weights"
-            )
+            (served,) = broadcast_object_list([client and served_format(self._client(), timeout)])
+            if refusal := served.get("refusal"):
+                raise reshard.InvalidArgument(f"the server at {self._url} has a quantised model: {refusal}")
         self._dtype: torch.dtype = getattr(torch, server["model_config"]["dtype"].removeprefix("torch."))
 
     def send_weights(self) -> None:
@@ -125,9 +136,12 @@ class _Sender:
         self._engine.send_weights(self._trainer.state.global_step)
 
     def _connect(self) -> TrainerEngine:
-        source, self._init.publisher = _source_of(self._trainer, self._dtype)
-        client = HTTPVLLMWeightSyncClient(self._url, timeout=patience(self._init.timeout))
-        return TrainerEngine(self._init, client, source)
+        source, options = _source_of(self._trainer, self._dtype)
+        self._init.publisher |= options
+        return TrainerEngine(self._init, self._client(), source)
+
+    def _client(self) -> HTTPVLLMWeightSyncClient:
+        return HTTPVLLMWeightSyncClient(self._url, timeout=patience(self._init.timeout))
 
 
 def _source_of(trainer: Any, dtype: torch.dtype) -> tuple[Any, dict[str, Any]]:
@@ -176,7 +190,7 @@ class _FleetSender(TrainerCallback):
         rank, files, publishings = self._trainer.accelerator.process_index, self._tokenizer_files(), []
         for fleet in self._fleets:
             source, options = _source_of(self._trainer, fleet.dtype)
-            options |= {"quantize": fleet.quantize, "files": files}
+            options |= {"quantize": fleet.quantize, "frozen": fleet.frozen, "files": files}
             init = ReshardTrainerInitInfo(fleet.model, self._url, self._timeout, publisher=options, rank=rank)
             publishings.append(Publishing(init, source))
         return publishings

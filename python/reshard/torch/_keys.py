@@ -11,6 +11,7 @@ from reshard import Info, InvalidArgument
 
 from . import _names, _pretrained
 from ._bare import unwrapped
+from ._frozen import declared, is_within
 from ._state import Entry, Scan, stem
 
 #: How many keys of each kind a message lists.
@@ -97,6 +98,8 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
     if scan.live is not None:
         allowed = scan.may_lack(missing) | _pretrained.passed_over(unwrapped(scan.live), unexpected)
         missing, unexpected = ([it for it in keys if it not in allowed] for keys in (missing, unexpected))
+    if missing and info is not None and (frozen := declared(info)):
+        missing = [it for it in missing if not is_within(it, frozen)]
     return Keys(read, ties, filled, missing, unexpected)
 
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import os
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -21,6 +21,7 @@ from . import _names
 from ._adapters import Adapters
 from ._binding import Binding
 from ._dtypes import CASTABLE
+from ._frozen import Frozen
 from ._naming import Names, scanner
 from ._offloading import named, refuse_offloaded, with_elements
 from ._quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of, weights_of
@@ -82,6 +83,8 @@ class Publisher(ClosingAfterCommits):
         merge_lora: Publish a PEFT model as its base model with the LoRA merged in. The model doesn't change.
         quantize: "fp8-block", "fp8-channel", "mxfp8" or a checkpoint's `quantization_config`. The matrices of
             linear layers and experts are then published as such a checkpoint has them, with their scales.
+        frozen: The modules that versions leave out, by their published names, and that readers keep as they
+            are. The source need not have them.
         files: Small files by name, such as a tokenizer's, for `reshard export` to write. Rank 0's count.
         relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
             rank. All ranks must then go on from one step. With no failure, each Publisher starts one.
@@ -99,6 +102,7 @@ class Publisher(ClosingAfterCommits):
         names: Names = "module",
         merge_lora: bool = False,
         quantize: Quantize | None = None,
+        frozen: Collection[str] = (),
         files: Mapping[str, bytes | str] | None = None,
         relaunch: bool = False,
         timeout: float | None = None,
@@ -121,11 +125,12 @@ class Publisher(ClosingAfterCommits):
         def prepare(survey: Survey | None = None) -> tuple[_Past, str | None]:
             _check_store_as(store_as)
             self._scheme = None if quantize is None else scheme_of(quantize)
+            self._frozen = Frozen(frozen)
             self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
             look = self._first_look(survey)
             looks.append(look)
             own = {} if isinstance(look, Survey) or team.rank else look[0].files(self._main_dtype(*look))
-            self._files: list[Shard] = [] if team.rank else file_shards(own, files)
+            self._files: list[Shard] = [] if team.rank else file_shards(own, self._frozen.files(), files)
             past = _Past(old, has_failed, flag("relaunch", relaunch), store.launch(), self._scheme)
             return past, look.wholes() if isinstance(look, Survey) else None
 
@@ -253,6 +258,7 @@ class Publisher(ClosingAfterCommits):
             )
         if isinstance(found, torch.nn.Module | Mapping):
             self._check_adapters(scan := scan_of(found, self._scanner))
+            self._frozen.refuse_trained(scan)
             return scan
         assert self._copies is not None
         _refuse_changes(self._copies.fill(found))
@@ -318,7 +324,7 @@ class Publisher(ClosingAfterCommits):
             if any(local.cut.boxes or 0 in local.cut.shape for local in entry.locals):
                 chosen[name] = entry
                 self._dtypes[name] = self._stored_dtype(name, scan, entry)
-        return chosen
+        return self._frozen.without(scan, chosen)
 
     def _memory(self, name: str, entry: Entry) -> Hashable:
         """Equal for names that can be stored as one tensor."""

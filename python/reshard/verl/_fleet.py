@@ -18,10 +18,10 @@ POLL_S = 0.02
 class Sender:
     """Takes the place of vLLM's engine for trainers, in each of the actor's ranks."""
 
-    def __init__(self, init: Any, source: Any) -> None:
+    def __init__(self, init: Any, client: object, source: Any) -> None:
         from reshard.vllm._publishing import Publishing
 
-        publishing = Publishing(init, source)
+        publishing = Publishing(init, source, client)
         self.send_weights, self.shutdown = publishing.commit, publishing.close
 
 

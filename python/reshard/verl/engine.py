@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import time
+from collections.abc import Collection
 from typing import Any
 
 import torch
@@ -29,6 +30,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         follow: Only publish, and have each replica follow by itself while it generates.
         max_behind: With `follow`, training waits for a replica that has missed more versions than this.
         max_paused: With `follow`, how many replicas may pause at once.
+        frozen: The modules that versions leave out, as a `Publisher` takes them.
     """
 
     vllm_backend = "reshard"
@@ -42,6 +44,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         follow: bool = False,
         max_behind: int | None = None,
         max_paused: int | None = None,
+        frozen: Collection[str] = (),
         **options: Any,
     ) -> None:
         super().__init__(bucket_size, **options)
@@ -51,7 +54,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
             )
         if not follow and (max_behind, max_paused) != (None, None):
             raise reshard.InvalidArgument("max_behind and max_paused need engine_kwargs.reshard.follow=true")
-        self._settings, self._follow = (model, url, timeout), follow
+        self._settings, self._follow, self._frozen = (model, url, timeout), follow, frozen
         self._is_dtype_given = "rollout_dtype" in options
 
     async def send_weights(self, engine: Any, global_steps: int | None = None) -> dict[str, float] | None:
@@ -83,9 +86,9 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
                     # A quantiser's scales are f32 matrices, and must stay so.
                     return exported if _quantises(engine) else precision.cast(exported)
 
-            self._trainer_engine = (
-                _fleet.Sender(init, source) if self._follow else TrainerEngine(init, self._client, source)
-            )
+            init.publisher["frozen"] = self._frozen
+            kind = _fleet.Sender if self._follow else TrainerEngine
+            self._trainer_engine = kind(init, self._client, source)
         return self._trainer_engine
 
     def _served_dtype(self) -> torch.dtype:

@@ -17,7 +17,9 @@ def register() -> None:
         return
     if "reshard" not in WeightTransferEngineFactory._registry:
         WeightTransferEngineFactory.register_engine("reshard", "reshard.vllm.engine", "Engine")
+    from ._adapter_calls import extend_adapter_calls
     from ._core import extend_core
 
+    extend_adapter_calls()
     extend_core()
     extend_server()

@@ -31,6 +31,7 @@ ERRANDS = {
     "shutdown_weight_transfer_engine",
     "reshard_stage",
     "reshard_apply",
+    "reshard_add_adapter",
 }
 #: Those that may change the weights.
 WRITES = {"finish_weight_update", "reshard_apply", "reload_weights", "reset_weights"}

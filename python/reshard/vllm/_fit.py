@@ -8,9 +8,9 @@ from __future__ import annotations
 
 import contextlib
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
 
 import huggingface_hub
 import safetensors
@@ -19,8 +19,11 @@ from vllm.config import ModelConfig
 from vllm.distributed.parallel_state import get_tp_group
 
 import reshard
+from reshard.torch._adapter_files import config_size
 from reshard.torch._dtypes import dtype_of
+from reshard.torch._frozen import declared, is_within
 from reshard.torch._modules import persistent_buffers
+from reshard.torch._quantising.served import check_format
 
 from ._experts import Experts
 from ._prefixes import renamed
@@ -30,17 +33,23 @@ HEAD = ("lm_head", "weight")
 EXPERT = re.compile(r"(.*\.experts)\.\d+\.")
 #: Layers that use an earlier one's keys and values need no weights for those, whatever their checkpoint has.
 SHARED_KEYS = re.compile(r".*\.[kv]_proj\.")
-#: The dtypes, as safetensors calls them, of tensors that no quantisation has packed into another shape.
-UNPACKED = ("F", "BF")
+#: How the dtypes start of tensors that no quantisation has packed into another shape.
+UNPACKED = ("f", "bf")
 
 
-class Form(NamedTuple):
+@dataclass(frozen=True)
+class Form:
     shape: tuple[int, ...]
-    is_unpacked: bool
+    #: A trainer may have the same tensor in another.
+    dtype: str = field(compare=False)
+
+    @property
+    def is_unpacked(self) -> bool:
+        return self.dtype.startswith(UNPACKED)
 
 
 def forms_of(info: reshard.Info) -> dict[str, Form]:
-    return {it.name: Form(it.shape, it.dtype.upper().startswith(UNPACKED)) for it in info.tensors.values()}
+    return {it.name: Form(it.shape, it.dtype) for it in info.tensors.values()}
 
 
 def forms_at_start(config: ModelConfig) -> dict[str, Form]:
@@ -57,16 +66,31 @@ def forms_at_start(config: ModelConfig) -> dict[str, Form]:
             with safetensors.safe_open(path, "pt") as file:
                 for name in file.keys():  # noqa: SIM118
                     tensor = file.get_slice(name)
-                    forms[name] = Form(tuple(tensor.get_shape()), tensor.get_dtype().startswith(UNPACKED))
+                    forms[name] = Form(tuple(tensor.get_shape()), tensor.get_dtype().lower())
     return forms
+
+
+def quantisation_of(config: ModelConfig) -> object:
+    """The `quantization_config` of the engine's checkpoint. One that is quantised online has none."""
+    found = (getattr(it, "quantization_config", None) for it in (config.hf_config, config.hf_text_config))
+    return next(filter(None, found), None)
 
 
 def check_forms(
     model: torch.nn.Module, config: ModelConfig, info: reshard.Info, known: Mapping[str, Form]
 ) -> None:
     """Compare a version with tensors that are known to be the model's."""
-    forms = forms_of(info)
+    if config_size(info) is not None:
+        raise reshard.InvalidArgument(
+            f"version {info.version} is an adapter, and no base model; load it as a LoRA with the path "
+            f"reshard:MODEL@{info.version}, or publish with merge_lora=True"
+        )
+    forms, frozen = forms_of(info), declared(info)
+    known = {
+        name: it for name, it in known.items() if not is_within(name, frozen) or _is_part(model, name, frozen)
+    }
     known, either_way = renamed(known, forms), Experts(model, config, info).names
+    check_format(quantisation_of(config), known, forms, info.version)
     for name in sorted(forms.keys() & known.keys()):
         ours, theirs = known[name], forms[name]
         if name in either_way and ours.shape == (theirs.shape[0], *theirs.shape[:0:-1]):
@@ -129,7 +153,7 @@ def _whole_of(model: torch.nn.Module) -> dict[str, str]:
     return {part: whole for whole, parts in groups.items() for part in parts}
 
 
-def _fused(model: torch.nn.Module, known: Mapping[str, Form]) -> Iterator[tuple[str, str]]:
+def _fused(model: torch.nn.Module, known: Iterable[str]) -> Iterator[tuple[str, str]]:
     """The tensors that are parts of a fused parameter, each with a name for that."""
     whole_of = _whole_of(model)
     for name in known:
@@ -138,6 +162,11 @@ def _fused(model: torch.nn.Module, known: Mapping[str, Form]) -> Iterator[tuple[
             yield name, f"{expert[1]}.{kind}"
         elif part in whole_of:
             yield name, ".".join([*path, whole_of[part], kind])
+
+
+def _is_part(model: torch.nn.Module, name: str, frozen: list[str]) -> bool:
+    """Whether a frozen tensor is in a fused parameter that isn't frozen as a whole."""
+    return any(not is_within(whole.lstrip("."), frozen) for _, whole in _fused(model, [name]))
 
 
 def _squeezed(shape: tuple[int, ...]) -> list[int]:

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
+import itertools
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import psutil
@@ -15,13 +17,17 @@ from vllm.utils.cpu_resource_utils import get_cgroup_memory_limit
 
 import reshard
 from reshard.torch._dtypes import dtype_of
+from reshard.torch._frozen import declared
 from reshard.torch._mirrors import Mirrors
+from reshard.torch._quantising.served import check_cast
+from reshard.torch._slices import Bounds, Reads, Unforeseen, sliced
 
-from . import _buffers, _reload
+from . import _buffers, _frozen, _reload
 from ._copies import Copies
 from ._experts import Experts
 from ._fit import Form, TiedHead, constants, ending, forms_of, head_from_embedding
 from ._follower import logger
+from ._rehearsal import UNFORESEEABLE, reads_of
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
 WHOLE_SHARE = 1 / 16
@@ -42,6 +48,7 @@ class Load:
         shards: The host buffers, for a reader to fill.
         streamed: The tensors that have none, because their loaders need them whole and there is no room.
         forms: The tensors of those versions.
+        frozen: The modules that they leave out.
         proven: Whether a version has been loaded this way.
     """
 
@@ -67,6 +74,9 @@ class Load:
         self._written: set[str] = set()
         #: The host buffers of tensors whose loaders do more than copy.
         self._whole: dict[str, torch.Tensor] = {}
+        #: What the loaders read of the other tensors that vLLM has no plan for.
+        self._sliced: list[tuple[ParamMeta, Reads]] = []
+        self._declared, self.frozen = declared(info), _frozen.modules_of(model, info)
 
         #: One for each of the copies.
         self._places: list[_Place] = []
@@ -82,18 +92,24 @@ class Load:
         for name, stored in self._stand_ins.items():
             metas.append(ParamMeta(name, dtype_of(info.tensors[stored]), info.tensors[stored].shape))
         needed = [it for it in metas if it.name not in self._offered]
-        with self._experts.expected():
+        with self._experts.expected(), _frozen.hidden(model, self.frozen):
             plan, addresses = _plan(model, needed)
-        planned = {it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None}
+            planned = {
+                it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None
+            }
+            reads = reads_of(model, config, [it for it in metas if it.name not in planned], known, self._load)
         self._copies = self._add_boxes(plan, addresses, planned.values(), device)
-        self._add_whole([it for it in metas if it.name not in planned])
+        self._add_sliced([(it, reads[it.name]) for it in metas if it.name in reads], device)
+        self._add_whole([it for it in metas if it.name not in planned and it.name not in reads])
         if _reload.is_direct(model):
             self._written |= constants(model) | _without_rows(model)
         self.shards += self._head.shards if self._head else []
 
     def fits(self, info: reshard.Info) -> bool:
         """Whether a version has the same tensors, however its trainer cut them, and the same own buffers."""
-        if info.layout != self._layout and _forms(info) != self._tensors:
+        if info.layout != self._layout and (_forms(info), declared(info)) != (self._tensors, self._declared):
+            return False
+        if self._sliced and UNFORESEEABLE in vars(self._model):
             return False
         marks = _buffers.marks_of(info)
         if marks != self._marks and _buffers.unfamiliar(self._model, info, self._known) != self._offered:
@@ -101,10 +117,21 @@ class Load:
         self._layout, self._marks = info.layout, marks
         return True
 
-    def check(self, version: int) -> None:
+    def check(self, version: int, void: Collection[str]) -> None:
         """Refuse the values that are in the buffers, if the model couldn't hold them."""
+        _frozen.refuse_void(self.frozen, void)
         if self._head is not None:
             self._head.check(version)
+
+    @contextlib.contextmanager
+    def reloading(self) -> Iterator[None]:
+        """A reload starts and finishes in this block."""
+        try:
+            with _frozen.hidden(self._model, self.frozen), _reload.abandoned_on_failure(self._model):
+                yield
+        except Unforeseen:
+            vars(self._model)[UNFORESEEABLE] = True
+            raise
 
     def write(self, streamed: Iterable[tuple[str, torch.Tensor]]) -> set[str] | None:
         """Load the buffers into the model, between `start_reload` and `finish_reload`.
@@ -115,15 +142,20 @@ class Load:
         # `finish_reload` waits for the device.
         self._copies.start()
         _reload.mark_loaded(self._model, self._written)
-        if not (self._whole or self.streamed):
+        if not (self._sliced or self._whole or self.streamed):
             return self._written
         # A loader may keep or change what it is given.
         copies = ((name, it.clone()) for name, it in self._whole.items())
         whole = self._renamed(streamed) if self.streamed else copies
+        parts = ((meta.name, sliced(reads, meta.dtype)) for meta, reads in self._sliced)
+        loaded = self._load(itertools.chain(parts, whole))
+        return None if loaded is None else self._written | loaded
+
+    def _load(self, tensors: Iterable[tuple[str, torch.Tensor]]) -> set[str] | None:
         offered: list[tuple[str, torch.Tensor]] = []
 
         def needed() -> Iterator[tuple[str, torch.Tensor]]:
-            for name, tensor in whole:
+            for name, tensor in tensors:
                 if name in self._offered:
                     offered.append((name, tensor))
                 else:
@@ -132,7 +164,7 @@ class Load:
         with self._experts.expected():
             loaded = self._model.load_weights(needed())  # type: ignore[operator]
         taken = [name for it in offered for name in _buffers.offer(self._model, *it)]
-        return None if loaded is None else self._written.union(loaded, taken)
+        return None if loaded is None else {*loaded, *taken}
 
     def _stored(self, name: str) -> str:
         return self._stand_ins.get(name, name)
@@ -162,28 +194,45 @@ class Load:
         metas: Iterable[ParamMeta],
         device: torch.device,
     ) -> Copies:
-        boxes = []
+        boxes, lives = [], []
         for meta in metas:
             for write, (box, live) in zip(
                 plan.entries[meta.name].writes, plan.get_dest(meta.name), strict=True
             ):
-                boxes.append((meta, box, live))
+                self._check_cast(meta, live.dtype)
+                boxes.append((meta, box))
+                lives.append(live)
                 offset_bytes = live.data_ptr() - addresses[write.module, write.tensor]
                 self._places.append(_Place(write.module, write.tensor, offset_bytes))
                 self._written.add(f"{write.module}.{write.tensor}".removeprefix("."))
+        hosts = self._buffers_for(boxes, device)
+        return Copies([(live, host.view(live.shape)) for live, host in zip(lives, hosts, strict=True)])
+
+    def _add_sliced(self, tensors: list[tuple[ParamMeta, Reads]], device: torch.device) -> None:
+        self._sliced = tensors
+        hosts = iter(self._buffers_for([(meta, box) for meta, it in tensors for box in it.boxes], device))
+        for meta, reads in tensors:
+            reads.buffers = [next(hosts) for _ in reads.boxes]
+            for dtype in reads.dtypes:
+                self._check_cast(meta, dtype)
+
+    def _check_cast(self, meta: ParamMeta, parameter: torch.dtype) -> None:
+        """The tensors that are known have been compared already."""
+        if meta.name not in self._known:
+            check_cast(meta.name, meta.dtype, parameter)
+
+    def _buffers_for(self, boxes: list[tuple[ParamMeta, Bounds]], device: torch.device) -> list[torch.Tensor]:
         forms = [
             torch.empty([stop - start for start, stop in box], dtype=meta.dtype, device="meta")
-            for meta, box, _ in boxes
+            for meta, box in boxes
         ]
         on_host = device.type == "cpu"
         buffers = [torch.empty_like(it, device="cpu") for it in forms] if on_host else Mirrors(forms).buffers
-        pairs = []
-        for (meta, box, live), host in zip(boxes, buffers, strict=True):
+        for (meta, box), host in zip(boxes, buffers, strict=True):
             self.shards.append(
                 reshard.Shard(self._stored(meta.name), host, [start for start, _ in box], meta.shape)
             )
-            pairs.append((live, host.view(live.shape)))
-        return Copies(pairs)
+        return buffers
 
     def _add_whole(self, metas: list[ParamMeta]) -> None:
         needed = sum(math.prod(it.shape) * it.dtype.itemsize for it in metas)
@@ -211,7 +260,7 @@ def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> tuple[Any, dict[tup
             addresses = {name: it.data_ptr() for name, it in _reload.loadable(model).items()}
             return _reload.plan_with_casts(model, metas), addresses
     except RuntimeError as reason:
-        logger.warning("reshard reads whole tensors on every rank: %s", reason)
+        logger.info("reshard finds this rank's boxes without a load plan: %s", reason)
         return None, {}
 
 

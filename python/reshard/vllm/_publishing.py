@@ -10,10 +10,11 @@ import torch.distributed as dist
 
 import reshard
 from reshard.torch import Publisher
+from reshard.torch._quantising.scheme import Served
 from reshard.torch._state import refuse_state_dict
 from reshard.torch._team import Call, Team
 
-from . import _buffers
+from . import _buffers, _questions
 from ._renaming import with_checkpoints_names
 from ._sources import module_of, publishable, whole_buffers
 
@@ -31,7 +32,9 @@ class Publishing:
         openings: How many publishers it has made. Each may have other tensors.
     """
 
-    def __init__(self, init: ReshardTrainerInitInfo, source: Any) -> None:
+    def __init__(self, init: ReshardTrainerInitInfo, source: Any, client: object = None) -> None:
+        """The engines behind `client` are asked for their format, unless `init` gives `quantize`."""
+        self._client = client
         self._init, self.source, self.openings = init, source, 0
         self._team = Team(dist.group.WORLD if init.group is None and dist.is_initialized() else init.group)
         self._publisher: Publisher | None = None
@@ -112,12 +115,16 @@ class Publishing:
         of_others = {name for whole, _ in buffers[:rank] for name in whole}
         options = {**init.publisher, "relaunch": True}
 
-        def choose() -> None:
+        def choose() -> dict[str, Any]:
             if "names" not in options:
                 options.update(with_checkpoints_names(self.source, options.get("store_as")))
             sources.append(publishable(self.source, rank, of_others, options.get("names") == "checkpoint"))
+            if rank or "quantize" in options:
+                return {}
+            return _questions.served_format(self._client, init.timeout)
 
-        self.call("first publish").agree(choose)
+        if "quantize" in (served := self.call("first publish").agree(choose)[0]):
+            options["quantize"] = Served(served["quantize"])
 
         def make() -> None:
             self._publisher = Publisher(

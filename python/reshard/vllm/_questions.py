@@ -58,6 +58,24 @@ def served_dtype(client: object) -> torch.dtype:
     return dtype
 
 
+@answered("keeps its weights")
+def served_format(client: object, timeout: float | None) -> dict[str, Any]:
+    """It has the "quantize" for the workers, or the "refusal" of a format that reshard can't make.
+
+    It is empty if they take plain weights, or can't be asked.
+    """
+    # verl's client has the handles of vLLM's for Ray.
+    if isinstance(handles := getattr(client, "server_handles", None), list):
+        client = RayVLLMWeightSyncClient(handles)
+    answers = _ask(client, "reshard_format", timeout=patience(timeout)) or [{}]
+    if len({it.get("config") for it in answers}) > 1:
+        raise reshard.InvalidArgument(
+            "the client's replicas are quantised in different ways; publish a model for each format"
+        )
+    # A worker that has no checkpoint on its host lists fewer plain layers.
+    return max(answers, key=lambda it: len(str(it)))
+
+
 def engines_of(workers: list[dict[str, Any]]) -> frozenset[str]:
     """The engines that have given these answers."""
     if not all("engine" in it for it in workers):

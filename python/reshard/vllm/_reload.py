@@ -133,11 +133,11 @@ def check_complete(
         # vLLM 0.34 has no such check, and later ones have none for the first update after a dummy start.
         parameters = dict(model.named_parameters(remove_duplicate=False))
         covered = {parameters[name] for name in loaded if name in parameters}
+        kept = set(preserved(model, config))
         for name, parameter in parameters.items():
-            preserved = any(fnmatchcase(name, it) for it in config.sleep_preserve_parameter_names or ())
             path, _, own = name.rpartition(".")
             is_needed = hasattr(parameter, "_ckpt") and _is_needed(model.get_submodule(path), own, kinds)
-            if is_needed and parameter not in covered and not preserved:
+            if is_needed and parameter not in covered and name not in kept:
                 raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
 
 
@@ -264,13 +264,43 @@ def abandoned_on_failure(model: torch.nn.Module) -> Iterator[None]:
     try:
         yield
     except BaseException:
-        for layer in model.modules():
-            if (info := layerwise.LAYERWISE_INFO.get(layer)) is not None and info.can_load():
-                if info.kernel_tensors is not None:
-                    layerwise._place_kernel_tensors(layer, info)
-                info.reset()
-        layerwise.LOADING_LAYERS.clear()
+        _abandon(model)
         raise
+
+
+@contextlib.contextmanager
+def rehearsed(model: torch.nn.Module) -> Iterator[None]:
+    """A reload for the block, which finishes no layer. It is then taken back, with the loaders' notes."""
+    attributes = [(vars(it), dict(vars(it))) for it in model.modules()]
+    try:
+        with contextlib.ExitStack() as stack:
+            if is_direct(model):
+                stack.enter_context(undone(model))
+                lifecycle.start_reload(model)
+            else:
+                stack.callback(_abandon, model)
+                layerwise.initialize_layerwise_reload(model, defer_processing=True)
+            yield
+    finally:
+        for own, before in attributes:
+            own.clear()
+            own.update(before)
+
+
+def preserved(model: torch.nn.Module, config: ModelConfig) -> list[str]:
+    """The parameters that keep their weights in a sleep of level 2."""
+    patterns = config.sleep_preserve_parameter_names or ()
+    names = dict(model.named_parameters(remove_duplicate=False))
+    return [name for name in names if any(fnmatchcase(name, it) for it in patterns)]
+
+
+def _abandon(model: torch.nn.Module) -> None:
+    for layer in model.modules():
+        if (info := layerwise.LAYERWISE_INFO.get(layer)) is not None and info.can_load():
+            if info.kernel_tensors is not None:
+                layerwise._place_kernel_tensors(layer, info)
+            info.reset()
+    layerwise.LOADING_LAYERS.clear()
 
 
 def _bytes(tensor: torch.Tensor) -> torch.Tensor:

@@ -1,4 +1,4 @@
-"""How a replica's workers agree, and what the back end adds to vLLM's `Worker`."""
+"""What the back end adds to vLLM's `Worker`."""
 
 from __future__ import annotations
 
@@ -7,8 +7,6 @@ import functools
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-import torch.distributed as dist
-from vllm.distributed.parallel_state import get_pcp_group, get_pp_group, get_tp_group
 from vllm.v1.executor.abstract import Executor
 from vllm.v1.executor.multiproc_executor import MultiprocExecutor
 from vllm.v1.worker.gpu_worker import Worker
@@ -16,25 +14,17 @@ from vllm.v1.worker.gpu_worker import Worker
 import reshard
 from reshard.serving import Update
 
+from . import _reload
+from ._adapters import adapters_of
 from ._errand import Errand
 from ._follower import logger
 from ._patch import arguments_of, replace
+from ._ranks import of_all_ranks
 
 T = TypeVar("T")
 
 #: How long a worker waits for an errand's call before it serves on. One that needs no network ends sooner.
 PATIENCE_S = 0.002
-
-
-def of_all_ranks(value: T) -> list[T]:
-    """What each rank of this replica gives."""
-    values = [value]
-    for group in (get_tp_group(), get_pcp_group(), get_pp_group()):
-        if group.world_size > 1:
-            gathered = [values] * group.world_size
-            dist.all_gather_object(gathered, values, group.cpu_group)
-            values = [it for part in gathered for it in part]
-    return values
 
 
 def extend_worker() -> None:
@@ -50,10 +40,13 @@ def extend_worker() -> None:
     ):
         replace(Worker, name, _failing_last)
     replace(Worker, "update_weights", functools.partial(_failing_last, fails_on_all=True))
-    replace(Worker, "reload_weights", _overwriting)
+    replace(Worker, "remove_lora", _remove_adapter)
+    replace(Worker, "reload_weights", _reloading)
     replace(Worker, "reset_weights", _overwriting)
     replace(Worker, "sleep", _sleep)
     replace(Worker, "wake_up", _wake_up)
+    Worker.reshard_add_adapter = _add_adapter
+    Worker.reshard_format = lambda worker: worker.weight_transfer_engine.format()
     Worker.reshard_begin = _begin
     Worker.reshard_advance = _advance
     Worker.reshard_label = lambda worker: worker.weight_transfer_engine.label
@@ -90,10 +83,27 @@ def _overwriting(worker: Worker, call: Callable[[], T]) -> T:
     return call()
 
 
+def _reloading(worker: Worker, call: Callable[[], T]) -> T:
+    result = _overwriting(worker, call)
+    worker.weight_transfer_engine.void.clear()
+    return result
+
+
+def _add_adapter(worker: Worker, request: Any) -> bool | None:
+    return _failing_last(worker, lambda: adapters_of(worker).add(request), fails_on_all=True)
+
+
+def _remove_adapter(worker: Worker, call: functools.partial[bool]) -> bool:
+    removed = call()
+    adapters_of(worker).forget(arguments_of(call)["lora_id"])
+    return removed
+
+
 def _sleep(worker: Worker, call: functools.partial[None]) -> None:
     worker.weight_transfer_engine.is_asleep = True
     if arguments_of(call)["level"] > 1:
-        worker.weight_transfer_engine.forget_weights()
+        engine = worker.weight_transfer_engine
+        engine.forget_weights(but_for=_reload.preserved(engine.model, engine.model_config))
     call()
 
 
@@ -111,6 +121,8 @@ def _begin(worker: Worker, method: str, *arguments: Any) -> bool:
     with contextlib.suppress(TypeError, ValueError, IndexError):
         if method == "init_weight_transfer_engine":
             engine.errand = Errand(engine.initialising(engine.parse_init_info(*arguments)))
+        elif method == "reshard_add_adapter" and worker.vllm_config.lora_config is not None:
+            engine.errand = Errand(adapters_of(worker).fetching(*arguments))
         elif method == "update_weights" and is_updating:
             engine.errand = Errand(engine.receiving(engine.parse_update_info(_own(worker, *arguments))))
         elif method == "shutdown_weight_transfer_engine" and not is_updating:

@@ -9,7 +9,8 @@ from __future__ import annotations
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterator
+import json
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field, replace
 
 import torch
@@ -27,15 +28,17 @@ from reshard import _native
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
 from reshard._fleet import group_name
 from reshard.serving import Update
+from reshard.torch._quantising.served import wanted
 from reshard.torch._team import describe
 from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
-from . import _fit, _packing, _reload
+from . import _fit, _frozen, _packing, _reload
 from ._errand import Errand, Steps, aside
 from ._fingerprint import fingerprint_of
 from ._follower import Ahead, Follower
 from ._load import Load
-from ._worker import extend_worker, of_all_ranks
+from ._ranks import of_all_ranks, on_all_ranks
+from ._worker import extend_worker
 
 
 @dataclass
@@ -142,9 +145,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._list(None)
         try:
             self._check_awake()
-            with _reload.abandoned_on_failure(self.model), _packing.experts_packed(self.model):
+            _frozen.refuse_void(self._load.frozen, self.void)
+            with self._load.reloading(), _packing.experts_packed(self.model):
                 self._write(self._load, self._pending[1])
                 _reload.finish(self.model, self.model_config, self.device)
+            self.void.clear()
             _reload.settle_heads_bias(self.model)
             _reload.outdate_derived(self.model)
             self.torn, self._load.proven, self._loaded = False, True, self._pending[0]
@@ -152,7 +157,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._known = self._known or self._load.forms
         finally:
             if self.torn:
-                self.forget_weights()
+                self.forget_weights(but_for=self._load.frozen)
             self._list(self._loaded)
             self._release()
 
@@ -210,8 +215,30 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     def disconnecting(self) -> Steps[None]:
         yield from aside(self._detach())
 
-    def forget_weights(self) -> None:
-        """For when the model gets weights that are no version's."""
+    @functools.cached_property
+    def void(self) -> set[str]:
+        """The parameters that hold no model's weights, and that no version may leave out as frozen."""
+        is_dummy = self.vllm_config.load_config.load_format == "dummy"
+        return {name for name, _ in self.model.named_parameters() if is_dummy}
+
+    def cluster(self) -> tuple[str | None, float | None]:
+        """The URL and the timeout that the engine was given, if any."""
+        return (self._session[1].url, self._session[1].timeout) if self._session else (None, None)
+
+    def format(self) -> dict[str, object]:
+        """The `quantize` for a trainer with plain weights, or else why reshard can't make the format."""
+        if (config := _fit.quantisation_of(self.model_config)) is None:
+            return {}
+        known = self._known or _fit.forms_at_start(self.model_config)
+        text = json.dumps(config, sort_keys=True, default=str)
+        try:
+            return {"config": text, "quantize": wanted(config, known)}
+        except reshard.InvalidArgument as error:
+            return {"config": text, "refusal": str(error)}
+
+    def forget_weights(self, but_for: Collection[str] = ()) -> None:
+        """For when the model gets weights that are no version's. The modules `but_for` keep theirs."""
+        self.void.update(_frozen.outside(self.model, but_for))
         self._loaded, self.label = None, "unknown"
         self._list(None)
 
@@ -254,7 +281,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             yield from aside(self._drop_load())
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
-            load.check(version)
+            load.check(version, self.void)
             self._pending = version, None
             return
         held = yield from aside(lambda: store.lease(init.model, version, timeout=deadline.left()))
@@ -267,7 +294,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             load = yield from self._prepare(held.info)
             if self._follower is not None:
                 yield from aside(functools.partial(self._follower.fetch, held.info, deadline, init.pin))
-            load.check(version)
+            load.check(version, self.void)
         except Exception:
             yield from aside(held.close)
             raise
@@ -308,7 +335,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         # Only a load can show that these tensors are the model's, so the first is made to be taken back.
         guarded = not load.proven and _reload.is_direct(self.model)
         self.torn = self.torn or not guarded
-        with contextlib.ExitStack() as undo, _on_all_ranks():
+        with contextlib.ExitStack() as undo, on_all_ranks():
             if guarded:
                 undo.enter_context(_reload.undone(self.model, only_on_failure=True))
             start_reload(self.model)
@@ -351,19 +378,6 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         closing.callback(self._drop_load())
         self._session, self._listing, self._loaded = None, None, None
         return closing.close
-
-
-@contextlib.contextmanager
-def _on_all_ranks() -> Iterator[None]:
-    """Fail on every rank if the block fails on one. A version may fit one pipeline stage and not the next."""
-    try:
-        yield
-    except BaseException as error:
-        of_all_ranks(describe(error))
-        raise
-    outcomes: list[str | None] = of_all_ranks(None)
-    if failure := next((it for it in outcomes if it is not None), None):
-        raise reshard.Unavailable(f"another rank failed to load the version: {failure}")
 
 
 # vLLM imports this module only in workers that use this back end.

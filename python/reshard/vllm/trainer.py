@@ -59,7 +59,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     def __init__(self, init: ReshardTrainerInitInfo, client: VLLMWeightSyncClient, source: Any) -> None:
         super().__init__(client=client, source=source, is_sender=init.is_sender, rank=init.rank)
-        self._init, self._publishing = init, Publishing(init, source)
+        self._init, self._publishing = init, Publishing(init, source, client)
         self._staged: int | None = None
         #: That of the version which the sender has last staged.
         self._fingerprint: str | None = None

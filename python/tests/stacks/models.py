@@ -18,9 +18,10 @@ def bert(seed: int) -> torch.nn.Module:
     return _random(transformers.BertConfig(**SIZES, intermediate_size=512), seed, transformers.AutoModel)
 
 
-def mixture(seed: int) -> torch.nn.Module:
+def mixture(seed: int, **changes) -> torch.nn.Module:
     experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
-    return _random(transformers.Qwen3MoeConfig(**SIZES, **experts, num_key_value_heads=2, head_dim=64), seed)
+    sizes = {**SIZES, **experts, "num_key_value_heads": 2, "head_dim": 64}
+    return _random(transformers.Qwen3MoeConfig(**sizes | changes), seed)
 
 
 def mixtral(seed: int) -> torch.nn.Module:

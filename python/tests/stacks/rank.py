@@ -53,6 +53,16 @@ def renaming(model, weights, load):
     return load(model, (("model.norm.weight" if name == "last_gain" else name, it) for name, it in weights))
 
 
+def computing(model, weights, load):
+    """Computes with each tensor before it is sliced, so that every rank needs all of it."""
+    return load(model, ((name, weight * 1) for name, weight in weights))
+
+
+def fickle(model, weights, load):
+    """After `stumble`, it needs more than it did in its rehearsal."""
+    return computing(model, weights, load) if now.stumbles else load(model, weights)
+
+
 def stumbling(model, weights, load):
     """Like DeepSeek's loader, it looks its parameters up once. After `stumble`, it fails in a fused layer."""
     parameters, loaded = dict(model.named_parameters()), set()
@@ -124,6 +134,7 @@ def boot(
     if now.engine:
         now.engine.shutdown()
     mock.patch.stopall()
+    now.stumbles = False
     # An earlier engine's failed update leaves this set for the whole process.
     lifecycle._weight_update_active = False
     os.environ["VLLM_RELOAD_MODE"] = mode
@@ -178,6 +189,17 @@ def call_it_quantised(rank: int) -> None:
     now.engine.model_config.quantization = "awq"
 
 
+def use_fp8_kernels(rank: int) -> None:
+    from . import fp8_kernels  # noqa: F401
+
+    # vLLM would take half a minute to compile its quantiser.
+    torch.compiler.set_stance("force_eager")
+
+
+def served_format(rank: int) -> dict:
+    return now.engine.format()
+
+
 def process_id(rank: int) -> int:
     return os.getpid()
 
@@ -189,7 +211,7 @@ def listed_name(rank: int) -> str:
 def digests(model: torch.nn.Module) -> dict:
     def digest(tensor):
         return tuple(tensor.shape), hashlib.sha256(
-            tensor.detach().contiguous().view(torch.uint8).numpy()
+            tensor.detach().contiguous().flatten().view(torch.uint8).numpy()
         ).digest()
 
     found = {name: digest(it) for name, it in model.named_parameters()}
@@ -216,7 +238,12 @@ def received(rank: int) -> int:
 
 def ways(rank: int) -> set[str]:
     load = now.engine._load
-    used = {"planned": load._copies.pairs, "whole": load._whole, "streamed": load.streamed}
+    used = {
+        "planned": load._copies.pairs,
+        "sliced": load._sliced,
+        "whole": load._whole,
+        "streamed": load.streamed,
+    }
     return {way for way, tensors in used.items() if tensors}
 
 

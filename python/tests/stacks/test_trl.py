@@ -88,6 +88,29 @@ def test_a_lora_from_transformers_own_add_adapter_is_merged(server, checkpoint, 
     assert server.answers_as(trainer.model, [5, 17, 400]) and not server.answers_as(llama(0), [5, 17, 400])
 
 
+def test_a_frozen_part_stays_as_the_server_has_it(server, checkpoint, store, model, tmp_path):
+    for seed, frozen in enumerate([[], ["model.layers.0"]]):
+        trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo", frozen=frozen)
+        first, second = trainer.model.model.layers
+        first.requires_grad_(False)
+        second.load_state_dict(llama(seed).model.layers[1].state_dict())
+        trainer.vllm_generation.sync_weights()
+        assert server.answers_as(trainer.model, [5, 17, 400])
+    assert not any(".layers.0." in name for name in store.info(model).tensors)
+
+
+def test_a_quantised_server_is_refused_only_if_its_format_cannot_be_made(server, checkpoint, model, tmp_path):
+    info = VLLMClient(base_url=server.url).get_server_info()
+    info["model_config"]["quantization"] = "fp8"
+    with mock.patch.object(VLLMClient, "get_server_info", return_value=info):
+        trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
+        with (
+            mock.patch("reshard.trl.served_format", return_value={"refusal": "it is AWQ"}),
+            pytest.raises(reshard.InvalidArgument, match="has a quantised model: it is AWQ"),
+        ):
+            trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
+
+
 def test_a_failed_sync_stops_training_before_it_generates_and_is_made_again(
     server, checkpoint, model, tmp_path
 ):

@@ -1,5 +1,6 @@
 """The workers' side, against vLLM's real loaders on two ranks. An update must equal a cold start."""
 
+import contextlib
 import functools
 import re
 import socket
@@ -77,10 +78,10 @@ WAYS = {
     "awkward": ({"loader": rank.awkwardly}, {"planned", "whole"}, (0.5, 0.6)),
     "repacked": ({"repacks": True}, {"planned"}, (0.5, 0.6)),
     "moved": ({"repacks": "elsewhere"}, {"planned"}, (0.5, 0.6)),
-    "refused": ({"loader": rank.combining, "repacks": True}, {"whole"}, (1.0, 1.3)),
-    "layerwise": ({"mode": "layerwise"}, {"whole"}, (1.0, 1.3)),
+    "refused": ({"loader": rank.combining, "repacks": True}, {"sliced", "whole"}, (0.5, 0.6)),
+    "layerwise": ({"mode": "layerwise"}, {"sliced"}, (0.5, 0.6)),
     "little room": ({"loader": rank.awkwardly, "room": False}, {"planned", "streamed"}, (0.5, 0.6)),
-    "no room": ({"mode": "layerwise", "room": False}, {"streamed"}, (1.0, 1.3)),
+    "no room": ({"mode": "layerwise", "loader": rank.computing, "room": False}, {"streamed"}, (1.0, 1.3)),
 }
 
 
@@ -213,9 +214,12 @@ def test_another_models_version_leaves_every_rank_as_it_was(pair, model, publish
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
-def test_a_layerwise_update_that_lacks_a_layer_raises(pair, model, publish, start):
+def test_a_layerwise_update_with_other_layers_is_refused_before_it_writes(pair, model, publish, start):
     pair.run(rank.boot, start, {"model": model}, mode="layerwise")
-    assert errors(pair, publish(llama(1, num_hidden_layers=1))[0]) == [reshard.InvalidArgument] * 2
+    old = pair.run(rank.weights)
+    for layers in (1, 3):
+        assert errors(pair, publish(llama(1, num_hidden_layers=layers))[0]) == [reshard.InvalidArgument] * 2
+        assert pair.run(rank.weights) == old
     version, folder = publish(llama(2))
     pair.run(rank.update, version)
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
@@ -247,6 +251,16 @@ def test_a_version_that_vllms_loaders_would_take_in_part_is_refused(pair, store,
     pair.run(rank.wait_until_staged, version := publish(untied))
     assert errors(pair, version) == [reshard.Unavailable, reshard.InvalidArgument]
     assert pair.run(rank.weights) == new != old
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_frozen_layer_keeps_its_repacked_weights(pair, store, model, publish, start, mode):
+    trainer = llama(1)
+    trainer.model.layers[0] = llama(0).model.layers[0].requires_grad_(False)
+    pair.run(rank.boot, start, {"model": model}, mode=mode, repacks=True)
+    with Publisher(store, model, trainer, frozen=["model.layers.0"]) as publisher:
+        pair.run(rank.update, publisher.publish().wait())
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, publish(trainer)[1])
 
 
 def publish_source(store, model: str, source) -> int:
@@ -385,7 +399,8 @@ def test_a_heads_bias_that_was_never_served_is_not_missed(pair, store, model, pu
     assert all(errors(pair, foreign))
     pair.run(rank.update, version)
     assert pair.run(rank.weights) == cold_start
-    pair.run(rank.initialise, {"model": model, "version": foreign})
+    with pytest.raises(reshard.InvalidArgument) if mode == "layerwise" else contextlib.nullcontext():
+        pair.run(rank.initialise, {"model": model, "version": foreign})
     pair.run(rank.update, version)
     assert pair.run(rank.weights) == cold_start
 
@@ -681,11 +696,13 @@ def test_an_update_whose_engine_was_given_to_another_model_does_not_finish(pair,
     assert [type(it.exception()) for it in pair.start(rank.finish)] == [reshard.Conflict] * 2
 
 
-def test_an_update_after_one_that_failed_in_a_fused_layer_is_whole(pair, model, publish, start):
+def test_an_update_after_one_that_failed_in_a_fused_layer_is_whole(pair, store, model, publish, start):
     pair.run(rank.boot, start, {"model": model}, mode="layerwise", loader=rank.stumbling)
+    pair.run(rank.update, publish(llama(2))[0])
     version, folder = publish(llama(1))
     pair.run(rank.stumble, 0, 1)
     assert errors(pair, version) == [OSError] * 2
+    listed(store, model, {pair.run(rank.listed_name)[0]: None})
     pair.run(rank.update, version)
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
@@ -759,9 +776,8 @@ def test_a_replica_is_one_reader_with_the_version_that_its_model_holds(
     assert errors(pair, second + 1) == [reshard.NotFound] * 2
     pair.run(rank.initialise, {"model": model})
     store.wait_applied(model, second, count=1)
-    # Only a direct reload can be taken back.
     assert type(None) not in errors(pair, publish(llama(3, num_hidden_layers=3))[0])
-    listed(store, model, {name: second if way == "planned" else None})
+    listed(store, model, {name: second})
 
     pair.run(rank.initialise, {"model": f"{model}-other"})
     listed(store, model, {})

@@ -53,6 +53,10 @@ PRESETS: dict[str, dict[str, Any]] = {
 }
 
 
+class Served(dict[str, Any]):
+    """An engine's config, which no caller has given. A source that is quantised already is left alone."""
+
+
 class Scheme(NamedTuple):
     config: dict[str, Any]
     #: The rows and the columns that share a scale. None stands for all columns.
@@ -66,6 +70,7 @@ class Scheme(NamedTuple):
     ignore_key: str
     #: The layers that may be quantised, or None for all.
     targets: list[str] | None = None
+    is_served: bool = False
 
     def block_of(self, shape: Sequence[int]) -> tuple[int, ...]:
         rows, columns = self.block
@@ -133,7 +138,7 @@ def scheme_of(quantize: object) -> Scheme:
         raise
     except (AttributeError, KeyError, TypeError, ValueError, re.error) as error:
         raise InvalidArgument(f"quantize is no checkpoint's quantization_config: {error!r}") from error
-    return scheme
+    return scheme._replace(is_served=isinstance(quantize, Served))
 
 
 def _of_fp8(config: dict[str, Any]) -> Scheme:

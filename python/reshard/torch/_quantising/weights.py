@@ -76,7 +76,7 @@ def weights_of(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> tupl
             straddled[name] = shape
     plain = sorted({layer_of(name) for name in matrices.keys() - chosen})
     devices = sorted({scan.tensors[at].device.type for name in straddled for at, _ in entries[name].locals})
-    return names, Totals(straddled, plain, bool(names), devices)
+    return names, Totals(straddled, plain, bool(names) or scheme.is_served, devices)
 
 
 def agree_on_totals(call: Call, rank: int, look: Callable[[], Totals]) -> Totals:

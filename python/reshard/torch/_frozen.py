@@ -1,0 +1,67 @@
+"""The parts of a model that a trainer declares frozen, and that its versions leave out.
+
+Each is declared by a file's name. So a reader sees it in the layout, with no further read.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Mapping
+
+from reshard import Info, InvalidArgument
+from reshard._arguments import refuse
+from reshard._files import FILE_PREFIX
+
+from . import _names
+from ._state import Entry, Scan
+
+FILE_STEM = "frozen-part."
+FILE_ENDING = ".txt"
+NOTE = "The trainer declared this part of the model frozen, so these weights leave it out.\n"
+
+
+class Frozen:
+    """What a trainer has declared."""
+
+    def __init__(self, parts: object) -> None:
+        is_list = isinstance(parts, Collection) and not isinstance(parts, str)
+        if not is_list or not all(_is_dotted_name(it) for it in parts):  # type: ignore[attr-defined]
+            raise refuse("frozen", 'a list of modules\' names, such as ["model.visual"]', parts)
+        self._parts: list[str] = sorted(set(parts))  # type: ignore[call-overload]
+        #: The source's keys for the tensors that are left out.
+        self._keys: set[str] = set()
+
+    def files(self) -> dict[str, bytes | str]:
+        return {FILE_STEM + it + FILE_ENDING: NOTE for it in self._parts}
+
+    def without(self, scan: Scan, entries: Mapping[str, Entry]) -> dict[str, Entry]:
+        """The entries that aren't frozen."""
+        frozen = {name for name in entries if is_within(name, self._parts)}
+        self._keys = {scan.fingerprint[at][0] for name in frozen for at, _ in entries[name].locals}
+        self.refuse_trained(scan)
+        return {name: it for name, it in entries.items() if name not in frozen}
+
+    def refuse_trained(self, scan: Scan) -> None:
+        """Readers would keep the old values of such a parameter."""
+        if not self._keys or scan.keyed_by is None:
+            return
+        for name, parameter in scan.keyed_by.named_parameters(remove_duplicate=False):
+            if parameter.requires_grad and _names.state_key(name) in self._keys:
+                raise InvalidArgument(
+                    f"parameter {name!r} is declared frozen, but requires a gradient; call "
+                    "requires_grad_(False) on its module, or take that out of `frozen`"
+                )
+
+
+def declared(info: Info) -> list[str]:
+    """The parts that a version leaves out."""
+    stem = FILE_PREFIX + FILE_STEM
+    names = (it for it in getattr(info.tensors, "file_sizes", ()) if it.startswith(stem))
+    return sorted(it.removeprefix(stem).removesuffix(FILE_ENDING) for it in names)
+
+
+def is_within(name: str, parts: Collection[str]) -> bool:
+    return any(name == it or name.startswith(f"{it}.") for it in parts)
+
+
+def _is_dotted_name(part: object) -> bool:
+    return isinstance(part, str) and all(part.split(".")) and "/" not in part

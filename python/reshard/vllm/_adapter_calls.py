@@ -1,0 +1,96 @@
+"""How a call that names a version of an adapter reaches the workers."""
+
+from __future__ import annotations
+
+import functools
+from concurrent.futures import Future
+from typing import Any
+
+from vllm.v1.engine.async_llm import AsyncLLM
+from vllm.v1.engine.core import EngineCore
+from vllm.v1.engine.llm_engine import LLMEngine
+
+from reshard.torch._adapter_files import is_version
+
+from ._core import _updates
+from ._patch import arguments_of, replace
+
+
+@functools.cache
+def extend_adapter_calls() -> None:
+    replace(EngineCore, "add_lora", _add_in_turn)
+    # vLLM would load a request's adapter in mid-step, where a wait stops the engine and a failure ends it.
+    replace(LLMEngine, "add_lora", _add)
+    replace(LLMEngine, "add_request", _add_first)
+    replace(AsyncLLM, "add_lora", _add_async)
+    replace(AsyncLLM, "add_request", _add_first_async)
+
+
+def _add_in_turn(core: Any, call: functools.partial[Any]) -> Any:
+    """The workers fetch the version as an errand, while the core serves."""
+    request = arguments_of(call)["lora_request"]
+    if not is_version(request.lora_path):
+        return call()
+    answers = core.collective_rpc("reshard_add_adapter", args=(request,))
+    if not isinstance(answers, Future):
+        return _note_added(core, request)
+    added: Future[bool] = Future()
+
+    def end(answers: Future[Any]) -> None:
+        try:
+            answers.result()
+            added.set_result(_note_added(core, request))
+        except Exception as error:
+            added.set_exception(error)
+
+    answers.add_done_callback(end)
+    return added
+
+
+def _note_added(core: Any, request: Any) -> bool:
+    """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's."""
+    paths = vars(core).setdefault("_reshard_paths", {}).setdefault(request.lora_name, [])
+    if request.lora_path in paths[:-1]:
+        _updates(core)._clear_caches()
+        paths.remove(request.lora_path)
+    paths += [] if request.lora_path in paths else [request.lora_path]
+    return True
+
+
+def _add(engine: Any, call: functools.partial[Any]) -> Any:
+    result = call()
+    _added(engine).add(_key(arguments_of(call)["lora_request"]))
+    return result
+
+
+async def _add_async(engine: Any, call: functools.partial[Any]) -> Any:
+    result = await call()
+    _added(engine).add(_key(arguments_of(call)["lora_request"]))
+    return result
+
+
+def _add_first(engine: Any, call: functools.partial[Any]) -> Any:
+    if (request := _new_adapter(engine, call)) is not None:
+        engine.add_lora(request)
+    return call()
+
+
+async def _add_first_async(engine: Any, call: functools.partial[Any]) -> Any:
+    if (request := _new_adapter(engine, call)) is not None:
+        await engine.add_lora(request)
+    return await call()
+
+
+def _new_adapter(engine: Any, call: functools.partial[Any]) -> Any:
+    request = engine.vllm_config.lora_config and arguments_of(call).get("lora_request")
+    is_new = request is not None and is_version(request.lora_path) and _key(request) not in _added(engine)
+    return request if is_new else None
+
+
+def _added(engine: Any) -> set[tuple[int, str]]:
+    added: set[tuple[int, str]] = vars(engine).setdefault("_reshard_adapters", set())
+    return added
+
+
+def _key(request: Any) -> tuple[int, str]:
+    return request.lora_int_id, request.lora_path

@@ -1,0 +1,133 @@
+"""Versions of LoRA adapters in a worker's slots. vLLM's own calls take `reshard:MODEL@NUMBER` as the path."""
+
+from __future__ import annotations
+
+import copy
+import dataclasses
+from collections.abc import Iterator
+from typing import Any
+
+from vllm.lora.peft_helper import PEFTHelper
+
+import reshard
+from reshard.torch._adapter_files import AdapterFiles, is_version
+
+from ._errand import Steps, aside
+from ._ranks import of_all_ranks, on_all_ranks
+
+
+class Adapters:
+    """Those of one worker. `manager` is its LoRA manager, which loads through this from now on."""
+
+    def __init__(self, manager: Any, engine: Any) -> None:
+        self._manager, self._engine = manager, engine
+        #: By vLLM's id.
+        self._kept: dict[int, AdapterFiles] = {}
+        self._staged: AdapterFiles | None = None
+        self._load_folder, manager._load_adapter = manager._load_adapter, self._load
+
+    def fetching(self, request: Any) -> Steps[None]:
+        """All that `add` needs of the cluster."""
+        number, path = request.lora_int_id, request.lora_path
+        self._staged = kept = self._kept.get(number)
+        if request.load_inplace or not (kept or number in self._manager.list_adapters()):
+            self._staged = yield from aside(lambda: self._fetch(path))
+        elif kept is None or kept.path != path:
+            raise reshard.Conflict(f"another adapter has the id {number}; give a new id, or load_inplace")
+
+    def add(self, request: Any) -> bool:
+        """Put the version in a slot on all ranks, or else leave each with the adapters that it had."""
+        number = request.lora_int_id
+        old = self._kept.get(number)
+        try:
+            with on_all_ranks():
+                self._engine._run(self.fetching(request))
+                assert self._staged is not None
+                self._staged.check_settings([it.name for it in dataclasses.fields(PEFTHelper)])
+                unplaced = _check_layers(self._manager._adapter_manager, self._from(self._staged, request))
+            if nowhere := set.intersection(*of_all_ranks(unplaced)):
+                raise reshard.InvalidArgument(
+                    f"the engine has no layer that takes a LoRA for {min(nowhere)!r}"
+                )
+            self._replace(request, old, self._staged)
+            return True
+        finally:
+            for files in (old, self._staged):
+                if files is not None and files is not self._kept.get(number):
+                    files.close()
+            self._staged = None
+
+    def forget(self, number: int) -> None:
+        if files := self._kept.pop(number, None):
+            files.close()
+
+    def _replace(self, request: Any, old: AdapterFiles | None, new: AdapterFiles) -> None:
+        self._kept[request.lora_int_id] = new
+        try:
+            with on_all_ranks():
+                self._manager.add_adapter(request)
+        except BaseException:
+            # vLLM loads the old one again for its next request.
+            self._manager.remove_adapter(request.lora_int_id)
+            del self._kept[request.lora_int_id]
+            self._kept.update({request.lora_int_id: old} if old else {})
+            raise
+
+    def _fetch(self, path: str) -> AdapterFiles:
+        url, timeout = self._engine.cluster()
+        with reshard.connect(url) as store:
+            return AdapterFiles(store, path, timeout)
+
+    def _load(self, request: Any) -> Any:
+        if not is_version(request.lora_path):
+            return self._load_folder(request)
+        # Only a request for an adapter that was removed finds none.
+        if request.lora_int_id not in self._kept:
+            self._kept[request.lora_int_id] = self._fetch(request.lora_path)
+        return self._from(self._kept[request.lora_int_id], request)
+
+    def _from(self, files: AdapterFiles, request: Any) -> Any:
+        request = copy.copy(request)
+        with files.folder() as request.lora_path:
+            return self._load_folder(request)
+
+
+def adapters_of(worker: Any) -> Adapters:
+    if worker.vllm_config.lora_config is None:
+        raise reshard.InvalidArgument("the engine has no slots for adapters; start vLLM with --enable-lora")
+    if "_reshard_adapters" not in vars(worker):
+        worker._reshard_adapters = Adapters(worker.model_runner.lora_manager, worker.weight_transfer_engine)
+    adapters: Adapters = worker._reshard_adapters
+    return adapters
+
+
+def _check_layers(slots: Any, adapter: Any) -> set[str]:
+    """Return the adapter's layers that this rank lacks. vLLM would skip those, and pad a small matrix."""
+    unplaced = {name for name in adapter.loras if ".experts" not in name}
+    for name, sizes in _layers(slots):
+        if (lora := slots._get_lora_layer_weights(adapter, name)) is None:
+            continue
+        unplaced.discard(lora.module_name)
+        shapes = [None if it is None else tuple(it.shape) for it in (lora.lora_a, lora.lora_b)]
+        if sizes is not None and shapes != (wanted := [(lora.rank, sizes[0]), (sizes[1], lora.rank)]):
+            raise reshard.InvalidArgument(
+                f"the adapter's matrices for {lora.module_name!r} have the shapes {shapes}, and its config "
+                f"and the engine's layer make {wanted}; train it on the engine's base model"
+            )
+    return unplaced
+
+
+def _layers(slots: Any) -> Iterator[tuple[str, tuple[int, int] | None]]:
+    """The layers that take a LoRA, and the parts of fused ones. Linear ones have their inputs and outputs."""
+    for name, wrapper in slots.modules.items():
+        layer, parts = getattr(wrapper, "base_layer", wrapper), slots.packed_modules.get(name, ())
+        inputs = getattr(layer, "input_size", None)
+        outputs = getattr(layer, "output_sizes", None) or [getattr(layer, "output_size", 0)]
+        if hasattr(layer, "total_num_kv_heads"):
+            # `output_sizes` counts a head once for each rank that has it.
+            heads = layer.total_num_heads, layer.total_num_kv_heads, layer.total_num_kv_heads
+            widths = layer.head_size, layer.head_size, layer.v_head_size
+            outputs = [count * width for count, width in zip(heads, widths, strict=True)]
+        yield name, (inputs, sum(outputs)) if inputs else None
+        for at, part in enumerate(parts):
+            yield part, (inputs, outputs[at]) if inputs and len(parts) == len(outputs) else None

@@ -1,0 +1,39 @@
+"""How a replica's workers agree."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Iterator
+from typing import TypeVar
+
+import torch.distributed as dist
+from vllm.distributed.parallel_state import get_pcp_group, get_pp_group, get_tp_group
+
+import reshard
+from reshard.torch._team import describe
+
+T = TypeVar("T")
+
+
+def of_all_ranks(value: T) -> list[T]:
+    """What each rank of this replica gives."""
+    values = [value]
+    for group in (get_tp_group(), get_pcp_group(), get_pp_group()):
+        if group.world_size > 1:
+            gathered = [values] * group.world_size
+            dist.all_gather_object(gathered, values, group.cpu_group)
+            values = [it for part in gathered for it in part]
+    return values
+
+
+@contextlib.contextmanager
+def on_all_ranks() -> Iterator[None]:
+    """Fail on every rank if the block fails on one. A version may fit one pipeline stage and not the next."""
+    try:
+        yield
+    except BaseException as error:
+        of_all_ranks(describe(error))
+        raise
+    outcomes: list[str | None] = of_all_ranks(None)
+    if failure := next((it for it in outcomes if it is not None), None):
+        raise reshard.Unavailable(f"another rank failed to load the version: {failure}")

@@ -1,0 +1,192 @@
+"""A real `vllm serve` of an FP8 base model with slots for adapters, on two tensor-parallel ranks."""
+
+import json
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import peft
+import pytest
+import requests
+import torch
+from conftest import COMMAND
+from vllm import LLM, SamplingParams
+from vllm.distributed.weight_transfer import ModuleSource
+from vllm.lora.request import LoRARequest
+
+import reshard
+from reshard.torch import Publisher, iter_weights
+
+from . import trainers
+from .models import save
+from .server import serving
+from .test_fleet_loading import dense
+
+pytestmark = pytest.mark.xdist_group("fleet-adapters")
+
+#: The prefix cache keeps whole blocks of 128 tokens.
+PROMPT = list(range(3, 140))
+
+
+@pytest.fixture(scope="module")
+def server(cluster, tmp_path_factory):
+    plain, quantised = (tmp_path_factory.mktemp(it) for it in ("plain", "quantised"))
+    save(dense(0), plain)
+    with reshard.connect() as store:
+        Publisher(store, "fp8-base", dense(0), names="checkpoint", quantize="fp8-block").publish().wait()
+    subprocess.run([*COMMAND, "export", "fp8-base", quantised], check=True)
+    options = ["--tokenizer", plain, "--tensor-parallel-size", "2", "--enable-lora", "--max-cpu-loras", "2"]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parents[1]), prepend=os.pathsep)
+        patch.setenv("VLLM_ALLOW_RUNTIME_LORA_UPDATING", "1")
+        patch.setenv("VLLM_RELOAD_MODE", "auto")
+        with serving(quantised, *options, "--worker-extension-cls", "stacks.fp8_kernels.Worker") as server:
+            patch.undo()
+            yield server
+
+
+def lora(seed: int, base=None, **changes):
+    settings = {"r": 4, "target_modules": "all-linear", "init_lora_weights": False} | changes
+    base = base or dense(0)
+    torch.manual_seed(seed)
+    return peft.get_peft_model(base, peft.LoraConfig(**settings))
+
+
+def publish(store, model, adapter, **options) -> str:
+    with Publisher(store, model, adapter, names="checkpoint", **options) as publisher:
+        return f"reshard:{model}@{publisher.publish().wait()}"
+
+
+def load(server, name, path) -> str | None:
+    """It returns the reason for a refusal."""
+    body = {"lora_name": name, "lora_path": str(path), "load_inplace": True}
+    response = requests.post(f"{server.url}/v1/load_lora_adapter", json=body)
+    return None if response.ok else response.json()["error"]["message"]
+
+
+def answer(server, name=None, prompt=PROMPT):
+    options = {"model": name, "max_tokens": 1, "temperature": 0, "logprobs": 5}
+    return server.post("v1/completions", prompt=prompt, **options)["choices"][0]["logprobs"]["top_logprobs"]
+
+
+def cached_answer(server, name=None):
+    """A cached prefix rounds otherwise than one that is computed."""
+    return [answer(server, name) for _ in range(2)][1]
+
+
+def test_each_version_of_an_adapter_answers_as_its_saved_folder_does(server, store, model, tmp_path):
+    answers = [cached_answer(server)]
+    for seed, changes in enumerate([{}, {"r": 8, "use_rslora": True, "alpha_pattern": {"v_proj": 3}}]):
+        lora(seed, **changes).save_pretrained(tmp_path / str(seed))
+        assert load(server, "folder", tmp_path / str(seed)) is None
+        assert load(server, model, publish(store, model, lora(seed, **changes))) is None
+        assert cached_answer(server, model) == cached_answer(server, "folder") not in answers
+        answers.append(answer(server, model))
+
+
+def test_more_adapters_than_fit_in_memory_serve_while_the_cluster_is_away(server, own_cluster, model):
+    server.post("init_weight_transfer_engine", init_info={"model": model, "url": own_cluster.url})
+    answers = {}
+    with reshard.connect(own_cluster.url) as store:
+        *paths, last = [publish(store, f"tenant-{seed}", lora(seed)) for seed in range(7)]
+    for path in paths:
+        assert load(server, path, path) is None
+        answers[path] = answer(server, path, [5, 17])
+    assert len(set(map(repr, answers.values()))) == len(paths)
+    with ThreadPoolExecutor() as pool:
+        with own_cluster.paused():
+            loading = pool.submit(load, server, last, last)
+            assert {it: answer(server, it, [5, 17]) for it in paths} == answers
+            assert not loading.done()
+        assert loading.result() is None
+    server.post("shutdown_weight_transfer_engine")
+
+
+def test_a_return_to_an_earlier_version_drops_what_was_cached_for_it(server, store, model):
+    def hits():
+        lines = requests.get(f"{server.url}/metrics").text.splitlines()
+        return sum(float(it.split()[-1]) for it in lines if it.startswith("vllm:prefix_cache_hits_total"))
+
+    first, second = (publish(store, model, lora(seed)) for seed in (1, 2))
+    before = hits()
+    for path in (first, second, first):
+        assert load(server, model, path) is None
+        answer(server, model)
+    assert hits() == before
+    answer(server, model)
+    assert hits() > before
+
+
+def test_a_wrong_adapter_is_refused_and_the_old_one_serves_on(server, store, model):
+    assert load(server, model, publish(store, model, lora(1))) is None
+    before, config = cached_answer(server, model), {"r": 2, "lora_alpha": 8, "target_modules": []}
+    for reason, adapter, settings in [
+        ("max_lora_rank", lora(2, r=64), None),
+        ("DoRA", lora(2, use_dora=True), None),
+        ("peft_type='IA3'", peft.get_peft_model(dense(0), peft.IA3Config()), None),
+        ("train it on the engine's base model", lora(2, dense(0, intermediate_size=256)), None),
+        ("train it on the engine's base model", lora(2, dense(0, intermediate_size=1024)), None),
+        ("no layer that takes a LoRA for 'model.layers.2", lora(2, dense(0, num_hidden_layers=3)), None),
+        ("its config and the engine's layer make", lora(2), config),
+        ("from_a_later_peft=True", lora(2), config | {"r": 4, "from_a_later_peft": True}),
+        ("is no adapter", dense(0), None),
+    ]:
+        files = settings and {"adapter_config.json": json.dumps(settings)}
+        assert reason in (load(server, model, publish(store, model, adapter, files=files)) or "")
+        assert answer(server, model) == before
+    assert "MODEL@NUMBER" in load(server, model, f"reshard:{model}")
+    assert "999" in load(server, model, f"reshard:{model}@999")
+    assert answer(server, model) == before
+
+
+def test_a_plain_trainer_updates_the_fp8_base_under_the_adapters(server, store, model):
+    assert load(server, model, publish(store, f"{model}-lora", lora(1))) is None
+    cold_start, trainer = [cached_answer(server, it) for it in (None, model)], dense(0)
+    engine = trainers.engine(0, server.url, model, ModuleSource(trainer))
+    for seed in (1, 0):
+        trainer.load_state_dict(dense(seed).state_dict())
+        engine.send_weights()
+        answers = [cached_answer(server, it) for it in (None, model)]
+        assert [new == old for new, old in zip(answers, cold_start, strict=True)] == [seed == 0] * 2
+    engine.shutdown()
+
+    # A trainer that quantises by itself is left to it.
+    engine = trainers.engine(0, server.url, f"{model}-own", dict(iter_weights(store, model)))
+    engine.send_weights()
+    engine.shutdown()
+    with pytest.raises(requests.HTTPError) as refusal:
+        server.post("init_weight_transfer_engine", init_info={"model": f"{model}-lora", "version": 1})
+    assert "is an adapter" in refusal.value.response.text
+    assert cached_answer(server) == cold_start[0]
+
+
+def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
+    store, model, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("VLLM_WORKER_MULTIPROC_METHOD", "spawn")
+    save(dense(0), tmp_path)
+    lora(1).save_pretrained(tmp_path / "lora")
+    options = {
+        "enforce_eager": True,
+        "max_model_len": 512,
+        "kv_cache_memory_bytes": 10**8,
+        "dtype": "bfloat16",
+    }
+    llm = LLM(str(tmp_path), enable_lora=True, weight_transfer_config={"backend": "reshard"}, **options)
+
+    def generate(number, path):
+        request = path and LoRARequest(str(number), number, str(path))
+        return (
+            llm.generate("5 17", SamplingParams(temperature=0), lora_request=request)[0].outputs[0].token_ids
+        )
+
+    try:
+        path = publish(store, model, lora(1))
+        with pytest.raises(Exception, match="max_lora_rank"):
+            generate(4, publish(store, model, lora(1, r=64)))
+        assert generate(1, path) == generate(2, tmp_path / "lora") != generate(3, None)
+        with pytest.raises(Exception, match="another adapter has the id 1"):
+            llm.llm_engine.engine_core.add_lora(LoRARequest("other", 1, publish(store, model, lora(2))))
+    finally:
+        llm.llm_engine.engine_core.shutdown()

@@ -1,0 +1,41 @@
+"""Parts that a trainer declares frozen."""
+
+import pytest
+
+import reshard
+from reshard.torch import KeyMismatch, Publisher, Subscriber
+
+from .families import assert_same, build, wholes
+
+PART = "model.layers.1"
+
+
+def test_a_subscriber_keeps_a_frozen_part_but_misses_any_other(store, model):
+    trainer, worker = (build("llama", seed, num_hidden_layers=11) for seed in (1, 2))
+    kept = {name: it for name, it in wholes(worker).items() if name.startswith(f"{PART}.")}
+    trainer.get_submodule(PART).requires_grad_(False)
+    with Subscriber(store, model, worker) as subscriber:
+        subscriber.fetch(Publisher(store, model, trainer, frozen=[PART]).publish().wait())
+        assert_same(wholes(worker), wholes(trainer) | kept)
+
+        rest = {name: it for name, it in wholes(trainer).items() if name not in kept}
+        subscriber.fetch(Publisher(store, model, rest, frozen=[PART]).publish().wait())
+        for frozen in ([], [f"{PART}.mlp"]):
+            with pytest.raises(KeyMismatch, match=f"{PART}.self_attn"):
+                subscriber.fetch(Publisher(store, model, rest, frozen=frozen).publish().wait())
+
+
+def test_a_part_that_is_trained_cannot_be_frozen(store, model):
+    trainer = build("llama", 1)
+    with pytest.raises(reshard.InvalidArgument, match="declared frozen, but requires a gradient"):
+        Publisher(store, model, trainer, frozen=[PART])
+    publisher = Publisher(store, model, trainer.requires_grad_(False), frozen=[PART])
+    trainer.requires_grad_(True)
+    with pytest.raises(reshard.InvalidArgument, match="declared frozen, but requires a gradient"):
+        publisher.publish()
+
+
+@pytest.mark.parametrize("frozen", [PART, [""], ["model."], ["a/b"], [1], None])
+def test_frozen_is_a_list_of_names(store, model, frozen):
+    with pytest.raises(reshard.InvalidArgument, match="a list of modules' names"):
+        Publisher(store, model, build("llama", 1), frozen=frozen)
