@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     PublishId, Time,
+    catalog::NewGroup,
     message::{Announcement, CatalogResponse, Cursor},
 };
 
@@ -20,6 +21,22 @@ use crate::{
 const ANNOUNCE_WITHIN: Duration = Duration::from_millis(250);
 /// With at least this many extents, the last deltas are worth pulling while the commit is on its way.
 const MIN_EXTENTS_FOR_LAST_BATCH: usize = 64;
+/// Deltas needn't wait once they stand for one part in this many of the model, and for this many bytes.
+const DELTA_BATCHES: u64 = 32;
+const MIN_DELTA_BATCH_BYTES: u64 = 32 << 20;
+/// Such batches are this far apart for each host that waits, so the leader sends 2,000 announcements a second at most.
+const BATCH_GAP_PER_WATCHER: Duration = Duration::from_micros(500);
+
+/// The batches of one open publish.
+#[derive(Debug, Default)]
+struct Batches {
+    /// How many extents are in them.
+    extents: usize,
+    /// When the last was made.
+    made: Option<Time>,
+    /// The most hosts that have waited at once. Those that have just been answered are away for a moment.
+    watchers: usize,
+}
 
 #[derive(Debug)]
 struct Watcher {
@@ -31,9 +48,8 @@ struct Watcher {
 pub(super) struct Watchers {
     term: u64,
     by_model: BTreeMap<String, BTreeMap<Call, Watcher>>,
-    /// For each open publish, how many of its extents are in a batch. All hosts get the same batches, so that
-    /// they can fetch them from each other.
-    batched: BTreeMap<PublishId, usize>,
+    /// All hosts get the same batches, so that they can fetch them from each other.
+    batched: BTreeMap<PublishId, Batches>,
     /// Hosts that wait for a model's layout, to prepare their buffers.
     preparing: BTreeMap<Call, String>,
     /// Those that follow a pin, by its model, its name and the version that they have.
@@ -99,10 +115,12 @@ impl Watchers {
                 PublishId { group, sequence: catalog.groups[&group].committed },
                 &catalog.groups[&group].sealed,
             );
-            let batched = self.batched.entry(publish).or_default();
-            if has_batch(step.now, open, *batched, sealed.extent_count() as usize) {
-                *batched = open.arrivals.len();
+            let batches = self.batched.entry(publish).or_default();
+            batches.watchers = batches.watchers.max(watchers.len());
+            if batches.is_next_due(step.now, open, sealed) {
+                (batches.extents, batches.made) = (open.arrivals.len(), Some(step.now));
             }
+            let batched = &batches.extents;
             let cursor = Cursor { term: self.term, publish, count: *batched as u32 };
             watchers.retain(|call, watcher| {
                 let Some(told) = watcher.told_of(cursor).filter(|told| told < batched) else { return true };
@@ -124,15 +142,22 @@ impl Watcher {
     }
 }
 
-/// Whether the extents after the first `batched` make a batch. Those of whole extents start small, so that links fill early,
-/// and then grow, so that a publish costs each host only a few messages.
-fn has_batch(now: Time, open: &OpenPublish, batched: usize, total: usize) -> bool {
-    let new @ [(index, oldest), ..] = &open.arrivals[batched..] else { return false };
-    if open.extents[index].is_delta {
-        let is_last = open.arrivals.len() == total && total >= MIN_EXTENTS_FOR_LAST_BATCH;
-        return is_last || now >= *oldest + ANNOUNCE_DELTAS_WITHIN;
+impl Batches {
+    /// Whether the extents that are in no batch make one. Those of whole extents start small, so that links fill early,
+    /// and then grow, so that a publish costs each host only a few messages. Hosts pull deltas as fast as they come.
+    fn is_next_due(&self, now: Time, open: &OpenPublish, group: &NewGroup) -> bool {
+        let (batched, total) = (self.extents, group.extent_count() as usize);
+        let new @ [(index, oldest), ..] = &open.arrivals[batched..] else { return false };
+        if open.extents[index].is_delta {
+            let is_last = open.arrivals.len() == total && total >= MIN_EXTENTS_FOR_LAST_BATCH;
+            let bytes = group.bytes / total as u64 * new.len() as u64;
+            let is_full = bytes >= MIN_DELTA_BATCH_BYTES.max(group.bytes / DELTA_BATCHES);
+            let has_rested =
+                self.made.is_none_or(|made| now >= made + BATCH_GAP_PER_WATCHER * self.watchers as u32);
+            return is_last || is_full && has_rested || now >= *oldest + ANNOUNCE_DELTAS_WITHIN;
+        }
+        // With everything in, the commit is about to bring the whole manifest.
+        let full = open.arrivals.len() < total && new.len() >= (3 * batched).clamp(total / 10, total / 2);
+        full || now >= *oldest + ANNOUNCE_WITHIN
     }
-    // With everything in, the commit is about to bring the whole manifest.
-    let full = open.arrivals.len() < total && new.len() >= (3 * batched).clamp(total / 10, total / 2);
-    full || now >= *oldest + ANNOUNCE_WITHIN
 }
