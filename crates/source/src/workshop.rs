@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The most deltas that are being cut at a time. Each has a cutter of some megabytes.
-const MAX_CUTTERS: usize = 8;
+const MAX_CUTTERS: usize = 16;
 /// How many packed parcels wait for the link at a time, which bounds their memory.
 const PACKED_AT_ONCE: usize = 32;
 /// How long the buffers for packing outlast the last request.
