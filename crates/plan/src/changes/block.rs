@@ -19,7 +19,7 @@ use reshard_base::Result;
 use super::ensure;
 use crate::{
     MAX_EXTENT_BYTES,
-    kernel::vectors::{GROUP, Vectors, array_mut},
+    kernel::vectors::{GROUP, Vectors, array, array_mut},
 };
 
 /// The most changes in a block. It is part of the stored format.
@@ -33,6 +33,9 @@ const ORDERS: [u32; 8] = [1, 4, 6, 9, 12, 14, 22, 30];
 const MIN_LARGE: u64 = 2;
 /// The most bits that a magnitude has in the last stream.
 const MAX_TAIL_BITS: u32 = 32;
+const TAILS_BYTES: usize = BLOCK * MAX_TAIL_BITS as usize / 8;
+/// So many tails are read at a time, which the compiler does with vector instructions.
+const TAIL_BATCH: usize = 16;
 /// The choice of `shift` keeps the gaps' unary numbers under three bits each on average.
 const MAX_UNARY_BITS: usize = BLOCK * (3 + MAX_TAIL_BITS as usize);
 /// The room for unary bits is a power of two, so that a mask can stand in for a bounds check.
@@ -51,6 +54,8 @@ type Bytes = [u8; BLOCK];
 pub(super) struct BlockCodec {
     indices: [u32; BLOCK],
     steps: [i64; BLOCK],
+    /// The large magnitudes that were last read, in order.
+    magnitudes: [u64; BLOCK],
     /// A byte for each unary bit. All are zero between calls.
     unary: [u8; UNARY_ROOM],
     /// The number of unary bits up to the end of each unary number, after a first entry of zero.
@@ -59,7 +64,7 @@ pub(super) struct BlockCodec {
     large: [u16; BLOCK + GROUP],
     /// Whole words are written, so there is room for one past the end.
     encoded: [u8; MAX_BLOCK_BYTES + 8],
-    tails: [u8; BLOCK * MAX_TAIL_BITS as usize / 8 + 8],
+    tails: [u8; TAILS_BYTES + 8],
 }
 
 impl Default for BlockCodec {
@@ -67,6 +72,7 @@ impl Default for BlockCodec {
         Self {
             indices: [0; _],
             steps: [0; _],
+            magnitudes: [0; _],
             unary: [0; _],
             ends: [0; _],
             large: [0; _],
@@ -274,20 +280,64 @@ impl BlockCodec {
         count: usize,
         large_count: usize,
     ) -> Result<usize> {
-        let (mut bit, mut all_magnitudes) = (8 * start, 0);
-        let (large, ends) = (&self.large[..large_count], &self.ends[count..][..large_count + 1]);
-        for number in 0..large_count {
-            // One bit more than the most gives a magnitude that is refused below.
-            let tail_bits = (order + u32::from(ends[number + 1] - ends[number]) - 1).min(MAX_TAIL_BITS + 1);
-            let tail = load(input, bit / 8) >> (bit % 8) & ((1 << tail_bits) - 1);
-            let magnitude = (tail | 1 << tail_bits) - (1 << order) + MIN_LARGE;
-            self.steps[usize::from(large[number]) % BLOCK] *= magnitude.cast_signed();
-            all_magnitudes |= magnitude;
-            bit += tail_bits as usize;
+        if large_count == 0 {
+            return Ok(start);
+        }
+        let rest = input.get(start..).unwrap_or_default();
+        // What lies past the input's end is stale, and the caller refuses a block that reaches there.
+        let tails = rest.first_chunk().unwrap_or_else(|| {
+            self.tails[..rest.len()].copy_from_slice(rest);
+            &self.tails
+        });
+        let (ends, mut all_magnitudes) = (&self.ends[count..], 0);
+        for batch in 0..large_count.div_ceil(TAIL_BATCH) {
+            let magnitudes = &mut self.magnitudes.as_chunks_mut().0[batch];
+            all_magnitudes |= read_tails(tails, order, ends, batch * TAIL_BATCH..large_count, magnitudes);
         }
         ensure(all_magnitudes <= u64::from(u32::MAX), "a step is too large")?;
-        Ok(bit.div_ceil(8))
+        let signed = |sign: i64, magnitude: u64| (magnitude.cast_signed() ^ sign >> 63) - (sign >> 63);
+        if large_count == count {
+            for place in 0..BLOCK {
+                self.steps[place] = signed(self.steps[place], self.magnitudes[place]);
+            }
+        } else {
+            for number in 0..large_count.min(BLOCK) {
+                self.steps[usize::from(self.large[number]) % BLOCK] *= self.magnitudes[number].cast_signed();
+            }
+        }
+        let bits = usize::from(ends[large_count] - ends[0]) + large_count * (order as usize - 1);
+        Ok(start + bits.div_ceil(8))
     }
+}
+
+/// Reads the first of the large magnitudes with these `numbers`, and returns all their bits.
+///
+/// A tail has `order - 1` bits more than its class's unary number, so `ends` tells where each begins.
+#[inline(always)]
+fn read_tails(
+    tails: &[u8; TAILS_BYTES + 8],
+    order: u32,
+    ends: &[u16],
+    numbers: Range<usize>,
+    magnitudes: &mut [u64; TAIL_BATCH],
+) -> u64 {
+    let (origin, ends): (_, &[_; TAIL_BATCH + 1]) = (ends[0], array(&ends[numbers.start..]));
+    let (mut firsts, mut widths, mut all_magnitudes) = ([0; TAIL_BATCH], [0; TAIL_BATCH], 0);
+    for at in 0..TAIL_BATCH {
+        firsts[at] = u32::from(ends[at].wrapping_sub(origin)) + (numbers.start + at) as u32 * (order - 1);
+        // One bit more than the most gives a magnitude that is refused.
+        widths[at] = (order - 1 + u32::from(ends[at + 1].wrapping_sub(ends[at]))).min(MAX_TAIL_BITS + 1);
+    }
+    for at in 0..TAIL_BATCH {
+        magnitudes[at] = u64::from_le_bytes(*array(&tails[firsts[at] as usize / 8 % TAILS_BYTES..]));
+    }
+    for at in 0..TAIL_BATCH {
+        let top = 1u64 << widths[at];
+        let biased = magnitudes[at] >> (firsts[at] % 8) & (top - 1) | top;
+        magnitudes[at] = biased.wrapping_sub((1 << order) - MIN_LARGE);
+        all_magnitudes |= if at < numbers.len() { magnitudes[at] } else { 0 };
+    }
+    all_magnitudes
 }
 
 /// The planes of the block at the start of `input`.
