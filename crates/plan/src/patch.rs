@@ -3,26 +3,27 @@
 mod flat;
 mod keys;
 mod parts;
+mod scratch;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::{cell::RefCell, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use reshard_base::{Error, Hash, Result};
 
 pub use self::writer::PieceWriter;
 use self::{
-    keys::BoxKeys,
     parts::{Holder, Holders, Part},
+    scratch::{Scratch, with_scratch},
     writer::Home,
 };
 use crate::{
     Destinations, Layout, Plan, Stencil, Sum, View,
-    changes::{Decoded, SectionCodec},
+    changes::Decoded,
     cut,
     kernel::{
-        Buffer, Forms, Summer,
+        Buffer, Forms,
         vectors::{Level, Vectors, with_vectors},
     },
     sums::{DigitKeys, Key},
@@ -59,20 +60,6 @@ struct Piece {
     /// Its place in the plan's order.
     staged: Range<u64>,
     parts: Box<[Part]>,
-}
-
-/// The memory that a thread reuses from one piece to the next.
-#[derive(Default)]
-struct Scratch {
-    codec: SectionCodec,
-    changes: Decoded,
-    keys: BoxKeys,
-    digit_keys: DigitKeys,
-    summer: Summer,
-}
-
-thread_local! {
-    static SCRATCH: RefCell<Scratch> = RefCell::default();
 }
 
 impl PatchPlan {
@@ -202,7 +189,7 @@ impl PatchPlan {
     ) -> Result<Sum> {
         let (mut promised, mut placed) = (Sum::of_digest(from) - Sum::of_digest(to), Sum::default());
         for cut in cuts {
-            SCRATCH.with_borrow_mut(|Scratch { codec, changes, keys, digit_keys, .. }| {
+            with_scratch(|Scratch { codec, changes, keys, digit_keys, .. }| {
                 promised += cut::read(codec, cut.as_ref(), self.stencil(piece), changes)?;
                 let (level, list) = (codec.lists.level, &changes.list);
                 for part in self.pieces[piece].parts.iter().filter(|_| !list.is_empty()) {

@@ -7,12 +7,15 @@ use reshard_plan::PatchPlan;
 
 /// A view gets a thread for each this many bytes, which take far longer to sum than a thread takes to start.
 const BYTES_PER_THREAD: u64 = 32 << 20;
-/// Patches are verified on a thread for each this many of their bytes. A new thread must first make its tables of keys.
-const PATCH_BYTES_PER_THREAD: u64 = 1 << 20;
+/// Patches are verified on a thread for each this many of their bytes, which take about a millisecond.
+const PATCH_BYTES_PER_THREAD: u64 = 256 << 10;
 /// A view's pieces are shared out in about this many stretches for each thread, so that the threads finish together.
 const STRETCHES_PER_THREAD: usize = 32;
 /// Several readers usually share a host, and a few threads each use up its memory's bandwidth.
-const MAX_THREADS: usize = 4;
+const USUAL_THREADS: u64 = 4;
+/// A large view gets more, since its reader may have the host to itself.
+const BYTES_PER_FURTHER_THREAD: u64 = 128 << 20;
+const MAX_THREADS: usize = 8;
 
 /// How many threads work on one view, the caller's included.
 #[derive(Clone, Copy)]
@@ -20,7 +23,8 @@ pub(crate) struct Threads(usize);
 
 impl Threads {
     pub fn for_view(bytes: u64, available: usize) -> Self {
-        Self(((bytes / BYTES_PER_THREAD) as usize).min(available).clamp(1, MAX_THREADS))
+        let wanted = (bytes / BYTES_PER_THREAD).min(USUAL_THREADS).max(bytes / BYTES_PER_FURTHER_THREAD);
+        Self((wanted as usize).min(available).clamp(1, MAX_THREADS))
     }
 
     /// Those of them that are worth starting for so many bytes of patches.

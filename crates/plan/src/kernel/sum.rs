@@ -44,6 +44,9 @@ pub(crate) struct Summer {
     sum: Sum,
 }
 
+// SAFETY: its only pointers are in `tiles`, which each call of `sum` empties before it lists its own.
+unsafe impl Send for Summer {}
+
 impl Summer {
     #[cfg(test)]
     pub fn at_level(level: super::vectors::Level) -> Self {
@@ -68,6 +71,7 @@ impl Summer {
         let single = Stride { count: 1, memory: 0, extent: 0 };
         let (&rows, outer) = strides.split_first().unwrap_or((&single, &[]));
         self.table.prepare(run, rows);
+        self.tiles.clear();
         self.sum = Sum::default();
         // SAFETY: the tiles cover exactly the boxes.
         unsafe {

@@ -3,7 +3,7 @@
 use reshard_base::Result;
 
 use super::{
-    PatchPlan, PieceWriter, SCRATCH, Scratch,
+    PatchPlan, PieceWriter, Scratch, with_scratch,
     writer::{Home, Stretch},
 };
 use crate::{
@@ -44,7 +44,7 @@ impl PatchPlan {
         arrays: &DeviceArrays,
         batcher: &mut StepBatcher<'_>,
     ) -> Result<()> {
-        SCRATCH.with_borrow_mut(|Scratch { codec, changes, .. }| {
+        with_scratch(|Scratch { codec, changes, .. }| {
             let (level, stencil) = (codec.lists.level, self.stencil(piece));
             cut::read(codec, cut, stencil, changes)?;
             let mut list = std::mem::take(&mut changes.list);

@@ -25,7 +25,7 @@ fn every_level_verifies_and_patches_layers() {
         cutter.load(&Delta::parse(&delta).unwrap()).unwrap();
         cutter.cut(plan.stencil(0), &mut cut).unwrap();
         for level in Level::all() {
-            SCRATCH.with_borrow_mut(|scratch| scratch.codec = SectionCodec::at_level(level));
+            with_scratch(|scratch| scratch.codec = crate::changes::SectionCodec::at_level(level));
             let [mut mirror, expected] = [&old, &new].map(|state| {
                 let mut packed = vec![0; plan.stencil(0).bytes() as usize];
                 plan.stencil(0).pack_window(state, 0, &mut packed);

@@ -1,8 +1,9 @@
 //! Sums, patches and fills one piece, wherever it is.
 
 use super::{
-    PatchPlan, Piece, SCRATCH, Scratch,
+    PatchPlan, Piece, Scratch,
     parts::{Holder, Part},
+    with_scratch,
 };
 use crate::{
     Sum, cut,
@@ -39,7 +40,7 @@ impl PieceWriter<'_> {
     /// The sum of the piece as it is now.
     pub fn sum(&self) -> Sum {
         let mut sum = Sum::default();
-        SCRATCH.with_borrow_mut(|Scratch { summer, .. }| {
+        with_scratch(|Scratch { summer, .. }| {
             self.for_boxes(|Stretch { part, holders, .. }, boxes| {
                 let strides = part.axes.iter().map(|axis| axis.extent);
                 sum += summer.sum(&boxes, strides, holders.iter().map(|&holder| part.extent_of(holder)));
@@ -62,7 +63,7 @@ impl PieceWriter<'_> {
     }
 
     fn add(&mut self, cut: &[u8], is_undoing: bool) {
-        SCRATCH.with_borrow_mut(|Scratch { codec, changes, .. }| {
+        with_scratch(|Scratch { codec, changes, .. }| {
             let (level, stencil) = (codec.lists.level, &self.piece.stencil);
             cut::read(codec, cut, stencil, changes).expect("the cut was verified");
             if is_undoing {
