@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshard_base::Result;
-use reshard_plan::CHUNK_BYTES;
+use reshard_plan::{CHUNK_BYTES, Sum};
 use reshard_proto::{
     Durability, Seal,
     chain::{Ancestor, Condition, Link, State},
@@ -125,7 +125,10 @@ impl Repairer {
             }
         }
         tracing::info!("{} was pieced together from damaged files", state.id);
-        Ok((seal, arrival))
+        // A seal that no sound header gave has lost its sum.
+        let add_sum =
+            move |_: &Self| (Seal { linear_sum: Some(Sum::of_bytes(&arrival.buffer, 0)), ..seal }, arrival);
+        Ok(self.blocking(add_sum).await)
     }
 
     /// Makes a delta from two damaged files, of which one may be this store's, and one may have lost its header.
