@@ -55,7 +55,15 @@ fn provider() -> Arc<CryptoProvider> {
     })
 }
 
+/// rustls allocates each record, and frees it once it is sent. A batch of them is more than the 128 KiB that glibc leaves
+/// at the end of its heap at first, so each batch would fault its pages in anew. Freeing one long block raises that limit to
+/// twice the block, unless the program has set a limit of its own. See `journal/near-the-roofline.md`.
+fn keep_records_on_the_heap() {
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(2 << 20)));
+}
+
 fn client_config() -> Result<Arc<ClientConfig>, rustls::Error> {
+    keep_records_on_the_heap();
     let provider = provider();
     let verifier = AnyKey(provider.signature_verification_algorithms);
     let mut config = ClientConfig::builder_with_provider(provider)
