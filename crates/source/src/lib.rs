@@ -9,6 +9,7 @@ mod cuts;
 mod notices;
 mod outlet;
 mod parcel;
+mod turns;
 mod workshop;
 
 pub use cuts::Deltas;

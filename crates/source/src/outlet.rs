@@ -14,14 +14,11 @@ use reshard_base::Error;
 use reshard_net::Connection;
 use reshard_proto::message::{DataResponse, Head};
 use reshard_session::serve::{Failure, Served, working};
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, timeout},
-};
+use tokio::time::{Instant, timeout};
 
-use crate::Parcel;
+use crate::{Parcel, turns::Turns};
 
-/// How many parcels a stager has on their way out at a time.
+/// How many parcels a stager has on their way out at a time, unless its link is fast.
 const STAGER_SENDS: usize = 8;
 /// How many a store has. It pulls nothing itself, and its acknowledgements may be slow while writers fill its link.
 const STORE_SENDS: usize = 32;
@@ -35,7 +32,7 @@ const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
 
 /// The turns in which one role sends its parcels.
 pub struct Outlet {
-    turns: Semaphore,
+    turns: Turns,
     sent_bytes: AtomicU64,
     counts_own_host: bool,
     /// How long the last parcel took to drain.
@@ -55,7 +52,7 @@ impl Outlet {
 
     fn new(turns: usize, counts_own_host: bool) -> Self {
         Self {
-            turns: Semaphore::new(turns),
+            turns: Turns::new(turns),
             sent_bytes: AtomicU64::new(0),
             counts_own_host,
             drain_time: Mutex::default(),
@@ -73,7 +70,7 @@ impl Outlet {
         if connection.is_loopback() || !matches!(parcel.head, Head::Packed { .. } | Head::Extent(_)) {
             return self.write(connection, place, parcel).await;
         }
-        let turn = working(connection, async { Ok(self.turns.acquire().await) }).await?;
+        let turn = working(connection, async { Ok(self.turns.take().await) }).await?;
         let mut send = pin!(async {
             self.write(connection, place, parcel).await?;
             let (began, expected) = (Instant::now(), *self.drain_time.lock());
