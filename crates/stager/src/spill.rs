@@ -35,6 +35,8 @@ const RESERVE_SHARE: u64 = 20;
 const HUNG_AFTER: Duration = Duration::from_secs(15);
 /// A file's name is a random number, in this many hexadecimal digits.
 const NAME_DIGITS: usize = 16;
+/// A reader checksums each this many bytes while they are in its core's cache.
+const READ_BYTES: usize = 256 << 10;
 
 /// Where a node keeps spill files, and how much they may take.
 pub struct SpillFolder {
@@ -202,18 +204,41 @@ impl Spilled {
         Self { file: file.into(), sums, demand, digests, plan }
     }
 
-    /// Reads what the file has of one extent, and checks it. `buffer` must have exactly that length.
-    pub fn read(&self, extent: u32, mut buffer: &mut [u8]) -> Result<()> {
-        for index in self.plan.parcels_of(extent) {
-            let parcel = self.plan.parcel(index);
-            let bytes = buffer.split_off_mut(..parcel.len as usize).expect("the parcels make up the buffer");
-            self.file.read_exact_at(bytes, parcel.offset)?;
-            let name = |&digest| ParcelName { digest, demand: self.demand, order: self.plan.order(), index };
-            let found = self.digests.get(parcel.extent as usize).map(|digest| name(digest).checksum(bytes));
-            if found.is_none() || found.as_ref() != self.sums.get(index as usize) {
-                return Err(Error::unavailable(format!("parcel {index} is damaged")));
-            }
+    /// Gives each of an extent's parcels its part of `buffer`, which must have exactly their length.
+    pub fn parcels<'a>(
+        &self,
+        extent: u32,
+        mut buffer: &'a mut [u8],
+    ) -> impl Iterator<Item = (u32, &'a mut [u8])> {
+        self.plan.parcels_of(extent).map(move |index| {
+            let len = self.plan.parcel(index).len as usize;
+            (index, buffer.split_off_mut(..len).expect("the parcels make up the buffer"))
+        })
+    }
+
+    /// Checks what the file has of one extent, and keeps none of it.
+    pub fn check(&self, extent: u32) -> Result<()> {
+        let mut buffer = vec![0; READ_BYTES];
+        self.plan.parcels_of(extent).try_for_each(|index| self.read_through(index, &mut buffer, |_| 0))
+    }
+
+    /// Reads a parcel, and checks it.
+    pub fn read(&self, index: u32, bytes: &mut [u8]) -> Result<()> {
+        self.read_through(index, bytes, |start| start)
+    }
+
+    /// `place` says where in the buffer each part of the parcel goes.
+    fn read_through(&self, index: u32, buffer: &mut [u8], place: fn(usize) -> usize) -> Result<()> {
+        let (parcel, damaged) =
+            (self.plan.parcel(index), || Error::unavailable(format!("parcel {index} is damaged")));
+        let digest = *self.digests.get(parcel.extent as usize).ok_or_else(damaged)?;
+        let mut sum =
+            ParcelName { digest, demand: self.demand, order: self.plan.order(), index }.begin_checksum();
+        for start in (0..parcel.len as usize).step_by(READ_BYTES) {
+            let part = &mut buffer[place(start)..][..READ_BYTES.min(parcel.len as usize - start)];
+            self.file.read_exact_at(part, parcel.offset + start as u64)?;
+            sum.update(part);
         }
-        Ok(())
+        (self.sums.get(index as usize) == Some(&sum.finish())).then_some(()).ok_or_else(damaged)
     }
 }

@@ -9,6 +9,8 @@ use reshard_plan::PatchPlan;
 const BYTES_PER_THREAD: u64 = 32 << 20;
 /// Patches are verified on a thread for each this many of their bytes, which take about a millisecond.
 const PATCH_BYTES_PER_THREAD: u64 = 256 << 10;
+/// A spill file is read on a thread for each this many bytes at a time.
+const READ_BYTES_PER_THREAD: usize = 2 << 20;
 /// A view's pieces are shared out in about this many stretches for each thread, so that the threads finish together.
 const STRETCHES_PER_THREAD: usize = 32;
 /// Several readers usually share a host, and a few threads each use up its memory's bandwidth.
@@ -30,6 +32,11 @@ impl Threads {
     /// Those of them that are worth starting for so many bytes of patches.
     pub fn for_patches(self, bytes: u64) -> Self {
         Self(((bytes / PATCH_BYTES_PER_THREAD) as usize).clamp(1, self.0))
+    }
+
+    /// Those of them that are worth starting to read so many bytes of a file.
+    pub fn for_reading(self, bytes: usize) -> Self {
+        Self((bytes / READ_BYTES_PER_THREAD).clamp(1, self.0))
     }
 
     pub fn for_each<T>(self, items: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync) {

@@ -1,6 +1,10 @@
 //! A version that was staged whole.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -59,8 +63,12 @@ impl Whole {
 
     /// Those of these pieces that a spill file lacks. It reads them all, so that damage is found before any array is written.
     pub fn missing(&self, pieces: &[usize]) -> Result<Missing> {
-        let pieces = if self.is_spilled() { pieces } else { return Ok(Missing::new()) };
-        self.for_windows((&self.hold.bound.view, pieces), |_, _| Ok::<_, Error>(()))
+        let Buffer::Spilled(spill) = &self.buffer else { return Ok(Missing::new()) };
+        self.places(pieces)?;
+        let check = |&piece: &usize| _ = self.gives(spill, piece, |extent| spill.file.check(extent));
+        self.hold.bound.threads.for_each(pieces.iter(), check);
+        let damaged = spill.damaged.lock();
+        Ok(pieces.iter().copied().filter(|piece| damaged.get(piece).is_some_and(Option::is_none)).collect())
     }
 
     /// Fills the memory of `view`, for which `apply` was planned. From a spill file it reads only `pieces`, and
@@ -186,7 +194,6 @@ impl Whole {
     ) -> Result<Missing, E> {
         let (bound, plan) = (&self.hold.bound, &*self.planned.plan);
         let layout = &*bound.layout;
-        let extent_of = |piece: usize| bound.pieces().extents()[piece];
         let places = self.places(pieces)?;
         let (mut buffer, mut missing, mut first) = (Vec::new(), Missing::new(), 0);
         while first < pieces.len() {
@@ -203,9 +210,8 @@ impl Whole {
                 continue;
             };
             buffer.resize((range.end - start) as usize, 0);
-            let is_read = |&at: &usize| {
-                self.read(spill, pieces[at], extent_of(pieces[at]), &mut buffer[within(&range, &places[at])])
-            };
+            let is_read =
+                |&at: &usize| self.read(spill, pieces[at], &mut buffer[within(&range, &places[at])]);
             let sound = (first..first + count).take_while(is_read).count();
             if sound > 0 {
                 let range = start..places[first + sound - 1].end;
@@ -227,12 +233,23 @@ impl Whole {
         Ok(missing)
     }
 
-    /// Reads a piece's extent from the spill file, and tells whether that worked. One that failed isn't read again.
-    fn read(&self, spill: &Spill, piece: usize, extent: u32, buffer: &mut [u8]) -> bool {
+    /// Reads a piece's extent from the spill file, and tells whether that worked.
+    fn read(&self, spill: &Spill, piece: usize, buffer: &mut [u8]) -> bool {
+        self.gives(spill, piece, |extent| {
+            let (threads, failure) = (self.hold.bound.threads.for_reading(buffer.len()), OnceLock::new());
+            threads.for_each(spill.file.parcels(extent, buffer), |(parcel, bytes)| {
+                _ = spill.file.read(parcel, bytes).map_err(|error| failure.set(error));
+            });
+            failure.into_inner().map_or(Ok(()), Err)
+        })
+    }
+
+    /// Whether `read` succeeds for a piece's extent. One that has failed isn't read again.
+    fn gives(&self, spill: &Spill, piece: usize, read: impl FnOnce(u32) -> Result<()>) -> bool {
         if spill.damaged.lock().contains_key(&piece) {
             return false;
         }
-        let Err(error) = spill.file.read(extent, buffer) else { return true };
+        let Err(error) = read(self.hold.bound.pieces().extents()[piece]) else { return true };
         spill.damaged.lock().entry(piece).or_default();
         if self.hold.bound.damaged_spill.lock().replace(spill.id) != Some(spill.id) {
             tracing::warn!("the node's spill file has failed, so what it lacks is pulled again: {error}");
