@@ -128,15 +128,30 @@ async fn a_damaged_spill_file_with_no_store_in_reach_leaves_the_arrays_alone() {
     assert_eq!(worker.fetch(Selector::Latest, &models[1]).await, Ok(2));
 }
 
-/// The bytes that this thread has had from `read` and its like.
+/// The bytes that this process has had from `read` and its like.
 fn bytes_read() -> u64 {
-    let io = fs::read_to_string("/proc/thread-self/io").unwrap();
+    let io = fs::read_to_string("/proc/self/io").unwrap();
     io.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+/// Tells whether the calling test has its process to itself. If not, it runs the test in another.
+fn is_alone() -> bool {
+    let is_alone = std::env::var_os("RESHARD_TEST_IS_ALONE").is_some();
+    if !is_alone {
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        again.args(["--exact", std::thread::current().name().unwrap()]).env("RESHARD_TEST_IS_ALONE", "1");
+        let output = String::from_utf8(again.output().unwrap().stdout).unwrap();
+        assert!(output.contains("ok. 1 passed"), "{output}");
+    }
+    is_alone
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_spill_file_is_checked_first_and_mended_in_mid_write() {
     const BYTES: u64 = 260 * MIB;
+    if !is_alone() {
+        return;
+    }
     let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "1MiB"]).await;
     let model = sized(1, BYTES);
     rig.publish(&model).await.unwrap();
