@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use reshard_base::{
     NodeId,
-    timing::{HOLDER_LATE_AT_LEAST, PATIENCE, STORE_LOST_AFTER},
+    timing::{HOLDER_LATE_AT_LEAST, NODE_DEAD_AFTER, PATIENCE, STORE_LOST_AFTER},
 };
 use reshard_client::{
     Commit, Destinations, PublishOptions, Reader, Selector, Sources, Store, Writer, WriterOptions,
@@ -282,6 +282,9 @@ impl Job {
         }
         world.network.edit_cuts(Vec::clear);
         faults::replace_disk("wipe", whole, Disk::new(NodeId(0)));
+        // Once the wiped store counts as replaced, one repair that fails would have the version logged as lost.
+        node::start(whole);
+        sleep(2 * NODE_DEAD_AFTER).await;
         node::start(absent);
         self.read_whole().await;
     }

@@ -75,13 +75,13 @@ fn a_holder_that_returns_fills_its_gap_and_only_then_is_the_delta_freed() {
     };
     assert!(!frees(&mut rig, &present()));
     assert_eq!(named(&rig), [1, 2, 3], "no chain is copied while nobody waits");
+    let has_it = Inventory { sound: [EXTENT].into_iter().collect(), ..Default::default() };
+    let stopping = heartbeat_with(1, Some(has_it), Standing { is_stopping: true, ..Default::default() });
+    assert!(!frees(&mut rig, &with(stopping)), "readers are still sent to the stand-in");
 
     rig.send(report(1, false));
     rig.tick(2);
     assert_eq!((rig.asked_stores(), rig.status().extents_with_one_copy), (vec![1], 1));
-    let fill = rig.asked.pop().unwrap();
-    assert!(!frees(&mut rig, &with(report(1, true))), "readers are still sent to the stand-in");
-    rig.asked.push(fill);
     rig.answer(1, Ok(()));
     assert_eq!(named(&rig), [1, 2]);
     assert!(frees(&mut rig, &with(report(1, true))));
