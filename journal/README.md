@@ -61,6 +61,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 |---|---|---|
 | [patching-in-place](patching-in-place.md) | Readers patch their own arrays, and use a mirror only where they must. | |
 | [shared-memory](shared-memory.md) | Memory that others share is patched through a private copy. | |
+| [assuming](assuming.md) | A reader may start from arrays that it didn't fill, once their hashes equal the stores'. | |
 | [view-memory](view-memory.md) | The reader reaches its arrays through one trait. | |
 | [reader-on-a-device](reader-on-a-device.md) | A GPU sums and patches its own tensors, by a few flat operations in torch. | |
 | [writer-on-a-device](writer-on-a-device.md) | A GPU compares its own tensors with the snapshot, and only the changes come down. | |

@@ -121,7 +121,10 @@ class Rank:
         if self.place:
             self.writer = self.store.writer(self.model, shards, **self.place, timeout=self.timeout)
         else:
-            self.reader = self.store.reader(self.model, shards, timeout=self.timeout)
+            if (assume := self.reading["starts_with"]) is not None:
+                self.fill(assume, is_right=True)
+                self.checked = assume
+            self.reader = self.store.reader(self.model, shards, assume=assume, timeout=self.timeout)
         return "ready"
 
     def prepare(self, version: int) -> object:
@@ -137,12 +140,12 @@ class Rank:
             bits.flat[dice.randrange(bits.size)] ^= 1
         return "ready"
 
-    def fill(self, version: int) -> None:
-        """Give a writer the version's bits, and a reader their complement."""
+    def fill(self, version: int, *, is_right: bool = False) -> None:
+        """Give a writer the version's bits, and a reader their complement unless it `is_right`."""
         self.step = version
         for part in self.parts:
             for bits, expected in part.batches(version):
-                bits[:] = expected if self.place else ~expected
+                bits[:] = expected if self.place or is_right else ~expected
 
     def publish(self, at_ns: int) -> object:
         time.sleep(max(0, at_ns - time.monotonic_ns()) / 1e9)

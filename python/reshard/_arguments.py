@@ -92,6 +92,12 @@ def selector(version: object, after: object = None, changed_from: object = None)
     return text("a pin's name", version) if isinstance(version, str) else natural("version", version)
 
 
+def assumed(version: object) -> int | str | None:
+    if version is None:
+        return None
+    return text("a pin's name", version) if isinstance(version, str) else natural("assume", version)
+
+
 def read_timeout(timeout: object, which: Selector) -> float:
     """Only the wait for a newer version, or for a pin to move, may go on for ever."""
     return seconds(timeout, math.inf if isinstance(which, tuple) else TRANSFER_TIMEOUT)

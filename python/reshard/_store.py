@@ -12,6 +12,7 @@ from ._arguments import (
     TRANSFER_TIMEOUT,
     Deadline,
     Selector,
+    assumed,
     flag,
     natural,
     read_timeout,
@@ -140,6 +141,7 @@ class Store(ClosingAfterCommits):
         shards: Iterable[Shard],
         *,
         mirror: bool = False,
+        assume: int | str | None = None,
         name: str | None = None,
         timeout: float | None = None,
     ) -> Reader:
@@ -147,12 +149,18 @@ class Store(ClosingAfterCommits):
 
         With `mirror`, it keeps a private copy of its boxes, and so gets only deltas even if the arrays are
         freed or overwritten between reads. `name` is what `readers` lists it as, by default "HOSTNAME:PID".
+
+        `assume` is a version or a pin that the arrays probably hold now. This call compares their hashes with
+        the stores', and the first read then pulls only what differs. A wrong guess logs a warning.
         """
-        arrays, mirror = examine(shards, writable=True), flag("mirror", mirror)
+        arrays, mirror, assume = examine(shards, writable=True), flag("mirror", mirror), assumed(assume)
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
         name = self._reader_name(name)
         native = self._native.reader(_model(model), arrays, name, seconds(timeout, ASK_TIMEOUT))
         if mirror:
             native.keep_mirror()
+        if assume is not None:
+            native.assume(assume, arrays, deadline.left())
         return Reader(self, native, arrays, name)
 
     def follow(

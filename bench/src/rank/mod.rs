@@ -191,7 +191,22 @@ impl Rank {
             }
             None => Handle::Reader(Box::new(self.store.reader(model, shards, self.timeout).await?)),
         };
+        if let Some(version) = self.setup.reader.as_ref().and_then(|reader| reader.starts_with) {
+            self.start_with(version).await;
+        }
         Ok(Reply::Ready)
+    }
+
+    async fn start_with(&mut self, version: u64) {
+        self.with_arrays(move |data, arrays| {
+            arrays.each().for_each(|(part, index, array)| data.make(version, part, index, array))
+        })
+        .await;
+        self.checked = Some(version);
+        if let (Handle::Reader(reader), Some(arrays)) = (&self.handle, &mut self.arrays) {
+            let arrays = Destinations::contiguous(arrays.each().map(|(_, _, array)| array));
+            reader.assume(Selector::Number(version), &arrays, self.timeout).await;
+        }
     }
 
     async fn prepare(&mut self, version: u64) -> Reply {

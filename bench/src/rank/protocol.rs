@@ -37,6 +37,8 @@ pub struct ReaderSetup {
     pub rank: u32,
     /// For each part, whether it counts towards `changed_bytes`. Of a host's equal parts, only one does.
     pub counted: Vec<bool>,
+    /// The version to fill the arrays with before opening, and to assume.
+    pub starts_with: Option<u64>,
 }
 
 /// Every later line.

@@ -75,7 +75,12 @@ impl RankProcess {
             let earlier_ranks =
                 job.topology.hosts[self.host].ranks.iter().take_while(|&&rank| rank != self.rank);
             let taken: HashSet<Part> = earlier_ranks.flat_map(|&rank| mesh.parts(rank)).collect();
-            ReaderSetup { rank: self.rank, counted: parts.iter().map(|part| !taken.contains(part)).collect() }
+            let Team::Readers(group) = team else { unreachable!("writers have no such setup") };
+            ReaderSetup {
+                rank: self.rank,
+                starts_with: job.workload.groups[group].starts_with,
+                counted: parts.iter().map(|part| !taken.contains(part)).collect(),
+            }
         };
         let setup = Setup {
             model: MODEL.to_owned(),

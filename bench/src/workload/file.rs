@@ -136,6 +136,7 @@ pub struct ReadersEntry {
     #[serde(default = "one")]
     pub from_version: u64,
     pub until_version: Option<u64>,
+    pub starts_with: Option<u64>,
     #[serde(default)]
     pub turnover: f64,
     #[serde(default = "ranks_per_host")]

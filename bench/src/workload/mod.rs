@@ -125,6 +125,8 @@ pub struct Group {
     pub until_version: u64,
     /// The share of its readers that new processes replace before each version.
     pub turnover: f64,
+    /// The version that its readers' arrays hold when they open, and that they assume.
+    pub starts_with: Option<u64>,
 }
 
 impl Group {
@@ -143,6 +145,8 @@ impl Group {
             &format!("{key}.turnover"),
             "must lie between 0 and 1",
         )?;
+        let exists = entry.starts_with.is_none_or(|version| (1..entry.from_version).contains(&version));
+        require(exists, &format!("{key}.starts_with"), "must be a version before `from_version`")?;
         let mesh = Mesh::new(key, entry.mesh, entry.rules, tensors)?;
         Ok(Self {
             name: entry.name,
@@ -154,6 +158,7 @@ impl Group {
             from_version: entry.from_version,
             until_version,
             turnover: entry.turnover,
+            starts_with: entry.starts_with,
         })
     }
 
@@ -225,7 +230,14 @@ impl Workload {
 
     /// How many versions the model must retain for its most lagging readers.
     pub fn retain(&self) -> u32 {
-        self.groups.iter().map(|group| group.lag as u32 + 1).fold(Settings::default().retain, u32::max)
+        let last_opening =
+            |group: &Group| if group.turnover > 0.0 { self.versions } else { group.from_version };
+        let assumed =
+            |group: &Group| group.starts_with.map_or(0, |it| last_opening(group).saturating_sub(it));
+        self.groups
+            .iter()
+            .map(|group| group.lag.max(assumed(group)).min(u16::MAX.into()) as u32 + 1)
+            .fold(Settings::default().retain, u32::max)
     }
 
     /// The share of the model's bytes that lie in elements which change in `version`.

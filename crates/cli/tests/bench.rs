@@ -128,6 +128,22 @@ fn slow_parts_strike_and_may_last_for_several_versions() {
 }
 
 #[test]
+fn readers_that_start_with_a_version_pull_only_the_changes() {
+    let mut workload = workload();
+    (workload["versions"], workload["changed_fraction"]) = (json!(3), json!(0.01));
+    workload["tensors"][0]["shape"] = json!([512, 512]);
+    workload["readers"][0]["from_version"] = json!(3);
+    workload["readers"][0]["starts_with"] = json!(1);
+    let report = bench(&home_with(&workload), &[]).json();
+    assert_eq!(report["wrong_bytes"], 0, "{report}");
+    assert!(
+        (1..report["model_bytes"].as_u64().unwrap() / 8)
+            .contains(&report["versions"][2]["received_bytes"].as_u64().unwrap()),
+        "{report}"
+    );
+}
+
+#[test]
 fn steps_survive_spoiled_arrays_a_returning_store_a_relaunch_and_a_late_host() {
     let mut workload = workload();
     workload["versions"] = json!(7);

@@ -56,6 +56,24 @@ fn faults_between_commit_and_saving_lose_nothing() {
 }
 
 #[test]
+fn trainers_are_relaunched_in_old_and_new_layouts_while_nodes_fail() {
+    let (home, _turn) = (Home::new(), ONE_RUN_AT_A_TIME.lock());
+    // Launches draw their layouts and weights at random, so one short run may miss either way.
+    let mut unreached = vec!["chains_across_launches", "patches_into_new_layouts"];
+    for seed in ["1", "2", "3", "4", "5"] {
+        let faults = "kill-writer,kill,pause";
+        let report =
+            home.run(&["chaos", "--seed", seed, "--seconds", "7", "--faults", faults, "--json"]).json();
+        assert_checked(&report, &["versions", "reads", "versions_on_disk"]);
+        unreached.retain(|way| report["reached"][way] == 0);
+        if unreached.is_empty() {
+            return;
+        }
+    }
+    panic!("no run had any {unreached:?}");
+}
+
+#[test]
 fn slow_parts_break_no_promise() {
     let (home, _turn) = (Home::new(), ONE_RUN_AT_A_TIME.lock());
     let kinds = "slow-disk,hang-disk,half-cpu,pause-transfer";

@@ -150,6 +150,17 @@ impl PatchPlan {
     /// # Panics
     /// If they don't pass [`PatchPlan::check`] for that piece.
     pub fn sum(&self, piece: usize, destinations: &Destinations<'_>) -> Sum {
+        self.to_read(piece, destinations).sum()
+    }
+
+    /// The packed bytes of a piece as it is in the destinations. It panics as [`PatchPlan::sum`] does.
+    pub fn read(&self, piece: usize, destinations: &Destinations<'_>) -> Vec<u8> {
+        let mut packed = Vec::new();
+        self.to_read(piece, destinations).with_copy(&mut packed, |_| {});
+        packed
+    }
+
+    fn to_read<'a>(&'a self, piece: usize, destinations: &'a Destinations<'_>) -> PieceWriter<'a> {
         let piece = &self.pieces[piece];
         let home = match &self.forms {
             Some(forms) => Home::Arrays(destinations.held(forms)),
@@ -158,7 +169,7 @@ impl PatchPlan {
                 Home::Packed(mirror, piece.staged.start)
             }
         };
-        PieceWriter { plan: self, piece, home }.sum()
+        PieceWriter { plan: self, piece, home }
     }
 
     /// [`PatchPlan::sum`] in a mirror that is only borrowed to be read.

@@ -80,6 +80,14 @@ impl Reader {
             .map(|reader| reader.misfit().map(|(version, layout)| Version::new(&version, &layout)))
     }
 
+    fn assume(&self, py: Python<'_>, which: Option<Which>, arrays: &Arrays, timeout: f64) -> PyResult<bool> {
+        let (locked, _owners) = arrays.lock(py)?;
+        self.handle.call(py, async |reader| {
+            let (destinations, left) = locked.destinations(timeout).await?;
+            Ok(reader.assume(selector(which), &*destinations, left).await)
+        })
+    }
+
     fn keep_mirror(&self) -> PyResult<()> {
         self.handle.get().map(|reader| reader.keep_mirror())
     }

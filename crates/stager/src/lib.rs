@@ -23,7 +23,7 @@ mod tally;
 
 pub use ahead::{Audience, LoneReader};
 pub use host::Stager;
-pub use patches::{ViewPatches, pull_pieces};
+pub use patches::{ViewPatches, pull_fingerprints, pull_pieces};
 pub use spill::{SpillFolder, Spilled};
 pub use stages::{Need, Stagings};
 pub use staging::{Loan, Staging, Want, check_order};

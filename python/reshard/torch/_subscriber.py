@@ -11,7 +11,16 @@ from typing import NamedTuple
 import torch.distributed as dist
 
 from reshard import InvalidArgument, LastRead, NotFound, Staged, Store, Timeout, _native
-from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, flag, read_timeout, refuse, selector
+from reshard._arguments import (
+    TRANSFER_TIMEOUT,
+    Choice,
+    Deadline,
+    assumed,
+    flag,
+    read_timeout,
+    refuse,
+    selector,
+)
 from reshard._closing import Closing
 from reshard._fleet import group_name
 from reshard._threads import Turns
@@ -72,6 +81,8 @@ class Subscriber(Closing):
         names: "checkpoint" reads the names and shapes that the model's `save_pretrained` would write.
         mirror: Keep a private copy of the tensors, for an engine that frees or overwrites them. `stage`
             then works while they are offloaded, and only deltas are pulled.
+        assume: A version or a pin that the target probably holds now, as after loading its checkpoint. That
+            is checked by hashes, and the first read pulls only what differs.
 
     Attributes:
         missing_keys: Keys of any rank's target that the last staged version lacks.
@@ -90,6 +101,7 @@ class Subscriber(Closing):
         cast: bool | Callable[[str], bool] = False,
         names: Names = "module",
         mirror: bool = False,
+        assume: int | str | None = None,
     ) -> None:
         if not (isinstance(cast, bool) or callable(cast)):
             raise refuse("cast", "True, False or a function of a name", cast)
@@ -104,6 +116,8 @@ class Subscriber(Closing):
         scan = scanner(names, publishes=False)
         self._target = Target(store, model, target, may_cast, strict, scan, flag("mirror", mirror))
         try:
+            if (assume := assumed(assume)) is not None:
+                self._target.assume(assume)
             if name is None and self._team.size > 1:
                 name = self._team.first_given("reader", group_name())
             # Replicas may have one name, so the list tells them apart by this.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import itertools
+import logging
 import time
 from collections.abc import Callable, Iterable
 
@@ -112,6 +113,21 @@ class Target:
         look = Look(lasting(state, resolve(state)), strict, scanner, None)
         self._bind(look, None)
         self.let_go()
+
+    def assume(self, version: int | str) -> None:
+        """Have the reader start from what the tensors hold, as far as that is this version."""
+        try:
+            self._match(look := self.look(), self._store.info(self._model, version))
+            if look.loader is not None:
+                raise InvalidArgument("the target is filled through its own loading code")
+            reader, binding = self._opened()
+            binding.download(look.scan)
+            reader._native.assume(version, reader._arrays, TRANSFER_TIMEOUT)
+        except (NotFound, InvalidArgument) as error:
+            message = "this reader can't start from the version of model %r that it assumed: %s"
+            logging.getLogger("reshard").warning(message, self._model, error)
+        finally:
+            self.let_go()
 
     def look(self) -> Look:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""

@@ -67,7 +67,9 @@ libfuzzer_sys::fuzz_target!(init: seed(requests().iter().map(encode)), |data: &[
         DataRequest::Ask(ask) => ask.orders.iter().for_each(|order| match &order.form {
             Form::Uncut => {}
             Form::Packed(_, gather) => _ = gather.check(1 << 20),
-            Form::Patches(_, stencils) => stencils.iter().for_each(|stencil| _ = stencil.check(1 << 20)),
+            Form::Patches(_, stencils) | Form::Fingerprints(_, stencils) => {
+                stencils.iter().for_each(|stencil| _ = stencil.check(1 << 20))
+            }
         }),
         DataRequest::Register { view, .. } => check_plan(&LAYOUT, &view),
         _ => {}

@@ -64,6 +64,12 @@ pub trait ViewMemory: Send + Sync {
     /// The sums of all pieces, or `only` of these. It is called only after [`Self::fits`] or a write has succeeded.
     fn sum(&self, pieces: Pieces<'_>, only: Option<&[usize]>) -> Result<Vec<Sum>>;
 
+    /// One piece's packed bytes, if the host can read them. Only [`Reader::assume`](crate::Reader::assume) asks, after
+    /// [`Self::fits`].
+    fn read(&self, _pieces: Pieces<'_>, _piece: usize) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Brings each piece to the patches' target. It adds a patch's cuts only to a piece that has the base's sum, and
     /// leaves one alone that has the target's.
     fn patch(

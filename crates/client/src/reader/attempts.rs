@@ -321,11 +321,9 @@ impl Stager {
                 held: &Mutex::new(preferred.take()),
             };
             let error = match source.stage(&self.registration, &request).await {
-                Ok((hold, supply)) => match (standing.distrusts_base(&hold.version), supply) {
-                    (true, Supply::Patches(_)) => {
-                        match Box::pin(source.stage_again((&hold, selector), None, Relapse::LostVersion))
-                            .await
-                        {
+                Ok((hold, supply)) => match (standing.reason_to_distrust(&hold.version, &supply), supply) {
+                    (Some(why), Supply::Patches(_)) => {
+                        match Box::pin(source.stage_again((&hold, selector), None, why)).await {
                             Ok(whole) => return Ok((hold, whole)),
                             Err(error) => error,
                         }

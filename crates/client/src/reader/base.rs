@@ -1,13 +1,18 @@
 //! What a reader has, from which the next version is patched.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
+use reshard_base::Hash;
 use reshard_memory::Sharing;
-use reshard_proto::{PublishId, VersionInfo, VersionState};
+use reshard_plan::Sum;
+use reshard_proto::{PublishId, Relapse, VersionInfo, VersionState};
 use reshard_session::Session;
 
 use super::{
@@ -75,6 +80,8 @@ pub(super) struct Standing {
     pub last_read: Mutex<Option<Arc<Meter>>>,
     /// It is locked while a mirror is changed.
     pub base: Mutex<Base>,
+    /// If the arrays differ from a base that was only assumed: its layout, and those pieces with the sums that they had.
+    pub misassumed: Mutex<Option<(Hash, BTreeMap<usize, Sum>)>>,
     /// For how many more versions the last overwrite of the arrays counts.
     overwrite_counts_for: Mutex<u32>,
     /// How many versions the model had lost when this reader first took one that wasn't saved yet.
@@ -93,6 +100,7 @@ impl Standing {
             wants_mirror: AtomicBool::new(false),
             last_read: Mutex::default(),
             base: Mutex::default(),
+            misassumed: Mutex::default(),
             overwrite_counts_for: Mutex::default(),
             losses_known: Mutex::default(),
         }
@@ -148,8 +156,30 @@ impl Standing {
         self.base.lock().state().cloned()
     }
 
+    /// Why a version that has come as patches must be read whole after all, if it must.
+    pub fn reason_to_distrust(&self, next: &VersionInfo, supply: &Supply) -> Option<Relapse> {
+        match supply {
+            _ if self.distrusts_base(next) => Some(Relapse::LostVersion),
+            Supply::Patches(patches) if !self.has_mirror() && self.could_be_fooled(patches) => {
+                Some(Relapse::Misassumed)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether a piece that is known to be wrong might pass the check of these patches. It may have been made to.
+    fn could_be_fooled(&self, patches: &Patches) -> bool {
+        self.misassumed.lock().as_ref().is_some_and(|(layout, pieces)| {
+            let passes = |(&piece, sum): (&usize, _)| {
+                [patches.set.base[piece], patches.set.target[piece]].contains(sum)
+            };
+            *layout != patches.target.contents.basis.layout || pieces.iter().any(passes)
+        })
+    }
+
     /// Records what was written to the arrays. A mirror stays the base.
     pub fn note_written(&self, state: Arc<State>, was_overwritten: bool) {
+        *self.misassumed.lock() = None;
         let mut counts_for = self.overwrite_counts_for.lock();
         *counts_for = if was_overwritten { OVERWRITES_REMEMBERED_FOR } else { counts_for.saturating_sub(1) };
         let mut base = self.base.lock();

@@ -240,7 +240,12 @@ impl<'a> Check<'a> {
 
     fn rebase_or_mend(&mut self, current: Arc<State>, patches: Arc<Patches>, lacking: Vec<usize>) -> Lack {
         if current.contents == patches.base.contents {
-            return Lack::Pieces(patches, lacking, Relapse::Overwritten);
+            let was_assumed = self.standing.misassumed.lock().is_some();
+            return Lack::Pieces(
+                patches,
+                lacking,
+                if was_assumed { Relapse::Misassumed } else { Relapse::Overwritten },
+            );
         }
         if self.progress.has_rebased {
             return Lack::Pieces(patches, lacking, Relapse::MovedOn);

@@ -47,6 +47,21 @@ impl Mirror {
         }))
     }
 
+    /// A mirror of a state, each of whose packed pieces `bytes` gives.
+    pub fn of_pieces(
+        bound: &Arc<Bound>,
+        state: Arc<State>,
+        bytes: impl Fn(usize) -> Option<Vec<u8>>,
+    ) -> Result<Self> {
+        let mut memory = Memory::private(bound.own_plan().bytes() as usize)?;
+        for (piece, (_, staged)) in bound.own_plan().extents().enumerate() {
+            let bytes =
+                bytes(piece).ok_or_else(|| Error::conflict("its arrays changed as they were read"))?;
+            memory[staged.start as usize..staged.end as usize].copy_from_slice(&bytes);
+        }
+        Ok(Self { state, bound: bound.clone(), memory })
+    }
+
     /// The same elements in a new layout, where `origin` stands for them. It has the sums that they really have there.
     pub fn translated(&self, bound: &Arc<Bound>, origin: &Contents) -> Result<Self> {
         let mut memory = Memory::private(bound.own_plan().bytes() as usize)?;

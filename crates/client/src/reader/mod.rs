@@ -8,6 +8,7 @@
 
 mod alone;
 mod aside;
+mod assume;
 mod attempts;
 mod base;
 mod by_node;
@@ -94,6 +95,25 @@ impl Reader {
     /// between reads. Otherwise the reader pulls two more whole versions before it has learnt that.
     pub fn keep_mirror(&self) {
         self.attempts.standing.wants_mirror.store(true, Relaxed);
+    }
+
+    /// Says that the arrays probably hold a version already, as after loading a checkpoint, and tells whether that is of
+    /// use. The next read then pulls only the changes since, and the pieces that differ.
+    ///
+    /// It hashes the arrays on the calling thread, and compares them with the stores' hashes. If too much differs, or
+    /// anything fails, it logs why, and the next read is whole. [`Self::version`] stays `None`.
+    pub async fn assume(&self, selector: Selector, arrays: &dyn ViewMemory, timeout: Duration) -> bool {
+        let Attempts { source, standing, .. } = &*self.attempts;
+        let assume = Box::pin(assume::assume(source, standing, &selector, arrays));
+        let assumed =
+            source.session().within(timeout, || "comparing the arrays with it".into(), assume).await;
+        let model = &source.wanted.model;
+        let warn = |error: &_| {
+            tracing::warn!(
+                "this reader can't start from the version of model {model:?} that it assumed: {error}"
+            )
+        };
+        assumed.inspect_err(warn).is_ok()
     }
 
     /// Whether it patches a private copy of the view, and not the arrays themselves.

@@ -20,7 +20,7 @@ use super::{
     by_node::ByNode,
     hold::Hold,
     patches::Draft,
-    plans::Wanted,
+    plans::{Bound, Wanted},
     registration::{Mappings, Registration},
     state::State,
     supply::{Arrival, Request, Supply},
@@ -36,6 +36,12 @@ pub(super) const PIECES_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A held version, and the selector for whose newer meaning a pull that is stuck gives up.
 pub(super) type Read<'a> = (&'a Arc<Hold>, &'a Selector);
+
+/// Whether these pieces are few enough to be pulled by themselves.
+pub(super) fn may_pull_pieces(bound: &Bound, pieces: &[usize]) -> bool {
+    let view_bytes = bound.own_plan().bytes();
+    bound.bytes_of(pieces.iter().copied()) <= MAX_PULLED_BYTES.max(view_bytes / 16).min(view_bytes / 2)
+}
 
 pub(super) struct Source {
     pub store: Store,
@@ -145,9 +151,7 @@ impl Source {
         read @ (hold, _): Read<'_>,
         pieces: &[usize],
     ) -> Result<Option<Vec<Bytes>>> {
-        let (bound, view_bytes) = (&hold.bound, hold.bound.own_plan().bytes());
-        if bound.bytes_of(pieces.iter().copied()) > MAX_PULLED_BYTES.max(view_bytes / 16).min(view_bytes / 2)
-        {
+        if !may_pull_pieces(&hold.bound, pieces) {
             return Ok(None);
         }
         self.pull_batch(read, pieces, PIECES_PATIENCE).await

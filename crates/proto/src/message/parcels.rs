@@ -70,6 +70,8 @@ pub enum Form {
     Packed(ParcelName, #[serde(with = "wire::frozen")] Gather),
     /// A patch for each stencil.
     Patches(ParcelName, #[serde(with = "wire::frozen")] Arc<[Stencil]>),
+    /// For each stencil, an encoded [`Fingerprint`](super::Fingerprint) in the place of its whole piece. Only a store gives these.
+    Fingerprints(ParcelName, #[serde(with = "wire::frozen")] Arc<[Stencil]>),
 }
 
 /// Describes the bytes that follow it.

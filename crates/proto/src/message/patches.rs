@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use reshard_base::Hash;
-use reshard_plan::Sum;
+use reshard_plan::{Stencil, Sum};
 use serde::{Deserialize, Serialize};
 
 use crate::PublishId;
@@ -23,6 +23,41 @@ impl Basis {
     }
 }
 
+/// Tells whether some bytes are a piece, wherever they have come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fingerprint {
+    /// The hash of the packed piece.
+    pub hash: Hash,
+    /// Its linear sum.
+    pub sum: Sum,
+}
+
+impl Fingerprint {
+    /// `packed` must have the stencil's length.
+    pub fn of(stencil: &Stencil, packed: &[u8]) -> Self {
+        Self { hash: Hash::of(packed), sum: stencil.sum(packed) }
+    }
+
+    /// The bytes that travel.
+    pub fn encode(self) -> Bytes {
+        join(self.hash, self.sum)
+    }
+
+    /// Reads those.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        split(bytes).map(|(hash, sum)| Self { hash, sum })
+    }
+}
+
+fn join(hash: Hash, sum: Sum) -> Bytes {
+    [&hash.0[..], &u64::from(sum).to_le_bytes()].concat().into()
+}
+
+fn split(bytes: &[u8]) -> Option<(Hash, Sum)> {
+    let (hash, sum) = bytes.split_first_chunk()?;
+    Some((Hash(*hash), u64::from_le_bytes(sum.try_into().ok()?).into()))
+}
+
 /// What a reader needs beside the cuts from an [origin](PublishId::origin), of which it knows neither digests nor sums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bridge {
@@ -36,16 +71,14 @@ impl Bridge {
     /// It travels as one more part of its patch, after the cuts.
     pub fn attach(self, patch: &mut Patch) {
         if let Patch::Cuts(cuts) = patch {
-            cuts.push([&self.from.0[..], &u64::from(self.sum).to_le_bytes()].concat().into());
+            cuts.push(join(self.from, self.sum));
         }
     }
 
     /// Takes it off again.
     pub fn detach(patch: &mut Patch) -> Option<Self> {
         let Patch::Cuts(cuts) = patch else { return None };
-        let bytes = cuts.pop()?;
-        let (from, sum) = bytes.split_first_chunk()?;
-        Some(Self { from: Hash(*from), sum: u64::from_le_bytes(sum.try_into().ok()?).into() })
+        split(&cuts.pop()?).map(|(from, sum)| Self { from, sum })
     }
 }
 

@@ -95,6 +95,7 @@ pub enum Relapse {
     WrongPatches,
     /// The layout has changed, and the arrays don't have the sums that the patches start from.
     Unbridged,
+    Misassumed,
     AllDense,
     LostVersion,
 }
@@ -109,6 +110,7 @@ impl Relapse {
             Self::SpillFailed => "its node's spill file failed",
             Self::AllDense => "too much of the last versions has changed, so it has kept none to patch",
             Self::LostVersion => "a version that it may have read was lost before it was saved",
+            Self::Misassumed => "its arrays differ from the version that it assumed",
             Self::Unbridged => "its arrays differ from what the writers' new layout began with",
             Self::WrongPatches => "its patches didn't add up to their stores' sums",
         }

@@ -152,7 +152,7 @@ impl Intake {
         let bytes = match &form {
             Form::Packed(_, gather) => gather.check(layout.extent(extent.index).len)?.into(),
             Form::Patches(_, stencils) => check_stencils(stencils, layout.extent(extent.index).len)?,
-            Form::Uncut => 0,
+            Form::Uncut | Form::Fingerprints(..) => 0,
         };
         let uncut = shelves.lock().take(&extent, bytes, is_for_own_host);
         let uncut = uncut.ok_or_else(|| Error::not_found("this owner doesn't have the extent"))?;

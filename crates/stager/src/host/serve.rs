@@ -68,7 +68,9 @@ impl Model {
                 let views = self.views.lock().all().cloned().collect();
                 self.stages.patching_to_relay(goal, name.demand, views).await?.relay(name, extent).await
             }
-            Form::Uncut => Err(Error::invalid("only a store gives an extent uncut")),
+            Form::Uncut | Form::Fingerprints(..) => {
+                Err(Error::invalid("only a store gives an extent uncut, or fingerprints"))
+            }
         }
     }
 

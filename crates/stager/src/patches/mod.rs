@@ -14,7 +14,7 @@ pub(crate) use handover::{Handover, send_patches};
 pub(crate) use orders::{Orders, RecentOrders, key_of};
 use parking_lot::Mutex;
 pub(crate) use patching::Patching;
-pub use patching::{ViewPatches, pull_pieces};
+pub use patching::{ViewPatches, pull_fingerprints, pull_pieces};
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{

@@ -43,6 +43,8 @@ pub(crate) struct Orders {
     pub parcels: Vec<Wanted>,
     /// The packed bytes of all parcels.
     pub bytes: u64,
+    /// Whether only the pieces' fingerprints are wanted.
+    pub are_fingerprints: bool,
 }
 
 /// Names some views. It is equal on hosts that can relay patches to each other.
@@ -74,7 +76,14 @@ impl Orders {
             pieces.chunk_by(|one, next| one.0 == next.0).flat_map(parcels_of_extent).collect();
         let hashes = parcels.iter().map(|wanted| Hash::of(&encode(&(wanted.extent, &wanted.stencils))));
         let order = Hash::of(&encode(&Vec::from_iter(hashes)));
-        Self { key, order, views, bytes: parcels.iter().map(|wanted| wanted.bytes).sum(), parcels }
+        Self {
+            key,
+            order,
+            views,
+            bytes: parcels.iter().map(|wanted| wanted.bytes).sum(),
+            parcels,
+            are_fingerprints: false,
+        }
     }
 
     pub fn name(&self, index: u32, digest: Hash) -> ParcelName {

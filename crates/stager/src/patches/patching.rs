@@ -8,7 +8,7 @@ use reshard_memory::Pool;
 use reshard_plan::{Layout, Stencil};
 use reshard_proto::{
     HoldId, Located, Manifest, Selector,
-    message::{Goal, Head, ParcelName, Patch, Resolved},
+    message::{Fingerprint, Goal, Head, ParcelName, Patch, Resolved},
 };
 use reshard_session::Session;
 use reshard_source::Parcel;
@@ -168,6 +168,31 @@ pub async fn pull_pieces(
     resolved: &Resolved,
     pieces: Vec<(u32, Stencil)>,
 ) -> Result<Vec<Bytes>> {
+    let lens = Vec::from_iter(pieces.iter().map(|(_, stencil)| stencil.bytes()));
+    let check = |at: usize, bytes: Bytes| (bytes.len() as u64 == lens[at]).then_some(bytes);
+    pull_each(session, model, read, resolved, (pieces, false), check).await
+}
+
+/// [`pull_pieces`] for only their fingerprints.
+pub async fn pull_fingerprints(
+    session: &Arc<Session>,
+    model: &str,
+    read: (HoldId, &Selector),
+    resolved: &Resolved,
+    pieces: Vec<(u32, Stencil)>,
+) -> Result<Vec<Fingerprint>> {
+    pull_each(session, model, read, resolved, (pieces, true), |_, bytes| Fingerprint::decode(&bytes)).await
+}
+
+/// Gives what `check` makes of the answer for each piece.
+async fn pull_each<T>(
+    session: &Arc<Session>,
+    model: &str,
+    read: (HoldId, &Selector),
+    resolved: &Resolved,
+    (pieces, are_fingerprints): (Vec<(u32, Stencil)>, bool),
+    check: impl Fn(usize, Bytes) -> Option<T>,
+) -> Result<Vec<T>> {
     assert!(pieces.is_sorted_by(|one, next| one.0 < next.0), "pieces are in the order of their extents");
     let layout = session.layout(resolved.version.layout, None).await?;
     let goal = Goal {
@@ -176,13 +201,14 @@ pub async fn pull_pieces(
         publish: resolved.version.publish,
         base: None,
     };
-    let orders = Arc::new(Orders::of_pieces(pieces));
+    let orders = Arc::new(Orders { are_fingerprints, ..Orders::of_pieces(pieces) });
     let patching = Patching::start(session, goal, &layout, orders.clone(), Reach::Stores(None), None);
     patching.fill(read, resolved).await?;
     let patches = patching.patches_at(0).expect("without a budget it never gives up");
-    let whole = |((_, patch), wanted): ((u32, Patch), &Wanted)| match patch {
-        Patch::Whole(bytes) if bytes.len() as u64 == wanted.bytes => Ok(bytes),
-        _ => Err(Error::unavailable("a store didn't send the piece that it was asked for")),
+    let checked = |(at, (_, patch))| match patch {
+        Patch::Whole(bytes) => check(at, bytes),
+        Patch::Cuts(_) => None,
     };
-    patches.into_iter().zip(&orders.parcels).map(whole).collect()
+    let answers = patches.into_iter().enumerate().map(checked).collect::<Option<_>>();
+    answers.ok_or_else(|| Error::unavailable("a store didn't send the piece that it was asked for"))
 }

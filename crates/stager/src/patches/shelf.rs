@@ -79,7 +79,8 @@ impl Sink for Shelf {
     fn form(&self, parcel: u32, digest: Hash, tier: Tier) -> Form {
         let stencils = &self.orders.parcels[parcel as usize].stencils;
         let stencils = if tier == Tier::Relay { Arc::default() } else { stencils.clone() };
-        Form::Patches(self.orders.name(parcel, digest), stencils)
+        let form = if self.orders.are_fingerprints { Form::Fingerprints } else { Form::Patches };
+        form(self.orders.name(parcel, digest), stencils)
     }
 
     async fn receive(

@@ -1,5 +1,6 @@
 //! Giving extents out: as parcels for readers' hosts, uncut for their owners, or whole for repair.
 
+mod fingerprints;
 mod salvage;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -101,6 +102,7 @@ pub struct Server {
     outlet: Outlet,
     lately_cut: LatelyCut,
     duties: Duties,
+    fingerprints: fingerprints::Fingerprints,
 }
 
 impl Part for Server {
@@ -112,8 +114,8 @@ impl Part for Server {
 impl Server {
     pub(crate) fn new(chains: Arc<Chains>, cache: Arc<Cache>) -> Arc<Self> {
         let (workshop, outlet) = (Workshop::new(&chains.environment), Outlet::of_store());
-        let (lately_cut, duties) = Default::default();
-        Arc::new(Self { chains, cache, workshop, outlet, lately_cut, duties })
+        let (lately_cut, duties, fingerprints) = Default::default();
+        Arc::new(Self { chains, cache, workshop, outlet, lately_cut, duties, fingerprints })
     }
 
     pub(crate) fn sent_bytes(&self) -> u64 {
@@ -156,6 +158,7 @@ impl Server {
             .chains
             .find_readable(ExtentId { publish: goal.publish, index: extent.index }, extent.digest)?;
         match form {
+            Form::Fingerprints(name, stencils) => self.fingerprints(&copy, name, stencils).await,
             Form::Uncut => self.uncut(goal.base, &copy).await,
             Form::Packed(name, gather) => self.packed(&copy, name, &gather).await,
             Form::Patches(name, stencils) => self.patches(goal, &copy, name, stencils).await,
