@@ -106,8 +106,12 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
     let name = format!("set-aside-{unix_ms}");
     let (inside, beside) = (dir.join(&name), dir.with_extension(&name));
     // The files move first, since `dir` may be a mount point. One with a bad inode moves only with its folder.
-    let moved = move_files(dir, &inside).map(|()| inside);
-    let moved = moved.or_else(|error| fs::rename(dir, &beside).map(|()| beside).map_err(|_| error));
+    let moved = match move_files(dir, &inside) {
+        Ok(()) => Ok(inside),
+        // The folder would take its label along, and a full disk has no room for a new one.
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Err(error),
+        Err(error) => fs::rename(dir, &beside).map(|()| beside).map_err(|_| error),
+    };
     moved.context(|| format!("cannot set the Raft log in {dir:?} aside"))
 }
 

@@ -93,3 +93,22 @@ def test_the_only_voter_leads_again_each_time_that_there_is_room(make_cluster):
     shown = cluster.cli("show", "m", 1, "--json", timeout=PATIENCE).stdout
     assert confirmed and all(name in shown for name in confirmed)
     assert victim.log.read_text().count("the node has started") == 1
+
+
+def test_a_damaged_log_on_a_full_disk_is_set_aside_once_there_is_room(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2, founders=[1, 2])
+    victim = cluster.hosts[0]
+    shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o nr_inodes=64,mode=700 none {victim.folder}")
+    cluster.up()
+    until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
+    victim.stop()
+    log = victim.folder / "catalog" / "log.redb"
+    log.write_bytes(b"x" * log.stat().st_size)
+    shell(f"cd {victim.folder}; ! touch $(seq 64) 2>/dev/null")
+    victim.start()
+    until(lambda: "the node runs without its voter" in victim.log.read_text(), "the voter to fail")
+    victim.stop()
+    shell(f"rm {victim.folder}/[0-9]*")
+    victim.start()
+    until(lambda: "It is set aside" in victim.log.read_text(), "a new log")
+    until(cluster.is_healthy, "the voter to return")
