@@ -1,7 +1,9 @@
 """`Store.follow` and `reshard follow`, on a real cluster. `stacks/test_fleet*.py` have the real engines."""
 
+import asyncio
 import contextlib
 import gc
+import itertools
 import json
 import subprocess
 import time
@@ -270,3 +272,33 @@ def test_an_export_without_weights_waits_for_the_small_files(store, model, tmp_p
     assert {it.name: it.read_text() for it in tmp_path.iterdir()} == {"config.json": "{}"}
     (tmp_path / "model.safetensors").touch()
     assert "a folder without weights" in subprocess.run(export, capture_output=True, text=True).stderr
+
+
+def test_a_limit_holds_and_versions_flow_while_each_node_is_killed_in_turn(own_cluster, model, replica):
+    paused = []
+
+    def slowly(apply):
+        async def slow(update):
+            paused.append(1)
+            await asyncio.sleep(0.05)
+            await apply(update)
+            paused.append(-1)
+
+        return slow
+
+    with reshard.connect(node=False) as store:
+        servers = [replica(store) for _ in range(8)]
+        followers = [store.follow(model, it.url, max_paused=2) for it in servers]
+        publish(store, model, 1)
+        for follower, server in zip(followers, servers, strict=True):
+            follower.wait()
+            server.apply = slowly(server.apply)
+        for node in range(3):
+            begun, version = len(paused), publish(store, model, 2 + node)
+            until(lambda begun=begun: len(paused) > begun)
+            own_cluster.kill(node)
+            assert [it.wait(version) for it in followers] == [version] * 8
+            assert all((it.weights == 2 + node).all() for it in servers)
+            own_cluster.restart(node)
+            own_cluster.wait_until_healthy()
+    assert len(paused) == 2 * 3 * 8 and max(itertools.accumulate(paused)) <= 2
