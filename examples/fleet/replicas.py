@@ -51,9 +51,9 @@ class Vllm:
         post(f"{url}/collective_rpc", {"method": "reload_weights", "kwargs": {"weights_path": str(folder)}})
 
 
-BF16 = Vllm("policy")
+BF16, FP8 = Vllm("policy"), Vllm("policy-fp8", "fp8-channel")
 #: The first is the one that is killed.
-KINDS = [BF16, BF16, BF16, BF16]
+KINDS = [BF16, BF16, FP8, BF16]
 
 
 class Replica:

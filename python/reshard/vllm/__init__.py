@@ -19,7 +19,9 @@ def register() -> None:
         WeightTransferEngineFactory.register_engine("reshard", "reshard.vllm.engine", "Engine")
     from ._adapter_calls import extend_adapter_calls
     from ._core import extend_core
+    from ._dummy import extend_dummy_loader
 
     extend_adapter_calls()
     extend_core()
+    extend_dummy_loader()
     extend_server()

@@ -10,8 +10,12 @@ from typing import Any
 
 def uses_reshard(it: Any) -> bool:
     """Whether a worker, a core or a client belongs to an engine with this back end."""
-    config = getattr(it.vllm_config, "weight_transfer_config", None)
-    return config is not None and config.backend == "reshard"
+    return names_reshard(it.vllm_config)
+
+
+def names_reshard(settings: Any) -> bool:
+    """The same for an engine's config or arguments."""
+    return getattr(getattr(settings, "weight_transfer_config", None), "backend", None) == "reshard"
 
 
 def replace(kind: type[Any], name: str, ours: Callable[..., Any]) -> None:

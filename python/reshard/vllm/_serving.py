@@ -9,7 +9,7 @@ from typing import Any
 import reshard
 from reshard import serving
 
-from ._patch import uses_reshard
+from ._patch import names_reshard, uses_reshard
 
 #: What a framework that embeds the server wants called before each load.
 BEFORE_LOAD: list[Callable[[serving.Update], None]] = []
@@ -77,7 +77,7 @@ def extend_server() -> None:
     @functools.wraps(theirs)
     def ours(app: Any) -> None:
         theirs(app)
-        if getattr(getattr(app.state.args, "weight_transfer_config", None), "backend", None) == "reshard":
+        if names_reshard(app.state.args):
             app.add_middleware(Followed, optional=True)
 
     serve.register_vllm_dev_api_routers = ours
