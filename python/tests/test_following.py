@@ -130,7 +130,7 @@ def test_a_new_replica_gets_past_a_version_whose_stores_are_gone(model, replica,
 
 
 def test_a_version_that_was_pulled_ahead_is_let_go_if_nobody_asks_for_it(store, model, replica, monkeypatch):
-    monkeypatch.setattr("reshard.vllm._follower.UNASKED_S", 0)
+    monkeypatch.setattr("reshard._engines.follower.UNASKED_S", 0)
     store.configure(model, retain=1)
     publish(store, model, 1)
     with store.follow(model, (server := replica()).url) as follower:

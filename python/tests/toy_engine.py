@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import http.server
 import json
+import logging
 import threading
 
 import numpy as np
@@ -12,7 +13,7 @@ import numpy as np
 import reshard
 from reshard import serving
 from reshard._arguments import Deadline
-from reshard.vllm._follower import Follower
+from reshard._engines.follower import Follower
 
 SIZE = 1 << 16
 
@@ -40,7 +41,7 @@ class ToyEngine:
     def _fetch(self, update):
         if self.buffers is None:
             reader = self._store.reader(update.model, [reshard.Shard("w", self._buffer, shape=[SIZE])])
-            self.buffers = Follower(reader, update.version, "nothing")
+            self.buffers = Follower(reader, update.version, "nothing", logging.getLogger())
         self.buffers.ahead = "nothing" if update.pin else "pull"
         info = self._store.info(update.model, update.version)
         self.buffers.fetch(info, Deadline(update.timeout, 0), update.pin)

@@ -111,7 +111,7 @@ class _Sliced(torch.Tensor):
                 return tree_map_only(torch.Tensor, lambda it: cls.of(first._reads, it), views)
         is_copied = function is torch.ops.aten.copy_.default
         given = [it for it in tree_leaves((args, kwargs)) if isinstance(it, cls)]
-        written = [it for it in _written(function, args, kwargs) if isinstance(it, cls)]
+        written = [it for it in written_by(function, args, kwargs) if isinstance(it, cls)]
 
         def values(it: _Sliced) -> torch.Tensor:
             found = it._reads._values(it._view, is_copied=is_copied)
@@ -141,14 +141,14 @@ class _Guard(TorchDispatchMode):
         tensors = [it for it in tree_leaves((args, kwargs)) if isinstance(it, torch.Tensor)]
         is_dry = not any(isinstance(it, _Sliced) for it in tensors) and (
             any(it.is_meta for it in tensors)
-            or any(it.untyped_storage()._cdata in self._storages for it in _written(function, args, kwargs))
+            or any(it.untyped_storage()._cdata in self._storages for it in written_by(function, args, kwargs))
         )
         return _dry(function, args, kwargs) if is_dry else function(*args, **kwargs)
 
 
 def _dry(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
     """The result's shape, with nothing computed or written."""
-    if written := _written(function, args, kwargs):
+    if written := written_by(function, args, kwargs):
         return written[0] if function._schema.returns else None
     args, kwargs = tree_map_only(torch.Tensor, lambda it: it.to("meta"), (args, kwargs))
     args, kwargs = tree_map_only(torch.device, lambda _: torch.device("meta"), (args, kwargs))
@@ -165,7 +165,7 @@ def _viewed(function: Callable[..., Any], view: torch.Tensor, args: Any, kwargs:
     return result if len(elements) == 1 else None
 
 
-def _written(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[torch.Tensor]:
+def written_by(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[torch.Tensor]:
     given = [
         args[at] if at < len(args) else kwargs.get(it.name)
         for at, it in enumerate(function._schema.arguments)

@@ -10,9 +10,9 @@ from typing import Any
 from vllm.lora.peft_helper import PEFTHelper
 
 import reshard
+from reshard._engines.errand import Steps, aside
 from reshard.torch._adapter_files import AdapterFiles, is_version
 
-from ._errand import Steps, aside
 from ._ranks import of_all_ranks, on_all_ranks
 
 

@@ -20,9 +20,9 @@ from vllm.v1.engine import EngineCoreRequestType, core_client
 from vllm.v1.engine.core import EngineCore, EngineCoreProc
 
 import reshard
+from reshard._engines.polling import pause_after
 
 from ._patch import arguments_of, replace
-from ._polling import pause_after
 
 #: The workers' calls that may wait for the cluster.
 ERRANDS = {

@@ -6,21 +6,16 @@ and skip the head of a tied model. Each would leave an engine with weights that 
 
 from __future__ import annotations
 
-import contextlib
 import re
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
-from pathlib import Path
 
-import huggingface_hub
-import safetensors
 import torch
 from vllm.config import ModelConfig
-from vllm.distributed.parallel_state import get_tp_group
 
 import reshard
+from reshard._engines.forms import Form, check_form, ending, forms_of, quantisation_of
+from reshard._engines.ties import HEAD, embedding_for, says_tied
 from reshard.torch._adapter_files import config_size
-from reshard.torch._dtypes import dtype_of
 from reshard.torch._frozen import declared, is_within
 from reshard.torch._modules import persistent_buffers
 from reshard.torch._quantising.served import check_format
@@ -28,52 +23,10 @@ from reshard.torch._quantising.served import check_format
 from ._experts import Experts
 from ._prefixes import renamed
 
-HEAD = ("lm_head", "weight")
 #: What all of a layer's experts have in common, which vLLM keeps in one or two parameters.
 EXPERT = re.compile(r"(.*\.experts)\.\d+\.")
 #: Layers that use an earlier one's keys and values need no weights for those, whatever their checkpoint has.
 SHARED_KEYS = re.compile(r".*\.[kv]_proj\.")
-#: How the dtypes start of tensors that no quantisation has packed into another shape.
-UNPACKED = ("f", "bf")
-
-
-@dataclass(frozen=True)
-class Form:
-    shape: tuple[int, ...]
-    #: A trainer may have the same tensor in another.
-    dtype: str = field(compare=False)
-
-    @property
-    def is_unpacked(self) -> bool:
-        return self.dtype.startswith(UNPACKED)
-
-
-def forms_of(info: reshard.Info) -> dict[str, Form]:
-    return {it.name: Form(it.shape, it.dtype) for it in info.tensors.values()}
-
-
-def forms_at_start(config: ModelConfig) -> dict[str, Form]:
-    """The tensors of the checkpoint that the engine started with, as far as its files are on this host."""
-    folder, forms = Path(config.model), {}
-    # A name that is neither a folder nor the hub's, or a file that is being written again, tells nothing.
-    with contextlib.suppress(OSError, ValueError, safetensors.SafetensorError):
-        if not folder.is_dir():
-            cached = huggingface_hub.try_to_load_from_cache(
-                config.model, "config.json", None, config.revision
-            )
-            folder = Path(cached).parent if isinstance(cached, str) else folder
-        for path in folder.glob("*.safetensors"):
-            with safetensors.safe_open(path, "pt") as file:
-                for name in file.keys():  # noqa: SIM118
-                    tensor = file.get_slice(name)
-                    forms[name] = Form(tuple(tensor.get_shape()), tensor.get_dtype().lower())
-    return forms
-
-
-def quantisation_of(config: ModelConfig) -> object:
-    """The `quantization_config` of the engine's checkpoint. One that is quantised online has none."""
-    found = (getattr(it, "quantization_config", None) for it in (config.hf_config, config.hf_text_config))
-    return next(filter(None, found), None)
 
 
 def check_forms(
@@ -95,11 +48,7 @@ def check_forms(
         ours, theirs = known[name], forms[name]
         if name in either_way and ours.shape == (theirs.shape[0], *theirs.shape[:0:-1]):
             continue
-        if ours.is_unpacked == theirs.is_unpacked and _squeezed(ours.shape) != _squeezed(theirs.shape):
-            raise reshard.InvalidArgument(
-                f"version {info.version} is of another model: tensor {name!r} has the shape {theirs.shape}, "
-                f"and the engine's has {ours.shape}"
-            )
+        check_form(name, ours, theirs, info.version)
     wholes = dict(_fused(model, known))
     begun = {whole for name, whole in wholes.items() if name in forms}
     shares_keys = getattr(config.hf_text_config, "num_kv_shared_layers", 0)
@@ -169,59 +118,6 @@ def _is_part(model: torch.nn.Module, name: str, frozen: list[str]) -> bool:
     return any(not is_within(whole.lstrip("."), frozen) for _, whole in _fused(model, [name]))
 
 
-def _squeezed(shape: tuple[int, ...]) -> list[int]:
-    return [length for length in shape if length != 1]
-
-
-def ending(name: str) -> tuple[str, ...]:
-    """vLLM's names start otherwise than a checkpoint's for many models, so only the ends are compared."""
-    return tuple(it for it in name.split(".") if it != "base_layer")[-2:]
-
-
-class TiedHead:
-    """A head that a version stores by itself, though the engine computes with the embedding in its place.
-
-    Attributes:
-        name: The head's name in the version.
-        shards: Buffers for this rank's share of the rows of both, for a reader to fill.
-    """
-
-    def __init__(self, head: reshard.TensorInfo, embedding: reshard.TensorInfo) -> None:
-        group, rows = get_tp_group(), head.shape[0]
-        start, stop = (rows * it // group.world_size for it in (group.rank_in_group, group.rank_in_group + 1))
-        self.name = head.name
-        self.shards = [
-            reshard.Shard(
-                it.name, torch.empty(stop - start, it.shape[1], dtype=dtype_of(it), device="cpu"), (start, 0)
-            )
-            for it in (head, embedding)
-        ]
-
-    @staticmethod
-    def of(model: torch.nn.Module, config: ModelConfig, info: reshard.Info) -> TiedHead | None:
-        own = {ending(name) for name, _ in model.named_parameters()}
-        head = next((it for it in info.tensors.values() if ending(it.name) == HEAD), None)
-        is_tied = _says_tied(config)
-        # vLLM unties the config of a checkpoint that stores its head, and ties the model again after loading.
-        is_tied |= HEAD in {ending(name) for name, _ in model.named_parameters(remove_duplicate=False)}
-        if head is None or HEAD in own or not is_tied or len(head.shape) != 2:
-            return None
-        embedding = _embedding(info, head.name, head.shape)
-        if embedding is None or (embedding.alias_of or embedding.name) == (head.alias_of or head.name):
-            return None
-        return TiedHead(head, embedding)
-
-    def check(self, version: int) -> None:
-        """A trainer may have cast only one of the two."""
-        narrow, wide = sorted((it.array for it in self.shards), key=lambda it: it.itemsize)
-        if not torch.equal(narrow, wide.to(narrow.dtype)):
-            head, embedding = (it.name for it in self.shards)
-            raise reshard.InvalidArgument(
-                f"tensors {head!r} and {embedding!r} are tied in the engine, but differ in version "
-                f"{version}; start vLLM with tie_word_embeddings=false, or tie them in the trainer"
-            )
-
-
 def head_from_embedding(
     model: torch.nn.Module, config: ModelConfig, info: reshard.Info, known: Mapping[str, Form]
 ) -> dict[str, str]:
@@ -233,26 +129,17 @@ def head_from_embedding(
     head = next((name for name in known if ending(name) == HEAD), "")
     if head and config.word_embeddings_untied_by_checkpoint:
         shape = known[head].shape
-    elif _says_tied(config) and _is_unshared(model, head := ".".join(HEAD)):
+    elif says_tied(config) and _is_unshared(model, head := ".".join(HEAD)):
         shape = (config.get_vocab_size(), config.get_hidden_size())
     else:
         return {}
     has_own = HEAD in {ending(name) for name, _ in model.named_parameters()}
     if not has_own or any(ending(name) == HEAD for name in info.tensors):
         return {}
-    embedding = _embedding(info, head, shape)
+    embedding = embedding_for(info, head, shape)
     return {} if embedding is None else {head: embedding.name}
-
-
-def _says_tied(config: ModelConfig) -> bool:
-    return any(getattr(it, "tie_word_embeddings", 0) for it in (config.hf_config, config.hf_text_config))
 
 
 def _is_unshared(model: torch.nn.Module, name: str) -> bool:
     parameters = dict(model.named_parameters(remove_duplicate=False))
     return sum(it is parameters.get(name) for it in parameters.values()) == 1
-
-
-def _embedding(info: reshard.Info, head: str, shape: tuple[int, ...]) -> reshard.TensorInfo | None:
-    alike = (it for it in info.tensors.values() if it.shape == shape and it.name != head)
-    return next((it for it in alike if re.search("emb|wte", it.name)), None)

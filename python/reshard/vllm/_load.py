@@ -11,22 +11,26 @@ from typing import Any, NamedTuple
 import psutil
 import torch
 from vllm.config import ModelConfig
+from vllm.distributed.parallel_state import get_tp_group
 from vllm.distributed.weight_transfer.base import ParamMeta
 from vllm.model_executor.model_loader.reload import check_plannable, start_reload
 from vllm.utils.cpu_resource_utils import get_cgroup_memory_limit
 
 import reshard
+from reshard._engines.buffers import marks_of, unfamiliar
+from reshard._engines.forms import Form, ending, forms_of, tensors_of
+from reshard._engines.staging import buffers_for
+from reshard._engines.ties import TiedHead
 from reshard.torch._dtypes import dtype_of
 from reshard.torch._frozen import declared
-from reshard.torch._mirrors import Mirrors
 from reshard.torch._quantising.served import check_cast
 from reshard.torch._slices import Bounds, Reads, Unforeseen, sliced
 
-from . import _buffers, _frozen, _reload
+from . import _frozen, _reload
 from ._copies import Copies
 from ._experts import Experts
-from ._fit import Form, TiedHead, constants, ending, forms_of, head_from_embedding
-from ._follower import logger
+from ._fit import constants, head_from_embedding
+from ._log import logger
 from ._rehearsal import UNFORESEEABLE, reads_of
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
@@ -60,15 +64,15 @@ class Load:
         info: reshard.Info,
         known: Mapping[str, Form],
     ) -> None:
-        self._model, self._layout, self._tensors = model, info.layout, _forms(info)
-        self._known, self._marks = known, _buffers.marks_of(info)
+        self._model, self._layout, self._tensors = model, info.layout, tensors_of(info)
+        self._known, self._marks = known, marks_of(info)
         self.shards: list[reshard.Shard] = []
         self.streamed: set[str] = set()
         #: The names under which the model is given those.
         self._streamed_as: dict[str, list[str]] = {}
         self.proven = False
         #: Buffers that may be the trainer's own, which the loader gets one by one, and may refuse.
-        self._offered = _buffers.unfamiliar(model, info, known)
+        self._offered = unfamiliar(model, info, known)
         self.forms = {name: it for name, it in forms_of(info).items() if name not in self._offered}
         #: The parameters that the planned boxes are in, and the tensors that need nothing written.
         self._written: set[str] = set()
@@ -80,7 +84,7 @@ class Load:
 
         #: One for each of the copies.
         self._places: list[_Place] = []
-        self._head = TiedHead.of(model, config, info)
+        self._head = TiedHead.of(model, config, info, get_tp_group())
         self._experts = Experts(model, config, info)
 
         tensors = (
@@ -107,12 +111,15 @@ class Load:
 
     def fits(self, info: reshard.Info) -> bool:
         """Whether a version has the same tensors, however its trainer cut them, and the same own buffers."""
-        if info.layout != self._layout and (_forms(info), declared(info)) != (self._tensors, self._declared):
+        if info.layout != self._layout and (tensors_of(info), declared(info)) != (
+            self._tensors,
+            self._declared,
+        ):
             return False
         if self._sliced and UNFORESEEABLE in vars(self._model):
             return False
-        marks = _buffers.marks_of(info)
-        if marks != self._marks and _buffers.unfamiliar(self._model, info, self._known) != self._offered:
+        marks = marks_of(info)
+        if marks != self._marks and unfamiliar(self._model, info, self._known) != self._offered:
             return False
         self._layout, self._marks = info.layout, marks
         return True
@@ -163,7 +170,7 @@ class Load:
 
         with self._experts.expected():
             loaded = self._model.load_weights(needed())  # type: ignore[operator]
-        taken = [name for it in offered for name in _buffers.offer(self._model, *it)]
+        taken = [name for it in offered for name in _offer(self._model, *it)]
         return None if loaded is None else {*loaded, *taken}
 
     def _stored(self, name: str) -> str:
@@ -222,12 +229,7 @@ class Load:
             check_cast(meta.name, meta.dtype, parameter)
 
     def _buffers_for(self, boxes: list[tuple[ParamMeta, Bounds]], device: torch.device) -> list[torch.Tensor]:
-        forms = [
-            torch.empty([stop - start for start, stop in box], dtype=meta.dtype, device="meta")
-            for meta, box in boxes
-        ]
-        on_host = device.type == "cpu"
-        buffers = [torch.empty_like(it, device="cpu") for it in forms] if on_host else Mirrors(forms).buffers
+        buffers = buffers_for([(box, meta.dtype) for meta, box in boxes], device)
         for (meta, box), host in zip(boxes, buffers, strict=True):
             self.shards.append(
                 reshard.Shard(self._stored(meta.name), host, [start for start, _ in box], meta.shape)
@@ -283,5 +285,13 @@ def _without_rows(model: torch.nn.Module) -> set[str]:
     }
 
 
-def _forms(info: reshard.Info) -> dict[str, tuple[str, tuple[int, ...], str | None]]:
-    return {it.name: (it.dtype, it.shape, it.alias_of) for it in info.tensors.values()}
+def _offer(model: torch.nn.Module, name: str, tensor: torch.Tensor) -> set[str]:
+    """Load a buffer unless the model has no place for it. Only its loader knows, since that may rename it."""
+    try:
+        return set(model.load_weights([(name, tensor)]) or ())  # type: ignore[operator]
+    except KeyError:
+        return set()
+    except (ValueError, AttributeError) as error:
+        if not any(it in str(error) for it in ("no module or parameter named", "has no attribute")):
+            raise
+        return set()

@@ -9,12 +9,13 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import torch.distributed as dist
 
 import reshard
+from reshard._engines.buffers import endings_of, meta_for
 from reshard.torch import Publisher
 from reshard.torch._quantising.scheme import Served
 from reshard.torch._state import refuse_state_dict
 from reshard.torch._team import Call, Team
 
-from . import _buffers, _questions
+from . import _questions
 from ._renaming import with_checkpoints_names
 from ._sources import module_of, publishable, whole_buffers
 
@@ -90,7 +91,7 @@ class Publishing:
     def _own_buffers(self) -> tuple[set[str], set[str]]:
         """The names of those that this rank has whole, and the endings that mark all."""
         module = module_of(self.source)
-        return whole_buffers(self.source), set() if module is None else _buffers.endings_of(module)
+        return whole_buffers(self.source), set() if module is None else endings_of(module)
 
     def _publish(self, publisher: Publisher, step: int) -> int:
         timeout = self._init.timeout
@@ -111,7 +112,7 @@ class Publishing:
         init, sources = self._init, []
         self.openings += 1
         rank, buffers = self._team.rank, self._buffers
-        self._meta = _buffers.meta_for({it for _, endings in buffers for it in endings})
+        self._meta = meta_for({it for _, endings in buffers for it in endings})
         of_others = {name for whole, _ in buffers[:rank] for name in whole}
         options = {**init.publisher, "relaunch": True}
 

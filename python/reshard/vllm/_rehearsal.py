@@ -13,7 +13,7 @@ import reshard
 from reshard.torch._slices import Reads, rehearsal, sliced
 
 from . import _reload
-from ._follower import logger
+from ._log import logger
 
 #: The attribute of a model whose loaders have read more than in their rehearsal.
 UNFORESEEABLE = "_reshard_unforeseeable"

@@ -23,9 +23,7 @@ from vllm.model_executor.model_loader.reload import (
 )
 
 import reshard
-
-#: The parameter that holds a layer's weights, plain or quantised.
-WEIGHT = re.compile(r"[._]q?weight(_packed)?$")
+from reshard._engines.buffers import WEIGHT
 
 
 def is_direct(model: torch.nn.Module) -> bool:

@@ -12,19 +12,16 @@ from vllm.v1.executor.multiproc_executor import MultiprocExecutor
 from vllm.v1.worker.gpu_worker import Worker
 
 import reshard
+from reshard._engines.errand import PATIENCE_S, Errand
 from reshard.serving import Update
 
 from . import _reload
 from ._adapters import adapters_of
-from ._errand import Errand
-from ._follower import logger
+from ._log import logger
 from ._patch import arguments_of, replace
 from ._ranks import of_all_ranks
 
 T = TypeVar("T")
-
-#: How long a worker waits for an errand's call before it serves on. One that needs no network ends sooner.
-PATIENCE_S = 0.002
 
 
 def extend_worker() -> None:

@@ -26,6 +26,10 @@ from vllm.model_executor.model_loader.reload import start_reload
 import reshard
 from reshard import _native
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
+from reshard._engines.errand import Errand, Steps, aside
+from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
+from reshard._engines.follower import Ahead, Follower
+from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._fleet import group_name
 from reshard.serving import Update
 from reshard.torch._quantising.served import wanted
@@ -33,10 +37,8 @@ from reshard.torch._team import describe
 from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
 from . import _fit, _frozen, _packing, _reload
-from ._errand import Errand, Steps, aside
-from ._fingerprint import fingerprint_of
-from ._follower import Ahead, Follower
 from ._load import Load
+from ._log import logger
 from ._ranks import of_all_ranks, on_all_ranks
 from ._worker import extend_worker
 
@@ -98,7 +100,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     _loaded: int | None = None
     _load: Load | None = None
     #: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
-    _known: dict[str, _fit.Form] | None = None
+    _known: dict[str, Form] | None = None
     _follower: Follower | None = None
     #: The version that `finish_weight_update` loads, and its hold if it has streamed tensors.
     _pending: tuple[int, reshard.Held | None] | None = None
@@ -227,9 +229,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     def format(self) -> dict[str, object]:
         """The `quantize` for a trainer with plain weights, or else why reshard can't make the format."""
-        if (config := _fit.quantisation_of(self.model_config)) is None:
+        if (config := quantisation_of(self.model_config)) is None:
             return {}
-        known = self._known or _fit.forms_at_start(self.model_config)
+        known = self._known or forms_in(self.model_config.model, self.model_config.revision)
         text = json.dumps(config, sort_keys=True, default=str)
         try:
             return {"config": text, "quantize": wanted(config, known)}
@@ -286,11 +288,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             return
         held = yield from aside(lambda: store.lease(init.model, version, timeout=deadline.left()))
         try:
-            if fingerprint not in (None, fingerprint_of(held.info)):
-                raise reshard.Conflict(
-                    f"version {version} of model {init.model!r} in {store!r} is not the one that the trainer "
-                    "has published; start vLLM with the trainer's cluster in $RESHARD_URL"
-                )
+            check_fingerprint(store, init.model, held.info, fingerprint)
             load = yield from self._prepare(held.info)
             if self._follower is not None:
                 yield from aside(functools.partial(self._follower.fetch, held.info, deadline, init.pin))
@@ -308,7 +306,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             return self._load
         store, init = self._connected()
         if self._known is None:
-            self._known = _fit.forms_at_start(self.model_config)
+            self._known = forms_in(self.model_config.model, self.model_config.revision)
         self._check_awake()
         _fit.check_forms(self.model, self.model_config, info, self._known)
         with torch.no_grad():
@@ -317,14 +315,12 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         load = self._plan(info, self._known)
         if load.shards:
             reader = yield from aside(lambda: store._unlisted_reader(init.model, load.shards))
-            # Pinned buffers are the process's own, though the kernel lists them as shared.
-            reader._native.set_arrays_private(True)
-            self._follower = Follower(reader, info.version, init.ahead)
+            self._follower = Follower(reader, info.version, init.ahead, logger)
         self._load = load
         return load
 
     @torch.no_grad()
-    def _plan(self, info: reshard.Info, known: dict[str, _fit.Form]) -> Load:
+    def _plan(self, info: reshard.Info, known: dict[str, Form]) -> Load:
         # The engine may have gone to sleep since the last step.
         self._check_awake()
         _reload.keep_biases(self.model)

@@ -18,10 +18,10 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
+from reshard._engines.fingerprint import fingerprint_of
+from reshard._engines.polling import pause_after
 
 from . import _questions
-from ._fingerprint import fingerprint_of
-from ._polling import pause_after
 from ._publishing import Publishing
 
 #: The workers' timeout in place of `math.inf`, which JSON lacks. It is over 30 years.

@@ -17,9 +17,10 @@ import reshard
 from reshard.torch._dtypes import dtype_of
 from reshard.torch._modules import persistent_buffers
 
-from ._fit import ending
-from ._reload import WEIGHT
+from .forms import ending
 
+#: The parameter that holds a layer's weights, plain or quantised.
+WEIGHT = re.compile(r"[._]q?weight(_packed)?$")
 #: Its value lists how the buffers' names end, since a publisher may give them other beginnings.
 META_KEY = "reshard.buffers"
 #: What a layer calls the buffers from which it works out its weight, such as a scale or a mask.
@@ -69,18 +70,6 @@ def _decodes(name: str, weight: torch.dtype | None) -> bool:
         return False
     is_plain = weight.is_floating_point and weight.itemsize > 1
     return not is_plain or bool(OF_A_WEIGHT.search(name.rpartition(".")[2]))
-
-
-def offer(model: torch.nn.Module, name: str, tensor: torch.Tensor) -> set[str]:
-    """Load a buffer unless the model has no place for it. Only its loader knows, since that may rename it."""
-    try:
-        return set(model.load_weights([(name, tensor)]) or ())  # type: ignore[operator]
-    except KeyError:
-        return set()
-    except (ValueError, AttributeError) as error:
-        if not any(it in str(error) for it in ("no module or parameter named", "has no attribute")):
-            raise
-        return set()
 
 
 def _ends(name: str) -> list[str]:

@@ -9,6 +9,9 @@ from typing import Any, TypeAlias, TypeVar
 
 T = TypeVar("T")
 
+#: How long a worker waits for an errand's call before it serves on. One that needs no network ends sooner.
+PATIENCE_S = 0.002
+
 #: Code that runs on the worker's thread, and yields each call that may wait. Write `yield from aside(call)`.
 Steps: TypeAlias = Generator[Callable[[], Any], Any, T]
 

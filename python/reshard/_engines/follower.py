@@ -9,9 +9,6 @@ from typing import Literal
 import reshard
 from reshard._arguments import Deadline, selector
 
-# vLLM only shows the logs of names under its own.
-logger = logging.getLogger("vllm.reshard")
-
 #: The pause after a failed pull, so that an outage doesn't make the thread spin.
 RETRY_S = 1.0
 #: How long a version that was only pulled is held for an update that may never come.
@@ -25,9 +22,11 @@ Ahead = Literal["fill", "pull", "nothing"]
 class Follower:
     """A reader, and the thread that gives it each new version. Only one of them uses the reader at a time."""
 
-    def __init__(self, reader: reshard.Reader, frozen_at: int, ahead: Ahead) -> None:
+    def __init__(self, reader: reshard.Reader, frozen_at: int, ahead: Ahead, log: logging.Logger) -> None:
+        # Pinned buffers are the process's own, though the kernel lists them as shared.
+        reader._native.set_arrays_private(True)
         self.ahead = ahead
-        self._reader = reader
+        self._reader, self._log = reader, log
         self._changed = threading.Condition()
         #: What the thread is pulling or waiting for, which is a version above the buffers'.
         self._staging: reshard.Staged | None = None
@@ -110,7 +109,7 @@ class Follower:
                     if self._closed or self._is_cancelled or self._frozen_at is not None:
                         continue
                     if str(error) != self._failure:
-                        logger.warning("reshard can't stage the next version, and keeps trying: %s", error)
+                        self._log.warning("reshard can't stage the next version, and keeps trying: %s", error)
                     self._failure = str(error)
                     self._changed.wait(RETRY_S)
 

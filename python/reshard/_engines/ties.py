@@ -1,0 +1,69 @@
+"""Heads that are tied to embeddings. An engine's loader skips such a head, whatever it holds."""
+
+from __future__ import annotations
+
+import re
+from typing import Any
+
+import torch
+
+import reshard
+from reshard.torch._dtypes import dtype_of
+
+from .forms import ending
+
+HEAD = ("lm_head", "weight")
+
+
+class TiedHead:
+    """A head that a version stores by itself, though the engine computes with the embedding in its place.
+
+    Attributes:
+        name: The head's name in the version.
+        shards: Buffers for this rank's share of the rows of both, for a reader to fill.
+    """
+
+    def __init__(self, head: reshard.TensorInfo, embedding: reshard.TensorInfo, group: Any) -> None:
+        rows = head.shape[0]
+        start, stop = (rows * it // group.world_size for it in (group.rank_in_group, group.rank_in_group + 1))
+        self.name = head.name
+        self.shards = [
+            reshard.Shard(
+                it.name, torch.empty(stop - start, it.shape[1], dtype=dtype_of(it), device="cpu"), (start, 0)
+            )
+            for it in (head, embedding)
+        ]
+
+    @staticmethod
+    def of(model: torch.nn.Module, config: Any, info: reshard.Info, group: Any) -> TiedHead | None:
+        """`config` is the engine's `ModelConfig`, and `group` its tensor-parallel group."""
+        own = {ending(name) for name, _ in model.named_parameters()}
+        head = next((it for it in info.tensors.values() if ending(it.name) == HEAD), None)
+        is_tied = says_tied(config)
+        # vLLM unties the config of a checkpoint that stores its head, and ties the model again after loading.
+        is_tied |= HEAD in {ending(name) for name, _ in model.named_parameters(remove_duplicate=False)}
+        if head is None or HEAD in own or not is_tied or len(head.shape) != 2:
+            return None
+        embedding = embedding_for(info, head.name, head.shape)
+        if embedding is None or (embedding.alias_of or embedding.name) == (head.alias_of or head.name):
+            return None
+        return TiedHead(head, embedding, group)
+
+    def check(self, version: int) -> None:
+        """A trainer may have cast only one of the two."""
+        narrow, wide = sorted((it.array for it in self.shards), key=lambda it: it.itemsize)
+        if not torch.equal(narrow, wide.to(narrow.dtype)):
+            head, embedding = (it.name for it in self.shards)
+            raise reshard.InvalidArgument(
+                f"tensors {head!r} and {embedding!r} are tied in the engine, but differ in version "
+                f"{version}; start the engine with tie_word_embeddings=false, or tie them in the trainer"
+            )
+
+
+def says_tied(config: Any) -> bool:
+    return any(getattr(it, "tie_word_embeddings", 0) for it in (config.hf_config, config.hf_text_config))
+
+
+def embedding_for(info: reshard.Info, head: str, shape: tuple[int, ...]) -> reshard.TensorInfo | None:
+    alike = (it for it in info.tensors.values() if it.shape == shape and it.name != head)
+    return next((it for it in alike if re.search("emb|wte", it.name)), None)
