@@ -152,6 +152,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [quantising](quantising.md) | Each rank quantises its own shards, and the ranks exchange the maxima of blocks that straddle them. | |
 | [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core. |
 | [rehearsed-loads](rehearsed-loads.md) | Where vLLM has no load plan, a rehearsal of its loader finds a rank's boxes. | |
+| [sglang](sglang.md) | SGLang's HTTP server takes its ranks through an update in steps, and a rehearsal refuses what doesn't fit. | |
 | [adapter-slots](adapter-slots.md) | vLLM takes a version as an adapter's path, and its workers keep it in nameless files. | |
 | [frozen-parts](frozen-parts.md) | A version names the modules that it leaves out, and a reload passes them over. | |
 | [vllm-core](vllm-core.md) | vLLM's core sets the label, clears the caches, and serves while an update waits. | |

@@ -17,6 +17,9 @@ import torch
 
 
 class Server:
+    #: The `Authorization` header of each `post`.
+    credential: str | None = None
+
     def __init__(self, url: str, group: int) -> None:
         self.url, self._group = url, group
 
@@ -33,9 +36,12 @@ class Server:
             os.killpg(self._group, signal.SIGCONT)
 
     def post(self, path: str, **body) -> dict | None:
-        response = requests.post(f"{self.url}/{path}", json=body)
+        response = requests.post(f"{self.url}/{path}", json=body, headers={"Authorization": self.credential})
         response.raise_for_status()
         return response.json() if response.content else None
+
+    def is_up(self) -> bool:
+        return requests.get(f"{self.url}/version").ok
 
     def version(self) -> str:
         return requests.get(f"{self.url}/weight_info").json()["weight_version"]
@@ -103,21 +109,28 @@ def balancer(route: Callable[[str, bytes], tuple[int, bytes]]) -> Iterator[str]:
 
 @contextlib.contextmanager
 def serving(checkpoint, *options: str, dev_mode: bool = True) -> Iterator[Server]:
-    # The port stays bound, without listening, so that no other process is given it while vLLM starts.
-    reserved = socket.socket()
-    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reserved.bind(("127.0.0.1", 0))
-    port = reserved.getsockname()[1]
-    command = ["vllm", "serve", str(checkpoint), "--host", "127.0.0.1", "--port", str(port), *options]
+    command = ["vllm", "serve", str(checkpoint), *options]
     command += ["--weight-transfer-config", json.dumps({"backend": "reshard"}), "--enforce-eager"]
     command += ["--dtype", "bfloat16", "--max-model-len", "512", "--kv-cache-memory-bytes", "100000000"]
     # vLLM 0.34 reloads in place only when it is told to.
     environment = {"VLLM_RELOAD_MODE": "direct", **os.environ, "VLLM_SERVER_DEV_MODE": str(int(dev_mode))}
+    with launched(Server, command, environment) as server:
+        yield server
+
+
+@contextlib.contextmanager
+def launched(kind: type[Server], command: list[str], environment: dict[str, str]) -> Iterator[Server]:
+    # The port stays bound, without listening, so that no other process is given it meanwhile.
+    reserved = socket.socket()
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reserved.bind(("127.0.0.1", 0))
+    port = reserved.getsockname()[1]
+    command = [*command, "--host", "127.0.0.1", "--port", str(port)]
     with reserved, subprocess.Popen(command, env=environment, start_new_session=True) as process:
         try:
-            server = Server(f"http://127.0.0.1:{port}", process.pid)
+            server = kind(f"http://127.0.0.1:{port}", process.pid)
             while not _is_up(server):
-                assert process.poll() is None, "vllm serve has exited"
+                assert process.poll() is None, "the server has exited"
                 time.sleep(0.2)
             yield server
         finally:
@@ -127,6 +140,6 @@ def serving(checkpoint, *options: str, dev_mode: bool = True) -> Iterator[Server
 
 def _is_up(server: Server) -> bool:
     try:
-        return requests.get(f"{server.url}/version").ok
+        return server.is_up()
     except requests.ConnectionError:
         return False

@@ -1,0 +1,129 @@
+"""Which boxes of a version one rank needs, and the host buffers from which SGLang's loaders take them."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Iterator
+
+import torch
+from sglang.srt.runtime_context import get_parallel
+
+import reshard
+from reshard._engines import buffers
+from reshard._engines.forms import forms_of, tensors_of
+from reshard._engines.staging import buffers_for
+from reshard._engines.ties import TiedHead
+from reshard.torch._dtypes import dtype_of
+from reshard.torch._frozen import declared
+from reshard.torch._slices import Reads, Unforeseen, sliced
+
+from ._fit import Served
+from ._rehearsal import load
+
+
+class Load:
+    """One rank's way to load every version that has the same tensors. Making it leaves the model as it was.
+
+    Attributes:
+        spare: A bit for each tensor, in the order of their names, whose end this rank doesn't read. If no
+            rank does, the tensor is too large or unknown, and the version is of another model.
+    """
+
+    def __init__(self, served: Served, info: reshard.Info) -> None:
+        runner, self._served, self._layout = served.runner, served, info.layout
+        self._tensors, self._forms = dict(info.tensors), forms_of(info)
+        self._kind = tensors_of(info), declared(info)
+        self._reads, filled = served.rehearse(info)
+        self._head = TiedHead.of(runner.model, runner.model_config, info, get_parallel().tp_group)
+        self._is_foreseen = True
+        written = {name.rpartition(".")[0] for name, (count, _) in filled.items() if count}
+        #: The layers that a version leaves out as frozen.
+        self._frozen = {name.rpartition(".")[0] for name in filled if declared(info)} - written
+
+        used = buffers.unfamiliar(runner.model, info, served.known) | {self._head and self._head.name}
+        used |= {name for name, it in self._reads.items() if _reaches_end(it) or served.may_skip(name)}
+        stored = {self._stored(name) for name in self._reads if name in used}
+        bits = "".join("0" if self._stored(name) in stored else "1" for name in sorted(self._reads))
+        self.spare = int(bits[::-1] or "0", 2)
+
+    def fits(self, info: reshard.Info) -> bool:
+        """Whether a version has the same tensors, however its trainer cut them."""
+        if info.layout != self._layout and (tensors_of(info), declared(info)) != self._kind:
+            return False
+        self._layout = info.layout
+        return self._is_foreseen
+
+    def refuse_spare(self, on_all_ranks: int, version: int) -> None:
+        if on_all_ranks:
+            name = sorted(self._reads)[on_all_ranks.bit_length() - 1]
+            raise reshard.InvalidArgument(
+                f"version {version} is of another model: the engine has no place, or too small a place, for "
+                f"tensor {name!r}, which has the shape {self._reads[name].shape}"
+            )
+        self.spare = 0
+
+    def make_buffers(self) -> list[reshard.Shard]:
+        """Return them for a reader to fill. It doesn't touch the model, and may take a while."""
+        for it in self._reads.values():
+            it.boxes = [tuple((0, length) for length in it.shape)] if it.is_whole else it.boxes
+        boxes = list({(self._stored(name), box): 0 for name, it in self._reads.items() for box in it.boxes})
+        device = torch.device(self._served.runner.device)
+        made = buffers_for([(box, dtype_of(self._tensors[name])) for name, box in boxes], device)
+        arrays = dict(zip(boxes, made, strict=True))
+        shards = [
+            reshard.Shard(name, it, [start for start, _ in box], self._tensors[name].shape)
+            for (name, box), it in arrays.items()
+        ]
+        for name, it in self._reads.items():
+            it.buffers = [arrays[self._stored(name), box] for box in it.boxes]
+        return shards + (self._head.shards if self._head else [])
+
+    def check_buffers(self, version: int) -> None:
+        """Refuse the values that are in the buffers, if the model couldn't hold them."""
+        if self._head is not None:
+            self._head.check(version)
+
+    @torch.no_grad()
+    def write(self) -> None:
+        """Load the buffers into the model, as one of SGLang's own updates."""
+        runner = self._served.runner
+        # A load that fails halfway leaves no weights that a later version could keep.
+        self._served.is_void |= not self._frozen
+        with self._frozen_left_alone():
+            runner.weight_updater.begin_weight_update()
+            try:
+                load(runner, ((name, self._tensor(it)) for name, it in self._reads.items()))
+            except Unforeseen:
+                self._is_foreseen = False
+                raise
+            finally:
+                failure = runner.weight_updater.end_weight_update(run_post_load=False)
+                torch.get_device_module(runner.device).synchronize()
+        if failure is not None:
+            raise reshard.InvalidArgument(failure)
+        self._served.has_loaded(self._forms)
+
+    def _tensor(self, reads: Reads) -> torch.Tensor:
+        assert reads.buffers is not None
+        # A loader may keep or change a whole tensor.
+        return (
+            reads.buffers[0].clone() if reads.is_whole else sliced(reads, dtype_of(self._tensors[reads.name]))
+        )
+
+    def _stored(self, name: str) -> str:
+        return self._tensors[name].alias_of or name
+
+    @contextlib.contextmanager
+    def _frozen_left_alone(self) -> Iterator[None]:
+        """An update prepares each layer for its kernel, which would spoil one that is prepared already."""
+        with contextlib.ExitStack() as stack:
+            for own in (vars(self._served.runner.model.get_submodule(it)) for it in self._frozen):
+                if "quant_method" in own:
+                    stack.callback(own.__setitem__, "quant_method", own["quant_method"])
+                    own["quant_method"] = None
+            yield
+
+
+def _reaches_end(reads: Reads) -> bool:
+    ends = (tuple(stop for _, stop in box) for box in reads.boxes)
+    return reads.is_whole or 0 in reads.shape or reads.shape in ends

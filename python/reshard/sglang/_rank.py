@@ -1,0 +1,155 @@
+"""One rank's part in an update: `plan` and `fetch` while it serves, then `clear` and `load` in a pause."""
+
+from __future__ import annotations
+
+import logging
+from typing import Any
+
+import reshard
+from reshard import _native
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard._engines.errand import Steps, aside
+from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
+from reshard._engines.follower import Follower
+from reshard._fleet import group_name
+from reshard.serving import Update
+
+from ._fit import Served
+from ._load import Load
+
+logger = logging.getLogger("reshard")
+
+
+class Rank:
+    """Only the scheduler's thread uses it.
+
+    Attributes:
+        id: What tells it from every other rank.
+        loaded: The model and the version whose weights it has.
+    """
+
+    def __init__(self, scheduler: Any) -> None:
+        self.id = group_name()
+        self.loaded: tuple[str, int] | None = None
+        self._scheduler, self._served = scheduler, Served(scheduler.tp_worker.model_runner)
+        #: The model that the rank reads and the replica's name, with the connection and the listing.
+        self._session: tuple[tuple[str, str], reshard.Store, _native.Listing] | None = None
+        self._load: Load | None = None
+        self._follower: Follower | None = None
+        #: What the last `plan` has found. Another rank may yet refuse it.
+        self._planned: tuple[reshard.Info, Load] | None = None
+        #: The version in the buffers.
+        self._staged: reshard.Info | None = None
+
+    def plan(self, fields: list[Any], ranks: list[str]) -> Steps[str]:
+        """Find this rank's boxes. Return a bit for each tensor that another rank must have a use for."""
+        update, self._planned = Update(*fields), None
+        store = yield from self._connect(update, ranks)
+        info = yield from aside(lambda: _describe(store, update))
+        load, staged = self._load, self._staged
+        # A model that is removed and published again has other versions under the same numbers.
+        is_renumbered = staged and staged.version == info.version and not _is(staged, update)
+        if load is None or not load.fits(info) or is_renumbered:
+            self._check_writable()
+            load = Load(self._served, info)
+        self._planned = info, load
+        return hex(load.spare)
+
+    def fetch(self, fields: list[Any], spare: str) -> Steps[int]:
+        """Bring the version to the buffers, unless no rank uses some tensor. Return the bytes pulled."""
+        update = Update(*fields)
+        if self._planned is None or self._session is None or not _is(self._planned[0], update):
+            raise reshard.Conflict("another update has come between the steps of this one")
+        info, load = self._planned
+        load.refuse_spare(int(spare, 16), info.version)
+        if load is not self._load:
+            yield from self._drop_load()
+            self._load = load
+        if self._follower is None:
+            store = self._session[1]
+            reader = yield from aside(lambda: store._unlisted_reader(update.model, load.make_buffers()))
+            self._follower = Follower(reader, info.version, "nothing", logger)
+        follower, deadline = self._follower, Deadline(update.timeout, TRANSFER_TIMEOUT)
+        follower.ahead, self._staged = "pull" if update.pin is None else "nothing", None
+
+        def fill() -> None:
+            try:
+                follower.fetch(info, deadline, update.pin)
+            finally:
+                follower.thaw()
+            load.check_buffers(info.version)
+
+        yield from aside(fill)
+        self._staged = info
+        return follower.received_bytes()
+
+    def clear(self, fields: list[Any]) -> None:
+        """This comes before the load, so that a failure leaves old caches only beside old weights."""
+        self._ready(Update(*fields))
+        if not self._scheduler.flush_cache(empty_cache=False):
+            raise reshard.Unavailable(
+                "SGLang can't drop its KV cache now, as during a transfer of it or a pause with "
+                "mode=in_place, so it keeps its weights"
+            )
+
+    def load(self, fields: list[Any]) -> None:
+        load = self._ready(update := Update(*fields))
+        self._list(None)
+        self._scheduler.wait_for_launched_forward()
+        load.write()
+        self._scheduler.record_weight_version_change(str(update.version))
+        self._list((update.model, update.version))
+
+    def forget_weights(self, *, are_gone: bool = False) -> None:
+        """For when the model gets weights that are no version's."""
+        self._served.is_void |= are_gone
+        self._list(None)
+        self._scheduler.record_weight_version_change("unknown")
+
+    def _ready(self, update: Update) -> Load:
+        if self._load is None or self._staged is None or not _is(self._staged, update):
+            raise reshard.Conflict(f"version {update.version} isn't staged")
+        self._check_writable()
+        self._served.refuse_void(self._staged)
+        return self._load
+
+    def _check_writable(self) -> None:
+        updater = self._scheduler.weight_updater
+        if "weights" in updater.offload_tags:
+            raise reshard.Unavailable("the engine has released its weights; call /resume_memory_occupation")
+        if updater._session is not None:
+            raise reshard.Conflict("one of SGLang's own updates is open; call /end_weight_update")
+        if reason := self._served.obstacle():
+            raise reshard.InvalidArgument(reason)
+
+    def _list(self, loaded: tuple[str, int] | None) -> None:
+        self.loaded = loaded
+        if self._session is not None:
+            self._session[2].set(None if loaded is None else loaded[1])
+
+    def _connect(self, update: Update, ranks: list[str]) -> Steps[reshard.Store]:
+        names = update.model, update.name or ranks[0]
+        if self._session is None or self._session[0] != names:
+            store = yield from aside(reshard.connect)
+            listing = yield from aside(lambda: store._listing(*names, ranks.index(self.id), len(ranks)))
+            yield from self._drop_load()
+            old, self._session = self._session, (names, store, listing)
+            self._list(self.loaded if self.loaded and self.loaded[0] == update.model else None)
+            if old is not None:
+                yield from aside(old[1].close)
+        return self._session[1]
+
+    def _drop_load(self) -> Steps[None]:
+        follower, self._follower, self._load, self._staged = self._follower, None, None, None
+        if follower is not None:
+            yield from aside(follower.close)
+
+
+def _describe(store: reshard.Store, update: Update) -> reshard.Info:
+    with store.lease(update.model, update.version, timeout=update.timeout) as held:
+        check_fingerprint(store, update.model, held.info, update.fingerprint)
+        return held.info
+
+
+def _is(info: reshard.Info, update: Update) -> bool:
+    return (info.version, fingerprint_of(info)) == (update.version, update.fingerprint)

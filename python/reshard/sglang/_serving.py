@@ -1,0 +1,118 @@
+"""What `reshard follow` needs of SGLang, in each process of its HTTP server."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import functools
+import sys
+import time
+import uuid
+from collections.abc import AsyncIterator
+from typing import Any
+
+from sglang.srt.managers.communicator import FanOutCommunicator
+from sglang.srt.managers.io_struct import ContinueGenerationReqInput, PauseGenerationReqInput
+from sglang.srt.runtime_context import get_parallel
+from sglang.srt.utils.common import TypeBasedDispatcher
+
+import reshard
+from reshard import serving
+from reshard._engines.polling import pause_after
+
+from ._calls import Report, ReshardCall, ReshardReports
+
+
+def attach(_: None, manager: Any) -> None:
+    """Put the middleware around the server whose `TokenizerManager` is being made."""
+    if (server := sys.modules.get("sglang.srt.entrypoints.http_server")) is None:
+        return
+    app, replica = server.app, Replica(manager)
+    app.state.reshard = replica
+    # With several tokenizer workers, each makes its manager after the application has started.
+    if app.middleware_stack is None:
+        app.add_middleware(Followed)
+    else:
+        app.middleware_stack = Followed(app.middleware_stack)
+
+
+class Followed(serving.Followed):
+    health_paths = serving.Followed.health_paths | {"/ready"}
+
+    def engine(self, scope: serving.Scope) -> Replica:
+        replica: Replica = scope["app"].state.reshard
+        return replica
+
+
+class Replica:
+    """A `serving.Engine` over all ranks of one server. No rank takes a step until all have done the last."""
+
+    def __init__(self, manager: Any) -> None:
+        self._manager = manager
+        self._schedulers = FanOutCommunicator(manager._dispatch_to_scheduler, get_parallel().num_dp_ranks)
+        manager._result_dispatcher += TypeBasedDispatcher([(ReshardReports, self._schedulers.handle_recv)])
+        self._ranks: list[str] = []
+
+    async def stage(self, update: serving.Update) -> int:
+        self._ranks = self._ranks or sorted(await self._reports(ReshardCall()))
+        spares = await self._on_all_ranks("plan", list(update), self._ranks)
+        spare = functools.reduce(int.__and__, (int(it, 16) for it in spares))
+        return sum(await self._on_all_ranks("fetch", list(update), hex(spare)))
+
+    async def apply(self, update: serving.Update) -> None:
+        async with self._paused():
+            await self._on_all_ranks("clear", list(update))
+            if self._manager.mm_processor is not None:
+                self._manager.mm_processor.clear_preprocess_cache()
+            try:
+                await self._on_all_ranks("load", list(update))
+            except Exception:
+                await self._on_all_ranks("forget_weights")
+                raise
+
+    async def loaded(self) -> tuple[str, int] | None:
+        first, *others = {it.loaded for it in (await self._reports(ReshardCall())).values()}
+        return None if others else first
+
+    async def remember(self, note: str) -> None:
+        await self._ask(ReshardCall(note=note))
+
+    async def recall(self) -> str | None:
+        return (await self._ask(ReshardCall()))[0].note
+
+    @contextlib.asynccontextmanager
+    async def _paused(self) -> AsyncIterator[None]:
+        """Running requests go back to the queue, and keep their tokens. A caller's own pause stays."""
+        manager = self._manager
+        async with contextlib.AsyncExitStack() as stack:
+            if not manager.is_pause:
+                await manager.pause_generation(PauseGenerationReqInput(mode="retract"))
+                resume = ContinueGenerationReqInput(torch_empty_cache=False)
+                stack.push_async_callback(manager.continue_generation, resume)
+            # Nobody else ends the pause while this is held.
+            async with manager.is_pause_cond:
+                yield
+
+    async def _on_all_ranks(self, method: str, *arguments: Any) -> list[Any]:
+        """Call a method of each `Rank`, and wait for all of them, even if one fails."""
+        call, start = ReshardCall(id=uuid.uuid4().hex, method=method, arguments=arguments), time.monotonic()
+        reports = await self._reports(call)
+        while not all(call.id in it.outcomes for it in reports.values()):
+            await asyncio.sleep(pause_after(start))
+            reports = await self._reports(ReshardCall())
+        outcomes = [it.outcomes[call.id] for it in reports.values()]
+        if error := next((it.error for it in outcomes if it.error is not None), None):
+            raise reshard.Error(error)
+        return [it.result for it in outcomes]
+
+    async def _reports(self, call: ReshardCall) -> dict[str, Report]:
+        reports = {it.rank: it for answer in await self._ask(call) for it in answer.reports}
+        label, *others = {it.label for it in reports.values()}
+        if not others and label != self._manager.config_value("weight_version"):
+            self._manager._update_weight_version_if_provided(label)
+        return reports
+
+    async def _ask(self, call: ReshardCall) -> list[ReshardReports]:
+        self._manager.auto_create_handle_loop()
+        answers: list[ReshardReports] = await self._schedulers(call)
+        return answers

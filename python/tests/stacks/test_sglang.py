@@ -1,0 +1,196 @@
+"""A real SGLang on two tensor-parallel ranks, which starts with no weights and follows a trainer."""
+
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import requests
+import torch
+from conftest import COMMAND
+from test_following import until
+
+from reshard.torch import Publisher
+
+from . import models
+from .models import nudge, save
+from .sglang_server import serving
+
+pytestmark = pytest.mark.xdist_group("sglang")
+
+PROMPT = list(range(3, 43))
+UP = "model.layers.1.mlp.up_proj.weight"
+#: Changes to a model's tensors, where None leaves one out, and what the error must name.
+MISFITS = {
+    "a short vector": ({"model.norm.weight": torch.ones(7)}, "'model.norm.weight'"),
+    "a large matrix": ({UP: torch.ones(1024, 256)}, f"'{UP}'"),
+    "a small matrix": ({UP: torch.ones(384, 256)}, "up_proj.weight'"),
+    "no fused part": ({UP: None}, "'model.layers.1.mlp.gate_up_proj.weight'"),
+    "no vector": ({"model.norm.weight": None}, "no tensor for the engine's 'model.norm.weight'"),
+    "another layer": ({UP.replace("1", "2"): torch.ones(512, 256)}, "'model.layers.2.mlp.up_proj.weight'"),
+    "an untied head": ({"lm_head.weight": torch.ones(1024, 256)}, "are tied in the engine"),
+    "FP8": ({UP: torch.ones(512, 256).to(torch.float8_e4m3fn)}, "isn't in the engine's format"),
+}
+
+
+def llama(seed: int) -> torch.nn.Module:
+    """On CPUs, SGLang's ranks can't share a KV head."""
+    return models.llama(seed, num_key_value_heads=2)
+
+
+def is_ready(server) -> bool:
+    return requests.get(f"{server.url}/ready").ok
+
+
+def publish_changed(store, model, tensors, changes, **options) -> int:
+    tensors = {name: it for name, it in {**tensors, **changes}.items() if it is not None}
+    with Publisher(store, model, tensors, **options) as publisher:
+        return publisher.publish().wait()
+
+
+def refusal(follower, version: int) -> str:
+    def is_decided() -> bool:
+        status = follower.status()
+        assert status.version != version
+        errors.append(status.error or "")
+        return f"version {version} of" in errors[-1]
+
+    errors = []
+    until(is_decided)
+    return errors[-1]
+
+
+def refuses_each_misfit(store, model, follower) -> None:
+    for changes, named in MISFITS.values():
+        assert named in refusal(follower, publish_changed(store, model, llama(2).state_dict(), changes))
+
+
+@pytest.fixture(scope="module")
+def server(cluster, tmp_path_factory):
+    save(llama(0), folder := tmp_path_factory.mktemp("llama"))
+    (folder / "model.safetensors").unlink()
+    with serving(folder, "--load-format=dummy", "--tp-size=2") as server:
+        yield server
+
+
+@pytest.fixture
+def trainer():
+    return llama(1).bfloat16()
+
+
+@pytest.fixture
+def publish(store, model, trainer):
+    with Publisher(store, model, trainer, names="checkpoint") as publisher:
+        yield lambda: publisher.publish().wait()
+
+
+def test_an_engine_that_has_never_had_weights_is_unready_and_refuses_what_doesnt_fit(server, store, model):
+    """This comes first, since a load tells the engine what its tensors are."""
+    before = server.checksums()
+    for path in ("health", "health_generate", "ready"):
+        assert requests.get(f"{server.url}/{path}").json()["message"] == "no follower has called yet"
+    refuses_each_misfit(store, model, follower := store.follow(model, server.url))
+    version = publish_changed(
+        store, model, llama(2).requires_grad_(False).state_dict(), {}, frozen=["model.norm"]
+    )
+    assert "the engine has no weights there" in refusal(follower, version)
+    assert not is_ready(server) and server.checksums() == before
+
+
+def test_each_rank_takes_the_changes_to_its_own_boxes_and_forgets_its_caches(
+    server, store, model, trainer, publish
+):
+    follower = store.follow(model, server.url, name="replica")
+    follower.wait(publish())
+    size = store.info(model).nbytes
+    assert size * 0.99 < follower.status().last_update.received_bytes < size * 1.1
+    assert server.answers_as(trainer, PROMPT) and server.generate(PROMPT, 1)["cached_tokens"] > 0
+    with server.under_load() as versions:
+        nudge(trainer, by=0.3)
+        assert store.wait_applied(model, publish(), names=["replica"]) == ["replica"]
+    assert versions == {"1", "2"} and server.generate(PROMPT, 1)["cached_tokens"] == 0
+    follower.wait(2)
+    assert is_ready(server) and server.answers_as(trainer, PROMPT) and server.version() == "2"
+    assert follower.status().last_update.received_bytes < size / 10
+    assert server.post("v1/completions", model="it", prompt=PROMPT)["metadata"]["weight_version"] == "2"
+
+
+def test_a_version_that_doesnt_fit_is_named_and_the_engine_serves_on(server, store, model, publish):
+    follower = store.follow(model, server.url)
+    follower.wait(good := publish())
+    store.pin(model, good, "good")
+    before = server.checksums()
+    with server.under_load() as versions:
+        refuses_each_misfit(store, model, follower)
+    assert versions == {"1"} and server.checksums() == before
+    follower.wait(store.revert(model, good))
+    assert is_ready(server) and server.checksums() == before
+
+
+def test_a_request_goes_on_with_the_new_version_and_a_callers_pause_stays(
+    server, store, model, trainer, publish
+):
+    follower = store.follow(model, server.url)
+    follower.wait(publish())
+    body = {
+        "input_ids": PROMPT,
+        "stream": True,
+        "sampling_params": {"max_new_tokens": 2000, "ignore_eos": True},
+    }
+    lines = filter(None, requests.post(f"{server.url}/generate", json=body, stream=True).iter_lines())
+    infos = (json.loads(it.removeprefix(b"data:"))["meta_info"] for it in lines if b"[DONE]" not in it)
+    next(infos)
+    server.post("pause_generation", mode="in_place")
+    nudge(trainer)
+    assert "can't drop its KV cache" in refusal(follower, publish())
+    server.post("pause_generation", mode="retract")
+    follower.wait(2)
+    assert not is_ready(server)
+    server.post("continue_generation", torch_empty_cache=False)
+    assert server.versions_of_an_answer() == ["2"]
+    follower.wait(publish())
+    assert server.versions_of_an_answer() == ["3"]
+    server.post("abort_request", abort_all=True)
+    assert [it["version"] for it in list(infos)[-1]["weight_versions"]] == ["1", "2", "3"]
+
+
+def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, store, model, publish):
+    with store.follow(model, server.url) as follower:
+        follower.wait(publish())
+    info = store.info(model, publish())
+    update = {
+        "model": model,
+        "version": 2,
+        "run": info.run,
+        "time_ms": round(info.time * 1000),
+        "timeout": 600,
+    }
+    update |= dict.fromkeys(["pin", "name", "step"])
+    with ThreadPoolExecutor() as pool, cluster.paused():
+        staging = pool.submit(server.post, "reshard/stage", **update)
+        assert [server.versions_of_an_answer() for _ in range(5)] == [["1"]] * 5 and not staging.done()
+    assert "received_bytes" in staging.result() and server.versions_of_an_answer() == ["1"]
+    server.post("reshard/apply", **update)
+    assert server.versions_of_an_answer() == ["2"]
+
+
+def test_the_command_follows_a_pin_back_and_undoes_the_engines_own_reload(
+    server, store, model, trainer, publish, tmp_path
+):
+    store.pin(model, publish(), "live")
+    nudge(trainer, by=0.3)
+    with store.follow(model, server.url) as follower:
+        follower.wait(publish())
+    command = [*COMMAND, "follow", model, "--pin=live", "--name=replica", f"--engine={server.url}"]
+    save(other := llama(3), tmp_path)
+    for _ in range(2):
+        with subprocess.Popen(command) as follower:
+            try:
+                store.wait_applied(model, "live", names=["replica"])
+                until(lambda: server.version() == "1")
+            finally:
+                follower.terminate()
+        assert server.answers_as(llama(1), PROMPT)
+        server.post("update_weights_from_disk", model_path=str(tmp_path), load_format="auto")
+        assert server.answers_as(other, PROMPT) and server.versions_of_an_answer() == ["unknown"]
+        until(lambda: not is_ready(server))
