@@ -46,3 +46,28 @@ Tracking which versions a base descends from would spare a few whole reads, afte
 The leader can then take a question as a sign that somebody waits, and copy an absent holder's chains after 3 s instead of 20.
 
 **The latest number doesn't fall back.** Reading the latest while it is lost gives `NotFound`, and names the newest saved version. Giving that version instead would break the promise that `latest` only grows.
+
+## What it gains by itself
+
+`reshard bench real-slice --link-mbit 2000`, on 32 AMD EPYC cores and one disk. Each cell has the medians of three runs, and the worst version of all three, in seconds.
+The first row is the commit before this change, and was measured in an earlier sitting than the others.
+
+| Case | Versions | Sync | Saved |
+|---|---|---|---|
+| Before | 14, back to back | 1.89, 1.98, 2.07; 2.47 | 1.71, 1.82, 1.90; 2.30 |
+| After, with `--trust-disk` | 24, back to back | 0.48, 0.49, 0.49; 0.55 | 0.23, 0.23, 0.23; 0.29 |
+| After | 6, one every 3 s | 0.48, 0.48, 0.48; 0.58 | 1.83, 1.88, 1.90; 2.29 |
+| After | 24, back to back, about one a second | 0.52, 0.55, 0.61; 0.68 | 6.6, 6.8, 7.8; 11.4 |
+
+- With time between steps, a sync is as quick as with `--trust-disk`. A version is saved about 0.4 s later than it used to commit, since the first six took 1.3 to 1.8 s. That is the wait for its own readers.
+- Back to back, a sync is 8 to 24% slower than with `--trust-disk`. A pass needs about 2 s, and the lulls are too short for it, so it uses up its allowance and runs beside the syncs. It then takes about 5 s,
+  and a version waits for up to two passes. The trail reached about 11 versions, and so never held up a commit. Fewer chains at once beside a sync might close the gap, and would lengthen the trail. That wasn't tried.
+- The goal of 0.3 s is missed by what `--trust-disk` costs too: 0.2 s before the commit, and 0.28 s after it. Pulling ahead used to hide 0.1 s of the latter behind the read-back.
+- A small model (`--quick`, 2% changed) syncs in 41 to 46 ms, from 47 to 66. It is saved after 70 to 75 ms, from 35 to 51, as seen by polling every 10 ms.
+
+## What went wrong
+
+- The first benchmark failed in every run, with its error discarded. The likely cause is [a save that deletes its own version](bugs/saved-version-is-not-found.md), and the runs passed once that was fixed.
+- Two mutants survived their tests. The two wrong deltas of one test didn't cancel, and the other test's reader read whole for another reason. Both tests were rewritten.
+- A test that spoiled both bases expected a loss, and got a saved version. It gets the loss once the stores are restarted first, since a store mends a file from its cache.
+- The simulation catches eight of the twelve mutants. It misses the one that saves only while somebody waits. That one, and those for each seal, the trail's bound and the reader's base, have tests of their own.
