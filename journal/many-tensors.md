@@ -34,6 +34,17 @@ One check became stronger. If another thread replaced a tensor's data between th
 | Marks and the new loans | 0.17 to 0.21 | 0.13 to 0.17 |
 | And prefetching 8 and 16 tensors ahead | 0.13 | 0.11 |
 
+With release builds on an otherwise idle VM (AMD EPYC), in three runs each:
+
+| Seconds of the thread's CPU | `apply` | `publish` |
+|---|---|---|
+| Before, torch 2.16 | 1.20, 1.38, 1.54 | 0.89, 1.10, 1.16 |
+| After, torch 2.16 | 0.12, 0.22, 0.22 | 0.085, 0.11, 0.14 |
+| After, torch 2.11 (two runs ended in time) | 0.14, 0.16 | 0.10, 0.11 |
+
+So the goal of 0.1 s is missed, by little for `publish` and by up to twice for `apply`. The profile is now flat: summing and comparing the bytes is the largest item, at 13%. `apply` still borrows every storage twice,
+for the check and for the write, and torch takes about 0.02 s to count the tensors' versions.
+
 ## What is left
 
 - These figures are for a dict of plain tensors. A module is still walked in Python on each call, and DTensors and `Part`s take one light pass.

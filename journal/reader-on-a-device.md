@@ -59,6 +59,14 @@ On the simulated device, with 8.7 MB of bf16 from three writers and 2% changed:
 1,000 tensors take as many operations as two. Sixty random layouts agreed with the host in every bit, at the first run. One wrong guess: I expected the tables of keys to be negligible. They are 64 KiB for each shape
 of tile at the real size, but took 8% of this small view, where every small batch repeats them.
 
+A view of 280 MB gave the same 4.0%, and a whole version of it took 101.3%.
+
+## Engines
+
+vLLM's reload changes layouts, zeroes some tensors and repacks others, so its live weights are not the version's bytes. Patching them where a reload seems to change nothing would rest on a guess about each
+model, and a wrong guess would pull whole pieces in the pause. So the adapter's *buffers* move to the device if it has room, and vLLM copies from there. That ends the traffic on the bus and the pinned copy,
+but takes the weights' size again on the GPU. A TP8 rank of the 70B model would need 35 GB free. Patching live weights needs the engine to say that a parameter is stored as it is loaded.
+
 ## What it costs
 
 - **A whole version is packed by the host in the pause**, and goes up from unpinned memory. Host buffers were filled before the pause. So a job whose every step is dense should keep the switch off.

@@ -40,11 +40,18 @@ def is_switched_on() -> bool:
 def readers_workspace(tensors: Sequence[torch.Tensor], previous: Workspace | None) -> Workspace | None:
     """It is None unless all tensors are on one device that can work on them, and has room to."""
     devices = {None if it.is_cpu else it.device for it in tensors}
-    if len(devices) != 1 or (device := devices.pop()) is None or not has_flat_addresses(device):
+    if len(devices) != 1 or (device := devices.pop()) is None:
         return None
     if previous is not None and previous.device == device:
         return previous
-    return _open(device, sum(it.nbytes for it in tensors) // SCRATCH_ONE_IN, MIN_SCRATCH_BYTES, 0)
+    return workspace_on(device, sum(it.nbytes for it in tensors))
+
+
+def workspace_on(device: torch.device, view_bytes: int) -> Workspace | None:
+    """One for a reader of so many bytes, if the device can work on them and has room to."""
+    if not has_flat_addresses(device):
+        return None
+    return _open(device, view_bytes // SCRATCH_ONE_IN, MIN_SCRATCH_BYTES, 0)
 
 
 def writers_workspace(

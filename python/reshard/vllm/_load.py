@@ -21,6 +21,7 @@ from reshard._engines.buffers import marks_of, unfamiliar
 from reshard._engines.forms import Form, ending, forms_of, tensors_of
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
+from reshard.torch import _spare_buffers
 from reshard.torch._dtypes import dtype_of
 from reshard.torch._frozen import declared
 from reshard.torch._quantising.served import check_cast
@@ -102,7 +103,8 @@ class Load:
                 it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None
             }
             reads = reads_of(model, config, [it for it in metas if it.name not in planned], known, self._load)
-        self._copies = self._add_boxes(plan, addresses, planned.values(), device)
+        is_all = len(planned) == len(metas) and self._head is None
+        self._copies = self._add_boxes(plan, addresses, planned.values(), device, is_all)
         self._add_sliced([(it, reads[it.name]) for it in metas if it.name in reads], device)
         self._add_whole([it for it in metas if it.name not in planned and it.name not in reads])
         if _reload.is_direct(model):
@@ -200,6 +202,7 @@ class Load:
         addresses: dict[tuple[str, ...], int],
         metas: Iterable[ParamMeta],
         device: torch.device,
+        is_all: bool,
     ) -> Copies:
         boxes, lives = [], []
         for meta in metas:
@@ -212,8 +215,19 @@ class Load:
                 offset_bytes = live.data_ptr() - addresses[write.module, write.tensor]
                 self._places.append(_Place(write.module, write.tensor, offset_bytes))
                 self._written.add(f"{write.module}.{write.tensor}".removeprefix("."))
-        hosts = self._buffers_for(boxes, device)
+        hosts = (is_all and self._buffers_on(device, boxes)) or self._buffers_for(boxes, device)
         return Copies([(live, host.view(live.shape)) for live, host in zip(lives, hosts, strict=True)])
+
+    def _buffers_on(self, device: torch.device, boxes: list[tuple[ParamMeta, Bounds]]) -> list[torch.Tensor]:
+        """The rank's only buffers, in the device's own memory. There are none if they can't be there."""
+        forms = []
+        for meta, box in boxes:
+            form = torch.empty([stop - start for start, stop in box], dtype=meta.dtype, device="meta")
+            forms.append(
+                reshard.Shard(self._stored(meta.name), form, [start for start, _ in box], meta.shape)
+            )
+        self.shards = _spare_buffers.on_device(forms, device) or []
+        return [it.array for it in self.shards]
 
     def _add_sliced(self, tensors: list[tuple[ParamMeta, Reads]], device: torch.device) -> None:
         self._sliced = tensors

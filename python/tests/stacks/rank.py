@@ -20,6 +20,7 @@ from vllm.model_executor.model_loader.weight_utils import default_weight_loader
 from vllm.model_executor.models import registry
 
 import reshard.vllm
+from reshard.torch import _flat, _workspace
 
 now = SimpleNamespace(engine=None, patches=[], stumbles=False)
 
@@ -250,3 +251,15 @@ def ways(rank: int) -> set[str]:
 def wait_until_staged(rank: int, version: int) -> None:
     while now.engine._follower._reader.version != version:
         time.sleep(0.01)
+
+
+def pretend_to_be_a_gpu(_rank: int, free_bytes: int) -> None:
+    """Until the next `boot`, reshard works on the CPU as it would on a GPU."""
+    mock.patch.dict(os.environ, {_workspace.SWITCH: "1"}).start()
+    mock.patch.object(_workspace, "has_flat_addresses", lambda _device: True).start()
+    mock.patch.object(_workspace, "free_bytes", lambda _device: free_bytes).start()
+    mock.patch.object(_flat._Runner, "add", autospec=True, side_effect=_flat._Runner.add).start()
+
+
+def has_patched_on_the_device(_rank: int) -> bool:
+    return _flat._Runner.add.called
