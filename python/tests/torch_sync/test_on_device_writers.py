@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+from conftest import extent_sizes
 
 import reshard
 from reshard._shard import Views
@@ -171,15 +172,22 @@ def test_replicas_on_a_device_and_on_the_host_are_compared(store, model, to_devi
         writers[1].close()
 
 
-def test_a_store_that_takes_no_delta_gets_the_extent_from_the_device(store, model, trainer, monkeypatch):
+def test_stores_that_lost_the_base_get_the_extent_from_the_device(own_cluster, model, to_device, monkeypatch):
     reads, read = [], _comparing.ComparingSpace.read
-    with Publisher(store, model, trainer.weights) as publisher:
-        trainer.step(publisher)
-        trainer.step(publisher)
-        store.revert(model, 1)
-        store.remove(model, 2)
+    weight = to_device(noise((512, 1068), torch.bfloat16, 1))
+    with reshard.connect(own_cluster.url) as store, Publisher(store, model, {"w": weight}) as publisher:
+        publisher.publish().wait()
+        # A live store would write its files anew from its cache.
+        for node in range(3):
+            own_cluster.kill(node)
+        for path in extent_sizes(own_cluster.folder):
+            path.unlink()
+        for node in range(3):
+            own_cluster.restart(node)
         monkeypatch.setattr(_comparing.ComparingSpace, "read", lambda *it: reads.append(read(*it)))
-        trainer.step(publisher)
+        change([weight], 0.02, 2)
+        publisher.publish().wait()
+        assert contents(store, model) == {"w": bits(weight.cpu()).numpy().tobytes()}
     assert reads
 
 
