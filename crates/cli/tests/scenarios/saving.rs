@@ -97,6 +97,7 @@ async fn a_base_that_fails_its_read_back_is_mended_before_the_version_is_acknowl
 #[tokio::test(flavor = "multi_thread")]
 async fn a_version_that_cannot_be_mended_is_lost_and_its_writer_and_readers_go_on() {
     let (rig, mut rank) = started().await;
+    rig.configure(1, Durability::Disk).await;
     let mut worker = Worker::open(&rig, 0, &model(1), &[]).await;
     worker.fetch(Selector::Latest, &model(1)).await.unwrap();
     empty_caches(&rig).await;
@@ -110,6 +111,7 @@ async fn a_version_that_cannot_be_mended_is_lost_and_its_writer_and_readers_go_o
     assert_eq!(worker.fetch(Selector::After(1), &model(3)).await, Ok(3));
     assert_error(rank.writer.close(WAIT).await, Lost, &["version 2"]);
     assert_error(commit.wait(WAIT).await, Lost, &["version 2"]);
+    until("the cluster is healthy", async || rig.status().await.problems().is_empty()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

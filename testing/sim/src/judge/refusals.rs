@@ -97,7 +97,7 @@ fn is_lost(version: &Version) -> bool {
     let lacks_a_chain = extents.any(|(id, placed)| saving::good_hosts(id, placed).is_empty());
     match version.info.state {
         VersionState::Saved => lacks_a_chain,
-        VersionState::Committed => lacks_a_chain && window::may_be_lost(version.info.publish),
+        VersionState::Committed => lacks_a_chain && window::may_be_lost(version),
         VersionState::Lost => true,
     }
 }

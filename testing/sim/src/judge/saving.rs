@@ -95,7 +95,7 @@ fn count(machine: usize, is_silent: bool, fault: impl FnOnce()) {
     for (&id, &replica) in lost {
         let loss = Loss { time: now(), host: host.clone(), replica, unnoticed_at: now(), is_silent };
         world.judge.saving.borrow_mut().losses.insert((id, store), loss);
-        window::harm(machine);
+        window::harm(machine, id);
     }
 }
 
@@ -273,21 +273,16 @@ pub(super) fn repaired(machine: usize, id: ExtentId) {
     }
 }
 
-/// A store frees a copy of a version that lives on. If that is saved, two holders must have had good ones since the
-/// copy moved.
+/// A store frees a copy of a version that lives on. Each holder must have had a good one since the copy moved.
 pub(super) fn discarded(machine: usize, id: ExtentId) {
     let world = world();
     let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
     let (store, Some(holders)) = (world.machines[machine].disk.borrow().id, holders(&log.catalog, id)) else {
         return;
     };
-    let is_lost = state(&log.catalog, id) == Some(VersionState::Lost);
-    require!(Deletion, is_lost || !holders.contains(&store), "{store} freed {id}, which it holds");
-    if state(&log.catalog, id) != Some(VersionState::Saved) {
-        return;
-    }
+    require!(Deletion, !holders.contains(&store), "{store} freed {id}, which it holds");
     let moved = record.moved.get(&(id, store)).copied().unwrap_or_default();
-    let had_a_copy = |&holder: &NodeId| {
+    for holder in holders {
         let is_good = host_with(holder, id, |_| true).is_some();
         let was_good = record.losses.get(&(id, holder)).is_some_and(|loss| loss.time >= moved);
         // A copy in the cache keeps the loss of a file below it from being counted as its own. So does a delta that
@@ -296,10 +291,9 @@ pub(super) fn discarded(machine: usize, id: ExtentId) {
             *at == holder && file.index == id.index && *file <= id && *time >= moved
         });
         let was_good_at_move = record.good_at_move.get(&id).is_some_and(|good| good.contains(&holder));
-        is_good || was_good || was_good_at_move && is_spoiled_below
-    };
-    let good = Vec::from_iter(holders.into_iter().filter(had_a_copy));
-    require!(Saving, good.len() >= 2, "{store} freed {id}, though only {good:?} had a good copy");
+        let was_good = was_good || was_good_at_move && is_spoiled_below;
+        require!(Saving, is_good || was_good, "{store} freed {id}, though {holder} had no good copy");
+    }
 }
 
 /// The store's host, if a fault has damaged what a delta rests on, and the store took the delta for sound once all ranks
@@ -343,7 +337,7 @@ pub(super) fn saved(version: &Version) {
     }
 }
 
-/// Two holders of each extent of a revert have their copies, unless a fault has hit the chain `since` the revert was asked for.
+/// The holders of a revert's extents have their copies, unless a fault has hit the chain `since` the revert was asked for.
 pub(super) fn reverted(version: &Version, since: Time) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
     let record = world.judge.saving.borrow();
@@ -352,7 +346,7 @@ pub(super) fn reverted(version: &Version, since: Time) {
         let id = ExtentId { publish, index };
         let is_right =
             |replica: &Replica| replica.digest == placed.digest && replica.durability >= durability;
-        let has_it = |&holder: &&NodeId| {
+        let has_it = |holder: &NodeId| {
             let losses = record.losses.iter().map(|(copy, loss)| (copy, loss.time));
             let mut hits = losses.chain(record.spoiled.iter().map(|(copy, hit)| (copy, *hit)));
             host_with(*holder, id, is_right).is_some()
@@ -360,8 +354,7 @@ pub(super) fn reverted(version: &Version, since: Time) {
                     at == holder && file.index == index && *file <= id && time >= since
                 })
         };
-        let copies = placed.holders.iter().filter(has_it).count();
-        require!(Saving, copies >= 2, "{id} was reverted to with under two copies");
+        require!(Saving, placed.holders.iter().all(has_it), "{id} was reverted to with under two copies");
     }
 }
 

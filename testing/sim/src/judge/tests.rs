@@ -147,6 +147,11 @@ fn one_fault_may_strike_in_the_window_and_must_lose_nothing() {
         loses(scene.holders()[0], Kind::Any);
         log(&scene.with(Committed), &scene.with(Lost));
     });
+    expect(Some((Promise::Saving, "is logged as lost")), |scene| {
+        let of_another_model = (99, 0, 0).into();
+        scene.holders().into_iter().for_each(|holder| window::harm(holder, of_another_model));
+        log(&scene.with(Committed), &scene.with(Lost));
+    });
     expect(None, |scene| {
         scene.holders().into_iter().for_each(|holder| loses(holder, Kind::Any));
         log(&scene.with(Committed), &scene.with(Lost));
@@ -160,6 +165,8 @@ fn saving_is_final_and_must_come() {
         assert!(window::unsettled(&scene.with(Committed)).is_some());
         assert_eq!(window::unsettled(&scene.with(Lost)), None);
         set(&mut scene.catalog, NEWEST - 1, Committed);
+        assert!(window::unsettled(&scene.catalog).is_some());
+        scene.holders().into_iter().for_each(|holder| loses(holder, Kind::Any));
         assert_eq!(window::unsettled(&scene.catalog), None);
     });
 }

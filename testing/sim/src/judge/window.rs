@@ -2,7 +2,10 @@
 //!
 //! The log says only what the system claims of a version. Each claim is judged by what is on the disks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use reshard_base::NodeId;
 use reshard_proto::{
@@ -24,8 +27,10 @@ struct Loss {
 #[derive(Default)]
 pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
-    /// The machines that have lost something since the cluster was last seen to be whole.
-    harmed: BTreeSet<usize>,
+    /// The machines that have lost each extent since the cluster was last seen to be whole.
+    harmed: BTreeMap<ExtentId, BTreeSet<usize>>,
+    /// The extent on which each delta rests, among those that a store had at some unsaved commit.
+    links: BTreeMap<ExtentId, ExtentId>,
     /// The publishes on which each one's deltas rest, until it is saved.
     parents: BTreeMap<PublishId, BTreeSet<PublishId>>,
 }
@@ -51,12 +56,20 @@ pub(super) fn count(machine: usize, store: NodeId, mut lost: copies::Parts, is_s
     for (id, durability) in lost {
         let loss = Loss { time: now(), host: world.machines[machine].host.clone(), durability, is_silent };
         world.judge.window.borrow_mut().losses.insert((id, store), loss);
-        harm(machine);
+        harm(machine, id);
     }
 }
 
-pub(super) fn harm(machine: usize) {
-    world().judge.window.borrow_mut().harmed.insert(machine);
+pub(super) fn harm(machine: usize, id: ExtentId) {
+    world().judge.window.borrow_mut().harmed.entry(id).or_default().insert(machine);
+}
+
+/// How many machines have lost the extent, or a file that it rests on.
+fn faults_on(id: ExtentId) -> usize {
+    let world = world();
+    let record = world.judge.window.borrow();
+    let chain = std::iter::successors(Some(&id), |id| record.links.get(id));
+    BTreeSet::from_iter(chain.filter_map(|id| record.harmed.get(id)).flatten()).len()
 }
 
 /// Every loss so far has been made good.
@@ -75,9 +88,9 @@ fn is_excused(publish: PublishId) -> bool {
     saving::is_excused(publish) || parents.into_iter().flatten().any(is_excused)
 }
 
-/// It takes faults on two stores to lose a version that isn't saved yet.
-pub(super) fn may_be_lost(publish: PublishId) -> bool {
-    world().judge.window.borrow().harmed.len() > 1 || is_excused(publish)
+/// Two stores must lose files of one chain before a version that isn't saved yet may be lost.
+pub(super) fn may_be_lost(version: &Version) -> bool {
+    extents_of(version).any(|id| faults_on(id) > 1) || is_excused(version.info.publish)
 }
 
 /// Every new byte is synced on two hosts. Nothing is read back before a commit, so silent damage may have come at any
@@ -88,8 +101,10 @@ pub(super) fn committed(version: &Version) {
     if version.has_stand_ins() {
         note("committed with a stand-in", publish);
     }
-    let links = (0..world.store_count()).flat_map(copies::parents);
-    let parents = links.filter(|(child, _)| child.publish == publish).map(|(_, parent)| parent.publish);
+    let links = Vec::from_iter((0..world.store_count()).flat_map(copies::parents));
+    world.judge.window.borrow_mut().links.extend(links.clone());
+    let parents =
+        links.iter().filter(|(child, _)| child.publish == publish).map(|(_, parent)| parent.publish);
     let parents = BTreeSet::from_iter(parents);
     if parents.iter().any(|parent| world.judge.window.borrow().parents.contains_key(parent)) {
         note("committed on an unsaved version", publish);
@@ -113,14 +128,16 @@ pub(super) fn committed(version: &Version) {
 
 /// After one fault the stores together still have the version, and before it they have enough for any.
 pub(super) fn check_survival(version: &Version) {
-    if may_be_lost(version.info.publish) {
+    if is_excused(version.info.publish) {
         return;
     }
-    let (given, flaw) = match world().judge.window.borrow().harmed.is_empty() {
-        true => (joining::redundant(), "would be lost with one host"),
-        false => (joining::joined(None), "is lost after one fault"),
-    };
+    let (redundant, joined) = (LazyCell::new(joining::redundant), LazyCell::new(|| joining::joined(None)));
     for id in extents_of(version) {
+        let (given, flaw) = match faults_on(id) {
+            0 => (&*redundant, "would be lost with one host"),
+            1 => (&*joined, "is lost after one fault"),
+            _ => continue,
+        };
         require!(Saving, given.contains(&id), "{id} is committed, and {flaw}");
     }
 }
@@ -131,17 +148,20 @@ pub(super) fn ends(version: &Version, before: VersionState, is_removed: bool) {
     require!(Saving, before == VersionState::Committed, "{publish:?} was {before:?}, and is {state:?}");
     if state == VersionState::Lost && !is_removed {
         note("version lost", publish);
-        require!(Saving, may_be_lost(publish), "{publish:?} is logged as lost, after one fault at most");
+        require!(Saving, may_be_lost(version), "{publish:?} is logged as lost, after one fault at most");
     } else if state == VersionState::Saved {
         world().judge.window.borrow_mut().parents.remove(&publish);
     }
 }
 
-/// A version that is neither saved, lost nor superseded by a saved one.
+/// A version that is neither saved nor lost. One that is superseded may wait for a store that is gone with a part of it.
 pub(super) fn unsettled(catalog: &Catalog) -> Option<String> {
+    let joined = LazyCell::new(|| joining::joined(None));
     catalog.models.iter().find_map(|(name, model)| {
-        let newest = model.visible().rfind(|version| version.info.state != VersionState::Lost)?;
-        (newest.info.state == VersionState::Committed)
-            .then(|| format!("version {} of {name:?} is never saved", newest.info.number))
+        let newest = model.visible().rfind(|version| version.info.state != VersionState::Lost)?.info.number;
+        let mut unsaved = model.visible().filter(|version| version.info.state == VersionState::Committed);
+        let due =
+            unsaved.find(|it| it.info.number == newest || extents_of(it).all(|id| joined.contains(&id)))?;
+        Some(format!("version {} of {name:?} is never saved", due.info.number))
     })
 }
