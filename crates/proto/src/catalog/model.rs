@@ -270,13 +270,7 @@ impl Model {
             None if self.removed => return Err(super::no_model(&self.name)),
             None => self.versions.keys().copied().collect(),
         };
-        let pin_of = |number| self.pins.on(number).next().or(self.saving.pin_for(number));
-        if let Some((pin, number)) = doomed.iter().find_map(|number| Some((pin_of(*number)?, number))) {
-            let name = &self.name;
-            return Err(Error::conflict(format!(
-                "version {number} of model {name:?} is pinned as {pin:?}; unpin it first"
-            )));
-        }
+        doomed.iter().try_for_each(|number| self.check_unpinned(*number))?;
         for number in &doomed {
             self.lose(*number, "it was removed");
             self.versions.get_mut(number).expect("just listed").removed = true;
@@ -285,6 +279,18 @@ impl Model {
             (self.removed, self.settings) = (true, Settings::default());
         }
         Ok(only.map_or(doomed, |number| self.with_those_beneath(number).collect()))
+    }
+
+    fn check_unpinned(&self, number: u64) -> Result<()> {
+        let Some(pin) = self.pins.on(number).next().or(self.saving.pin_for(number)) else { return Ok(()) };
+        let obstacle = match self.pins.get(pin).filter(|now| *now != number) {
+            // Unpinning could let the version that has the pin now be deleted.
+            Some(now) => format!(
+                "takes the pin {pin:?} from version {now} once it is saved; move that pin to version {now} first"
+            ),
+            None => format!("is pinned as {pin:?}; unpin it first"),
+        };
+        Err(Error::conflict(format!("version {number} of model {:?} {obstacle}", self.name)))
     }
 
     /// Whether retention or a pin keeps a version, so that it would stay without its holds.

@@ -105,6 +105,17 @@ fn a_pin_that_waits_for_its_version_is_taken_until_it_is_unpinned() {
 }
 
 #[test]
+fn an_unsaved_version_can_be_removed_without_unpinning_the_saved_one() {
+    let mut subject = Subject::with_versions(1);
+    subject.pin(1, "best").unwrap();
+    subject.commit_unsaved(Some("best"));
+    assert_refused(subject.remove(Some(2)), Conflict, "move that pin to version 1 first");
+    subject.change(Change::MovePin { model: MODEL.into(), version: 1, name: "best".into() }).unwrap();
+    subject.remove(Some(2)).unwrap();
+    assert_eq!((subject.stored(), subject.best()), (vec![1], Some(1)));
+}
+
+#[test]
 fn removed_and_lost_versions_stay_beneath_an_unsaved_one() {
     let mut subject = Subject::with_versions(1);
     (0..2).for_each(|_| subject.commit_unsaved(None));
