@@ -40,6 +40,7 @@ pub enum Absence {
     OneAfterTheOther,
     OtherIsWiped,
     StandInChanges,
+    StandInIsAway,
     Awaited,
     OutlastsTheTrail,
     AfterARevert,
@@ -58,6 +59,7 @@ impl Absence {
             Self::OneAfterTheOther => job.restart_both().await,
             Self::OtherIsWiped => job.join_base_and_deltas().await,
             Self::StandInChanges => job.join_two_stand_ins().await,
+            Self::StandInIsAway => job.wait_for_the_stand_in().await,
             Self::Awaited => job.wait_for_saving().await,
             Self::OutlastsTheTrail => job.fill_the_trail().await,
             Self::AfterARevert => job.publish_after_a_revert().await,
@@ -286,6 +288,22 @@ impl Job {
         node::start(whole);
         sleep(2 * NODE_DEAD_AFTER).await;
         node::start(absent);
+        self.read_whole().await;
+    }
+
+    /// The stand-in has the last copy of a delta, and stays away until it counts as lost.
+    async fn wait_for_the_stand_in(&mut self) {
+        let [absent, whole] = self.holders;
+        faults::crash(absent, false);
+        self.commit().await;
+        let (extents, id) = (newest().extents, world().machines[whole].disk.borrow().id);
+        let stand_in = extents.iter().filter(|it| it.holders.contains(&id)).find_map(|it| it.stand_in);
+        let stand_in = stand_in.and_then(|it| machine_of(it.store)).expect("a store has stood in");
+        cut_off(stand_in);
+        faults::replace_disk("wipe", whole, Disk::new(NodeId(!id.0)));
+        self.holders.into_iter().for_each(node::start);
+        sleep(3 * STORE_LOST_AFTER).await;
+        world().network.edit_cuts(Vec::clear);
         self.read_whole().await;
     }
 

@@ -40,6 +40,11 @@ fn the_deltas_of_several_stand_ins_are_joined() {
 }
 
 #[test]
+fn a_version_is_not_lost_while_its_stand_in_is_only_away() {
+    play(Absence::StandInIsAway);
+}
+
+#[test]
 fn a_slow_holder_still_gets_its_delta_from_the_writer() {
     play(Absence::Slow);
 }

@@ -403,10 +403,13 @@ impl Nodes {
     }
 
     /// Whether this leader knows all that is left of an extent with these holders. A holder that is silent here may
-    /// still be running with a damaged copy, so only its successor's word settles that.
-    pub fn have_all_reported(&self, step: &Step, holders: Holders) -> bool {
+    /// still be running with a damaged copy, so only its successor's word settles that. The same goes for a stand-in, and for
+    /// the stores that have what its delta rests on.
+    pub fn have_all_reported(&self, step: &Step, extent: ExtentId, holders: Holders) -> bool {
+        let mut named = predecessor::stores_with_parts(step.catalog, extent);
+        named.extend(holders);
         let is_gone =
-            |id| if holders.contains(&id) { self.is_replaced(step, id) } else { self.is_lost(step, id) };
+            |id| if named.contains(&id) { self.is_replaced(step, id) } else { self.is_lost(step, id) };
         let has_told_all = |id| self.inventory(step, id).is_some_and(|inventory| !inventory.is_partial);
         step.catalog.stores.keys().all(|id| has_told_all(*id) || is_gone(*id))
     }

@@ -169,7 +169,7 @@ impl Repair {
     pub fn is_beyond_repair(&self, step: &Step, nodes: &Nodes, extent: ExtentId) -> bool {
         let Some(placed) = placement(step, extent) else { return true };
         let sources = nodes.sources(step, extent, placed.holders);
-        nodes.have_all_reported(step, placed.holders)
+        nodes.have_all_reported(step, extent, placed.holders)
             && (sources.is_empty() || self.has_failed(extent, &sources))
     }
 

@@ -211,7 +211,7 @@ fn a_version_is_not_named_while_a_disk_that_seems_to_hang_still_lists_it() {
 }
 
 /// The heartbeat of the empty store `id`, at the address that store `seat` had first.
-fn replacing(id: u64, seat: u64, is_on_trial: bool) -> CatalogRequest {
+pub fn replacing(id: u64, seat: u64, is_on_trial: bool) -> CatalogRequest {
     let standing = Standing { process: 77, is_on_trial, ..Default::default() };
     let CatalogRequest::Heartbeat(mut beat) = heartbeat_with(seat, Some(Inventory::default()), standing)
     else {

@@ -1,6 +1,10 @@
 //! Versions in which store 3 has taken the delta for store 1, while store 2 has the whole chain.
 
-use reshard_base::{Error, ErrorKind::Conflict, NodeId};
+use reshard_base::{
+    Error,
+    ErrorKind::{Conflict, Denied},
+    NodeId,
+};
 use reshard_proto::{
     ExtentId, Inventory, Placed, PublishId, StandIn, Standing, VersionState,
     catalog::{Change, Command, RequestId},
@@ -8,6 +12,7 @@ use reshard_proto::{
 };
 
 use crate::{
+    restarts::replacing,
     rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, heartbeat_with, placed, register},
     upkeep::report,
 };
@@ -61,6 +66,16 @@ fn a_stand_in_is_neither_forgotten_nor_given_the_only_whole_chain() {
     assert_refused(rig.catalog.apply(Command::Change { request, change }), Conflict, "still holds");
     let onto_it = Command::Move { extent: EXTENT, from: NodeId(2), to: NodeId(3) };
     assert_refused(rig.catalog.apply(onto_it), Conflict, "has changed");
+}
+
+#[test]
+fn an_empty_store_replaces_a_stand_in_with_the_last_delta_only_on_an_operators_word() {
+    let mut rig = with_stand_in();
+    rig.pass(10, &[report(1, false)]);
+    assert_eq!(rig.status().nodes[2].last_copies, 1);
+    assert_refused(rig.ask(replacing(13, 3, true)), Denied, "--lose-data");
+    rig.pass(3, &[report(2, true)]);
+    rig.ask(replacing(13, 3, true)).unwrap();
 }
 
 #[test]

@@ -32,7 +32,7 @@ impl Nodes {
         };
         let mut is_confirmed = true;
         for (extent, placed) in step.catalog.extents() {
-            let Some(replaced) = placed.holders.into_iter().find(|id| is_replaced(*id)) else { continue };
+            let Some(replaced) = placed.stores().find(|id| is_replaced(*id)) else { continue };
             let others = || placed.holders.into_iter().filter(|id| !is_replaced(*id));
             if !others().any(|id| self.serves(step, id, extent) || self.is_awaited(step, id)) {
                 return Err(Error::denied(format!(
@@ -49,13 +49,13 @@ impl Nodes {
         is_confirmed.then_some(()).ok_or_else(unconfirmed)
     }
 
-    /// For each store, how many extents it holds that no other store is known to have now.
+    /// For each store, how many extents it holds, or stands in for, that no other store is known to have now.
     pub fn last_copies(&self, step: &Step, scope: &Scope) -> BTreeMap<NodeId, u64> {
         let mut by_store = BTreeMap::new();
         for (extent, placed) in step.catalog.extents_in(scope) {
-            for holder in placed.holders {
-                let has_it = |other: &NodeId| *other != holder && self.serves(step, *other, extent);
-                *by_store.entry(holder).or_default() += u64::from(!placed.holders.iter().any(has_it));
+            for store in placed.stores() {
+                let has_it = |other: &NodeId| *other != store && self.serves(step, *other, extent);
+                *by_store.entry(store).or_default() += u64::from(!placed.holders.iter().any(has_it));
             }
         }
         by_store
