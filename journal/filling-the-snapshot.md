@@ -52,3 +52,6 @@ Commits still waited for the stores' read-back. Each cell has three runs, in sec
 | A relaunch with all weights different, at a quarter of the size | 8.18, 8.19, 8.20 | 8.15, 8.17, 8.55 |
 
 The benchmark's ranks then made their data after opening, so the fill had a head start that was not timed.
+
+Later, commits no longer waited for the read-back, and the ranks published the moment that they had opened. The sync after the relaunch then took 1.33, 1.33 and 1.34 s, against 0.76 to 0.97 s undisturbed. The trainer was blocked for 1.15 s,
+and the version was saved after 9.6 to 9.9 s, against 6.8 to 7.0. With two stores, each host's own has every extent. A rank whose chains are elsewhere needs its link, which is 15.8 s for a host's 4.37 GB. That case was not timed.

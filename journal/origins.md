@@ -54,6 +54,20 @@ Eight trainer hosts became seven, with 2% of a 235 MB matrix changed. Sixteen wo
 | Workers received, of their demand | 0.014 | 0.013, where a whole read is 1.016 |
 | Store hosts received, in models | 0.012 | 0.888 from the first `publish` on, which came 2 s after opening |
 
+The seconds come from two trainer hosts of 1.09 GB each, a quarter of the real job's, and two reader hosts. All were on one 32-core machine, with links capped at 2,200 Mbit/s. The trainer went between 16 and 15 ranks.
+
+| Sync | Three runs, s | Readers received, MiB |
+|---|---|---|
+| A whole version, which a new layout used to cost | 8.18, 8.20, 8.35 | 2,072 |
+| Undisturbed, 2% changed | 0.20, 0.20, 0.20 | 38 |
+| A new layout, published at once | 4.51, 4.91, 5.00 | 25 |
+| A new layout, published 8 s after opening | 0.31, 0.43, 2.15 | 25 |
+| Half that size: a whole version | 4.24, 4.25, 4.25 | 1,069 |
+| Half that size: a new layout with all weights different | 4.37, 4.44, 4.48 | 1,069 |
+
+The floor of a publish that comes at once is the origin's second copy: 3.9 s here, and 15.8 s at the real size, which is over the deadline. In the run of 2.15 s the publish still waited for its fill. Saving was twice as slow in that run too,
+but the cause was not traced. Readers receive less than usual because no owner takes uncut deltas.
+
 ## What is left out
 
 - **An import makes no origin.** Its ranks publish in turn, so most would have stored their origins before they had compared anything. An import of other weights would move three times the bytes.
