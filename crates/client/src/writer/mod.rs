@@ -146,7 +146,9 @@ impl<Memory: WriterMemory> Writer<Memory> {
         };
         rank.seat.steps.lock().note_new_writer();
         let (layout, environment) = (rank.layout.clone(), store.session().environment.clone());
-        let memory = make_memory(RankLayout { layout, rank: options.rank, shards, environment }).await?;
+        let memory =
+            make_memory(RankLayout { layout, rank: options.rank, hosts: rank.hosts, shards, environment })
+                .await?;
         let fill = Fill::start(&rank, &launch, memory.inlet());
         let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), store.session().delta, fill);
         let has_launch = options.launch.is_some();

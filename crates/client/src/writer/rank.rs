@@ -37,6 +37,8 @@ pub(super) struct Rank {
     /// The model's newest version at the opening, if that has another layout.
     pub in_other_layout: Option<u64>,
     pub turn: u32,
+    /// How many hosts have extents of the group.
+    pub hosts: u32,
     /// Shifts the model round the ring of stores, so that small models don't all land on the first.
     pub spread: u32,
     pub outlook: Mutex<Outlook>,
@@ -87,7 +89,7 @@ impl Rank {
             is_standby,
         };
         let response = open(store.session(), opening).await?;
-        let Opened { group, layout, turn, stores, durability, footing, predecessor, in_other_layout } =
+        let Opened { group, layout, turn, hosts, stores, durability, footing, predecessor, in_other_layout } =
             expect!(response, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
@@ -107,6 +109,7 @@ impl Rank {
             // An import's ranks take turns, so most would store an origin before they had compared anything.
             in_other_layout: in_other_layout.filter(|_| !is_standby),
             turn,
+            hosts,
             spread: u32::from(checksum(model.as_bytes()) as u16),
             outlook: Mutex::new(Outlook::new(stores, durability, predecessor)),
             group,

@@ -287,10 +287,13 @@ fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResp
     let sealed = &step.catalog.group(id)?.sealed;
     let (layout, turn) = (sealed.layout, sealed.turns[rank as usize]);
     let durability = durability(step.catalog, &sealed.model);
+    let firsts =
+        sealed.turns.iter().zip(&sealed.extents).filter(|(turn, own)| **turn == 0 && !own.is_empty());
     Ok(CatalogResponse::Opened(Opened {
         group: id,
         layout,
         turn,
+        hosts: firsts.count() as u32,
         stores,
         durability,
         footing: sealed.footing,

@@ -260,6 +260,9 @@ pub struct Opened {
     pub layout: Hash,
     /// How many extents lower ranks on the same host have, which spreads the host's second copies.
     pub turn: u32,
+    /// How many hosts have extents, which tells a rank its share of its own host's cores.
+    #[serde(default)]
+    pub hosts: u32,
     /// The stores.
     pub stores: Stores,
     /// What the model asks for.

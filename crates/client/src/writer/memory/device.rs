@@ -161,7 +161,7 @@ impl<D: Comparer> WholeBytes for (Arc<Extents<D>>, u32) {
 
 impl<D: Comparer> DeviceSnapshot<D> {
     /// Takes all its memory now.
-    pub fn new(RankLayout { layout, rank, shards, environment }: RankLayout, device: D) -> Result<Self> {
+    pub fn new(RankLayout { layout, rank, shards, environment, .. }: RankLayout, device: D) -> Result<Self> {
         let plan = SnapshotPlan::new(&layout, rank, &shards)?;
         let extent = |index| {
             let len = layout.extent(index).len as usize;

@@ -6,12 +6,14 @@ use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_memory::Memory;
-use reshard_plan::{Layout, ReplicaSums, SnapshotPlan, Sources};
+use reshard_plan::{Layout, MAX_EXTENT_BYTES, ReplicaSums, SnapshotPlan, Sources};
 
 use super::{Compared, Inlet, RankLayout, WholeBytes, WriterMemory, pages::Pages};
 
-/// A rank gets one thread for each so many bytes, since the ranks of a host usually share a few cores.
-const BYTES_PER_THREAD: u64 = 512 << 20;
+/// A thread does at least so many extents, so that the first are on their way while it compares the rest.
+const MIN_EXTENTS_PER_THREAD: usize = 2;
+/// It does at most so many if there are cores enough. A rank that is pinned to its own cores shares them with nobody.
+const MAX_EXTENTS_PER_THREAD: usize = 16;
 /// More threads than this only wait for memory.
 const MAX_THREADS: usize = 16;
 
@@ -34,14 +36,14 @@ impl Inlet for Extents {
 
 impl HostMemory {
     /// Takes all its page faults now, so that the first publish takes none.
-    pub async fn new(RankLayout { layout, rank, shards, environment }: RankLayout) -> Result<Self> {
+    pub async fn new(RankLayout { layout, rank, hosts, shards, environment }: RankLayout) -> Result<Self> {
         let plan = SnapshotPlan::new(&layout, rank, &shards)?;
         // A snapshot that can't fit is refused here, though each of its extents would.
         drop(Memory::private(plan.bytes() as usize)?);
         let extent = |index| Ok((index, Pages::new(Memory::private(layout.extent(index).len as usize)?)));
         let extents = layout.extents_of(rank).map(extent).collect::<Result<Vec<_>>>()?;
-        let wanted = (plan.bytes() / BYTES_PER_THREAD) as usize;
-        let threads = wanted.min(environment.threads()).clamp(1, MAX_THREADS);
+        let threads =
+            threads_for(plan.bytes(), layout.bytes() / u64::from(hosts.max(1)), environment.threads());
         let populate = |share: &[(u32, Arc<Pages>)]| {
             let share = share.to_vec();
             environment.blocking(move || share.into_iter().for_each(|(_, pages)| pages.memory().populate()))
@@ -52,6 +54,14 @@ impl HostMemory {
     }
 }
 
+/// A rank's threads. It has the same share of its host's cores as of a host's bytes.
+fn threads_for(bytes: u64, host_bytes: u64, cores: usize) -> usize {
+    let extents = bytes as usize / MAX_EXTENT_BYTES;
+    let share = (cores as f64 * bytes as f64 / host_bytes.max(1) as f64).round() as usize;
+    let wanted = share.clamp(extents / MAX_EXTENTS_PER_THREAD, extents / MIN_EXTENTS_PER_THREAD);
+    wanted.min(cores).clamp(1, MAX_THREADS)
+}
+
 impl WriterMemory for HostMemory {
     type Arrays<'a> = Sources<'a>;
 
@@ -59,7 +69,7 @@ impl WriterMemory for HostMemory {
         self.plan.check(arrays)
     }
 
-    /// It runs on this thread, with helpers if the rank holds gigabytes.
+    /// It runs on this thread, with helpers if its host has cores to spare.
     fn compare(
         &mut self,
         arrays: &Sources<'_>,
@@ -116,6 +126,14 @@ mod tests {
     use reshard_base::Error;
 
     use super::*;
+
+    #[test]
+    fn ranks_share_their_hosts_cores() {
+        let threads = |mib: u64, ranks: u64, cores| threads_for(mib << 20, (ranks * mib) << 20, cores);
+        assert_eq!([4, 16, 64, 256].map(|cores| threads(520, 8, cores)), [1, 2, 8, 8]);
+        assert_eq!([0, 100, 256, 1 << 20].map(|mib| threads(mib, 1, 32)), [1, 1, 4, MAX_THREADS]);
+        assert_eq!([2, 8].map(|pinned_to| threads(2048, 8, pinned_to)), [2, 4]);
+    }
 
     #[test]
     fn threads_do_each_item_once_and_report_a_failure() {

@@ -23,6 +23,8 @@ pub struct RankLayout {
     pub layout: Arc<Layout>,
     /// The rank.
     pub rank: u32,
+    /// How many hosts have extents of the group.
+    pub hosts: u32,
     /// Its boxes, in the order of its arrays.
     pub shards: Vec<Shard>,
     /// The process's tasks and threads.
