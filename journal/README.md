@@ -199,5 +199,6 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [measurements-of-0.4](measurements-of-0.4.md) | Release 0.4 beside the earlier ones, without reading back | |
 | [sparse-deadline](sparse-deadline.md) | The last second of a sparse sync, and lost packets | |
 | [syncs-on-twelve-machines](syncs-on-twelve-machines.md) | Saving, stand-ins and relaunches with the real job's bytes on each host | |
+| [near-the-roofline](near-the-roofline.md) | A sync uses the cores that a fast host has, and deltas are announced as they come. | |
 | [what-the-rules-cost](what-the-rules-cost.md) | What the eight rules, the tagged wire and the moves cost together | |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.4.0 cost together | The referee and the voters' copies of the list of readers are gone. |
