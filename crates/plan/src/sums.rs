@@ -1,6 +1,7 @@
 //! Sums that are linear in the elements, and keyed by their places. See `journal/linear-sums.md`.
 
 mod digits;
+mod nearby;
 
 use std::{
     cell::RefCell,
@@ -11,7 +12,7 @@ use std::{
 use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::digits::DigitKeys;
+pub(crate) use self::{digits::DigitKeys, nearby::Nearby};
 use crate::{
     MAX_EXTENT_BYTES,
     kernel::{Boxes, Buffer, Summer},
@@ -312,6 +313,22 @@ mod tests {
             (0..MAX_EXTENT_BYTES as u32).step_by(4).for_each(|offset| steps += Steps::of(step, offset));
             let all_ones = Sum(power(256, MAX_EXTENT_BYTES as u64)) - Sum(1);
             assert_eq!(steps.sum(), if step > 0 { all_ones } else { -all_ones });
+        }
+    }
+
+    #[test]
+    fn nearby_steps_may_come_at_any_offsets() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (shift, reach) in
+            [0, 1, 2].into_iter().flat_map(|shift| [8, 17, 25].map(|bits| (shift, 1 << bits)))
+        {
+            let (mut nearby, mut plain) = (Nearby::new(shift), Steps::default());
+            for _ in 0..1000 {
+                let (step, offset) = (i64::from(random.i32(..)), random.u32(..reach));
+                nearby.add(step, offset);
+                plain += Steps::of(step, offset);
+            }
+            assert_eq!(nearby.sum(), plain.sum());
         }
     }
 

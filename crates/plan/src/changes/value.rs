@@ -1,23 +1,16 @@
 //! What one section of a delta adds to its extent's linear sum.
 
-use std::{ops::Range, sync::OnceLock};
+use std::ops::Range;
 
 use reshard_base::Result;
 
-use super::{SECTION_BYTES, SectionCodec};
+use super::SectionCodec;
 use crate::{
     Sum,
     kernel::vectors::{Level, Vectors, with_vectors},
     stencil::{TILE_LANES, Tile},
-    sums::{DigitKeys, Key, Steps},
+    sums::{DigitKeys, Key, Nearby},
 };
-
-/// The key of each lane of a section, counted from its start.
-fn lane_keys(width: usize) -> &'static [Key] {
-    static KEYS: [OnceLock<Vec<Key>>; 3] = [const { OnceLock::new() }; 3];
-    KEYS[width.ilog2() as usize]
-        .get_or_init(|| (0..SECTION_BYTES as u32).step_by(width).map(Key::at).collect())
-}
 
 /// Reads the section at the start of `input`, and returns its number of changes and their value.
 pub(super) fn read_value(
@@ -30,9 +23,9 @@ pub(super) fn read_value(
     let (lanes, level) = (section.len() / width, codec.lists.level);
     let count = codec.read(width, lanes, input)?;
     codec.decoded.index(level);
-    let (list, keys, mut listed) = (&codec.decoded.list, lane_keys(width), Steps::default());
+    let (list, mut listed) = (&codec.decoded.list, Nearby::new(width.ilog2()));
     for (&lane, &step) in list.indices.iter().zip(&list.steps) {
-        listed += Steps::keyed(step, keys[lane as usize]);
+        listed.add_in_span(step, lane);
     }
     let mut value = listed.sum();
     for (number, layer) in codec.decoded.layers().iter().enumerate().filter(|(_, layer)| layer.count() > 0) {

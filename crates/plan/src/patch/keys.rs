@@ -11,7 +11,7 @@ use crate::{
     changes::Changes,
     kernel::{Placer, vectors::Level},
     stencil::WIDTHS,
-    sums::{Key, Steps},
+    sums::{Key, Nearby, Steps},
 };
 
 /// The most lanes of a box that has a table of keys, and the most tables that are kept.
@@ -45,9 +45,9 @@ impl BoxKeys {
         {
             return sum_by_table(part, holders, keys, &changes.indices[range.clone()], &changes.steps[range]);
         }
-        let mut steps = Steps::default();
+        let mut steps = Nearby::new(lane_shift(part));
         placer(level, part, holders.len()).place(changes, |number, within, step| {
-            steps += Steps::of(step, part.extent_of(holders[number]) + within as u32);
+            steps.add(step, part.extent_of(holders[number]) + within as u32);
         });
         steps.sum()
     }

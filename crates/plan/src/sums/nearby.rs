@@ -1,0 +1,50 @@
+//! Adding up steps that lie near each other, with one lookup and one product for each.
+
+use std::sync::OnceLock;
+
+use super::{Key, Steps, Sum};
+
+/// The bytes that one table of keys covers. It stays in a core's own cache.
+const SPAN_BYTES: u32 = 64 << 10;
+
+/// A sum of steps in lanes of one width. Each move to another span costs as much as a few steps.
+pub(crate) struct Nearby {
+    keys: &'static [Key],
+    shift: u32,
+    /// Where the span of the last step starts, and the steps since it was entered, with keys that count from there.
+    start: u32,
+    in_span: Steps,
+    earlier: Sum,
+}
+
+impl Nearby {
+    /// For lanes of `1 << shift` bytes.
+    #[inline(always)]
+    pub fn new(shift: u32) -> Self {
+        static KEYS: [OnceLock<Vec<Key>>; 3] = [const { OnceLock::new() }; 3];
+        let keys =
+            KEYS[shift as usize].get_or_init(|| (0..SPAN_BYTES).step_by(1 << shift).map(Key::at).collect());
+        Self { keys, shift, start: 0, in_span: Steps::default(), earlier: Sum::default() }
+    }
+
+    /// Adds the step of the lane at this byte offset.
+    #[inline(always)]
+    pub fn add(&mut self, step: i64, offset: u32) {
+        // A lane that is out of line with the span's start has no key in the table.
+        if offset.wrapping_sub(self.start) & !(SPAN_BYTES - (1 << self.shift)) != 0 {
+            (self.earlier, self.in_span, self.start) = (self.sum(), Steps::default(), offset);
+        }
+        self.add_in_span(step, (offset - self.start) >> self.shift);
+    }
+
+    /// Adds the step of the lane with this number in the span, which starts at zero until [`Self::add`] moves it.
+    #[inline(always)]
+    pub fn add_in_span(&mut self, step: i64, lane: u32) {
+        self.in_span += Steps::keyed(step, self.keys[lane as usize]);
+    }
+
+    #[inline(always)]
+    pub fn sum(&self) -> Sum {
+        self.earlier + self.in_span.sum() * Key::at(self.start)
+    }
+}
