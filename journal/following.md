@@ -35,6 +35,11 @@ It now reads the newest or the pin, with the follower's version as the preferred
 
 Staging opens no update in vLLM's sense, because `start_weight_update` may lend out the KV cache, and a turn can be minutes away.
 
+## Starting from a checkpoint
+
+The reader's base is the host buffers, which start empty, so `--assume` must fill them. Copying the model's own tensors back would need no disk, but engines pack experts and FP8 weights after loading,
+and those would all fail the comparison. The buffers are boxes of a checkpoint, so each rank reads them from the engine's files, the same way for any engine.
+
 ## Turns
 
 | Option | Why not |

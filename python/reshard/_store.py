@@ -169,6 +169,7 @@ class Store(ClosingAfterCommits):
         engine: str,
         *,
         pin: str | None = None,
+        assume: int | str | None = None,
         name: str | None = None,
         max_behind: int | None = None,
         max_paused: int | None = None,
@@ -180,6 +181,7 @@ class Store(ClosingAfterCommits):
             model: The model's name. It needn't exist yet.
             engine: The replica's own address, such as "http://127.0.0.1:8000". It needn't be up yet.
             pin: Follow this pin instead.
+            assume: A version or pin that the engine's checkpoint probably equals. It is checked.
             name: What `readers` lists the replica as.
             max_behind: The replica is unready once it has missed more versions than this. The default is 3.
             max_paused: Take turns with this model's and pin's followers, so that only so many pause at once.
@@ -195,6 +197,7 @@ class Store(ClosingAfterCommits):
             None if max_behind is None else natural("max_behind", max_behind, bits=32),
             max_paused,
             None if timeout is None else seconds(timeout, 0),
+            assumed(assume),
         )
         return Follower(self, self._native.follow(arguments))
 

@@ -43,6 +43,7 @@ class Update(NamedTuple):
             engine must still be able to stage an earlier one by its changes.
         timeout: The seconds that the call may take.
         step: The training step that it was published with, or None.
+        assume: A version or pin that the engine's own checkpoint probably equals, or None.
     """
 
     model: str
@@ -52,6 +53,7 @@ class Update(NamedTuple):
     pin: str | None
     timeout: float
     step: int | None = None
+    assume: int | str | None = None
 
 
 class Engine(Protocol):
@@ -221,17 +223,8 @@ class Followed(ABC):
         return bool(done)
 
 
-def _update(
-    model: str,
-    pin: str | None,
-    version: int,
-    run: str,
-    time_ms: int,
-    name: str | None,
-    timeout: float,
-    step: int | None,
-) -> Update:
-    return Update(model, version, fingerprint(run, time_ms / 1000), name, pin, timeout, step)
+def _update(run: str, time_ms: int, **rest: Any) -> Update:
+    return Update(fingerprint=fingerprint(run, time_ms / 1000), **rest)
 
 
 def _is_loopback(host: str) -> bool:

@@ -3,10 +3,14 @@
 use std::num::NonZeroU32;
 
 use reshard_base::Result;
+use reshard_client::Selector;
 use reshard_follow::{DEFAULT_MAX_BEHIND, Follower, Options};
 use tokio::sync::OnceCell;
 
-use crate::{client::Client, logs, runtime};
+use crate::{
+    client::{Client, parse_selector},
+    logs, runtime,
+};
 
 #[derive(clap::Args)]
 pub struct FollowArgs {
@@ -17,6 +21,9 @@ pub struct FollowArgs {
     /// Follow this pin, and not the newest version
     #[arg(long, value_name = "NAME")]
     pin: Option<String>,
+    /// The version or pin that the engine's checkpoint probably equals, so that it pulls only the changes since
+    #[arg(long, value_name = "VERSION", value_parser = parse_selector)]
+    assume: Option<Selector>,
     /// What `reshard readers` lists the replica as
     #[arg(long)]
     name: Option<String>,
@@ -31,10 +38,11 @@ pub struct FollowArgs {
 }
 
 pub async fn follow(args: FollowArgs) -> Result<()> {
-    let FollowArgs { model, engine, pin, name, max_behind, max_paused, client } = args;
+    let FollowArgs { model, engine, pin, assume, name, max_behind, max_paused, client } = args;
     logs::start("warn,reshard_follow=info", client.format.json);
     let timeout = client.bulk_timeout();
-    let follower = Follower::new(Options { model, pin, engine, name, max_behind, max_paused, timeout })?;
+    let follower =
+        Follower::new(Options { model, pin, engine, assume, name, max_behind, max_paused, timeout })?;
     let store = OnceCell::new();
     let connect = || async { store.get_or_try_init(|| client.connect()).await.cloned() };
     let outcome = follower.run(connect, runtime::stop_signal()?).await;

@@ -14,7 +14,7 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use reshard_base::{Error, Result, timing::ENGINE_PATIENCE};
-use reshard_client::VersionInfo;
+use reshard_client::{Selector, VersionInfo};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
@@ -92,9 +92,16 @@ impl Engine {
     }
 
     async fn update<T: DeserializeOwned>(&self, route: &str, version: &VersionInfo) -> Result<T> {
-        let Options { name, timeout, .. } = &self.options;
-        let (number, run, time_ms) = (version.number, &version.run, version.time_ms);
-        let body = json!({"version": number, "step": version.step, "run": run, "time_ms": time_ms, "name": name, "timeout": timeout.as_secs_f64()});
+        let Options { name, timeout, assume, .. } = &self.options;
+        let assume = match assume {
+            Some(Selector::Number(number)) => json!(number),
+            Some(Selector::Pin(pin)) => json!(pin),
+            _ => Value::Null,
+        };
+        let body = json!({
+            "version": version.number, "step": version.step, "run": version.run, "time_ms": version.time_ms,
+            "name": name, "assume": assume, "timeout": timeout.as_secs_f64(),
+        });
         self.call(route, body, timeout.saturating_add(OVERRUN)).await
     }
 

@@ -18,7 +18,7 @@ use std::{
 };
 
 use reshard_base::{Error, Result};
-use reshard_client::Store;
+use reshard_client::{Selector, Store};
 use reshard_proto::limits::{check_name, check_pin};
 pub use state::{Status, Update};
 use tokio::{sync::watch, time::timeout};
@@ -49,6 +49,8 @@ pub struct Options {
     pub engine: String,
     /// What the replica is listed as among the model's readers.
     pub name: Option<String>,
+    /// The number or the pin of the version that the engine's own checkpoint probably equals.
+    pub assume: Option<Selector>,
     /// The replica is unready once it has missed more versions than this.
     pub max_behind: usize,
     /// How many replicas may pause at once, of those whose followers have the same model and pin, and a limit.
@@ -72,6 +74,9 @@ impl Follower {
         check_name("model", &options.model)?;
         options.pin.as_deref().map_or(Ok(()), check_pin)?;
         options.name.as_deref().map_or(Ok(()), |name| check_name("reader", name))?;
+        if let Some(Selector::Pin(pin)) = &options.assume {
+            check_pin(pin)?;
+        }
         if options.max_behind >= MAX_COUNTED {
             return Err(Error::invalid(format!("the limit on versions behind must be below {MAX_COUNTED}")));
         }

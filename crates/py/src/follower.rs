@@ -11,12 +11,21 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::{
     error::raise,
     handle::Handle,
+    store::{Which, selector},
     wait::{seconds, wait},
 };
 
-/// The model, the engine, the pin, the name, `max_behind`, `max_paused` and the timeout.
-pub type Arguments =
-    (String, String, Option<String>, Option<String>, Option<usize>, Option<NonZeroU32>, Option<f64>);
+/// The model, the engine, the pin, the name, `max_behind`, `max_paused`, the timeout and `assume`.
+pub type Arguments = (
+    String,
+    String,
+    Option<String>,
+    Option<String>,
+    Option<usize>,
+    Option<NonZeroU32>,
+    Option<f64>,
+    Option<Which>,
+);
 type LastUpdate = (u64, u64, f64, f64, f64);
 type Fields = (Option<u64>, Option<u64>, usize, bool, Option<String>, Option<LastUpdate>);
 
@@ -33,10 +42,11 @@ impl Follower {
         store: Store,
         given: Arguments,
     ) -> PyResult<Self> {
-        let (model, engine, pin, name, max_behind, max_paused, timeout) = given;
+        let (model, engine, pin, name, max_behind, max_paused, timeout, assume) = given;
+        let assume = assume.map(|which| selector(Some(which)));
         let (max_behind, timeout) =
             (max_behind.unwrap_or(DEFAULT_MAX_BEHIND), timeout.map_or(DEFAULT_TIMEOUT, seconds));
-        let options = Options { model, pin, engine, name, max_behind, max_paused, timeout };
+        let options = Options { model, pin, engine, assume, name, max_behind, max_paused, timeout };
         let follower = Arc::new(follow::Follower::new(options).map_err(raise)?);
         let (stop, outcome) = (CancellationToken::new(), Arc::new(SetOnce::new()));
         let handle = parent.child("follower", (follower.clone(), stop.clone().drop_guard()));

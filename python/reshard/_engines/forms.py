@@ -35,15 +35,20 @@ def tensors_of(info: reshard.Info) -> dict[str, tuple[str, tuple[int, ...], str 
     return {it.name: (it.dtype, it.shape, it.alias_of) for it in info.tensors.values()}
 
 
+def files_of(checkpoint: str, revision: str | None) -> list[Path]:
+    """The files of weights that this host has, of a folder or a model of the hub."""
+    if not (folder := Path(checkpoint)).is_dir():
+        cached = huggingface_hub.try_to_load_from_cache(checkpoint, "config.json", None, revision)
+        folder = Path(cached).parent if isinstance(cached, str) else folder
+    return list(folder.glob("*.safetensors"))
+
+
 def forms_in(checkpoint: str, revision: str | None) -> dict[str, Form]:
     """The tensors of a folder or a model of the hub, as far as its files are on this host."""
-    folder, forms = Path(checkpoint), {}
+    forms = {}
     # A name that is neither a folder nor the hub's, or a file that is being written again, tells nothing.
     with contextlib.suppress(OSError, ValueError, safetensors.SafetensorError):
-        if not folder.is_dir():
-            cached = huggingface_hub.try_to_load_from_cache(checkpoint, "config.json", None, revision)
-            folder = Path(cached).parent if isinstance(cached, str) else folder
-        for path in folder.glob("*.safetensors"):
+        for path in files_of(checkpoint, revision):
             with safetensors.safe_open(path, "pt") as file:
                 for name in file.keys():  # noqa: SIM118
                     tensor = file.get_slice(name)

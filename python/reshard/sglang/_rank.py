@@ -8,6 +8,7 @@ from typing import Any
 import reshard
 from reshard import _native
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard._engines.assuming import start_from
 from reshard._engines.errand import Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Follower
@@ -67,8 +68,12 @@ class Rank:
             self._load = load
         if self._follower is None:
             store = self._session[1]
-            reader = yield from aside(lambda: store._unlisted_reader(update.model, load.make_buffers()))
+            shards = yield from aside(load.make_buffers)
+            reader = yield from aside(lambda: store._unlisted_reader(update.model, shards))
             self._follower = Follower(reader, info.version, "nothing", logger)
+            if (assume := update.assume) is not None:
+                files = self._served.runner.model_config
+                yield from aside(lambda: start_from(reader, shards, assume, files.model_path, files.revision))
         follower, deadline = self._follower, Deadline(update.timeout, TRANSFER_TIMEOUT)
         follower.ahead, self._staged = "pull" if update.pin is None else "nothing", None
 

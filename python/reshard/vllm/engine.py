@@ -26,6 +26,7 @@ from vllm.model_executor.model_loader.reload import start_reload
 import reshard
 from reshard import _native
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
+from reshard._engines.assuming import start_from
 from reshard._engines.errand import Errand, Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Ahead, Follower
@@ -55,6 +56,7 @@ class InitInfo(WeightTransferInitInfo):
         name: What the replica is listed as.
         ahead: What is done for a newer version before an update asks for it.
         pin: The pin that `reshard follow` takes its versions from.
+        assume: A version or pin that the engine's checkpoint probably equals.
     """
 
     model: str
@@ -64,6 +66,7 @@ class InitInfo(WeightTransferInitInfo):
     name: str | None = None
     ahead: Ahead = field(default="fill", compare=False)
     pin: str | None = field(default=None, compare=False)
+    assume: int | str | None = field(default=None, compare=False)
 
 
 @dataclass
@@ -204,7 +207,14 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         """All that a version from `reshard follow` needs before `finish_weight_update`."""
         ahead: Ahead = "pull" if update.pin is None else "nothing"
         yield from self.initialising(
-            InitInfo(update.model, timeout=update.timeout, name=update.name, ahead=ahead, pin=update.pin)
+            InitInfo(
+                update.model,
+                timeout=update.timeout,
+                name=update.name,
+                ahead=ahead,
+                pin=update.pin,
+                assume=update.assume,
+            )
         )
         yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint))
 
@@ -316,6 +326,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if load.shards:
             reader = yield from aside(lambda: store._unlisted_reader(init.model, load.shards))
             self._follower = Follower(reader, info.version, init.ahead, logger)
+            if init.assume is not None:
+                checkpoint = self.model_config.model, self.model_config.revision
+                yield from aside(functools.partial(start_from, reader, load.shards, init.assume, *checkpoint))
         self._load = load
         return load
 

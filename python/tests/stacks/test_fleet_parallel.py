@@ -6,6 +6,7 @@ import pytest
 
 from reshard.torch import Publisher
 
+from .assuming import check_assuming
 from .models import mixture, nudge, save
 from .server import serving
 
@@ -48,3 +49,5 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(
             assert follower.status().last_update.received_bytes < size / 5
         assert versions == {"1", "2"}
         assert (server.checksums(), server.answer(PROMPT)) == (cold_start, answer)
+
+        check_assuming(store, f"{model}-next", server, trainer, size / 5)

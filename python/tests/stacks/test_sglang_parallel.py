@@ -4,6 +4,7 @@ import pytest
 
 from reshard.torch import Publisher
 
+from .assuming import check_assuming
 from .models import llama, mixture, nudge, save
 from .sglang_server import serving
 
@@ -40,3 +41,6 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(store
         assert follower.status().last_update.received_bytes < size / 10
         assert versions == {"1", "2"} and store.wait_applied(model, 2, count=1) == ["replica"]
         assert (server.checksums(), server.answer(PROMPT)) == (cold_start, answer)
+
+        follower.close()
+        check_assuming(store, f"{model}-next", server, trainer, size / 10)
