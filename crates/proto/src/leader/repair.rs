@@ -205,11 +205,28 @@ impl Repair {
             let need = if remedy == Remedy::Fill { Need::Gap } else { Need::Absent };
             self.wanted.insert((need, Reverse(extent), holder));
         }
+        self.give_up_fills(step);
         if is_scan_due {
             self.note_waiting(step.now);
             self.level(step, nodes);
         }
         self.start_copies(step, nodes);
+    }
+
+    /// Stops waiting for holders that are to be replaced, since their chains can't be copied until they have answered.
+    fn give_up_fills(&mut self, step: &mut Step) {
+        let chain_on = |extent, store| (Chain::of(step.catalog, extent), store);
+        let absent = self.wanted.iter().filter(|(need, ..)| *need == Need::Absent);
+        let replaced = BTreeSet::from_iter(absent.map(|&(_, Reverse(extent), from)| chain_on(extent, from)));
+        step.outbox.pending.retain(|_, pending| {
+            let Pending::Repair(extent) = *pending else { return true };
+            let Job { need, to, .. } = self.running[&extent];
+            let is_given_up = need == Need::Gap && replaced.contains(&chain_on(extent, to));
+            if is_given_up {
+                self.running.remove(&extent);
+            }
+            !is_given_up
+        });
     }
 
     fn scan(&mut self, step: &mut Step, nodes: &Nodes) {

@@ -135,6 +135,20 @@ fn a_caller_waits_for_an_announced_restart_under_a_new_leader_too() {
 }
 
 #[test]
+fn a_holder_that_is_stuck_in_filling_its_gap_is_replaced_for_a_caller() {
+    let mut rig = with_stand_in();
+    rig.pass(1, &with(report(1, false)));
+    assert_eq!(rig.asked_stores(), [1]);
+    rig.send(CatalogRequest::AwaitSaved(SaveQuery { model: MODEL.into(), version: 1, publish: None }));
+    rig.pass(5, &present());
+    assert_eq!(rig.asked_stores(), [1, 3]);
+    rig.answer(1, Ok(()));
+    assert_eq!(named(&rig), [1, 2, 3], "the late answer isn't taken for the successor's");
+    rig.answer(3, Ok(()));
+    assert_eq!(named(&rig), [3, 2]);
+}
+
+#[test]
 fn a_lost_holder_is_replaced_and_the_writer_is_told() {
     let mut rig = with_stand_in();
     rig.pass(19, &present());
