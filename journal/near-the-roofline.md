@@ -33,6 +33,14 @@ because memory binds on one machine.
 
 **Large steps** were decoded one after another, though the unary numbers already say where each one's bits begin. Sixteen at a time take a quarter to a third less of decoding, where elements are redrawn. Training's steps are mostly small, and gain less.
 
+**Keys in large boxes.** A box of over 32,768 lanes has no table of keys, so verifying took four products for each change. One table for any 64 KiB of an extent serves all shapes: 0.030 CPU-s for each GB fell to 0.022, in one profile each.
+
+Three changes are for whole versions.
+
+- **A client's heap.** rustls allocates each record, and glibc gave a batch's memory back to the kernel after every send. Freeing one block of 2 MiB raises glibc's limit. The writer's time in the kernel, apart from copying and zeroing, fell from 0.33 CPU-s for each GB to 0.22, in one profile each.
+- **Turns for sending** end at a tick of the timer, so eight of them allow at most 8,000 parcels a second. Their number now grows to 64 while all are taken and end within 4 ms, and shrinks when they last over 8 ms. That is worked out, and wasn't timed by itself.
+- **A spill file** is read on the view's threads, 256 KiB at a time, and its first pass keeps nothing.
+
 ## What failed
 
 | Tried | Result |
@@ -40,3 +48,17 @@ because memory binds on one machine.
 | Verifying with one product for each change, in 2,048 running totals, where a box is too large for a table of keys | 0.027 CPU-s for each GB before and after. Adding to memory costs what the three products did. |
 | Waking readers after the commit for every 4 parcels, and not only each 4 MiB | 449 ms against 456 and 469 on `real-slice`, and 168 against 166 on a smaller slice |
 | One thread for each reader of `real-slice` | 437 against 456 and 469, with the same pause. Memory binds it: 8.7 GB are read and half is written in 0.15 s. |
+| An owner takes 4 deltas at a time from the stores, or 2, and not 12 | 434 ms, and 583 in the slow minutes. That is within the drift, and a small window would cost a distant site dearly. |
+| A store checksums an arriving extent 256 KiB at a time | No gain in the profile |
+
+## The first step at a higher share
+
+[An earlier run](sparse-deadline.md#the-misses) suspected the stores' first use of larger buffers. A profile of 0.84 GB agrees on the processor time. After 2%, three steps of 30% cost the stores 1.47, 1.74 and 1.20 CPU-s for each GB. All of the difference is in the kernel,
+and in the second step 0.48 is its clearing of new pages. A store caches two publishes' deltas in buffers whose sizes are powers of two, so two steps take new memory. That doesn't explain the five seconds that the real job lost, which one machine didn't reproduce. Nothing was changed.
+
+## What is left
+
+- **Readers decode each change twice,** to verify and to patch. Each pass costs 0.011 CPU-s for each GB at 2%, of a reader's 0.18. Keeping the decoded changes would take 12% of the view in memory, so it wasn't built.
+- **Stores** spend 0.04 CPU-s for each GB on [checking deltas](sum-in-the-seal.md), and writers 0.026 on the sum for that. The rest of a store's profile is flat.
+- **Each reader still reads a spill file twice,** with its neighbours' bytes. The first pass is what finds damage before any array is written. Reading each byte once needs a file in the order of the views, with checksums for each.
+- **A delta is announced only once it has two copies.** Reporting each rank's first and last after one copy would take a hop from both ends of the sync. It wasn't tried.
