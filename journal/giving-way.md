@@ -17,9 +17,23 @@ in full flight on every store. Their source's link is also the link of that host
 | **The receiver stops reading, on a fixed rhythm** | Chosen. TCP stops the source within a window. |
 
 The store looks at its traffic before every 128 KiB of a base, and before every delta of a chain. It waits until there has been none for 0.4 s, or for 2 s at most, and then copies
-for 0.5 s. So a sync of under 2 s has the links to itself, and a longer one shares them for a fifth of the time, which can lengthen it by a quarter at most.
+for 0.5 s. I expected a sync of under 2 s to have the links to itself, and a longer one to grow by a quarter at most.
 
 The scrub's lull of 150 ms is too short here. A short delta travels inside its request, so a store on a slow link hears of it only when it has all arrived.
+
+## What it gained
+
+Nothing, on a slow link. Four stores on 100 Mbit/s hold 512 MiB, a version comes every 2.5 s, and one store is killed for good. Each row is one run, and the second shared its machine with two other clusters.
+
+| Sync, s | Before repair begins | Beside repair |
+|---|---|---|
+| Repair never gives way | 0.34 to 0.39 | 0.71, 0.54, 0.58, 0.63, 0.49 |
+| It pauses | 0.37 to 0.42 | 0.72, 0.69, 0.80, 0.57, 0.51 |
+
+The goal was 1.3 times, and this is 2.1. My wrong guess was probably that a window is small. Those links queue 64 MB and drop nothing, so a window can grow to megabytes, and 4 MB take 0.34 s, which is a whole sync.
+The next thing to try is a small receive buffer for repair's connections.
+
+On 12 machines, where such a window passes in 15 ms, the syncs after a fault took 1.6 to 1.9 s against 1.4 to 1.5, in one run. That run had no counterpart without the pauses.
 
 ## Costs
 

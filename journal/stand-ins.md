@@ -37,6 +37,18 @@ a full link. It serves only as a second bound, for when everything is slow. A ra
 
 A publish calls the host's own node for nothing but its puts. Opening a writer still waits for that node.
 
+## What it gained
+
+Each figure is one run on one machine, with eight stores and every byte checked. The runs shared the machine with each other. The first column also lacks [the early commit](committed-then-saved.md), which shows in the undisturbed times.
+
+| | Release 0.4.0 | Now |
+|---|---|---|
+| A store is away for 1 s: extra bytes between stores, in steps | 24 | About 1 |
+| A rolling restart on 50 Mbit/s: median and worst sync, and undisturbed | 6 and 12 s, against 0.3 | 0.2 and 0.3 s, against 0.17 |
+| A store is killed, paused or cut off, on 40 Mbit/s | Up to 10 s for these and the leader's faults, against 0.7 | 0.4, 1.4 and 1.3 s, against 0.4 |
+
+Saving pays for it. On 12 machines, with a store away for 25 s and nobody waiting, versions were saved only after 72 to 80 s. Such a store counts as lost 5 s before it returns, so its chains are copied too.
+
 ## Traps
 
 - **The absent holder's base can be freed.** The simulation found this in 3 of 100 seeds. A store keeps a base while a listed extent rests on it, and the absent holder has none that does. Retention keeps the version *before* an
@@ -53,3 +65,4 @@ A publish calls the host's own node for nothing but its puts. Opening a writer s
 ## One election in a rolling restart
 
 A stopping leader handed over to the follower that was furthest ahead, which the restart often reached next. It now prefers the voter that started last.
+If the leader is the first to restart, there is no such voter yet, and it changes twice.
