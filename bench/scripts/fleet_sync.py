@@ -24,7 +24,7 @@ from reshard.torch import Publisher
 
 ROOT = Path(__file__).parents[2]
 sys.path[:0] = [str(ROOT / "python/tests"), str(ROOT / "examples/fleet")]
-from replicas import KINDS, Replica  # noqa: E402
+from replicas import KINDS, Replica, leave_the_network  # noqa: E402
 from stacks.models import nudge  # noqa: E402
 
 #: Steps of this size change nearly all the bf16 roundings of the weights that they touch.
@@ -88,6 +88,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=15)
     parser.add_argument("--only", default="", help="time only the kinds whose name has this text")
     options = parser.parse_args()
+    leave_the_network(options.model)
     # `scripts/stacks` has threads sleep at once, for the tests' sake.
     os.environ.pop("OMP_WAIT_POLICY", None)
     model = AutoModelForCausalLM.from_pretrained(options.model, dtype=torch.bfloat16)

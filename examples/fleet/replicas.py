@@ -3,22 +3,32 @@
 import contextlib
 import json
 import os
+import secrets
 import shlex
 import signal
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
+import huggingface_hub
 import requests
 
 
-class Vllm:
+STACKS = Path(__file__).parents[2] / "scripts/stacks"
+#: SGLang gives checksums only to a caller that has its key.
+ADMIN_KEY = secrets.token_hex()
+
+
+class Kind:
     """How to run one kind of engine, for a model in the store that is published with `quantize`."""
 
     def __init__(self, model: str, quantize: str | None = None) -> None:
         self.model, self.quantize = model, quantize
 
+
+class Vllm(Kind):
     def __str__(self) -> str:
         return f"vLLM in {self.quantize or 'bf16'}"
 
@@ -51,15 +61,48 @@ class Vllm:
         post(f"{url}/collective_rpc", {"method": "reload_weights", "kwargs": {"weights_path": str(folder)}})
 
 
+class Sglang(Kind):
+    def __str__(self) -> str:
+        return f"SGLang in {self.quantize or 'bf16'}"
+
+    def command(self, folder: Path, port: int, follows: bool) -> list[str]:
+        words = [str(STACKS), "run", "sglang", "env", "RESHARD_SGLANG=1"]
+        words += ["python", "-m", "sglang.launch_server", f"--model-path={folder}", "--dtype=bfloat16"]
+        words += ["--served-model-name=policy", f"--port={port}", f"--admin-api-key={ADMIN_KEY}"]
+        words += ["--device=cpu", "--attention-backend=torch_native", "--grammar-backend=none"]
+        words += ["--sleep-on-idle", "--context-length=512", "--max-total-tokens=4096"]
+        return [*words, "--load-format=dummy"] if follows else words
+
+    def ask(self, url: str, request: dict) -> tuple[dict, set[str]]:
+        """TRL wants the tokens' numbers in vLLM's form."""
+        prompts = [it for it in request["prompt"] for _ in range(request.get("n", 1))]
+        sampling = {it: request[it] for it in ("temperature", "top_p", "min_p") if it in request}
+        sampling |= {"max_new_tokens": request["max_tokens"], "top_k": request.get("top_k") or -1}
+        body = {"input_ids": prompts, "sampling_params": sampling, "return_logprob": True}
+        infos, choices = [it["meta_info"] for it in post(f"{url}/generate", body)], []
+        for prompt, info in zip(prompts, infos, strict=True):
+            values, tokens, _ = zip(*info["output_token_logprobs"], strict=True)
+            names = [f"token_id:{it}" for it in tokens]
+            logprobs = {"tokens": names, "token_logprobs": values, "top_logprobs": [None] * len(tokens)}
+            choices.append({"prompt_token_ids": prompt, "token_ids": tokens, "logprobs": logprobs})
+        return {"choices": choices}, {span["version"] for it in infos for span in it["weight_versions"]}
+
+    def weights(self, url: str) -> dict[str, str]:
+        return post(f"{url}/weights_checker", {"action": "checksum"})["ranks"][0]["checksums"]
+
+    def reload(self, url: str, folder: Path) -> None:
+        post(f"{url}/update_weights_from_disk", {"model_path": str(folder), "load_format": "auto"})
+
+
 BF16, FP8 = Vllm("policy"), Vllm("policy-fp8", "fp8-channel")
 #: The first is the one that is killed.
-KINDS = [BF16, BF16, FP8, BF16]
+KINDS = [BF16, BF16, FP8, Sglang("policy")]
 
 
 class Replica:
     """It starts with an empty folder, and follows. With `version`, it is a cold start from that one."""
 
-    def __init__(self, name: str, kind: Vllm, root: Path, version: int | None = None) -> None:
+    def __init__(self, name: str, kind: Kind, root: Path, version: int | None = None) -> None:
         self.name, self.kind, self._log, folder = name, kind, root / f"{name}.log", root / name
         # The port stays bound, without listening, so that nothing else is given it while the engine starts.
         self._port = socket.socket()
@@ -69,6 +112,7 @@ class Replica:
         self.url = f"http://127.0.0.1:{port}"
 
         follows = version is None
+        self._probe = "health" if follows else "v1/models"
         export = [
             "reshard",
             "export",
@@ -92,7 +136,7 @@ class Replica:
 
     def is_ready(self) -> bool:
         try:
-            return requests.get(f"{self.url}/health", timeout=30).ok
+            return requests.get(f"{self.url}/{self._probe}", timeout=30).ok
         except requests.RequestException:
             return False
 
@@ -119,7 +163,19 @@ class Replica:
             process.wait()
 
 
+def leave_the_network(checkpoint: str) -> None:
+    """Download the model, and start this program again with only loopback, as `scripts/stacks` runs SGLang."""
+    if "FLEET_IS_ALONE" not in os.environ:
+        if not Path(checkpoint).is_dir():
+            huggingface_hub.snapshot_download(
+                checkpoint, allow_patterns=["*.json", "*.jinja", "*.txt", "*.safetensors"]
+            )
+        os.environ.update(FLEET_IS_ALONE="1", HF_HUB_OFFLINE="1")
+        alone = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
+        os.execvp("unshare", [*alone, sys.executable, *sys.argv])
+
+
 def post(url: str, body: dict) -> dict:
-    response = requests.post(url, json=body)
+    response = requests.post(url, json=body, headers={"Authorization": f"Bearer {ADMIN_KEY}"})
     response.raise_for_status()
     return response.json()

@@ -21,7 +21,7 @@ from pathlib import Path
 
 import torch
 from datasets import Dataset
-from replicas import KINDS, Replica, Vllm
+from replicas import KINDS, Kind, Replica, leave_the_network
 from router import Router
 from transformers import PrinterCallback, TrainerCallback
 from trl import GRPOConfig, GRPOTrainer
@@ -95,7 +95,9 @@ class Operator(TrainerCallback):
         }
         for replica in self.replicas:
             version, weights = versions[replica.kind], replica.weights()
-            _, named = replica.kind.ask(replica.url, {"model": "policy", "prompt": PROMPTS[0]})
+            _, named = replica.kind.ask(
+                replica.url, {"model": "policy", "prompt": [[5, 17]], "max_tokens": 4}
+            )
             if not weights or weights != cold[replica.kind].weights() or named != {str(version)}:
                 sys.exit(f"{replica} names {named}, or differs from a cold start from version {version}")
             print(
@@ -106,7 +108,7 @@ class Operator(TrainerCallback):
         for replica in self._started:
             replica.kill()
 
-    def _start(self, name: str, kind: Vllm, version: int | None = None) -> Replica:
+    def _start(self, name: str, kind: Kind, version: int | None = None) -> Replica:
         self._started.append(Replica(name, kind, self._root, version))
         return self._started[-1]
 
@@ -137,6 +139,7 @@ def main() -> None:
     parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-135M-Instruct")
     parser.add_argument("--steps", type=int, default=8)
     options = parser.parse_args()
+    leave_the_network(options.model)
     # All engines share this machine's cores.
     os.environ.setdefault("OMP_NUM_THREADS", "2")
     with cluster() as root, contextlib.closing(Operator(root)) as operator:

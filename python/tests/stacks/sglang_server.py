@@ -40,7 +40,7 @@ class Sglang(Server):
 
 
 @contextlib.contextmanager
-def serving(checkpoint, *options: str, **environment: str) -> Iterator[Sglang]:
+def serving(checkpoint, *options: str) -> Iterator[Sglang]:
     addresses = {
         it.address for own in psutil.net_if_addrs().values() for it in own if it.family == socket.AF_INET
     }
@@ -51,5 +51,7 @@ def serving(checkpoint, *options: str, **environment: str) -> Iterator[Sglang]:
     command += ["--attention-backend=torch_native", "--grammar-backend=none", "--sleep-on-idle"]
     command += ["--dtype=bfloat16", "--max-total-tokens=4096", "--log-level=warning"]
     command += ["--disable-custom-all-reduce", "--admin-api-key=secret", *options]
-    with launched(Sglang, command, {**os.environ, "RESHARD_SGLANG": "1", **environment}) as server:
+    with launched(
+        Sglang, command, {**os.environ, "RESHARD_SGLANG": "1", "OMP_WAIT_POLICY": "passive"}
+    ) as server:
         yield server
