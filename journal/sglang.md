@@ -29,6 +29,13 @@ The [rehearsal](rehearsed-loads.md) gives each rank's boxes. It also has to stan
 
 DeepSeek's loaders copy in a pool of threads, and a dispatch mode sees only its own thread. SGLang loads a tensor at once if it is marked as a streamer's lent buffer, so all of ours have that mark.
 
+## What it costs
+
+`bench/scripts/fleet_sync.py --only SGLang` with SmolLM2-135M: a step that changes 2% pulls 3.6 MB, where a join and SGLang's own reload each read 269 MB. It hasn't been timed on an idle machine.
+
+The pause still runs SGLang's loaders over every tensor, so it can't be much shorter than a reload from a checkpoint in memory.
+Replaying the rehearsal's plain copies would leave only the copying. That wasn't built, since it would skip whatever a loader does in Python beside its copy, and so could serve wrong weights in silence.
+
 ## Wrong guesses
 
 - `SGLANG_USE_CPU_ENGINE=1` looked like the way to run on CPUs, but it needs compiled kernels. Without it, `--device cpu` runs the loaders that GPUs use.

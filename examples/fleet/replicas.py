@@ -15,7 +15,6 @@ from pathlib import Path
 import huggingface_hub
 import requests
 
-
 STACKS = Path(__file__).parents[2] / "scripts/stacks"
 #: SGLang gives checksums only to a caller that has its key.
 ADMIN_KEY = secrets.token_hex()
@@ -164,7 +163,7 @@ class Replica:
 
 
 def leave_the_network(checkpoint: str) -> None:
-    """Download the model, and start this program again with only loopback, as `scripts/stacks` runs SGLang."""
+    """Download the model, and start this program again with only loopback, which SGLang gets."""
     if "FLEET_IS_ALONE" not in os.environ:
         if not Path(checkpoint).is_dir():
             huggingface_hub.snapshot_download(
