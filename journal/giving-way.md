@@ -31,7 +31,8 @@ Nothing, on a slow link. Four stores on 100 Mbit/s hold 512 MiB, a version comes
 | It pauses | 0.37 to 0.42 | 0.72, 0.69, 0.80, 0.57, 0.51 |
 
 The goal was 1.3 times, and this is 2.1. My wrong guess was probably that a window is small. Those links queue 64 MB and drop nothing, so a window can grow to megabytes, and 4 MB take 0.34 s, which is a whole sync.
-The next thing to try is a small receive buffer for repair's connections.
+A trial bears that out. With `SO_RCVBUF` at 128 KiB on the connection of each `ReadExtent`, those syncs took 0.47 to 0.55 s against 0.42 to 0.51, in one run on a busy machine. It is not adopted yet, because a fixed window
+would hold repair to about 5 MB/s across 40 ms. The window must follow the link's least round trip.
 
 On 12 machines, where such a window passes in 15 ms, the syncs after a fault took 1.6 to 1.9 s against 1.4 to 1.5, in one run. That run had no counterpart without the pauses.
 
