@@ -41,6 +41,30 @@ Three changes are for whole versions.
 - **Turns for sending** end at a tick of the timer, so eight of them allow at most 8,000 parcels a second. Their number now grows to 64 while all are taken and end within 4 ms, and shrinks when they last over 8 ms. That is worked out, and wasn't timed by itself.
 - **A spill file** is read on the view's threads, 256 KiB at a time, and its first pass keeps nothing.
 
+## All together
+
+`b4154a6` and `332c949` ran in turn on one VM, with no wrong byte. The second has other work too, such as the check of each delta. Each figure is one run's median from the third version on.
+
+| Sync at 2%, ms | Before | After | Aim |
+|---|---|---|---|
+| `real-ranks` | 403, 403, 446 | 211, 221, 232 | Half: nearly met |
+| `real-slice` at 2,000 Mbit/s | 465, 474, 492 | 421, 432, 438 | 300: missed |
+| Three replicas of 8 column readers, 1.1 GB | 190 | 174 | |
+| Not tuned to: `real-ranks` at 10% | 579 | 397 | |
+| Not tuned to: `bulk`, `experts`, `narrow-columns`, `tp2-and-tp4` | 245, 143, 89, 131 | 238, 132, 92, 133 | |
+| `columns`, whole and without TLS, one version | 1,702 | 1,599 | |
+
+| CPU-s for each GB, with the three replicas | Writer | Stores | Stager | Reader |
+|---|---|---|---|---|
+| Before | 0.65 | 0.24 | 0.15 | 0.70 |
+| After | 0.64 | **0.55** | 0.15 | 0.64 |
+| Aim | 0.3 | 0.05 | 0.15 | 0.2 |
+
+So the gains come from using idle cores, and not from less work. **The stores' time has doubled,** and the commit comes 20 to 35 ms later in `real-slice`. The check of each delta is the likely cause, but it explains only 0.04 on
+Zen 5, where the same shape costs 0.33, 0.26, 0.12 and 0.21. That gap wasn't traced. More threads also wait longer for memory: the writers of `real-ranks` take half as much processor time again.
+
+`real-slice` uses 12 CPU-s, which is 0.38 s of all 32 cores, so only less work can shorten it on such a machine.
+
 ## What failed
 
 | Tried | Result |
