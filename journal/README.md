@@ -174,6 +174,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 |---|---|---|
 | [simulation](simulation.md) | The simulation runs the real client and node on a virtual clock. | |
 | [check-of-labels-and-recovery](check-of-labels-and-recovery.md) | An independent check of labels, forces, restores and the upgrade from 0.4.0, and of their tests. | |
+| [check-of-saving-and-stand-ins](check-of-saving-and-stand-ins.md) | An independent check of saving, stand-ins and origins, and of their judges. | |
 | [record-check](record-check.md) | One checker, written apart from the product, judges a record of calls. | |
 | [check-of-adapters-and-votes](check-of-adapters-and-votes.md) | What an independent check tried on dicts, votes, launches, adapters and vLLM, and what it found. | |
 | [checking-launches-holds-and-watches](checking-launches-holds-and-watches.md) | An independent check tried to break the rules for launches, holds, waits, watches and imports. | |
@@ -181,7 +182,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [running-the-recipes](running-the-recipes.md) | A script runs the manual's recipes as they are written. | |
 | [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are superseded by [quick checks](quick-checks.md). |
 | [quick-checks](quick-checks.md) | Everything is built side by side, and then all tests run side by side, on one wheel. | |
-| [checking-the-window](checking-the-window.md) | The checkers join the stores' files for an unsaved version, and want two whole chains from its acknowledgement on. | |
+| [checking-the-window](checking-the-window.md) | The checkers join the stores' files for an unsaved version, and want two whole chains from its acknowledgement on. | [A later check](check-of-saving-and-stand-ins.md) made the simulation's rules stricter. |
 | [timing-the-saving](timing-the-saving.md) | The benchmark looks for a saving and doesn't wait for it, and reports by event. | |
 | [benchmark-data](benchmark-data.md) | The benchmark's data follows from position and version, and looks like an optimiser's work. | |
 
