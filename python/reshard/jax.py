@@ -141,6 +141,10 @@ class _HostLeaf:
     def __init__(self, name: str, like: Any) -> None:
         if like.sharding is None:
             raise InvalidArgument(f"leaf {name!r} has no sharding; give its ShapeDtypeStruct one")
+        if (narrowed := jax.dtypes.canonicalize_dtype(like.dtype)) != like.dtype:
+            raise InvalidArgument(
+                f"leaf {name!r} is {like.dtype}, which JAX would narrow to {narrowed}; set jax_enable_x64"
+            )
         self._name, self._shape, self._sharding = name, like.shape, like.sharding
         indices = like.sharding.addressable_devices_indices_map(like.shape)
         self._boxes = {device: _box(index, like.shape) for device, index in indices.items()}

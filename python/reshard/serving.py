@@ -66,7 +66,10 @@ class Engine(Protocol):
         """
 
     async def apply(self, update: Update) -> None:
-        """With no step in between: load the version, drop all caches of the old one, and label it."""
+        """With no step in between: load the version, drop all caches of the old one, and label it.
+
+        This process has staged it last. If the server has others, check that they have staged nothing since.
+        """
 
     async def loaded(self) -> tuple[str, int] | None:
         """The model and the version that every rank has. It is asked once a second."""
@@ -116,6 +119,7 @@ class Followed(ABC):
         self._app, self._optional = app, optional
         self._note: _Note | None = None
         self._loaded: tuple[str, int] | None = None
+        self._staged: Update | None = None
         self._updating = asyncio.Lock()
         self._questions: set[asyncio.Future[None]] = set()
         self._routes: dict[str, Callable[..., Awaitable[dict[str, Any]]]] = {
@@ -178,10 +182,19 @@ class Followed(ABC):
 
     async def _stage(self, engine: Engine, update: Update) -> dict[str, Any]:
         async with self._updating:
-            return {"received_bytes": await engine.stage(update)}
+            return {"received_bytes": await self._bring(engine, update)}
+
+    async def _bring(self, engine: Engine, update: Update) -> int:
+        self._staged = None
+        received_bytes = await engine.stage(update)
+        self._staged = update
+        return received_bytes
 
     async def _apply(self, engine: Engine, update: Update) -> dict[str, Any]:
         async with self._updating:
+            # The engine may have restarted since the follower staged, or have had another follower's call.
+            if self._staged != update:
+                await self._bring(engine, update)
             start = time.monotonic()
             await engine.apply(update)
             self._loaded = update.model, update.version

@@ -75,6 +75,15 @@ def test_an_engine_that_restarts_gets_its_version_again(store, model, replica):
     until(lambda: server.applied == [1, 1] and server.unready() is None)
 
 
+def test_an_engine_that_restarts_between_staging_and_loading_stages_again(store, model, replica):
+    publish(store, model, 7)
+    old, new = replica(), replica()
+    answer = old._answer
+    old._answer = lambda request: new._answer(request) if old.staged else answer(request)
+    assert store.follow(model, old.url).wait() == 1
+    assert (new.weights == 7).all()
+
+
 def test_a_pin_is_followed_in_both_directions(store, model, replica):
     follower = store.follow(model, (server := replica()).url, pin="live")
     for value in (1, 2, 3):

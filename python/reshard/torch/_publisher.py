@@ -218,10 +218,11 @@ class Publisher(ClosingAfterCommits):
             scan = scan_of(found, self._scanner)
             entries, self._configs = self._entries(scan), Adapters(scan.live).computed_with()
             self._check_adapters(scan)
+            self._frozen.refuse_trained(scan, found)
             return scan, entries
         # This refuses the options that need a module.
         self._scanner({}, None)
-        return survey or Survey.of(found)
+        return survey or Survey.of(self._frozen.checked(found))
 
     def _settle(self, look: Survey | tuple[Scan, dict[str, Entry]]) -> tuple[Scan, dict[str, Entry]]:
         if not isinstance(look, Survey):
@@ -258,10 +259,10 @@ class Publisher(ClosingAfterCommits):
             )
         if isinstance(found, torch.nn.Module | Mapping):
             self._check_adapters(scan := scan_of(found, self._scanner))
-            self._frozen.refuse_trained(scan)
+            self._frozen.refuse_trained(scan, found)
             return scan
         assert self._copies is not None
-        _refuse_changes(self._copies.fill(found))
+        _refuse_changes(self._copies.fill(self._frozen.checked(found)))
         return Scan(self._copies.state)
 
     def _check_adapters(self, scan: Scan) -> None:

@@ -59,7 +59,10 @@ def _note_added(core: Any, request: Any) -> bool:
 
 def _add(engine: Any, call: functools.partial[Any]) -> Any:
     result = call()
-    _added(engine).add(_key(arguments_of(call)["lora_request"]))
+    key, added = _key(arguments_of(call)["lora_request"]), _added(engine)
+    # An id has one adapter, so a request with an earlier path must load that again.
+    added -= {it for it in added if it[0] == key[0]}
+    added.add(key)
     return result
 
 

@@ -89,6 +89,7 @@ for like, message in (
     ({"key": jax.random.key(0)}, "key_data"),
     ({"a.b": jnp.ones(1), "a": {"b": jnp.ones(1)}}, "two leaves"),
     ({"a": jax.ShapeDtypeStruct((1,), jnp.float32)}, "no sharding"),
+    ({"a": jax.ShapeDtypeStruct((1,), np.int64, sharding=NamedSharding(mesh, P()))}, "jax_enable_x64"),
 ):
     with pytest.raises(reshard.InvalidArgument, match=message):
         Subscriber(store, model, like)

@@ -1,10 +1,13 @@
 """A real `vllm serve` of an FP8 base model with slots for adapters, on two tensor-parallel ranks."""
 
+import asyncio
+import functools
 import json
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import peft
 import pytest
@@ -17,6 +20,7 @@ from vllm.lora.request import LoRARequest
 
 import reshard
 from reshard.torch import Publisher, iter_weights
+from reshard.vllm import _adapter_calls
 
 from . import trainers
 from .models import save
@@ -175,8 +179,8 @@ def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
     }
     llm = LLM(str(tmp_path), enable_lora=True, weight_transfer_config={"backend": "reshard"}, **options)
 
-    def generate(number, path):
-        request = path and LoRARequest(str(number), number, str(path))
+    def generate(number, path, **options):
+        request = path and LoRARequest(str(number), number, str(path), **options)
         return (
             llm.generate("5 17", SamplingParams(temperature=0), lora_request=request)[0].outputs[0].token_ids
         )
@@ -188,5 +192,25 @@ def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
         assert generate(1, path) == generate(2, tmp_path / "lora") != generate(3, None)
         with pytest.raises(Exception, match="another adapter has the id 1"):
             llm.llm_engine.engine_core.add_lora(LoRARequest("other", 1, publish(store, model, lora(2))))
+        first, later = generate(1, path), publish(store, model, lora(2))
+        assert generate(1, later, load_inplace=True) != first
+        assert generate(1, path, load_inplace=True) == first
     finally:
         llm.llm_engine.engine_core.shutdown()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/earlier-adapter-path-gets-the-later-version.md"
+)
+def test_an_async_engine_loads_an_earlier_path_again():
+    async def method(self, lora_request):
+        return True
+
+    engine = SimpleNamespace(vllm_config=SimpleNamespace(lora_config=True))
+    first, later = (
+        functools.partial(method, engine, LoRARequest("a", 1, f"reshard:a@{it}", load_inplace=True))
+        for it in (1, 2)
+    )
+    for call in (first, later):
+        asyncio.run(_adapter_calls._add_async(engine, call))
+    assert _adapter_calls._new_adapter(engine, first) is not None

@@ -1,6 +1,10 @@
 """Parts that a trainer declares frozen."""
 
+import contextlib
+
+import peft
 import pytest
+import torch
 
 import reshard
 from reshard.torch import KeyMismatch, Publisher, Subscriber
@@ -33,6 +37,38 @@ def test_a_part_that_is_trained_cannot_be_frozen(store, model):
     trainer.requires_grad_(True)
     with pytest.raises(reshard.InvalidArgument, match="declared frozen, but requires a gradient"):
         publisher.publish()
+
+
+@pytest.mark.parametrize("kind", [dict, iter])
+def test_a_trained_part_is_refused_without_its_module_too(store, model, kind):
+    trainer = build("llama", 1).requires_grad_(False)
+    publisher = Publisher(store, model, lambda: kind(trainer.named_parameters()), frozen=[PART])
+    trainer.requires_grad_(True)
+    with pytest.raises(reshard.InvalidArgument, match="declared frozen, but requires a gradient"):
+        publisher.publish()
+    with pytest.raises(reshard.InvalidArgument, match="declared frozen, but requires a gradient"):
+        Publisher(store, model, lambda: kind(trainer.named_parameters()), frozen=[PART])
+
+
+def test_a_part_into_which_a_trained_lora_is_merged_cannot_be_frozen(store, model):
+    config = peft.LoraConfig(target_modules=["q_proj"], layers_to_transform=[1])
+    trainer = peft.get_peft_model(build("llama", 1), config)
+    Publisher(store, model, trainer, merge_lora=True, frozen=["model.layers.0"]).publish().wait()
+    with pytest.raises(reshard.InvalidArgument, match=r"lora_A.* is declared frozen"):
+        Publisher(store, model, trainer, merge_lora=True, frozen=[PART])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/frozen-values-are-not-compared.md"
+)
+def test_a_subscriber_has_the_trainers_frozen_part_or_is_refused(store, model):
+    trainer, worker = (torch.nn.Sequential(torch.nn.BatchNorm1d(4), torch.nn.Linear(4, 4)) for _ in "tw")
+    trainer[0].requires_grad_(False)
+    publisher = Publisher(store, model, trainer, frozen=["0"])
+    trainer(torch.ones(2, 4))
+    with contextlib.suppress(reshard.InvalidArgument):
+        Subscriber(store, model, worker).fetch(publisher.publish().wait())
+        assert torch.equal(worker[0].running_mean, trainer[0].running_mean)
 
 
 @pytest.mark.parametrize("frozen", [PART, [""], ["model."], ["a/b"], [1], None])

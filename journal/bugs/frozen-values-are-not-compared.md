@@ -1,0 +1,22 @@
+# Nothing compares a reader's frozen part with the trainer's
+
+## Found by
+
+[An independent check](../checking-the-fleet.md) (a model).
+
+## How it showed
+
+A trainer froze a BatchNorm with `requires_grad_(False)`, and left it in training mode. Its running mean moved, every publish passed, and a subscriber that named the newest version had the old mean.
+The same follows for a reader that has another checkpoint, or that skipped the last version which had the part.
+
+## Cause
+
+A version says only which parts it leaves out. Whether a part changes is judged by `requires_grad` alone.
+
+## Fix
+
+None yet. A publisher could compare its frozen buffers at each publish, but that ends only the first case. The others need a digest that doesn't depend on sharding, and an engine that has repacked the part can't compute it.
+
+## Test
+
+`test_a_subscriber_has_the_trainers_frozen_part_or_is_refused`, in `python/tests/torch_sync/test_frozen.py`, which is expected to fail.
