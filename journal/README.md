@@ -183,6 +183,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are superseded by [quick checks](quick-checks.md). |
 | [quick-checks](quick-checks.md) | Everything is built side by side, and then all tests run side by side, on one wheel. | |
 | [checking-the-window](checking-the-window.md) | The checkers join the stores' files for an unsaved version, and want two whole chains from its acknowledgement on. | [A later check](check-of-saving-and-stand-ins.md) made the simulation's rules stricter. |
+| [checking-the-window](checking-the-window.md) | The checkers join the stores' files for an unsaved version, and want two whole chains from its acknowledgement on. | |
+| [checking-the-fleet](checking-the-fleet.md) | An independent check of followers, FP8, frozen parts, adapters, `assume=` and JAX. | |
 | [timing-the-saving](timing-the-saving.md) | The benchmark looks for a saving and doesn't wait for it, and reports by event. | |
 | [benchmark-data](benchmark-data.md) | The benchmark's data follows from position and version, and looks like an optimiser's work. | |
 
