@@ -114,7 +114,7 @@ async fn split_a_chain(session: &Session) {
     until_healthy(session).await;
 }
 
-/// The disks have the planned size, which the deltas of deleted versions fill again and again.
+/// The disks have the planned size, which must outlast many versions.
 async fn publish_on_small_disks(session: &Session) {
     note("small disks", ());
     shrink_disks(session, 0.04, 1).await;
