@@ -25,3 +25,5 @@ such answers in a row. Now all hosts ask the next member too after 0.2 s. Asking
 ## What is left
 
 A reader bears 5 s of silence from its own host's node. That delays only the readers of the host whose node is paused.
+
+These two changes were not timed by themselves. Together with [stand-ins](stand-ins.md), one run on one machine took 1.3, 2.4 and 2.1 s with the leader killed, paused and cut off, against 0.4 s undisturbed.

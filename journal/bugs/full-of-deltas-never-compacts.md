@@ -20,7 +20,7 @@ Chains were compacted only every 32 deltas, and no further delta fitted.
 ## Test
 
 `the_deltas_of_deleted_versions_make_way`, in `crates/cli/tests/scenarios/room.rs`, and the simulation with the mutant
-`sim-no-compaction-for-room`.
+`no-compaction-for-room`.
 
 ## Cost
 
