@@ -264,6 +264,8 @@ async fn a_delta_from_a_skipped_step_is_not_put_on_the_last_version() {
     assert_eq!(publish(&mut behind, 0, &model, 3).await.wait(WAIT).await, Ok(2));
     assert_eq!(waiting.wait(WAIT).await, Ok(2));
     rig.check(2, &model).await;
+    // Stores that had been offered the wrong delta would have refused it by its sum, and begun new chains.
+    assert!(!deltas(&rig).await.contains(&false));
 }
 
 /// Stands for a device's memory, and counts the whole extents that come down from it.
