@@ -15,7 +15,7 @@ A version says only which parts it leaves out. Whether a part changes is judged 
 
 ## Fix
 
-None yet. A publisher could compare its frozen buffers at each publish, but that ends only the first case. The others need a digest that doesn't depend on sharding, and an engine that has repacked the part can't compute it.
+A publisher now refuses frozen buffers that have changed since it was made, which ends only the first case. The others are open, and need a digest that doesn't depend on sharding, and an engine that has repacked the part can't compute it.
 
 ## Test
 

@@ -5,8 +5,12 @@ Each is declared by a file's name. So a reader sees it in the layout, with no fu
 
 from __future__ import annotations
 
+import hashlib
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
+
+import torch
+from torch.distributed.tensor import DTensor
 
 from reshard import Info, InvalidArgument
 from reshard._arguments import refuse
@@ -32,6 +36,8 @@ class Frozen:
         self._keys: set[str] = set()
         #: What the keys of the LoRA layers start with that are merged into those.
         self._merged: tuple[str, ...] = ()
+        #: The digests of the buffers among those. A buffer changes without a gradient.
+        self._buffers: dict[str, bytes] = {}
 
     def files(self) -> dict[str, bytes | str]:
         return {FILE_STEM + it + FILE_ENDING: NOTE for it in self._parts}
@@ -59,6 +65,14 @@ class Frozen:
                 key = _names.state_key(name)
                 if key in self._keys or key.startswith(self._merged):
                     raise _trained(name)
+        for name, buffer in scan.keyed_by.named_buffers(remove_duplicate=False):
+            if (key := _names.state_key(name)) in self._keys and not buffer.is_meta:
+                digest = _digest(buffer)
+                if self._buffers.setdefault(key, digest) != digest:
+                    raise InvalidArgument(
+                        f"buffer {name!r} is declared frozen, but has changed since the Publisher was made; "
+                        "keep its module in eval(), or take that out of `frozen`"
+                    )
 
     def checked(self, items: Iterable[Any]) -> Iterable[Any]:
         """The same for what a source yields. It keeps no item while the next is made."""
@@ -81,6 +95,11 @@ def declared(info: Info) -> list[str]:
 
 def is_within(name: str, parts: Collection[str]) -> bool:
     return any(name == it or name.startswith(f"{it}.") for it in parts)
+
+
+def _digest(buffer: torch.Tensor) -> bytes:
+    local = (buffer.to_local() if isinstance(buffer, DTensor) else buffer).detach()
+    return hashlib.sha256(local.cpu().contiguous().view(-1).view(torch.uint8).numpy().data).digest()
 
 
 def _refuse_trained_value(name: str, value: object) -> None:

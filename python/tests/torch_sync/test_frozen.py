@@ -58,14 +58,24 @@ def test_a_part_into_which_a_trained_lora_is_merged_cannot_be_frozen(store, mode
         Publisher(store, model, trainer, merge_lora=True, frozen=[PART])
 
 
+def test_a_frozen_buffer_that_changes_is_refused(store, model):
+    trainer = torch.nn.Sequential(torch.nn.BatchNorm1d(4).requires_grad_(False), torch.nn.Linear(4, 4))
+    publisher = Publisher(store, model, trainer, frozen=["0"])
+    trainer.eval()(torch.ones(2, 4))
+    assert publisher.publish().wait() == 1
+    trainer.train()(torch.ones(2, 4))
+    with pytest.raises(reshard.InvalidArgument, match="running_mean' is declared frozen"):
+        publisher.publish()
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/frozen-values-are-not-compared.md"
 )
 def test_a_subscriber_has_the_trainers_frozen_part_or_is_refused(store, model):
     trainer, worker = (torch.nn.Sequential(torch.nn.BatchNorm1d(4), torch.nn.Linear(4, 4)) for _ in "tw")
     trainer[0].requires_grad_(False)
-    publisher = Publisher(store, model, trainer, frozen=["0"])
     trainer(torch.ones(2, 4))
+    publisher = Publisher(store, model, trainer, frozen=["0"])
     with contextlib.suppress(reshard.InvalidArgument):
         Subscriber(store, model, worker).fetch(publisher.publish().wait())
         assert torch.equal(worker[0].running_mean, trainer[0].running_mean)
