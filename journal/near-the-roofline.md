@@ -65,6 +65,17 @@ Zen 5, where the same shape costs 0.33, 0.26, 0.12 and 0.21. That gap wasn't tra
 
 `real-slice` uses 12 CPU-s, which is 0.38 s of all 32 cores, so only less work can shorten it on such a machine.
 
+Whole versions of 1.1 GB with TLS ran on another VM, three times each way. Its processors often waited for their host.
+
+| | Before | After | Aim |
+|---|---|---|---|
+| CPU-s for each GB of writer, stores, stager and reader, kept in memory | 1.50, 2.59, 0.92, 0.32 | 1.36, 2.36, 0.88, 0.33 | 0.65, 1.3, 0.85, 0.2: missed |
+| One host's intake, from its read's time less the pause | About 5.5 GB/s | The same | 20: missed, and not traced |
+| The pause of eight readers for a spilled first version, ms | 1,078, 1,058, 982 | 497, 481, 502 | One read of the file: missed |
+| Sync of three replicas on links of 100 Gbit/s, ms | 1,119, 1,179, 1,287 | 1,195, 1,065, 1,322 | |
+
+The last row shows no gain from the growing number of turns. The spilled readers use a third more processor time, so a host with no idle cores may gain nothing, or lose.
+
 ## What failed
 
 | Tried | Result |
