@@ -34,11 +34,20 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 
-class Settings(NamedTuple):
-    """How many of a model's newest versions are kept, and what they survive."""
-
+class _SettingsPair(NamedTuple):
     retain: int
     durability: str
+
+
+class Settings(_SettingsPair):
+    """A model's settings. It unpacks as `(retain, durability)`, and has the others by name only."""
+
+    #: How many stores hold each byte.
+    copies: int = 2
+
+    def __repr__(self) -> str:
+        fields = {**self._asdict(), **vars(self)}
+        return f"Settings({', '.join(f'{name}={value!r}' for name, value in fields.items())})"
 
 
 class Traffic(NamedTuple):
@@ -369,14 +378,17 @@ class Store(ClosingAfterCommits):
         *,
         retain: int | None = None,
         durability: Literal["disk", "memory"] | None = None,
+        copies: int | None = None,
         timeout: float | None = None,
     ) -> Settings:
         """Change the settings that are given, and return all of them."""
         count = None if retain is None else natural("retain", retain, bits=32)
         survives = None if durability is None else text("durability", durability)
-        return Settings(
-            *self._native.configure(_model(model), count, survives, seconds(timeout, ASK_TIMEOUT))
-        )
+        copies = None if copies is None else natural("copies", copies, bits=32)
+        now = self._native.configure(_model(model), count, survives, copies, seconds(timeout, ASK_TIMEOUT))
+        settings = Settings(*now[:2])
+        settings.copies = now[2]
+        return settings
 
     def traffic(self) -> Traffic:
         """Return the bytes that this handle has moved over TCP."""

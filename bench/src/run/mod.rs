@@ -163,7 +163,7 @@ async fn start(crew: &Crew<'_>) -> Result<()> {
     };
     let (retain, timeout) = (job.workload.retain(), job.timeout());
     cluster
-        .admin(|store| async move { store.configure(MODEL, Some(retain), Some(durability), timeout).await })
+        .admin(|store| async move { store.configure(MODEL, Some(retain), Some(durability), None, timeout).await })
         .await?;
 
     progress(job, "Starting the ranks");

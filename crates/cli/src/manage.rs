@@ -141,23 +141,27 @@ pub struct ConfigureArgs {
     /// Keep the newest N versions, besides pinned and held ones
     #[arg(long, value_name = "N")]
     retain: Option<u32>,
-    /// Where both copies of a new version are when it commits
+    /// Where the copies of a new version are when it commits
     #[arg(long, value_name = "disk|memory")]
     durability: Option<Durability>,
+    /// How many stores hold each byte, of the existing versions too
+    #[arg(long, value_name = "2|3")]
+    copies: Option<u32>,
     #[command(flatten)]
     client: Client,
 }
 
-pub async fn configure(ConfigureArgs { model, retain, durability, client }: ConfigureArgs) -> Result<()> {
+pub async fn configure(args: ConfigureArgs) -> Result<()> {
+    let ConfigureArgs { model, retain, durability, copies, client } = args;
     let store = client.connect().await?;
-    let only_looks = retain.is_none() && durability.is_none();
+    let only_looks = retain.is_none() && durability.is_none() && copies.is_none();
     let settings = match only_looks {
         // Only looking must neither need a writer's credential nor create the model.
         true => find_model(&store, store.models(client.timeout()).await?, &model)?.settings,
-        false => store.configure(&model, retain, durability, client.timeout()).await?,
+        false => store.configure(&model, retain, durability, copies, client.timeout()).await?,
     };
-    let (retain, durability) = (settings.retain, settings.durability);
-    let json = json!({ "model": model, "retain": retain, "durability": durability });
-    let text = || format!("{model:?}: retain {retain}, durability {durability}");
+    let (retain, durability, copies) = (settings.retain, settings.durability, settings.copies.count());
+    let json = json!({ "model": model, "retain": retain, "durability": durability, "copies": copies });
+    let text = || format!("{model:?}: retain {retain}, durability {durability}, copies {copies}");
     if only_looks { client.format.print(json, text) } else { client.format.announce(json, text) }
 }

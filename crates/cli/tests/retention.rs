@@ -26,7 +26,7 @@ async fn holds_and_pins_outlast_retention() {
     );
     assert_eq!(
         cluster.json(&["configure", "m", "--retain", "1"]),
-        json!({ "model": "m", "retain": 1, "durability": "disk" })
+        json!({ "model": "m", "retain": 1, "durability": "disk", "copies": 2 })
     );
     publish(&store, "m", &small_model(7)).await.unwrap();
     assert_eq!(cluster.versions("m"), [3, 4, 7]);
@@ -76,8 +76,7 @@ async fn deleted_numbers_are_never_used_again() {
 #[tokio::test(flavor = "multi_thread")]
 async fn settings_change_one_at_a_time() {
     let cluster = Cluster::start();
-    let settings =
-        |retain: u32, durability: &str| json!({ "model": "m", "retain": retain, "durability": durability });
+    let settings = |retain: u32, durability: &str| json!({ "model": "m", "retain": retain, "durability": durability, "copies": 2 });
     assert_eq!(cluster.json(&["configure", "m", "--durability", "memory"]), settings(4, "memory"));
     assert_eq!(cluster.json(&["configure", "m", "--retain", "9"]), settings(9, "memory"));
     cluster.run(&["configure", "m", "--retain", "0"]).fails(InvalidArgument, &["retain"]);

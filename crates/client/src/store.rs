@@ -431,10 +431,12 @@ impl Store {
         model: &str,
         retain: Option<u32>,
         durability: Option<Durability>,
+        copies: Option<u32>,
         timeout: Duration,
     ) -> Result<Settings> {
-        let response =
-            self.change(Change::Configure { model: model.to_owned(), retain, durability }, timeout).await?;
+        let response = self
+            .change(Change::Configure { model: model.to_owned(), retain, durability, copies }, timeout)
+            .await?;
         expect!(response, CatalogResponse::Settings(settings) => settings)
     }
 

@@ -264,13 +264,14 @@ impl Store {
         model: &str,
         retain: Option<u32>,
         durability: Option<&str>,
+        copies: Option<u32>,
         timeout: f64,
-    ) -> PyResult<(u32, String)> {
+    ) -> PyResult<(u32, String, usize)> {
         let durability = durability.map(str::parse).transpose().map_err(raise)?;
-        let settings = self
-            .handle
-            .call(py, async |store| store.configure(model, retain, durability, seconds(timeout)).await)?;
-        Ok((settings.retain, settings.durability.to_string()))
+        let settings = self.handle.call(py, async |store| {
+            store.configure(model, retain, durability, copies, seconds(timeout)).await
+        })?;
+        Ok((settings.retain, settings.durability.to_string(), settings.copies.count()))
     }
 
     /// The URL with its credential, for connecting from another process.

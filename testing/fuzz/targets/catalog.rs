@@ -78,7 +78,7 @@ fn conversation(group: u64) -> Vec<u8> {
     }
     let changes = [
         Change::Pin { model: model(), version: 1, name: "p".into() },
-        Change::Configure { model: model(), retain: Some(1), durability: None },
+        Change::Configure { model: model(), retain: Some(1), durability: None, copies: None },
         Change::Drain { node: NodeId(1), draining: true },
         Change::Remove { model: model(), version: Some(1) },
     ];

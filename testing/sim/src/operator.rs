@@ -85,10 +85,15 @@ async fn edit(session: &Session, model: &'static str) {
         5..9 => Change::Unpin { model: owned, name },
         9..12 => Change::Remove { model: owned, version: Some(version) },
         12 => Change::Remove { model: owned, version: None },
-        13..17 => Change::Configure { model: owned, retain: Some(1 + below(4) as u32), durability: None },
+        13..17 => Change::Configure {
+            model: owned,
+            retain: Some(1 + below(4) as u32),
+            durability: None,
+            copies: None,
+        },
         _ => {
             let durability = Some(if chance(0.4) { Durability::Memory } else { Durability::Disk });
-            Change::Configure { model: owned, retain: None, durability }
+            Change::Configure { model: owned, retain: None, durability, copies: None }
         }
     };
     _ = change(session, wanted).await;

@@ -46,6 +46,7 @@ fn model_json(model: &ModelSummary) -> Value {
         "model": model.name,
         "latest": model.latest,
         "retain": model.settings.retain,
+        "copies": model.settings.copies,
         "durability": model.settings.durability,
         "versions": model.versions.iter().map(version_json).collect::<Value>(),
         "parked": model.parked.iter().map(parked_json).collect::<Value>(),

@@ -238,7 +238,7 @@ async fn a_client_refuses_an_older_catalog_however_long_that_grows() {
         (0..roles.len()).for_each(|host| rig.start(host).unwrap());
         let client = newcomer(&rig, 0).await;
         for retain in 1..50 {
-            client.configure("other", Some(retain), None, WAIT).await.unwrap();
+            client.configure("other", Some(retain), None, None, WAIT).await.unwrap();
         }
         until("the client says why it refuses the catalog", async || {
             let error = rig.store.latest(MODEL, REFUSAL_TIME).await.expect_err("the old catalog is refused");

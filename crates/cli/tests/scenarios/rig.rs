@@ -108,7 +108,7 @@ impl Rig {
     }
 
     pub async fn configure(&self, retain: u32, durability: Durability) {
-        self.store.configure(MODEL, Some(retain), Some(durability), WAIT).await.unwrap();
+        self.store.configure(MODEL, Some(retain), Some(durability), None, WAIT).await.unwrap();
     }
 
     pub async fn check(&self, version: u64, model: &Model) {

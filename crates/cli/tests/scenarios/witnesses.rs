@@ -129,7 +129,7 @@ async fn stores_that_take_no_part_in_the_commit_are_heard_although_the_model_has
         client.drain(id, WAIT).await.unwrap();
     }
     [3, 4].into_iter().for_each(|host| rig.start(host).unwrap());
-    client.configure(LOST, Some(2), None, WAIT).await.unwrap();
+    client.configure(LOST, Some(2), None, None, WAIT).await.unwrap();
     assert_eq!(first_number(&mut open(&client).await).await, first_of_era(&client, 1).await);
 }
 

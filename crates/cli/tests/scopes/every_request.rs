@@ -200,7 +200,7 @@ fn changes(store: NodeId) -> [Change; 12] {
         Change::Unpin { model: model(), name: SECRET.into() },
         Change::Remove { model: model(), version: None },
         Change::Remove { model: model(), version: Some(1) },
-        Change::Configure { model: model(), retain: Some(1), durability: None },
+        Change::Configure { model: model(), retain: Some(1), durability: None, copies: None },
         Change::Drain { node: store, draining: true },
         Change::DrainSpare(store),
         Change::Fence { model: model() },

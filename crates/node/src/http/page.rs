@@ -185,7 +185,7 @@ fn models_table(models: &[ModelSummary], fleets: &[Fleet], status: &ClusterStatu
             tr {
                 td rowspan=(1 + model.versions.len().min(SHOWN_VERSIONS)) { b { (model.name) } }
                 td.note colspan="9" {
-                    "versions: " (model.versions.len()) ", retain " (model.settings.retain) ", durability " (model.settings.durability)
+                    "versions: " (model.versions.len()) ", retain " (model.settings.retain) ", durability " (model.settings.durability) ", copies " (model.settings.copies.count())
                     @if let Some(fleet) = fleets.iter().find(|fleet| fleet.model == model.name) { (fleets::last_commit(fleet)) }
                 }
             }

@@ -88,7 +88,7 @@ pub enum Change {
     /// Deletes a parked commit, with its pins.
     Discard { model: String, publish: PublishId },
     /// Sets the settings that are given.
-    Configure { model: String, retain: Option<u32>, durability: Option<Durability> },
+    Configure { model: String, retain: Option<u32>, durability: Option<Durability>, copies: Option<u32> },
     /// Starts or stops moving a store's extents away.
     Drain { node: NodeId, draining: bool },
     /// Forgets a store that holds nothing.
@@ -97,7 +97,7 @@ pub enum Change {
     Revoke(u64),
     /// Like `Pin`, but takes the name from the version that has it, if one does.
     MovePin { model: String, version: u64, name: String },
-    /// Starts a drain, unless that would leave fewer than two hosts whose stores take extents.
+    /// Starts a drain, unless that would leave too few hosts for the copies that some model asks for.
     DrainSpare(NodeId),
     /// Ends a model's writer groups, and so aborts their open publishes.
     Fence { model: String },

@@ -5,6 +5,7 @@
 //! fields, so the rules of [`reshard_base::wire`] apply to them. `stored` reads the formats of earlier releases.
 
 mod command;
+mod copies;
 mod force;
 mod holds;
 mod model;
@@ -506,16 +507,17 @@ impl Catalog {
                     self.end_group(group, Error::conflict(format!("model {model:?} was removed")));
                 }
             }
-            Change::Configure { model: name, retain, durability } => {
+            Change::Configure { model: name, retain, durability, copies } => {
                 check_name("model", &name)?;
                 if retain == Some(0) {
                     return Err(Error::invalid("retain is at least 1"));
                 }
-                if retain.is_some() || durability.is_some() {
+                let copies = copies.map(|count| self.check_copies(&name, count)).transpose()?;
+                if retain.is_some() || durability.is_some() || copies.is_some() {
                     self.models
                         .entry(name.clone())
                         .or_insert_with(|| Model::new(&name))
-                        .configure(retain, durability);
+                        .configure(retain, durability, copies);
                     self.collect(&name, Vec::from_iter(self.models[&name].versions.keys().copied()));
                 }
                 return Ok(Outcome::Settings(self.model(&name)?.settings));
@@ -544,20 +546,6 @@ impl Catalog {
             Change::Revoke(credential) => self.revoke(credential),
         }
         Ok(Outcome::Done)
-    }
-
-    /// With fewer than two hosts left, a drain would stop every publish, and its copies would have nowhere to go.
-    fn drain_spare(&mut self, node: NodeId) -> Result<()> {
-        let others = self.stores.iter().filter(|(id, store)| **id != node && !store.draining);
-        let other_hosts = BTreeSet::from_iter(others.map(|(_, store)| &store.host)).len();
-        let store = self.stores.get_mut(&node).ok_or_else(|| no_store(node))?;
-        if other_hosts < 2 && !store.draining {
-            return Err(Error::conflict(format!(
-                "without node {node}, fewer than two hosts would have a store that takes extents; add a store first"
-            )));
-        }
-        store.draining = true;
-        Ok(())
     }
 
     /// `edit` returns the versions that it may have let go.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Commit, NewGroup, pins::Pins, saving::Saving};
 use crate::{
-    Durability, Footprint, ModelSummary, Placed, PublishId, Selector, Settings, VersionInfo, VersionState,
-    limits::MAX_VERSION,
+    Copies, Durability, Footprint, ModelSummary, Placed, PublishId, Selector, Settings, VersionInfo,
+    VersionState, limits::MAX_VERSION,
 };
 
 /// A committed version. Its large parts are shared, so that a snapshot can start from a quick copy of the catalog.
@@ -257,10 +257,16 @@ impl Model {
         self.pins.remove(pin).or(heir).ok_or_else(|| self.no_pin(pin))
     }
 
-    pub(super) fn configure(&mut self, retain: Option<u32>, durability: Option<Durability>) {
+    pub(super) fn configure(
+        &mut self,
+        retain: Option<u32>,
+        durability: Option<Durability>,
+        copies: Option<Copies>,
+    ) {
         self.removed = false;
         self.settings.retain = retain.unwrap_or(self.settings.retain);
         self.settings.durability = durability.unwrap_or(self.settings.durability);
+        self.settings.copies = copies.unwrap_or(self.settings.copies);
     }
 
     /// Removes one version, or all, and returns their numbers.

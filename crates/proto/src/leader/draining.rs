@@ -1,4 +1,4 @@
-//! Letting a store drain only if two other hosts can take its extents.
+//! Letting a store drain only if enough other hosts can take its extents.
 //!
 //! The catalog doesn't know who is up, and the last heartbeat may be from a process that has since been killed. So a store
 //! counts only once it has spoken after the drain was asked for.
@@ -58,22 +58,24 @@ impl Drain {
     /// Whether it may go to the catalog, once that is known. The error is transient while a silent store may only be restarting.
     fn verdict(&self, step: &Step, nodes: &Nodes) -> Option<Result<()>> {
         let (id, stores) = (self.store, &step.catalog.stores);
+        let copies = step.catalog.most_copies();
         let others = || stores.iter().filter(|(other, store)| **other != id && !store.draining);
         // The first store that fails the test, unless those that pass it are enough.
         let missed = |counts: &dyn Fn(NodeId) -> bool| {
             let hosts = others().filter(|(other, _)| counts(**other)).map(|(_, store)| &store.host);
-            let is_needed = BTreeSet::from_iter(hosts).len() < 2;
+            let is_needed = BTreeSet::from_iter(hosts).len() < copies.count();
             others().map(|(other, _)| *other).find(|other| is_needed && !counts(*other))
         };
         let takes_extents = stores.get(&id).is_some_and(|store| !store.draining) && !nodes.is_lost(step, id);
         // The catalog itself refuses a drain for which too few stores are registered.
-        if !takes_extents || BTreeSet::from_iter(others().map(|(_, store)| &store.host)).len() < 2 {
+        if !takes_extents || step.catalog.open_hosts(Some(id)) < copies.count() {
             return Some(Ok(()));
         }
         let explain = |other, state| {
             format!(
-                "store {other} {state}, so without node {id} fewer than two hosts would take extents; start it or add a \
-                 store first"
+                "store {other} {state}, so without node {id} fewer than {} hosts would take extents; start it or add a \
+                 store first",
+                copies.word()
             )
         };
         if let Some(lost) = missed(&|other| !nodes.is_lost(step, other)) {

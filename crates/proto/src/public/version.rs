@@ -68,11 +68,50 @@ pub struct Settings {
     pub retain: u32,
     /// What new versions survive.
     pub durability: Durability,
+    /// How many stores hold each extent.
+    #[serde(default)]
+    pub copies: Copies,
+}
+
+/// How many stores hold each extent of a model: two by default, or three.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Copies(u8);
+
+impl Copies {
+    /// Any one store may be lost.
+    pub const TWO: Self = Self(2);
+    /// Any two stores may be lost.
+    pub const THREE: Self = Self(3);
+
+    /// Checks a user's number.
+    pub fn new(count: u32) -> Result<Self> {
+        match count {
+            2 => Ok(Self::TWO),
+            3 => Ok(Self::THREE),
+            _ => Err(Error::invalid(format!("copies is 2 or 3, not {count}"))),
+        }
+    }
+
+    /// The number. No message can put it out of range.
+    pub fn count(self) -> usize {
+        self.clamp(Self::TWO, Self::THREE).0.into()
+    }
+
+    /// The number as a word.
+    pub fn word(self) -> &'static str {
+        if self > Self::TWO { "three" } else { "two" }
+    }
+}
+
+impl Default for Copies {
+    fn default() -> Self {
+        Self::TWO
+    }
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { retain: 4, durability: Durability::Disk }
+        Self { retain: 4, durability: Durability::Disk, copies: Copies::TWO }
     }
 }
 

@@ -65,7 +65,12 @@ impl Subject {
     }
 
     fn retain(&mut self, count: u32) -> Result<Outcome> {
-        self.change(Change::Configure { model: MODEL.into(), retain: Some(count), durability: None })
+        self.change(Change::Configure {
+            model: MODEL.into(),
+            retain: Some(count),
+            durability: None,
+            copies: None,
+        })
     }
 
     fn pin(&mut self, version: u64, name: &str) -> Result<Outcome> {
@@ -109,10 +114,7 @@ fn retention_keeps_the_newest() {
     let mut subject = Subject::with_versions(6);
     assert_eq!((subject.stored(), subject.dead(1)), (vec![3, 4, 5, 6], vec![0, 1]));
     assert_refused(subject.retain(0), InvalidArgument, "at least 1");
-    assert_eq!(
-        subject.retain(2),
-        Ok(Outcome::Settings(Settings { retain: 2, durability: Durability::Disk }))
-    );
+    assert_eq!(subject.retain(2), Ok(Outcome::Settings(Settings { retain: 2, ..Settings::default() })));
     assert_eq!((subject.stored(), subject.dead(1)), (vec![5, 6], vec![0, 1, 2, 3]));
     assert_refused(subject.hold(1, Selector::Number(4)), NotFound, "was deleted");
     assert_refused(subject.hold(1, Selector::Number(7)), NotFound, "no version 7 yet");

@@ -39,7 +39,12 @@ fn history() -> Vec<Command> {
         credential: None,
     };
     let changes = [
-        Change::Configure { model: model(), retain: Some(9), durability: Some(Durability::Memory) },
+        Change::Configure {
+            model: model(),
+            retain: Some(9),
+            durability: Some(Durability::Memory),
+            copies: None,
+        },
         Change::Pin { model: model(), version: 42, name: "second".into() },
         Change::Unpin { model: model(), name: "second".into() },
         Change::Remove { model: model(), version: Some(42) },

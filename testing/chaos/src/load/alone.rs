@@ -58,7 +58,7 @@ async fn all_are_done(store: &Store, share: Share) -> Result<bool> {
     let models = store.models(TIMEOUT).await?;
     let is_done = |index| models.iter().any(|model| model.name == mark(index));
     if !is_done(share.index) {
-        store.configure(&mark(share.index), Some(1), None, TIMEOUT).await?;
+        store.configure(&mark(share.index), Some(1), None, None, TIMEOUT).await?;
     }
     Ok((0..share.count).all(is_done))
 }

@@ -278,7 +278,7 @@ async fn connect(options: ConnectOptions, patience: Duration) -> Result<Store> {
 /// Gives the models the settings that the checker assumes.
 pub async fn configure(store: Store) -> Result<()> {
     for spec in Model::ALL.map(Model::spec) {
-        store.configure(spec.name, Some(spec.retain), Some(spec.durability), RECOVER_WITHIN).await?;
+        store.configure(spec.name, Some(spec.retain), Some(spec.durability), None, RECOVER_WITHIN).await?;
     }
     Ok(())
 }

@@ -123,7 +123,8 @@ impl Client {
             let Some((newest, older)) = versions.split_last() else { continue };
             if model == Model::Scratch && self.one_in(5) {
                 let durability = self.random.choice([Durability::Disk, Durability::Memory]);
-                let is_set = self.store.configure(model.name(), None, durability, TIMEOUT).await.is_ok();
+                let is_set =
+                    self.store.configure(model.name(), None, durability, None, TIMEOUT).await.is_ok();
                 if is_set && (newest.durability, durability) == (Durability::Memory, Some(Durability::Disk)) {
                     self.pin_first_on_disk(model, newest.number).await?;
                 }

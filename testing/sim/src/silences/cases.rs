@@ -45,7 +45,8 @@ pub enum Case {
 impl Case {
     pub(crate) async fn play(self) {
         let session = Process::new(0).session(None);
-        let retention = Change::Configure { model: MODEL.into(), retain: Some(1), durability: None };
+        let retention =
+            Change::Configure { model: MODEL.into(), retain: Some(1), durability: None, copies: None };
         _ = operator::change(&session, retention).await;
         match self {
             Self::NodeDies => node_dies(&session, false).await,
@@ -117,7 +118,12 @@ async fn node_restarts_under_a_new_leader() {
 
 /// Versions 1 and 3 are held without a node, and 2 and 4 by one. Only the last two outlast the release.
 async fn released(session: &Session) {
-    let retain = |count| Change::Configure { model: MODEL.into(), retain: Some(count), durability: None };
+    let retain = |count| Change::Configure {
+        model: MODEL.into(),
+        retain: Some(count),
+        durability: None,
+        copies: None,
+    };
     _ = operator::change(session, retain(2)).await;
     let mut sleepers = Vec::new();
     for by_node in [false, true, false, true] {
@@ -145,7 +151,12 @@ async fn released(session: &Session) {
 
 /// The stores still have the deleted version's bytes, below the next one's deltas.
 async fn released_below_a_chain(session: &Session) {
-    let retain = |count| Change::Configure { model: MODEL.into(), retain: Some(count), durability: None };
+    let retain = |count| Change::Configure {
+        model: MODEL.into(),
+        retain: Some(count),
+        durability: None,
+        copies: None,
+    };
     _ = operator::change(session, retain(2)).await;
     launch_succeeds(Launch::sparse(MODEL, 1, 2)).await;
     until(100, || order::newest_seen(MODEL) == 2).await;

@@ -72,6 +72,6 @@ async fn make_room(store: Store) -> Result<u64> {
     let what = || "asking for room".into();
     session.within(ASK_WITHIN, what, session.call(&CatalogRequest::MakeRoom { group: 0 })).await?;
     // This entry follows the one that ends the leases.
-    store.configure(Model::Adapter.name(), None, None, ASK_WITHIN).await?;
+    store.configure(Model::Adapter.name(), None, None, None, ASK_WITHIN).await?;
     Ok(before.saturating_sub(silent().await?))
 }
