@@ -17,6 +17,8 @@ The front end loads a request's adapter only if it has never loaded that pair of
 `LLM` now forgets an id's earlier path. `AsyncLLM` doesn't yet: vLLM's server looks up a request's adapter some time before it submits the request, so one that races with an update would undo that update, or fail.
 Over HTTP a request names no version, so only a program that calls `AsyncLLM.generate` itself is misled.
 
+Later both got the one rule, that an id has one path. The server's race ended another way: an update changes the record that racing requests have already looked up, so they name the new version too.
+
 ## Test
 
-`test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone` for `LLM`, and `test_an_async_engine_loads_an_earlier_path_again`, which is expected to fail. Both are in `python/tests/stacks/test_fleet_adapters.py`.
+`test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone` for `LLM`, `test_an_async_engine_loads_an_earlier_path_again` and `test_a_served_request_that_races_with_updates_undoes_none`. All are in `python/tests/stacks/test_fleet_adapters.py`.

@@ -6,6 +6,7 @@ import functools
 from concurrent.futures import Future
 from typing import Any
 
+from vllm.entrypoints.openai.models.serving import OpenAIServingModels
 from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.engine.llm_engine import LLMEngine
@@ -24,6 +25,7 @@ def extend_adapter_calls() -> None:
     replace(LLMEngine, "add_request", _add_first)
     replace(AsyncLLM, "add_lora", _add_async)
     replace(AsyncLLM, "add_request", _add_first_async)
+    replace(OpenAIServingModels, "load_lora_adapter", _load_served)
 
 
 def _add_in_turn(core: Any, call: functools.partial[Any]) -> Any:
@@ -59,16 +61,25 @@ def _note_added(core: Any, request: Any) -> bool:
 
 def _add(engine: Any, call: functools.partial[Any]) -> Any:
     result = call()
-    key, added = _key(arguments_of(call)["lora_request"]), _added(engine)
-    # An id has one adapter, so a request with an earlier path must load that again.
-    added -= {it for it in added if it[0] == key[0]}
-    added.add(key)
+    _note_path(engine, arguments_of(call)["lora_request"])
     return result
 
 
 async def _add_async(engine: Any, call: functools.partial[Any]) -> Any:
     result = await call()
-    _added(engine).add(_key(arguments_of(call)["lora_request"]))
+    _note_path(engine, arguments_of(call)["lora_request"])
+    return result
+
+
+async def _load_served(models: Any, call: functools.partial[Any]) -> Any:
+    """A request over HTTP names no version, so one that races with an update must not undo it."""
+    name = arguments_of(call)["request"].lora_name
+    looked_up = models.lora_requests.get(name)
+    result = await call()
+    if looked_up and (new := models.lora_requests.get(name)) and new.lora_int_id == looked_up.lora_int_id:
+        for field in new.__struct_fields__:
+            setattr(looked_up, field, getattr(new, field))
+        models.lora_requests[name] = looked_up
     return result
 
 
@@ -86,14 +97,16 @@ async def _add_first_async(engine: Any, call: functools.partial[Any]) -> Any:
 
 def _new_adapter(engine: Any, call: functools.partial[Any]) -> Any:
     request = engine.vllm_config.lora_config and arguments_of(call).get("lora_request")
-    is_new = request is not None and is_version(request.lora_path) and _key(request) not in _added(engine)
-    return request if is_new else None
+    if request is None or not is_version(request.lora_path):
+        return None
+    return None if _paths(engine).get(request.lora_int_id) == request.lora_path else request
 
 
-def _added(engine: Any) -> set[tuple[int, str]]:
-    added: set[tuple[int, str]] = vars(engine).setdefault("_reshard_adapters", set())
-    return added
+def _note_path(engine: Any, request: Any) -> None:
+    _paths(engine)[request.lora_int_id] = request.lora_path
 
 
-def _key(request: Any) -> tuple[int, str]:
-    return request.lora_int_id, request.lora_path
+def _paths(engine: Any) -> dict[int, str]:
+    """The path of the adapter that each id has now."""
+    paths: dict[int, str] = vars(engine).setdefault("_reshard_adapters", {})
+    return paths

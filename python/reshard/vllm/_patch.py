@@ -9,8 +9,8 @@ from typing import Any
 
 
 def uses_reshard(it: Any) -> bool:
-    """Whether a worker, a core or a client belongs to an engine with this back end."""
-    return names_reshard(it.vllm_config)
+    """Whether a worker, a core, a client or a part of the server belongs to an engine with this back end."""
+    return names_reshard(getattr(it, "engine_client", it).vllm_config)
 
 
 def names_reshard(settings: Any) -> bool:

@@ -8,6 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import peft
 import pytest
@@ -16,6 +17,8 @@ import torch
 from conftest import COMMAND
 from vllm import LLM, SamplingParams
 from vllm.distributed.weight_transfer import ModuleSource
+from vllm.entrypoints.openai.models.serving import OpenAIServingModels
+from vllm.entrypoints.serve.lora.protocol import LoadLoRAAdapterRequest
 from vllm.lora.request import LoRARequest
 
 import reshard
@@ -199,9 +202,6 @@ def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
         llm.llm_engine.engine_core.shutdown()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/earlier-adapter-path-gets-the-later-version.md"
-)
 def test_an_async_engine_loads_an_earlier_path_again():
     async def method(self, lora_request):
         return True
@@ -214,3 +214,21 @@ def test_an_async_engine_loads_an_earlier_path_again():
     for call in (first, later):
         asyncio.run(_adapter_calls._add_async(engine, call))
     assert _adapter_calls._new_adapter(engine, first) is not None
+
+
+def test_a_served_request_that_races_with_updates_undoes_none():
+    async def add_lora(lora_request):
+        return True
+
+    async def look_up_and_update():
+        models, found = OpenAIServingModels(engine, []), []
+        for path in ("reshard:a@1", "reshard:a@2", "reshard:a@3"):
+            call = LoadLoRAAdapterRequest(lora_name="a", lora_path=path, load_inplace=True)
+            await models.load_lora_adapter(call)
+            found.append(models.lora_requests["a"])
+        return found
+
+    _adapter_calls.extend_adapter_calls()
+    engine = mock.MagicMock(add_lora=add_lora)
+    engine.vllm_config.weight_transfer_config.backend = "reshard"
+    assert [it.lora_path for it in asyncio.run(look_up_and_update())] == ["reshard:a@3"] * 3
