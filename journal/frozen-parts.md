@@ -16,4 +16,4 @@ In vLLM it isn't enough to skip the check. A direct reload zeroes some tensors, 
 | Take the modules out of the model's tree for the reload | Chosen. Both kinds of reload, and all checks of completeness, then pass them over. |
 
 The engine keeps what it has there, so it must have something. It tracks which parameters hold no weights, after a dummy start, a deep sleep or a failed load, and refuses a version that leaves one of those out.
-It doesn't check that its frozen weights are the trainer's, who may not have them.
+At first a publisher also left out the frozen parts that its source had. A reader could then [keep other values than the trainer's](bugs/frozen-values-are-not-compared.md), so now only what the source lacks is left out.

@@ -16,6 +16,8 @@ The check looked only at a module's parameters, and only at those that had a pub
 
 It also looks at the LoRA layers that are merged into a frozen weight, and at the values of a dict or a generator. A detached tensor still can't tell.
 
+The check is gone now, since [a part that the trainer has is always published](frozen-values-are-not-compared.md).
+
 ## Test
 
-`test_a_part_into_which_a_trained_lora_is_merged_cannot_be_frozen` and `test_a_trained_part_is_refused_without_its_module_too`, in `python/tests/torch_sync/test_frozen.py`.
+`test_a_lora_that_is_merged_into_a_frozen_part_reaches_the_subscriber` and `test_a_subscriber_gets_a_frozen_part_that_the_trainer_has`, in `python/tests/torch_sync/test_frozen.py`.

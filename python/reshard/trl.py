@@ -47,7 +47,7 @@ def synced(
         model: The name that its versions get in the store.
         url: The cluster's URL. The default is `$RESHARD_URL`.
         timeout: Seconds for each wait of a sync, such as for the server to plan its first load.
-        frozen: The modules that versions leave out, as a `Publisher` takes them.
+        frozen: The modules that the trainer may lack, as a `Publisher` takes them.
     """
 
     def __init__(self: Any, *arguments: Any, **keywords: Any) -> None:
@@ -71,7 +71,7 @@ class Fleet:
         replicas: How many must have each version before training goes on. With 0, nothing waits.
         dtype: What they compute in. f32 weight matrices are published in it.
         quantize: The format that they serve, as a `Publisher` takes it.
-        frozen: The modules that they keep, and that versions leave out.
+        frozen: The modules that the trainer may lack, and that they then keep.
     """
 
     model: str

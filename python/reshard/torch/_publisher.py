@@ -21,7 +21,7 @@ from . import _names
 from ._adapters import Adapters
 from ._binding import Binding
 from ._dtypes import CASTABLE
-from ._frozen import Frozen
+from ._frozen import declarations
 from ._naming import Names, scanner
 from ._offloading import named, refuse_offloaded, with_elements
 from ._quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of, weights_of
@@ -83,8 +83,7 @@ class Publisher(ClosingAfterCommits):
         merge_lora: Publish a PEFT model as its base model with the LoRA merged in. The model doesn't change.
         quantize: "fp8-block", "fp8-channel", "mxfp8" or a checkpoint's `quantization_config`. The matrices of
             linear layers and experts are then published as such a checkpoint has them, with their scales.
-        frozen: The modules that versions leave out, by their published names, and that readers keep as they
-            are. The source need not have them.
+        frozen: The modules that the source may lack, by their published names. Readers then keep theirs.
         files: Small files by name, such as a tokenizer's, for `reshard export` to write. Rank 0's count.
         relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
             rank. All ranks must then go on from one step. With no failure, each Publisher starts one.
@@ -125,12 +124,12 @@ class Publisher(ClosingAfterCommits):
         def prepare(survey: Survey | None = None) -> tuple[_Past, str | None]:
             _check_store_as(store_as)
             self._scheme = None if quantize is None else scheme_of(quantize)
-            self._frozen = Frozen(frozen)
+            declared = declarations(frozen)
             self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
             look = self._first_look(survey)
             looks.append(look)
             own = {} if isinstance(look, Survey) or team.rank else look[0].files(self._main_dtype(*look))
-            self._files: list[Shard] = [] if team.rank else file_shards(own, self._frozen.files(), files)
+            self._files: list[Shard] = [] if team.rank else file_shards(own, declared, files)
             past = _Past(old, has_failed, flag("relaunch", relaunch), store.launch(), self._scheme)
             return past, look.wholes() if isinstance(look, Survey) else None
 
@@ -218,11 +217,10 @@ class Publisher(ClosingAfterCommits):
             scan = scan_of(found, self._scanner)
             entries, self._configs = self._entries(scan), Adapters(scan.live).computed_with()
             self._check_adapters(scan)
-            self._frozen.refuse_trained(scan, found)
             return scan, entries
         # This refuses the options that need a module.
         self._scanner({}, None)
-        return survey or Survey.of(self._frozen.checked(found))
+        return survey or Survey.of(found)
 
     def _settle(self, look: Survey | tuple[Scan, dict[str, Entry]]) -> tuple[Scan, dict[str, Entry]]:
         if not isinstance(look, Survey):
@@ -259,10 +257,9 @@ class Publisher(ClosingAfterCommits):
             )
         if isinstance(found, torch.nn.Module | Mapping):
             self._check_adapters(scan := scan_of(found, self._scanner))
-            self._frozen.refuse_trained(scan, found)
             return scan
         assert self._copies is not None
-        _refuse_changes(self._copies.fill(self._frozen.checked(found)))
+        _refuse_changes(self._copies.fill(found))
         return Scan(self._copies.state)
 
     def _check_adapters(self, scan: Scan) -> None:
@@ -325,7 +322,7 @@ class Publisher(ClosingAfterCommits):
             if any(local.cut.boxes or 0 in local.cut.shape for local in entry.locals):
                 chosen[name] = entry
                 self._dtypes[name] = self._stored_dtype(name, scan, entry)
-        return self._frozen.without(scan, chosen)
+        return chosen
 
     def _memory(self, name: str, entry: Entry) -> Hashable:
         """Equal for names that can be stored as one tensor."""

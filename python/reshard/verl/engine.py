@@ -30,7 +30,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         follow: Only publish, and have each replica follow by itself while it generates.
         max_behind: With `follow`, training waits for a replica that has missed more versions than this.
         max_paused: With `follow`, how many replicas may pause at once.
-        frozen: The modules that versions leave out, as a `Publisher` takes them.
+        frozen: The modules that the trainer may lack, as a `Publisher` takes them.
     """
 
     vllm_backend = "reshard"

@@ -14,6 +14,7 @@ from reshard.torch import Publisher, iter_weights
 from reshard.vllm import _questions
 
 from . import rank
+from .frozen import without
 from .models import llama, mixture, nudge, qwen3_vl_moe
 from .test_vllm_engine import pair  # noqa: F401
 
@@ -126,11 +127,11 @@ def test_a_frozen_tower_keeps_its_prepared_weights_and_a_missing_one_is_refused(
     (trainer := qwen3_vl_moe(1, 128)).model.visual = start.model.visual.requires_grad_(False)
     options = {"mode": mode, "repacks": True, "load_format": "dummy"}
     ranks.run(rank.boot, tmp_path / "start", {"model": model}, **options)
-    assert_refused(ranks, publish(trainer, frozen=["model.visual"]), "no weights there")
+    assert_refused(ranks, without(store, model, publish(trainer), ["model.visual"]), "no weights there")
     ranks.run(rank.update, publish(trainer))
     whole = ranks.run(rank.weights)
     ranks.run(rank.update, publish(start))
-    ranks.run(rank.update, publish(trainer, frozen=["model.visual"]))
+    ranks.run(rank.update, without(store, model, publish(trainer), ["model.visual"]))
     assert ranks.run(rank.weights) == whole
 
     text = dict(iter_weights(store, model))
@@ -141,14 +142,15 @@ def test_a_frozen_tower_keeps_its_prepared_weights_and_a_missing_one_is_refused(
 
 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
-def test_quantised_layers_and_a_tied_embedding_can_be_frozen(ranks, model, publish, export, mode):
+def test_quantised_layers_and_a_tied_embedding_can_be_frozen(ranks, store, model, publish, export, mode):
     trainer, frozen = dense(0), ["model.embed_tokens", "model.layers.0", "model.layers.1.mlp.down_proj"]
     ranks.run(rank.boot, export(publish(trainer, quantize="fp8-block")), {"model": model}, mode=mode)
     for part in (*frozen, half := "model.layers.1.mlp.up_proj"):
         trainer.get_submodule(part).requires_grad_(False)
     nudge(trainer, by=0.1)
-    assert_refused(ranks, publish(trainer, quantize="fp8-block", frozen=[half]), "part of a fused parameter")
-    ranks.run(rank.update, publish(trainer, quantize="fp8-block", frozen=frozen))
+    lacking_half = without(store, model, publish(trainer, quantize="fp8-block"), [half])
+    assert_refused(ranks, lacking_half, "part of a fused parameter")
+    ranks.run(rank.update, without(store, model, publish(trainer, quantize="fp8-block"), frozen))
     assert ranks.run(rank.weights) == ranks.run(
         rank.weights_of, export(publish(trainer, quantize="fp8-block"))
     )

@@ -91,7 +91,7 @@ def test_an_engine_that_has_never_had_weights_is_unready_and_refuses_what_doesnt
         assert requests.get(f"{server.url}/{path}").json()["message"] == "no follower has called yet"
     refuses_each_misfit(store, model, follower := store.follow(model, server.url))
     version = publish_changed(
-        store, model, llama(2).requires_grad_(False).state_dict(), {}, frozen=["model.norm"]
+        store, model, llama(2).state_dict(), {"model.norm.weight": None}, frozen=["model.norm"]
     )
     assert "the engine has no weights there" in refusal(follower, version)
     assert not is_ready(server) and server.checksums() == before

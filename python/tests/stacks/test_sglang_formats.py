@@ -6,6 +6,7 @@ from conftest import COMMAND
 
 from reshard.torch import Publisher
 
+from .frozen import without
 from .models import deepseek, nudge, qwen3, save
 from .sglang_server import serving
 
@@ -18,9 +19,9 @@ def test_fp8_weights_equal_a_cold_starts_and_a_frozen_part_stays(store, model, t
         first = publisher.publish(pin="first").wait()
     subprocess.check_call([*COMMAND, "export", model, tmp_path / "fp8"])
     nudge(trainer, share=1, by=0.3)
-    trainer.model.layers[0].requires_grad_(False)
-    with Publisher(store, model, trainer, frozen=["model.layers.0"], **options) as publisher:
-        second = publisher.publish().wait()
+    with Publisher(store, model, trainer, **options) as publisher:
+        whole = publisher.publish().wait()
+    second = without(store, model, whole, ["model.layers.0"])
 
     with serving(tmp_path / "fp8", "--skip-server-warmup") as server:
         (cold_start,) = server.checksums()

@@ -88,13 +88,16 @@ def test_a_lora_from_transformers_own_add_adapter_is_merged(server, checkpoint, 
     assert server.answers_as(trainer.model, [5, 17, 400]) and not server.answers_as(llama(0), [5, 17, 400])
 
 
-def test_a_frozen_part_stays_as_the_server_has_it(server, checkpoint, store, model, tmp_path):
+def test_a_frozen_part_that_the_trainer_lacks_stays_as_the_server_has_it(
+    server, checkpoint, store, model, tmp_path
+):
     for seed, frozen in enumerate([[], ["model.layers.0"]]):
         trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo", frozen=frozen)
-        first, second = trainer.model.model.layers
-        first.requires_grad_(False)
+        first, second = layers = trainer.model.model.layers
+        layers[0] = torch.nn.Module() if frozen else first
         second.load_state_dict(llama(seed).model.layers[1].state_dict())
         trainer.vllm_generation.sync_weights()
+        layers[0] = first
         assert server.answers_as(trainer.model, [5, 17, 400])
     assert not any(".layers.0." in name for name in store.info(model).tensors)
 

@@ -20,6 +20,7 @@ from reshard.vllm._sources import publishable
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 from . import rank
+from .frozen import without
 from .models import (
     bert,
     ernie,
@@ -272,8 +273,7 @@ def test_a_frozen_layer_keeps_its_repacked_weights(pair, store, model, publish, 
     trainer = llama(1)
     trainer.model.layers[0] = llama(0).model.layers[0].requires_grad_(False)
     pair.run(rank.boot, start, {"model": model}, mode=mode, repacks=True)
-    with Publisher(store, model, trainer, frozen=["model.layers.0"]) as publisher:
-        pair.run(rank.update, publisher.publish().wait())
+    pair.run(rank.update, without(store, model, publish_source(store, model, trainer), ["model.layers.0"]))
     assert pair.run(rank.weights) == pair.run(rank.weights_of, publish(trainer)[1])
 
 
