@@ -187,6 +187,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [checking-the-fleet](checking-the-fleet.md) | An independent check of followers, FP8, frozen parts, adapters, `assume=` and JAX. | |
 | [timing-the-saving](timing-the-saving.md) | The benchmark looks for a saving and doesn't wait for it, and reports by event. | |
 | [benchmark-data](benchmark-data.md) | The benchmark's data follows from position and version, and looks like an optimiser's work. | |
+| [delay-line](delay-line.md) | Two TUN devices and a queue give a site its round trip, and hosts keep the default TCP settings. | |
 
 ## Measurements
 

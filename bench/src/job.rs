@@ -3,12 +3,12 @@
 use std::{ffi::OsString, time::Duration};
 
 use reshard_base::{Error, Hash, Result};
-use reshard_kit::{ClusterSpec, HostSpec, Network, Security};
+use reshard_kit::{ClusterSpec, HostSpec, Network, Security, Site};
 
 use crate::{
     args::BenchArgs,
     topology::{Host, Topology},
-    workload::{Action, Fault, Target, Workload},
+    workload::{Action, Fault, SiteLink, Target, Workload},
 };
 
 /// The model's name in the cluster.
@@ -41,7 +41,7 @@ impl Job {
         for (at, fault) in self.workload.faults.iter().enumerate() {
             let problem = match fault.action {
                 _ if fault.version > self.workload.versions => continue,
-                _ if self.candidates(fault.node).is_empty() => "node: the cluster has no such node",
+                _ if self.candidates(&fault.node).is_empty() => "node: the cluster has no such node",
                 _ if self.has_left(fault) => "node: its host has left by then",
                 action
                     if (action.stops_node() || action.hits_disk())
@@ -52,9 +52,11 @@ impl Job {
                 Action::PauseRanks if self.hits(fault, |host| host.ranks.is_empty()) => {
                     "node: that host has no ranks"
                 }
-                Action::Slow if self.args.link_mbit.is_none() => "action: \"slow\" needs --link-mbit",
-                Action::Partition if self.args.machine.is_some() => {
-                    "action: \"partition\" needs a single machine"
+                Action::Slow if self.args.link_mbit.is_none() && self.link_hit_by(fault).is_none() => {
+                    "action: \"slow\" needs --link-mbit"
+                }
+                action if action.hits_link() && self.args.machine.is_some() => {
+                    "action: a fault on a link needs a single machine"
                 }
                 _ => continue,
             };
@@ -65,7 +67,7 @@ impl Job {
 
     /// Whether the fault may hit a host that is `such`.
     fn hits(&self, fault: &Fault, such: impl Fn(&Host) -> bool) -> bool {
-        self.candidates(fault.node).into_iter().any(|host| such(&self.topology.hosts[host]))
+        self.candidates(&fault.node).into_iter().any(|host| such(&self.topology.hosts[host]))
     }
 
     fn has_left(&self, fault: &Fault) -> bool {
@@ -73,14 +75,22 @@ impl Job {
         self.hits(fault, |host| host.group().is_some_and(has_left))
     }
 
-    /// The hosts that `target` may mean: one, or all voters for the leader.
-    pub fn candidates(&self, target: Target) -> Vec<usize> {
+    /// The place among the far sites of the one whose link the fault hits.
+    pub fn link_hit_by(&self, fault: &Fault) -> Option<usize> {
+        let Target::Site(name) = &fault.node else { return None };
+        self.workload.sites.keys().position(|site| site == name).filter(|_| fault.action.hits_link())
+    }
+
+    /// The hosts that `target` means. The leader is one of the voters.
+    pub fn candidates(&self, target: &Target) -> Vec<usize> {
         let nth = |hosts: Vec<usize>, index: usize| hosts.get(index).copied().into_iter().collect();
-        match target {
+        match *target {
             Target::Store(index) => nth(self.topology.select(Host::is_store), index),
             Target::Stager(index) => nth(self.topology.select(Host::is_stager), index),
             Target::Reader(index) => nth(self.topology.select(|host| host.group().is_some()), index),
             Target::Leader => self.topology.select(Host::is_voter),
+            Target::Rack(rack) => self.topology.select(|host| host.rack == Some(rack)),
+            Target::Site(ref name) => self.topology.select(|host| host.site.as_ref() == Some(name)),
         }
     }
 
@@ -113,8 +123,17 @@ impl Job {
         let switches = [(args.job.no_relay, "--no-relay"), (args.no_delta, "--no-delta")];
         let switches = switches.into_iter().filter(|(on, _)| *on).map(|(_, switch)| switch.into());
         let on_disks = self.workload.faults.iter().filter(|fault| fault.action.hits_disk());
+        let site = |(name, link): (&String, &SiteLink)| Site {
+            name: name.clone(),
+            hosts: self.candidates(&Target::Site(name.clone())),
+            mbit: link.mbit,
+            round_trip: Duration::from_secs_f64(link.round_trip_ms / 1e3),
+        };
+        let rack = |(place, host): (usize, &Host)| Some((place, format!("rack-{}", host.rack?)));
         ClusterSpec {
-            braked_hosts: on_disks.flat_map(|fault| self.candidates(fault.node)).collect(),
+            braked_hosts: on_disks.flat_map(|fault| self.candidates(&fault.node)).collect(),
+            sites: self.workload.sites.iter().map(site).collect(),
+            racks: self.topology.hosts.iter().enumerate().filter_map(rack).collect(),
             program: self.program.clone(),
             hosts: self
                 .topology
@@ -170,7 +189,7 @@ fn network(args: &BenchArgs, workload: &Workload) -> Result<Network> {
         .faults
         .iter()
         .any(|fault| fault.action == Action::Partition && fault.version <= workload.versions);
-    Ok(if args.link_mbit.is_some() || partitions {
+    Ok(if args.link_mbit.is_some() || partitions || !workload.sites.is_empty() {
         Network::Namespaces { link_mbit: args.link_mbit }
     } else {
         Network::Loopback

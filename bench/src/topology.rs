@@ -31,7 +31,7 @@ impl Team {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Host {
     pub name: String,
     pub node: Option<Roles>,
@@ -42,11 +42,14 @@ pub struct Host {
     pub union_bytes: u64,
     /// The sum of the sizes of its ranks' boxes.
     pub array_bytes: u64,
+    /// Absent for the trainer's.
+    pub site: Option<String>,
+    pub rack: Option<usize>,
 }
 
 impl Host {
     fn without_ranks(name: String, roles: Roles) -> Self {
-        Self { name, node: Some(roles), team: None, ranks: Vec::new(), union_bytes: 0, array_bytes: 0 }
+        Self { name, node: Some(roles), ..Self::default() }
     }
 
     pub fn group(&self) -> Option<usize> {
@@ -90,6 +93,9 @@ impl Topology {
         };
         hosts.splice(stores..stores, (stores..VOTERS).map(spare));
         hosts.iter_mut().flat_map(|host| &mut host.node).take(VOTERS).for_each(|roles| roles.voter = true);
+        for (turn, host) in hosts.iter_mut().filter(|host| host.node.is_some()).enumerate() {
+            host.rack = workload.racks.map(|racks| turn % racks);
+        }
 
         let (first_reader, stager) = (hosts.len(), (!job.no_stagers).then(Roles::default));
         for group in 0..workload.groups.len() {
@@ -141,7 +147,17 @@ fn hosts_of(workload: &Workload, team: Team, node: Option<Roles>, kind: &str, fi
                 .or_insert_with(|| mesh.parts(rank).iter().map(Part::bytes).sum::<u64>())
         };
         let array_bytes = ranks.iter().copied().map(of_rank).sum();
-        Host { name: format!("{kind}-{place}"), node, team: Some(team), ranks, union_bytes, array_bytes }
+        let site = if let Team::Readers(group) = team { workload.groups[group].site.clone() } else { None };
+        Host {
+            name: format!("{kind}-{place}"),
+            node,
+            team: Some(team),
+            ranks,
+            union_bytes,
+            array_bytes,
+            site,
+            rack: None,
+        }
     };
     let dealt = match team {
         Team::Writers => deal(mesh.ranks(), RANKS_PER_HOST, None),

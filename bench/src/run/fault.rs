@@ -12,19 +12,40 @@ use super::{
     round::{Record, Round},
 };
 use crate::{
-    share::step::{Counters, Step},
+    share::{
+        all,
+        step::{Counters, Step},
+    },
     workload::{Action, Fault, Phase, Target},
 };
 
 const PROGRESS_POLL: Duration = Duration::from_millis(5);
 const LEADER_POLL: Duration = Duration::from_millis(50);
 
+/// What a fault has hit.
+#[derive(Clone, Debug)]
+struct Victim {
+    hosts: Vec<usize>,
+    /// The far site whose link it is, if the hosts themselves are spared.
+    link: Option<usize>,
+}
+
+impl Victim {
+    async fn suffer(&self, crew: &Crew<'_>, action: Action, undo: bool) -> Result<()> {
+        let step = |&host: &usize| crew.on_host(host, Step::Fault { host, action, undo });
+        match self.link {
+            Some(site) => crew.own.hinder_site(site, action, !undo),
+            None => all(self.hosts.iter().map(step)).await.map(drop),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct FaultReport {
     pub action: Action,
     pub host: String,
     #[serde(skip)]
-    pub place: usize,
+    victim: Victim,
     pub phase: Phase,
     /// The share of the phase's bytes that was seen to have moved when the fault struck.
     pub at: f64,
@@ -56,12 +77,13 @@ pub struct Lasting(Vec<FaultReport>);
 impl Lasting {
     /// Tells a version's record which hosts it found faulted, and undoes the faults that end with it.
     pub async fn carry_over(&mut self, crew: &Crew<'_>, record: &mut Record) -> Result<()> {
-        record.faulted_hosts = self.0.iter().chain(&record.faults).map(|fault| fault.place).collect();
+        record.faulted_hosts =
+            self.0.iter().chain(&record.faults).flat_map(|fault| fault.victim.hosts.clone()).collect();
         self.0.extend(record.faults.iter().filter(|fault| fault.until_version.is_some()).cloned());
         let ended =
             Vec::from_iter(self.0.extract_if(.., |fault| fault.until_version == Some(record.version)));
-        for FaultReport { place: host, action, .. } in ended {
-            crew.on_host(host, Step::Fault { host, action, undo: true }).await?;
+        for FaultReport { victim, action, .. } in ended {
+            victim.suffer(crew, action, true).await?;
         }
         Ok(())
     }
@@ -76,20 +98,24 @@ impl Round<'_> {
         sleep_until(start).await;
         let gauge = Gauge::new(self, fault.phase);
         let moved_bytes = self.reach(fault.phase, &gauge, fault.at).await?;
-        let (host, action) = (self.find(fault.node).await?, fault.action);
+        let (victim, action) = (self.find(fault).await?, fault.action);
         let after_s = start.elapsed().as_secs_f64();
         if action != Action::Return {
-            self.inflict(host, fault).await?;
+            self.inflict(&victim, fault).await?;
         }
         let until_version = fault.until_version;
         if until_version.is_none() {
-            self.crew.on_host(host, Step::Fault { host, action, undo: true }).await?;
+            victim.suffer(self.crew, action, true).await?;
         }
-        let name = self.crew.job.topology.hosts[host].name.clone();
+        let name = match &fault.node {
+            Target::Rack(rack) => format!("rack:{rack}"),
+            Target::Site(site) => format!("site:{site}"),
+            _ => self.crew.job.topology.hosts[victim.hosts[0]].name.clone(),
+        };
         Ok(FaultReport {
             action,
             host: name,
-            place: host,
+            victim,
             phase: fault.phase,
             at: 1.0,
             after_s,
@@ -106,13 +132,13 @@ impl Round<'_> {
             fault.killed_before() == Some(self.version) && fault.version <= workload.versions
         };
         for fault in workload.faults.iter().filter(due) {
-            self.inflict(self.find(fault.node).await?, fault).await?;
+            self.inflict(&self.find(fault).await?, fault).await?;
         }
         Ok(())
     }
 
-    async fn inflict(&self, host: usize, fault: &Fault) -> Result<()> {
-        self.crew.on_host(host, Step::Fault { host, action: fault.action, undo: false }).await?;
+    async fn inflict(&self, victim: &Victim, fault: &Fault) -> Result<()> {
+        victim.suffer(self.crew, fault.action, false).await?;
         sleep(fault.length()).await;
         Ok(())
     }
@@ -135,11 +161,14 @@ impl Round<'_> {
         Ok(None)
     }
 
-    async fn find(&self, target: Target) -> Result<usize> {
-        let candidates = self.crew.job.candidates(target);
-        if let [host] = candidates[..] {
-            return Ok(host);
-        }
+    async fn find(&self, fault: &Fault) -> Result<Victim> {
+        let candidates = self.crew.job.candidates(&fault.node);
+        let hosts =
+            if fault.node == Target::Leader { vec![self.leader(&candidates).await?] } else { candidates };
+        Ok(Victim { hosts, link: self.crew.job.link_hit_by(fault) })
+    }
+
+    async fn leader(&self, candidates: &[usize]) -> Result<usize> {
         let deadline = Instant::now() + self.crew.job.timeout();
         while Instant::now() < deadline {
             let voters = self.crew.count(candidates.iter().copied()).await?;

@@ -7,6 +7,7 @@ mod gauge;
 mod report;
 mod round;
 mod saving;
+mod sites;
 mod table;
 mod timeline;
 
@@ -59,6 +60,11 @@ pub async fn run(job: &Job) -> Result<bool> {
 async fn join_followers(job: &Job) -> Result<Vec<((usize, Follower), Lifeline)>> {
     let Network::Machines { machines, .. } = &job.network else { return Ok(Vec::new()) };
     let endpoint = remote::endpoint(job, machines)?;
+    if !job.workload.sites.is_empty() {
+        note(
+            "On separate machines, sites only name the nodes' places: their links are not capped, delayed or counted",
+        );
+    }
     progress(job, "Waiting for the other machines");
     let join = async |place: usize| {
         let (follower, lifeline) = Follower::join(job, &endpoint, &machines[place], place).await?;
@@ -81,6 +87,7 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
     let every_host = 0..job.topology.hosts.len();
     let mut baseline = crew.count(every_host.clone()).await?;
     let mut usage = crew.everywhere(Step::Measure).await?.usage;
+    let mut crossed = crew.crossed()?;
     report.open_writers_s = crew.open_writers().await?;
 
     let (mut packing_overhead, mut earliest_ns, mut lasting) = (1.0, 0, fault::Lasting::default());
@@ -97,6 +104,8 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
             ready.context(|| format!("after the faults of version {version}"))?;
             last.counters[1] = crew.count(every_host.clone()).await?;
         }
+        last.crossed = [crossed, crew.crossed()?];
+        crossed = last.crossed[1].clone();
         report.add(job, &last);
         crew.report_savings(&mut report, version == job.workload.last_version()).await?;
         let line = report.versions.last().expect("one was just added");

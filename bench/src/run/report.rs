@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use reshard_kit::Usage;
+use reshard_kit::{Crossed, Usage};
 use serde::Serialize;
 
-use super::{events::Events, fault::FaultReport, round::Record};
+use super::{events::Events, fault::FaultReport, round::Record, sites::SiteReport};
 use crate::{
     clock::seconds,
     job::Job,
@@ -122,6 +122,9 @@ pub struct VersionReport {
     pub trainer_blocked_s: f64,
     pub reader_pause_s: Option<f64>,
     pub groups: BTreeMap<String, f64>,
+    pub sites: BTreeMap<String, SiteReport>,
+    pub site_bytes: BTreeMap<String, Crossed>,
+    pub published_bytes: u64,
     pub needed_bytes: u64,
     pub changed_bytes: u64,
     pub changed_elements: u64,
@@ -198,13 +201,23 @@ impl Record {
         self.publishes.iter().map(|(_, publish)| publish.committed_ns).min().unwrap_or(0)
     }
 
+    /// One copy of what the stores took: the version's deltas, and the extents that came whole.
+    pub fn published_bytes(&self, job: &Job) -> u64 {
+        self.growth(&job.topology.select(Host::is_store), |counters| counters.stored_bytes) / COPIES
+    }
+
+    /// Whether the host's readers were waiting when the publish began.
+    pub fn is_prompt(&self, job: &Job, host: usize) -> bool {
+        self.due.iter().any(|due| due.prompt && job.topology.hosts[host].group() == Some(due.group))
+    }
+
     /// When the slowest reader on the `wanted` hosts returned from `apply`.
-    fn last_applied_ns(&self, wanted: impl Fn(usize) -> bool) -> Option<u64> {
+    pub fn last_applied_ns(&self, wanted: impl Fn(usize) -> bool) -> Option<u64> {
         self.reads.iter().filter(|(host, _)| wanted(*host)).map(|(_, read)| read.applied_ns).max()
     }
 
     /// The same, without the hosts that a fault hit and the readers that have joined since the first version.
-    fn healthy_end_ns(&self, wanted: impl Fn(usize) -> bool) -> Option<u64> {
+    pub fn healthy_end_ns(&self, wanted: impl Fn(usize) -> bool) -> Option<u64> {
         let is_spared = |host: usize| !self.faulted_hosts.contains(&host);
         let settled = self.reads.iter().filter(|(_, read)| self.version == 1 || !read.is_first);
         settled.filter(|(host, _)| wanted(*host) && is_spared(*host)).map(|(_, read)| read.applied_ns).max()
@@ -261,7 +274,7 @@ impl VersionReport {
     fn new(job: &Job, record: &Record, first_start_ns: u64) -> Self {
         let (topology, start_ns, commit_ns) = (&job.topology, record.start_ns(), record.commit_ns());
         let due = |host: &Host| record.due.iter().find(|due| host.group() == Some(due.group));
-        let is_prompt = |host: usize| due(&topology.hosts[host]).is_some_and(|due| due.prompt);
+        let is_prompt = |host: usize| record.is_prompt(job, host);
         let host_ends = record.host_ends_ns(is_prompt);
         let slowest = host_ends.iter().max_by_key(|(_, end_ns)| **end_ns);
         let last_ns = slowest.map(|(_, end_ns)| *end_ns);
@@ -294,6 +307,9 @@ impl VersionReport {
                 .map(|(_, read)| seconds(read.staged_ns, read.applied_ns))
                 .reduce(f64::max),
             groups: record.group_seconds(job),
+            sites: record.sites(job),
+            site_bytes: record.site_bytes(job),
+            published_bytes: record.published_bytes(job),
             needed_bytes: topology
                 .hosts
                 .iter()

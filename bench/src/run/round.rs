@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{Error, Result};
 use reshard_client::{Among, Selector};
+use reshard_kit::Crossed;
 use tokio::{sync::SetOnce, time::sleep};
 
 use super::{crew::Crew, fault::FaultReport};
@@ -55,6 +56,8 @@ pub struct Record {
     pub faulted_hosts: Vec<usize>,
     /// Before and after the whole round.
     pub counters: [BTreeMap<usize, Counters>; 2],
+    /// The same for each far site's link.
+    pub crossed: [Vec<Crossed>; 2],
     /// Before and after the timed part.
     pub usage: [Vec<Used>; 2],
     /// At the end of the round before and of this one, so that work between two syncs counts too.

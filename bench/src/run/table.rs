@@ -170,6 +170,9 @@ impl fmt::Display for Report {
             if let Some(earlier) = version.reverted_to {
                 writeln!(formatter, "{:12}a revert to version {earlier}", "")?;
             }
+            for (name, site) in &version.sites {
+                writeln!(formatter, "{:12}site {name}: {site}", "")?;
+            }
             for FaultReport { action, host, after_s, .. } in &version.faults {
                 let (after, healthy) = (time(*after_s), time(version.healthy_sync_s));
                 writeln!(

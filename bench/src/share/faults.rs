@@ -68,6 +68,16 @@ impl Share<'_> {
         Ok(())
     }
 
+    /// Begins or ends a fault on a far site's link.
+    pub fn hinder_site(&self, site: usize, action: Action, begins: bool) -> Result<()> {
+        let fabric = self.cluster.fabric()?;
+        match action {
+            Action::Slow => fabric.throttle_site(site, if begins { SLOW_SHARE } else { 1.0 }),
+            _ if begins => fabric.cut_off(site),
+            _ => fabric.reconnect(site),
+        }
+    }
+
     fn each_rank(&self, host: usize, act: impl Fn(&Signals)) {
         self.rank_signals.lock().range((host, 0)..(host + 1, 0)).for_each(|(_, signals)| act(signals));
     }

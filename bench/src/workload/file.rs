@@ -34,6 +34,18 @@ pub struct File {
     pub faults: Vec<Fault>,
     #[serde(default)]
     pub events: BTreeMap<String, Vec<u64>>,
+    #[serde(default)]
+    pub sites: BTreeMap<String, SiteLink>,
+    pub racks: Option<usize>,
+}
+
+/// The link between a far site and the trainer's.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteLink {
+    pub mbit: f64,
+    #[serde(default)]
+    pub round_trip_ms: f64,
 }
 
 impl File {
@@ -144,6 +156,7 @@ pub struct ReadersEntry {
     #[serde(default)]
     pub shuffled: bool,
     pub late: Option<Late>,
+    pub site: Option<String>,
 }
 
 /// The last hosts of a reader group, which join after the others.
@@ -204,7 +217,7 @@ impl TryFrom<Value> for Only {
     }
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     pub version: u64,
@@ -261,6 +274,10 @@ impl Action {
         matches!(self, Self::Kill | Self::KillWipe | Self::Restart | Self::Pause | Self::Return)
     }
 
+    pub fn hits_link(self) -> bool {
+        matches!(self, Self::Slow | Self::Partition)
+    }
+
     pub fn hits_disk(self) -> bool {
         matches!(self, Self::SlowDisk | Self::HangDisk)
     }
@@ -277,8 +294,8 @@ impl fmt::Display for Action {
     }
 }
 
-/// The node that a fault hits.
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+/// What a fault hits.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "Value")]
 pub enum Target {
     Store(usize),
@@ -286,6 +303,10 @@ pub enum Target {
     /// A reader host, with or without a node.
     Reader(usize),
     Leader,
+    /// All of its hosts at once.
+    Rack(usize),
+    /// Its link, or else all of its hosts at once.
+    Site(String),
 }
 
 impl TryFrom<Value> for Target {
@@ -295,9 +316,14 @@ impl TryFrom<Value> for Target {
         let store = value.as_u64().map(|index| Self::Store(index as usize));
         let index = |prefix| value.as_str()?.strip_prefix(prefix)?.parse().ok();
         let host = index("stager:").map(Self::Stager).or(index("reader:").map(Self::Reader));
-        let target = store.or(host).or((value == "leader").then_some(Self::Leader));
+        let site = value.as_str().and_then(|it| it.strip_prefix("site:")).map(|name| Self::Site(name.into()));
+        let target = store
+            .or(host)
+            .or(index("rack:").map(Self::Rack))
+            .or(site)
+            .or((value == "leader").then_some(Self::Leader));
         target.ok_or_else(|| {
-            format!("{value} is not a store's index, \"leader\", \"stager:K\" or \"reader:K\"")
+            format!("{value} is not a store's index, \"leader\", \"stager:K\", \"reader:K\", \"rack:K\" or \"site:NAME\"")
         })
     }
 }

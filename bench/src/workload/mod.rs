@@ -3,6 +3,7 @@
 mod file;
 mod mesh;
 mod part;
+mod places;
 mod relaunch;
 mod shares;
 #[cfg(test)]
@@ -17,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-pub use file::{Action, Changes, Element, Fault, Phase, RANKS_PER_HOST, Target};
+pub use file::{Action, Changes, Element, Fault, Phase, RANKS_PER_HOST, SiteLink, Target};
 use file::{File, Late, ReadersEntry, TensorEntry};
 pub use mesh::Mesh;
 pub use part::{Part, shards};
@@ -108,6 +109,10 @@ pub struct Workload {
     pub faults: Vec<Fault>,
     /// Names for the versions that are reported together.
     pub events: BTreeMap<String, Vec<u64>>,
+    /// All but the trainer's.
+    pub sites: BTreeMap<String, SiteLink>,
+    /// How many racks the stores and voters are dealt to.
+    pub racks: Option<usize>,
 }
 
 /// Readers that share a mesh and a schedule.
@@ -127,6 +132,8 @@ pub struct Group {
     pub turnover: f64,
     /// The version that its readers' arrays hold when they open, and that they assume.
     pub starts_with: Option<u64>,
+    /// Absent for the trainer's.
+    pub site: Option<String>,
 }
 
 impl Group {
@@ -159,6 +166,7 @@ impl Group {
             until_version,
             turnover: entry.turnover,
             starts_with: entry.starts_with,
+            site: entry.site,
         })
     }
 
@@ -272,6 +280,7 @@ impl Workload {
         let file = File::parse(text)?;
         require(file.versions >= 1, "versions", "must be at least 1")?;
         require(!file.revert || file.versions >= 2, "revert", "needs at least 2 `versions`")?;
+        places::check(&file)?;
         let shares = file.tensors.iter().map(|tensor| tensor.changed_fraction.as_ref());
         let least_share = shares.map(|own| own.unwrap_or(&file.changed_fraction).least()).fold(1.0, f64::min);
         let spoiled_fraction = file.spoiled_fraction.unwrap_or(least_share.floor());
@@ -321,6 +330,8 @@ impl Workload {
             groups,
             faults,
             events,
+            sites: file.sites,
+            racks: file.racks,
         })
     }
 }
@@ -346,11 +357,7 @@ fn check_fault(key: &str, fault: &Fault, versions: u64) -> Result<()> {
             "goes only with the action \"return\"",
         );
     };
-    require(
-        fault.node != Target::Leader,
-        &format!("{key}.node"),
-        "a node that returns must be a store or a stager",
-    )?;
+    require(fault.node != Target::Leader, &format!("{key}.node"), "a node that returns can't be the leader")?;
     require(
         (1..=fault.version).contains(&killed_before),
         &format!("{key}.down_from"),

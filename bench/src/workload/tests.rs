@@ -133,6 +133,11 @@ fn errors_name_the_key() {
         ("/faults/0", "node", json!("stager"), "faults[0].node: \"stager\""),
         ("/faults/0", "version", json!(5), "faults[0].version: must"),
         ("/faults/0", "until_version", json!(3), "faults[0].for_ms: must"),
+        ("", "racks", json!(0), "racks: must"),
+        ("", "sites", json!({"far": {"mbit": 0}}), "sites.far.mbit: must"),
+        ("", "sites", json!({"far": {"mbit": 1, "round_trip_ms": -1}}), "sites.far.round_trip_ms: must"),
+        ("", "sites", json!({"home": {"mbit": 1}}), "sites.home: is the name"),
+        ("/readers/0", "site", json!("far"), "readers[0].site: must"),
         ("/faults/0", "at", json!(-1), "faults[0].at: must"),
     ];
     for (object, key, value, expected) in cases {

@@ -378,3 +378,36 @@ fn a_revert_is_one_more_version_and_every_version_is_waited_for() {
     assert_eq!(report["summary"]["sync_s"]["count"], 2);
     bench(&home, &["--set", "revert=true", "--set", "versions=1"]).fails(InvalidArgument, &["revert"]);
 }
+
+#[test]
+fn sites_have_their_links_and_a_rack_fails_together() {
+    let Ok(_) = reshard_kit::Fabric::new(1, None).map_err(reshard_kit::skip) else { return };
+    let mut workload = workload();
+    workload["sites"] = json!({ "far": { "mbit": 100, "round_trip_ms": 80 }, "empty": { "mbit": 1 } });
+    workload["readers"][0]["site"] = json!("far");
+    workload["racks"] = json!(3);
+    let fault = |version: u64, action: &str, node: &str| json!({ "version": version, "phase": "publish", "at": 0, "action": action, "node": node, "for_ms": 300 });
+    workload["faults"] = json!([fault(2, "pause", "rack:0"), fault(3, "partition", "site:far")]);
+    let home = home_with(&workload);
+    let script = "echo \"$RESHARD_SITE/$RESHARD_RACK\" >> places; exec \"$1\" bench-worker";
+    fs::write(home.path("rank.sh"), script).unwrap();
+    let report =
+        bench(&home, &["--rank-command", &format!("sh rank.sh {}", env!("CARGO_BIN_EXE_reshard"))]).json();
+    assert_all_right(&report, 3);
+
+    let places = fs::read_to_string(home.path("places")).unwrap();
+    assert_eq!(
+        ["home/rack-0", "home/rack-1", "home/rack-2", "far/"].map(|it| places.matches(it).count()),
+        [8, 8, 1, 16]
+    );
+    let first = &report["versions"][0];
+    let crossed = |site: &str| first["site_bytes"][site]["in"].as_u64().unwrap();
+    assert!(crossed("far") >= MODEL_BYTES && crossed("empty") < MODEL_BYTES / 10, "{first}");
+    assert!(
+        first["sites"]["far"]["sync_s"].as_f64().unwrap() >= 0.04
+            && first["sites"]["home"]["sync_s"].is_null()
+    );
+    assert_eq!([1, 2].map(|at| &report["versions"][at]["faults"][0]["host"]), ["rack:0", "site:far"]);
+    bench(&home, &["--set", "faults.0.node=\"rack:3\""])
+        .fails(InvalidArgument, &["faults[0].node", "no such"]);
+}

@@ -1,30 +1,19 @@
 //! A private network: one namespace for each host, each joined by a veth pair to a router in a namespace of
-//! its own.
+//! its own. It has no link to the machine's own network.
 //!
-//! The namespaces have no names and no link to the machine's own network. They last as long as a process or a
-//! descriptor refers to them, so there is nothing to clean up.
+//! A far [site](Site) has a router of its own, with one link to the first. Two far sites reach each other over both links.
 //!
 //! The middle routes rather than bridges. A host then has one neighbour, not one for each peer, which would
 //! overflow the kernel's machine-wide table; and a routing rule can drop the traffic of one pair in one
 //! direction.
 
-use std::{
-    fmt::Write as _,
-    fs::{self, File},
-    io::{self, Seek, Write},
-    net::Ipv4Addr,
-    os::{
-        fd::{AsFd, AsRawFd},
-        unix::process::CommandExt,
-    },
-    process::{self, Command},
-    sync::Arc,
-    thread,
-};
+use std::{collections::BTreeMap, fs, net::Ipv4Addr, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_base::{Context, Error, Result};
-use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
+use serde::{Deserialize, Serialize};
+
+use crate::{Namespace, delay_line::DelayLine};
 
 /// The start of the range that is reserved for benchmarks (RFC 2544).
 const ROUTER: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
@@ -41,92 +30,120 @@ const QUEUE_BYTES: u64 = 64 << 20;
 /// More than a veth pair carries. A bucket is given this rate, since removing it would drop what it has queued.
 const UNCAPPED_MBIT: f64 = 1e6;
 
-/// A network namespace.
+/// Where a row of `/proc/net/dev` has its counts of bytes.
+const RECEIVED_COLUMN: usize = 0;
+const SENT_COLUMN: usize = 8;
+/// A far site's end of its link.
+const UPLINK: &str = "uplink";
+
+/// Hosts that share one link to all others.
 #[derive(Clone, Debug)]
-pub struct Namespace(Arc<File>);
+pub struct Site {
+    /// Its nodes' `--site`.
+    pub name: String,
+    /// The hosts that are there.
+    pub hosts: Vec<usize>,
+    /// The cap on its link, each way.
+    pub mbit: f64,
+    /// What the link adds to a round trip.
+    pub round_trip: Duration,
+}
 
-impl Namespace {
-    /// One that has no link to any other.
-    pub fn isolated() -> Result<Self> {
-        Self::create(false)
-    }
+/// The bytes that have crossed a site's link, with the packets' headers.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Crossed {
+    /// To the site.
+    #[serde(rename = "in")]
+    pub inwards: u64,
+    /// From it.
+    #[serde(rename = "out")]
+    pub outwards: u64,
+}
 
-    fn create(forwards: bool) -> Result<Self> {
-        let create = move || {
-            // SAFETY: only unsharing the descriptor table is unsafe, and this unshares the network alone.
-            unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
-            if forwards {
-                fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
-            }
-            File::open("/proc/thread-self/ns/net")
-        };
-        let file = thread::spawn(create).join().expect("making a namespace doesn't panic");
-        file.map(|file| Self(Arc::new(file))).map_err(|error| {
-            Error::denied(format!("cannot make a network namespace, which capped links and partitions need; run as root: {error}"))
-        })
-    }
+#[derive(Debug)]
+struct Branch {
+    site: Site,
+    router: Namespace,
+    /// The first router's end of the link.
+    device: String,
+    _delay: Option<DelayLine>,
+}
 
-    /// Moves the calling thread in.
-    pub fn enter(&self) -> io::Result<()> {
-        Ok(move_into_link_name_space(self.0.as_fd(), Some(LinkNameSpaceType::Network))?)
-    }
-
-    /// Makes `command` run inside.
-    pub fn confine(&self, command: &mut Command) {
-        let namespace = self.clone();
-        // SAFETY: between fork and exec the closure makes one system call, and neither allocates nor locks.
-        unsafe { command.pre_exec(move || namespace.enter()) };
-    }
-
-    /// Runs the lines of `script` through `ip` or `tc`.
-    fn batch(&self, tool: &str, script: &str) -> Result<()> {
-        let mut input = tempfile::tempfile()?;
-        input.write_all(script.as_bytes())?;
-        input.rewind()?;
-        let mut command = Command::new(tool);
-        self.confine(command.args(["-batch", "-"]).stdin(input));
-        let output =
-            command.output().context(|| format!("cannot run `{tool}`, which is part of iproute2"))?;
-        if output.status.success() {
-            return Ok(());
+impl Branch {
+    fn join(site: Site, device: String, home: &Namespace) -> Result<Self> {
+        let (router, is_distant) = (Namespace::create(true)?, !site.round_trip.is_zero());
+        let lay = || DelayLine::lay([(home, &device), (&router, UPLINK)], site.round_trip / 2);
+        let _delay = is_distant.then(lay).transpose()?;
+        if !is_distant {
+            // Without ARP a frame goes to its sender's own address, so both ends have the same.
+            let peer = format!("peer name {UPLINK} address {ROUTER_MAC} netns {}", router.path());
+            home.batch("ip", &format!("link add name {device} address {ROUTER_MAC} type veth {peer}\n"))?;
         }
-        Err(Error::unavailable(format!(
-            "`{tool}` failed: {}",
-            String::from_utf8_lossy(&output.stderr).trim()
-        )))
+        let up = |device: &str| {
+            format!("link set {device} mtu {MTU} txqueuelen {} arp off up\n", DelayLine::QUEUE_PACKETS)
+        };
+        let route = |host: &usize| format!("route add {}/32 dev {device}\n", Fabric::address(*host));
+        home.batch("ip", &(up(&device) + &String::from_iter(site.hosts.iter().map(route))))?;
+        router.batch("ip", &format!("{}route add default dev {UPLINK}\n", up(UPLINK)))?;
+        let branch = Self { site, router, device, _delay };
+        branch.cap(home, 1.0).map(|()| branch)
+    }
+
+    fn cap(&self, home: &Namespace, share: f64) -> Result<()> {
+        home.batch("tc", &bucket(&self.device, self.site.mbit * share))?;
+        self.router.batch("tc", &bucket(UPLINK, self.site.mbit * share))
     }
 }
+
+/// The line for `tc` that caps what a device sends.
+fn bucket(device: &str, mbit: f64) -> String {
+    let burst = (mbit * 1e6 / 8.0 * BURST_S).clamp(MIN_BURST_BYTES, QUEUE_BYTES as f64) as u64;
+    format!(
+        "qdisc replace dev {device} root tbf rate {}bit burst {burst} limit {QUEUE_BYTES}\n",
+        (mbit * 1e6) as u64
+    )
+}
+
+/// The far site whose router drops some traffic, or none for the first router, and the selector of that traffic.
+type Rule = (Option<usize>, String);
 
 /// The hosts' namespaces and the links between them.
 #[derive(Debug)]
 pub struct Fabric {
     router: Namespace,
     hosts: Vec<Namespace>,
+    branches: Vec<Branch>,
     link_mbit: Option<f64>,
-    /// The selectors of the rules that now drop traffic. One that is there twice must be removed twice.
+    /// The rules that now drop traffic. One that is there twice must be removed twice.
     /// Each kind has its own priority, or deleting a wide rule could remove a narrower one in its place.
-    drops: Mutex<Vec<String>>,
+    drops: Mutex<Vec<Rule>>,
 }
 
 impl Fabric {
     /// Builds a network of `hosts` hosts, with each link capped at `link_mbit` each way. Needs root.
     pub fn new(hosts: usize, link_mbit: Option<f64>) -> Result<Self> {
+        Self::with_sites(hosts, link_mbit, &[])
+    }
+
+    /// The same, with some of the hosts at far sites, which are named by their places in `sites` from now on.
+    pub fn with_sites(hosts: usize, link_mbit: Option<f64>, sites: &[Site]) -> Result<Self> {
         let router = Namespace::create(true)?;
+        router.batch("ip", &format!("link set lo up\naddress add {ROUTER}/32 dev lo\n"))?;
         let hosts = (0..hosts).map(|_| Namespace::create(false)).collect::<Result<Vec<_>>>()?;
-        let mut script = format!("link set lo up\naddress add {ROUTER}/32 dev lo\n");
-        for (host, namespace) in hosts.iter().enumerate() {
-            let (address, path) =
-                (Self::address(host), format!("/proc/{}/fd/{}", process::id(), namespace.0.as_raw_fd()));
-            let _ = writeln!(
-                script,
+        let join = |(at, site): (usize, &Site)| Branch::join(site.clone(), format!("site{at}"), &router);
+        let branches = sites.iter().enumerate().map(join).collect::<Result<_>>()?;
+        let fabric = Self { router, hosts, branches, link_mbit, drops: Mutex::default() };
+        let attach = |(host, namespace): (usize, &Namespace)| {
+            let (address, path) = (Self::address(host), namespace.path());
+            let lines = format!(
                 "link add name host{host} address {ROUTER_MAC} mtu {MTU} up type veth \
                  peer name eth0 address {HOST_MAC} mtu {MTU} netns {path}\n\
                  route add {address}/32 dev host{host}\n\
-                 neighbour add {address} lladdr {HOST_MAC} dev host{host} nud permanent"
+                 neighbour add {address} lladdr {HOST_MAC} dev host{host} nud permanent\n"
             );
-        }
-        let fabric = Self { router, hosts, link_mbit, drops: Mutex::default() };
-        fabric.router.batch("ip", &script)?;
+            (fabric.site_of(host), lines)
+        };
+        fabric.on_routers("ip", fabric.hosts.iter().enumerate().map(attach))?;
         for (host, namespace) in fabric.hosts.iter().enumerate() {
             let script = format!(
                 "link set lo up\nlink set eth0 up\naddress add {}/32 dev eth0\n\
@@ -140,6 +157,18 @@ impl Fabric {
             fabric.cap(0..fabric.hosts.len(), mbit)?;
         }
         Ok(fabric)
+    }
+
+    fn site_of(&self, host: usize) -> Option<usize> {
+        self.branches.iter().position(|branch| branch.site.hosts.contains(&host))
+    }
+
+    /// Gives each router its lines in one batch.
+    fn on_routers(&self, tool: &str, lines: impl IntoIterator<Item = (Option<usize>, String)>) -> Result<()> {
+        let mut scripts = BTreeMap::<_, String>::new();
+        lines.into_iter().for_each(|(site, line)| scripts.entry(site).or_default().push_str(&line));
+        let router = |site: Option<usize>| site.map_or(&self.router, |site| &self.branches[site].router);
+        scripts.into_iter().try_for_each(|(site, script)| router(site).batch(tool, &script))
     }
 
     /// A host's address.
@@ -169,84 +198,116 @@ impl Fabric {
     }
 
     fn cap(&self, hosts: std::ops::Range<usize>, mbit: f64) -> Result<()> {
-        let (rate, burst) = (
-            (mbit * 1e6) as u64,
-            (mbit * 1e6 / 8.0 * BURST_S).clamp(MIN_BURST_BYTES, QUEUE_BYTES as f64) as u64,
-        );
-        let line = |device: &str| {
-            format!("qdisc replace dev {device} root tbf rate {rate}bit burst {burst} limit {QUEUE_BYTES}\n")
+        let line = |host| (self.site_of(host), bucket(&format!("host{host}"), mbit));
+        self.on_routers("tc", hosts.clone().map(line))?;
+        self.hosts[hosts].iter().try_for_each(|namespace| namespace.batch("tc", &bucket("eth0", mbit)))
+    }
+
+    /// Sets a far site's link to `share` of its rate, both ways. A share of 1 restores it.
+    pub fn throttle_site(&self, site: usize, share: f64) -> Result<()> {
+        self.branches[site].cap(&self.router, share)
+    }
+
+    /// Silently drops everything on a far site's link. Its hosts still reach each other.
+    pub fn cut_off(&self, site: usize) -> Result<()> {
+        self.drop_matching(self.severance(site))
+    }
+
+    /// Undoes one [`Fabric::cut_off`].
+    pub fn reconnect(&self, site: usize) -> Result<()> {
+        self.pass_matching(self.severance(site))
+    }
+
+    fn severance(&self, site: usize) -> Vec<Rule> {
+        let arriving = |device: &str| format!("priority 1 iif {device}");
+        vec![(None, arriving(&self.branches[site].device)), (Some(site), arriving(UPLINK))]
+    }
+
+    /// What has crossed each far site's link so far, by the kernel's counters.
+    pub fn crossed(&self) -> Result<Vec<Crossed>> {
+        let table = self.router.within(|| fs::read_to_string("/proc/thread-self/net/dev"));
+        let table = table.context(|| "cannot read the links' counters")?;
+        let of_branch = |branch: &Branch| {
+            let row = table
+                .lines()
+                .find_map(|row| row.trim_start().strip_prefix(&branch.device)?.strip_prefix(':'))?;
+            let column = |at| row.split_whitespace().nth(at)?.parse().ok();
+            Some(Crossed { inwards: column(SENT_COLUMN)?, outwards: column(RECEIVED_COLUMN)? })
         };
-        self.router
-            .batch("tc", &hosts.clone().map(|host| line(&format!("host{host}"))).collect::<String>())?;
-        self.hosts[hosts].iter().try_for_each(|namespace| namespace.batch("tc", &line("eth0")))
+        let crossed = self.branches.iter().map(of_branch).collect::<Option<_>>();
+        crossed.ok_or_else(|| Error::unavailable("the kernel has no counters for a site's link"))
     }
 
     /// Silently drops everything to and from a host.
     pub fn isolate(&self, host: usize) -> Result<()> {
-        self.drop_matching(Self::isolation(host))
+        self.drop_matching(self.isolation(host))
     }
 
     /// Undoes one [`Fabric::isolate`].
     pub fn rejoin(&self, host: usize) -> Result<()> {
-        self.pass_matching(Self::isolation(host))
+        self.pass_matching(self.isolation(host))
     }
 
     /// Silently drops what any of `senders` sends to any of `receivers`. The other direction stays open.
     pub fn block(&self, senders: &[usize], receivers: &[usize]) -> Result<()> {
-        let selector =
-            |sender, receiver| format!("priority 3 iif host{sender} to {}", Self::address(receiver));
+        let selector = |&sender: &usize, receiver| {
+            (self.site_of(sender), format!("priority 3 iif host{sender} to {}", Self::address(receiver)))
+        };
         self.drop_matching(
             senders.iter().flat_map(|from| receivers.iter().map(move |&to| selector(from, to))).collect(),
         )
     }
 
-    /// Undoes every [`Fabric::isolate`] and [`Fabric::block`].
+    /// Undoes every [`Fabric::isolate`], [`Fabric::cut_off`] and [`Fabric::block`].
     pub fn heal(&self) -> Result<()> {
         let all = self.drops.lock().clone();
         self.pass_matching(all)
     }
 
-    fn isolation(host: usize) -> Vec<String> {
-        vec![format!("priority 1 iif host{host}"), format!("priority 2 to {}", Self::address(host))]
+    fn isolation(&self, host: usize) -> Vec<Rule> {
+        let selectors =
+            [format!("priority 1 iif host{host}"), format!("priority 2 to {}", Self::address(host))];
+        selectors.map(|selector| (self.site_of(host), selector)).into()
     }
 
-    fn drop_matching(&self, selectors: Vec<String>) -> Result<()> {
-        let (mut drops, mut script) = (self.drops.lock(), String::new());
-        for selector in selectors {
-            if !drops.contains(&selector) {
-                let _ = writeln!(script, "rule add {selector} blackhole");
+    fn drop_matching(&self, rules: Vec<Rule>) -> Result<()> {
+        let (mut drops, mut lines) = (self.drops.lock(), Vec::new());
+        for rule in rules {
+            if !drops.contains(&rule) {
+                lines.push((rule.0, format!("rule add {} blackhole\n", rule.1)));
             }
-            drops.push(selector);
+            drops.push(rule);
         }
-        self.router.batch("ip", &script)
+        self.on_routers("ip", lines)
     }
 
-    fn pass_matching(&self, selectors: Vec<String>) -> Result<()> {
-        let (mut drops, mut script) = (self.drops.lock(), String::new());
-        for selector in selectors {
-            let Some(at) = drops.iter().position(|rule| *rule == selector) else { continue };
+    fn pass_matching(&self, rules: Vec<Rule>) -> Result<()> {
+        let (mut drops, mut lines) = (self.drops.lock(), Vec::new());
+        for rule in rules {
+            let Some(at) = drops.iter().position(|it| *it == rule) else { continue };
             drops.swap_remove(at);
-            if !drops.contains(&selector) {
-                let _ = writeln!(script, "rule del {selector} blackhole");
+            if !drops.contains(&rule) {
+                lines.push((rule.0, format!("rule del {} blackhole\n", rule.1)));
             }
         }
-        self.router.batch("ip", &script)
+        self.on_routers("ip", lines)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{net::UdpSocket, time::Duration};
+    use std::{
+        io::{Read, Write},
+        net::{TcpListener, TcpStream, UdpSocket},
+        thread,
+        time::Instant,
+    };
 
     use super::*;
 
     /// Which of the six ordered pairs of three hosts can be heard, as "01" for host 0 to host 1.
     fn open_paths(fabric: &Fabric) -> Vec<String> {
-        let bind = |host: usize| {
-            let namespace = fabric.host(host).clone();
-            let bind = move || namespace.enter().and_then(|()| UdpSocket::bind((Fabric::address(host), 9)));
-            thread::spawn(bind).join().unwrap().unwrap()
-        };
+        let bind = |host| fabric.host(host).within(|| UdpSocket::bind((Fabric::address(host), 9))).unwrap();
         let sockets = [0, 1, 2].map(bind);
         let is_open = |&(from, to): &(usize, usize)| {
             sockets[from].send_to(&[7; 8000], (Fabric::address(to), 9)).unwrap();
@@ -274,5 +335,44 @@ mod tests {
         assert_eq!(open_paths(&fabric), ["02", "10", "12", "20", "21"]);
         fabric.heal().unwrap();
         assert_eq!(open_paths(&fabric).len(), 6);
+    }
+
+    /// Three hosts, of which the last two are at a far site.
+    fn two_sites(round_trip: Duration) -> Option<Fabric> {
+        Fabric::new(1, None).map_err(crate::skip).ok()?;
+        let site = Site { name: "far".into(), hosts: vec![1, 2], mbit: 100.0, round_trip };
+        Some(Fabric::with_sites(3, Some(1000.0), &[site]).unwrap())
+    }
+
+    #[test]
+    fn a_site_that_is_cut_off_stays_whole() {
+        let Some(fabric) = two_sites(Duration::ZERO) else { return };
+        fabric.cut_off(0).unwrap();
+        assert_eq!(open_paths(&fabric), ["12", "21"]);
+        fabric.reconnect(0).unwrap();
+        fabric.isolate(1).unwrap();
+        assert_eq!(open_paths(&fabric), ["02", "20"]);
+    }
+
+    #[test]
+    fn a_sites_link_delays_caps_and_counts_what_crosses() {
+        const BYTES: usize = 4_000_000;
+        let round_trip = Duration::from_millis(20);
+        let Some(fabric) = two_sites(round_trip) else { return };
+        let listener = fabric.host(2).within(|| TcpListener::bind((Fabric::address(2), 9))).unwrap();
+        let send_from = |host| {
+            let began = Instant::now();
+            let mut sender = fabric.host(host).within(|| TcpStream::connect(listener.local_addr()?)).unwrap();
+            let (connected, sent, mut received) = (began.elapsed(), vec![7; BYTES], Vec::new());
+            thread::spawn(move || sender.write_all(&sent).unwrap());
+            listener.accept().unwrap().0.read_to_end(&mut received).unwrap();
+            assert!(received == vec![7; BYTES]);
+            (connected, began.elapsed(), fabric.crossed().unwrap()[0])
+        };
+        let (.., inside) = send_from(1);
+        assert!(inside.inwards + inside.outwards < 10_000, "{inside:?}");
+        let (connected, took, across) = send_from(0);
+        assert!(connected >= round_trip && took >= Duration::from_millis(300), "{connected:?}, {took:?}");
+        assert!(across.inwards > BYTES as u64 && across.outwards < across.inwards / 10, "{across:?}");
     }
 }

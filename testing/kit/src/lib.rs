@@ -6,8 +6,10 @@
 //! namespace.
 
 mod brake;
+mod delay_line;
 mod fabric;
 mod folders;
+mod namespace;
 mod network;
 mod probe;
 mod process;
@@ -28,8 +30,9 @@ use std::{
 };
 
 pub use brake::{Brake, DiskPace};
-pub use fabric::{Fabric, Namespace};
+pub use fabric::{Crossed, Fabric, Site};
 pub use folders::Source;
+pub use namespace::Namespace;
 use network::Addresses;
 pub use network::{Machine, Network};
 use parking_lot::Mutex;
@@ -46,6 +49,8 @@ pub use signals::Signals;
 pub use skip::skip;
 use tokio::time::sleep;
 
+/// In a cluster with far sites, the `--site` of all other hosts.
+pub const HOME_SITE: &str = "home";
 const POLL: Duration = Duration::from_millis(50);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -98,6 +103,20 @@ pub struct ClusterSpec {
     pub node_args: Vec<OsString>,
     /// The hosts on which [`Cluster::pace_disk`] works. Each of their calls on a file takes some microseconds longer.
     pub braked_hosts: Vec<usize>,
+    /// The far sites. Only [`Network::Namespaces`] gives them their links.
+    pub sites: Vec<Site>,
+    /// The `--rack` of each host that has one.
+    pub racks: BTreeMap<usize, String>,
+}
+
+impl ClusterSpec {
+    /// The variables that tell a host's processes where they are.
+    fn place(&self, host: usize) -> impl Iterator<Item = (&str, &str)> {
+        let site =
+            self.sites.iter().find(|site| site.hosts.contains(&host)).map_or(HOME_SITE, |site| &site.name);
+        let rack = self.racks.get(&host).map(|rack| ("RESHARD_RACK", rack.as_str()));
+        (!self.sites.is_empty()).then_some(("RESHARD_SITE", site)).into_iter().chain(rack)
+    }
 }
 
 /// This machine's hosts of a cluster. A fault that is already in place, or already undone, is not an error.
@@ -132,7 +151,9 @@ impl Cluster {
     pub fn new(spec: ClusterSpec) -> Result<Self> {
         reshard_net::raise_file_limit();
         let fabric = match spec.network {
-            Network::Namespaces { link_mbit } => Some(Fabric::new(spec.hosts.len(), link_mbit)?),
+            Network::Namespaces { link_mbit } => {
+                Some(Fabric::with_sites(spec.hosts.len(), link_mbit, &spec.sites)?)
+            }
             _ => None,
         };
         let folder = Scratch::new(&spec.parent.clone().unwrap_or_else(default_parent), spec.keep)?;
@@ -274,7 +295,8 @@ impl Cluster {
         let mut command = command(program)?;
         command
             .env("RESHARD_URL", self.edited_url()?.issue(role)?.reveal())
-            .env("RESHARD_SOCKET", self.socket(host));
+            .env("RESHARD_SOCKET", self.socket(host))
+            .envs(self.spec.place(host));
         if let Some(fabric) = &self.fabric {
             fabric.host(host).confine(&mut command);
         }
