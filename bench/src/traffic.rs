@@ -71,7 +71,8 @@ fn places(layout: &Layout, demands: &[Demanded], stores: usize) -> Vec<(Arc<Rost
         let reading =
             Reading { interest: Interest { demand: *hash, views: *hash, profile }, ..Reading::default() };
         let readings = [(key.clone(), reading)].into();
-        (count..count + members).for_each(|host| rosters.note(NodeId(host), &host.to_string(), &readings));
+        (count..count + members)
+            .for_each(|host| rosters.note(NodeId(host), &host.to_string(), &Default::default(), &readings));
         count += members;
     }
     let place = |host: u64| {

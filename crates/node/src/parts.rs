@@ -45,6 +45,7 @@ impl Parts {
         pulse: Arc<heartbeat::Pulse>,
     ) -> (Arc<Node>, impl Future<Output = ()> + Send) {
         let Self { peer, host, place, session, stage_budget, spill, relay, store, consensus } = self;
+        session.set_place(place.clone());
         let stager = Stager::new(session.clone(), stage_budget, spill, relay.then(|| peer.address.clone()));
         if let Some((store, prefix)) = store.as_ref().zip(folder.as_ref().and_then(|it| it.extent_prefix())) {
             store.name_files(prefix);

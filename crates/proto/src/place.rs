@@ -27,6 +27,11 @@ impl Place {
         Ok(Self { site: checked("site", site)?, rack: checked("rack", rack)? })
     }
 
+    /// Whether bytes between the two cross a link between sites.
+    pub fn is_far_from(&self, other: &Self) -> bool {
+        self.site != other.site
+    }
+
     /// Whether it names neither.
     pub fn is_unnamed(&self) -> bool {
         self.site.is_none() && self.rack.is_none()

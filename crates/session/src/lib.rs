@@ -21,7 +21,7 @@ mod succession;
 
 use std::{
     path::PathBuf,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -39,7 +39,10 @@ pub use reporter::Heard;
 use reshard_base::{Error, Hash, Result, timing::PATIENCE};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Layout;
-use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use reshard_proto::{
+    Place,
+    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
+};
 pub use revocations::fingerprint;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{task::JoinHandle, time::Instant};
@@ -87,6 +90,7 @@ pub struct Session {
     pub counters: PullCounters,
     /// In a node, its own address and the socket that is a shorter way there.
     own: Option<(String, PathBuf)>,
+    place: OnceLock<Place>,
     bearings: catalog::Bearings,
     /// The newest versions that its caller has seen.
     pub marks: Mutex<marks::Marks>,
@@ -141,6 +145,7 @@ impl Session {
             delta,
             counters: PullCounters::default(),
             own,
+            place: OnceLock::new(),
             leases: Mutex::new(leases),
             revocations: Default::default(),
             reporter: Default::default(),
@@ -151,6 +156,21 @@ impl Session {
             goodbyes: TaskTracker::new(),
             environment,
         })
+    }
+
+    /// Says where this process is. Only the first call counts.
+    pub fn set_place(&self, place: Place) {
+        _ = self.place.set(place);
+    }
+
+    /// Where this process is. Only a node knows.
+    pub fn place(&self) -> Option<&Place> {
+        self.place.get()
+    }
+
+    /// Whether `place` is known to be at another site than this process.
+    pub fn is_far_from(&self, place: &Place) -> bool {
+        self.place().is_some_and(|own| own.is_far_from(place))
     }
 
     /// Starts a task that a clean exit waits for.

@@ -144,7 +144,7 @@ impl Nodes {
             self.heard.get(&beat.peer.id).filter(|node| node.standing.process == beat.standing.process);
         let heard_before = known.map(|node| node.heard);
         let node = self.heard.entry(beat.peer.id).or_default();
-        self.rosters.note(beat.peer.id, &beat.peer.address, &beat.readings);
+        self.rosters.note(beat.peer.id, &beat.peer.address, &beat.place, &beat.readings);
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard_before, node.heard, node.usage) = (heard_before, step.now, beat.usage);
         (node.unready, node.store) = (beat.condition.unready, beat.store);

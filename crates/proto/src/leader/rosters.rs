@@ -2,12 +2,20 @@
 //!
 //! A large fleet is split into parts, and each part takes its own copy from the stores. Whole, it would leave each
 //! host too few parcels to keep its link busy, and need a connection between every two hosts.
+//!
+//! Each site has rosters of its own. So no host serves another site, waits for one, or is compared with one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use reshard_base::{Hash, NodeId, checksum, encode};
 
-use crate::message::{Member, PullTime, Reading, Roster, RosterKey};
+use crate::{
+    Place,
+    message::{Member, PullTime, Reading, Roster, RosterKey},
+};
 
 /// More hosts with one demand than this form several sets of twins. It isn't a power of two, so that the usual sizes
 /// of a fleet are far from the points where one host more or less changes every list.
@@ -54,11 +62,52 @@ struct Readers {
 
 /// Who reads what.
 #[derive(Debug, Default)]
-pub struct Rosters(BTreeMap<RosterKey, Readers>);
+pub struct Rosters {
+    sites: BTreeMap<Option<Arc<str>>, Site>,
+    /// The site of each host that reads something.
+    homes: BTreeMap<NodeId, Option<Arc<str>>>,
+}
 
 impl Rosters {
     /// Notes all that a node's host reads now.
-    pub fn note(&mut self, node: NodeId, address: &str, readings: &BTreeMap<RosterKey, Reading>) {
+    pub fn note(
+        &mut self,
+        node: NodeId,
+        address: &str,
+        place: &Place,
+        readings: &BTreeMap<RosterKey, Reading>,
+    ) {
+        if readings.is_empty() || self.homes.get(&node) != Some(&place.site) {
+            self.forget(node);
+        }
+        if !readings.is_empty() {
+            self.homes.insert(node, place.site.clone());
+            self.sites.entry(place.site.clone()).or_default().note(node, address, readings);
+        }
+    }
+
+    /// Takes a node out of every roster.
+    pub fn forget(&mut self, node: NodeId) {
+        let Some(home) = self.homes.remove(&node) else { return };
+        let site = self.sites.get_mut(&home).expect("a host's site lasts as long as the host");
+        site.note(node, "", &BTreeMap::new());
+        if site.0.is_empty() {
+            self.sites.remove(&home);
+        }
+    }
+
+    /// The roster of a node that was noted under `key`.
+    pub fn roster(&mut self, key: &RosterKey, node: NodeId, stores: usize) -> &Roster {
+        self.sites.get_mut(&self.homes[&node]).expect("the node was noted").roster(key, node, stores)
+    }
+}
+
+/// Who reads what at one site.
+#[derive(Debug, Default)]
+struct Site(BTreeMap<RosterKey, Readers>);
+
+impl Site {
+    fn note(&mut self, node: NodeId, address: &str, readings: &BTreeMap<RosterKey, Reading>) {
         self.0.retain(|key, readers| {
             if !readings.contains_key(key) && readers.hosts.remove(&node).is_some() {
                 readers.built = None;
@@ -70,13 +119,7 @@ impl Rosters {
         }
     }
 
-    /// Takes a node out of every roster.
-    pub fn forget(&mut self, node: NodeId) {
-        self.note(node, "", &BTreeMap::new());
-    }
-
-    /// The roster of a node that was noted under `key`.
-    pub fn roster(&mut self, key: &RosterKey, node: NodeId, stores: usize) -> &Roster {
+    fn roster(&mut self, key: &RosterKey, node: NodeId, stores: usize) -> &Roster {
         let readers = &self.0[key];
         if readers.built.as_ref().is_none_or(|(parts, _)| parts[0].stores as usize != stores) {
             let all: BTreeSet<_> = self.0.values().flat_map(|readers| readers.hosts.keys()).collect();
@@ -176,9 +219,20 @@ mod tests {
     const KEY: RosterKey = RosterKey { model: String::new(), lag: 0 };
 
     fn note(rosters: &mut Rosters, host: u64, demand: u64, last_pull: Option<PullTime>) {
+        note_at(rosters, None, host, demand, last_pull);
+    }
+
+    fn note_at(
+        rosters: &mut Rosters,
+        site: Option<&str>,
+        host: u64,
+        demand: u64,
+        last_pull: Option<PullTime>,
+    ) {
+        let place = Place::new(site, Some(&format!("r{host}"))).unwrap();
         let interest = Interest { demand: Hash::of(&demand.to_le_bytes()), ..Interest::default() };
         let readings = [(KEY, Reading { interest, last_pull, epoch: None })].into();
-        rosters.note(NodeId(host), &format!("10.0.0.{host}:7400"), &readings);
+        rosters.note(NodeId(host), &format!("10.0.0.{host}:7400"), &place, &readings);
     }
 
     /// Each host's roster, when host `h` has the demand `h % demands`.
@@ -209,6 +263,27 @@ mod tests {
             assert_eq!(sharers.collect::<BTreeSet<_>>(), members);
             assert_eq!(after.get(host) == Some(roster), !members.contains("10.0.0.255:7400"));
         }
+    }
+
+    #[test]
+    fn another_site_changes_nothing_in_a_roster_and_is_not_slow_for_its_link() {
+        let (mut alone, mut both) = (Rosters::default(), Rosters::default());
+        let pull =
+            |busy_ms| Some(PullTime { publish: PublishId { group: 1, sequence: 0 }, bytes: 9, busy_ms });
+        for host in 0..128 {
+            note(&mut alone, host, 0, pull(1000));
+            note(&mut both, host, 0, pull(1000));
+        }
+        (128..160).for_each(|host| note_at(&mut both, Some("far"), host, 0, pull(9000)));
+        assert!((0..128).all(|it| alone.roster(&KEY, NodeId(it), 7) == both.roster(&KEY, NodeId(it), 7)));
+        let fit_beside = |rosters: &mut Rosters, host| {
+            rosters.roster(&KEY, NodeId(host), 7).members.iter().filter(|member| !member.is_slow).count()
+        };
+        assert_eq!(fit_beside(&mut both, 128), 32);
+        note_at(&mut both, Some("third"), 159, 0, None);
+        assert_eq!([128, 159].map(|host| fit_beside(&mut both, host)), [31, 1]);
+        (0..160).for_each(|host| both.forget(NodeId(host)));
+        assert!(both.sites.is_empty() && both.homes.is_empty());
     }
 
     #[test]
