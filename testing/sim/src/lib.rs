@@ -20,7 +20,9 @@ mod absences;
 mod disk;
 mod drills;
 mod faults;
+mod fleet;
 mod flips;
+mod geography;
 mod judge;
 mod link;
 mod log;
@@ -41,7 +43,9 @@ mod world;
 use std::{collections::BTreeMap, panic::resume_unwind, thread, time::Duration};
 
 pub use absences::Absence;
+pub use fleet::{Fleet, Host, Plan, Traffic};
 pub use flips::Flips;
+pub use geography::{Carried, Site};
 pub use judge::{Promise, Violation};
 pub use silences::Case;
 use tokio::{runtime::Builder, time::timeout};
@@ -84,16 +88,41 @@ pub fn run_absence(story: Absence, seed: u64, trace: bool) -> Report {
     })
 }
 
+/// Plays a story about a fleet, with no random faults. It may `assert!`, and `RESHARD_SIM_TRACE` prints what happens.
+///
+/// # Panics
+///
+/// If a promise is broken.
+pub fn run_fleet(plan: Plan, seed: u64, story: impl AsyncFnOnce(&Fleet) + Send + 'static) {
+    let trace = std::env::var_os("RESHARD_SIM_TRACE").is_some();
+    let report = run_planned(Some(plan.clone()), seed, trace, async move || {
+        world().calm.set(true);
+        world().background.spawn(log::hold_elections());
+        story(&Fleet::start(plan).await).await;
+    });
+    report.violation.inspect(|violation| panic!("seed {seed}: {violation}"));
+}
+
 fn run_on_a_thread(seed: u64, trace: bool, story: impl AsyncFnOnce() + Send + 'static) -> Report {
-    let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(seed, trace, story));
+    run_planned(None, seed, trace, story)
+}
+
+fn run_planned(
+    plan: Option<Plan>,
+    seed: u64,
+    trace: bool,
+    story: impl AsyncFnOnce() + Send + 'static,
+) -> Report {
+    let thread =
+        thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(plan, seed, trace, story));
     thread.expect("a thread can be started").join().unwrap_or_else(|panic| resume_unwind(panic))
 }
 
-fn run_here(seed: u64, trace: bool, story: impl AsyncFnOnce() + 'static) -> Report {
+fn run_here(plan: Option<Plan>, seed: u64, trace: bool, story: impl AsyncFnOnce() + 'static) -> Report {
     let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without threads or sockets can be built");
     let report = runtime.block_on(async {
-        World::create(seed, trace);
+        World::create(seed, trace, plan.as_ref());
         let world = world();
         tokio::spawn(world.scheduler.clone().dispatch());
         world.background.spawn(async move {

@@ -1,4 +1,5 @@
-//! Connections in memory, under the product's frames, keepalives and patience. Each write travels as a whole.
+//! Connections in memory, under the product's frames, keepalives and patience. Each write travels as a whole, except
+//! that a link with a rate takes payload one turn's worth at a time.
 
 use std::{
     cell::{Cell, RefCell},
@@ -18,6 +19,7 @@ use tokio::{
 };
 
 use crate::{
+    geography::TURN,
     network::{self, MAX_DELAY_MS},
     process::Process,
     tap::note_ask,
@@ -73,6 +75,8 @@ pub struct Wire {
     owners: [Rc<Process>; 2],
     inbound: [RefCell<Inbound>; 2],
     closed: [Cell<bool>; 2],
+    /// When each side's last write has passed the links on its way.
+    passed: [Cell<Instant>; 2],
     /// The client's writes that are to be sent once more.
     duplicate: RefCell<Option<Vec<u8>>>,
 }
@@ -82,15 +86,22 @@ pub struct End {
     wire: SendWrapper<Rc<Wire>>,
     side: usize,
     timer: Pin<Box<Sleep>>,
+    write_timer: Pin<Box<Sleep>>,
 }
 
 impl Wire {
     pub fn lay(id: u64, owners: [Rc<Process>; 2], lane: Lane, is_unix: bool) -> [End; 2] {
         let (inbound, closed, duplicate) = Default::default();
-        let wire = Rc::new(Self { id, lane, is_unix, owners, inbound, closed, duplicate });
+        let passed = [Instant::now(); 2].map(Cell::new);
+        let wire = Rc::new(Self { id, lane, is_unix, owners, inbound, closed, passed, duplicate });
         world().network.wires.borrow_mut().insert(id, wire.clone());
         let timer = || Box::pin(sleep_until(Instant::now()));
-        [0, 1].map(|side| End { wire: SendWrapper::new(wire.clone()), side, timer: timer() })
+        [0, 1].map(|side| End {
+            wire: SendWrapper::new(wire.clone()),
+            side,
+            timer: timer(),
+            write_timer: timer(),
+        })
     }
 
     pub fn wake(&self) {
@@ -107,15 +118,23 @@ impl Wire {
         }
         // A machine that has lost power tells nobody.
         let is_silent = self.owners[side].has_ended() && !self.is_unix && mishap(0.3);
-        let at = if is_silent { Instant::now() + some_ms(0..MAX_DELAY_MS) } else { self.arrival() };
+        let at = if is_silent { Instant::now() + some_ms(0..MAX_DELAY_MS) } else { self.arrival(side) };
         self.inbound[1 - side].borrow_mut().end(at);
         if self.closed[1 - side].get() {
             world().network.wires.borrow_mut().remove(&self.id);
         }
     }
 
-    fn arrival(&self) -> Instant {
-        Instant::now() + if self.is_unix { Default::default() } else { world().network.delay() }
+    /// The machines of a side and of its peer.
+    fn way(&self, side: usize) -> [usize; 2] {
+        [side, 1 - side].map(|side| self.owners[side].machine)
+    }
+
+    /// When that arrives which a side has just sent.
+    fn arrival(&self, side: usize) -> Instant {
+        let (world, [from, to]) = (world(), self.way(side));
+        let left = self.passed[side].get().max(Instant::now()) + world.geography.round_trip(from, to) / 2;
+        left + if self.is_unix { Default::default() } else { world.network.delay() }
     }
 
     fn is_cut_towards(&self, side: usize) -> bool {
@@ -168,7 +187,9 @@ impl Wire {
 
     fn push(&self, to: usize, bytes: Vec<u8>, fd: Option<OwnedFd>) {
         let inbound = &mut *self.inbound[to].borrow_mut();
-        let arrives = self.arrival().max(inbound.last_arrival());
+        let [sender, receiver] = self.way(1 - to);
+        self.passed[1 - to].set(world().geography.carry(sender, receiver, self.lane, bytes.len()));
+        let arrives = self.arrival(1 - to).max(inbound.last_arrival());
         inbound.segments.push_back(Segment { arrives, bytes: bytes.into(), fd });
         inbound.wake();
     }
@@ -194,6 +215,11 @@ fn frame_len(bytes: &[u8]) -> usize {
 }
 
 impl End {
+    /// When it may write more payload. That is before the last has passed, so that a link never idles.
+    fn next_turn(&self) -> Instant {
+        self.wire.passed[self.side].get() - TURN
+    }
+
     fn has_come(&self, at: Option<Instant>) -> bool {
         at.is_some_and(|at| at <= Instant::now()) && !self.wire.is_cut_towards(self.side)
     }
@@ -228,8 +254,17 @@ impl Link for End {
         Ok((0, 0))
     }
 
-    /// Only reads wait, since a write is always taken whole.
-    fn poll_ready(&mut self, context: &mut Context<'_>, _: Interest, _: usize) -> Poll<io::Result<()>> {
+    fn poll_ready(
+        &mut self,
+        context: &mut Context<'_>,
+        interest: Interest,
+        _: usize,
+    ) -> Poll<io::Result<()>> {
+        if interest.is_writable() {
+            let turn = self.next_turn();
+            self.write_timer.as_mut().reset(turn);
+            return self.write_timer.as_mut().poll(context).map(Ok);
+        }
         self.poll_until(context, Inbound::next_arrival).map(Ok)
     }
 
@@ -252,8 +287,15 @@ impl Link for End {
     }
 
     fn try_write(&self, slices: &[IoSlice<'_>], fd: Option<BorrowedFd<'_>>) -> io::Result<usize> {
-        let bytes = slices.iter().map(|slice| &slice[..]).collect::<Vec<_>>().concat();
-        let count = bytes.len();
+        let mut bytes = slices.iter().map(|slice| &slice[..]).collect::<Vec<_>>().concat();
+        let [from, to] = self.wire.way(self.side);
+        let room = if self.next_turn() > Instant::now() { 0 } else { world().geography.turn_bytes(from, to) };
+        let count = bytes.len().min(frame_len(&bytes).saturating_add(room));
+        if count == 0 && !bytes.is_empty() {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        bytes.truncate(count);
+        bytes.shrink_to_fit();
         if count > 0 {
             self.wire.send(self.side, bytes, fd.map(|fd| fd.try_clone_to_owned()).transpose()?);
         }

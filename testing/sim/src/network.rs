@@ -22,6 +22,8 @@ use crate::{
 
 /// The longest that a message is on its way, unless a partition holds it up.
 pub const MAX_DELAY_MS: u64 = 6000;
+/// One for TCP, and two for the handshake.
+const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
 pub struct Network {
     /// The links that are down, as (from, to), once for each partition that cuts them.
@@ -130,7 +132,11 @@ impl Transport for Dialler {
 async fn dial(client: &Rc<Process>, machine: usize, lane: Lane, is_unix: bool) -> Result<End> {
     let world = world();
     if !is_unix {
-        sleep(world.network.delay()).await;
+        sleep(
+            world.network.delay()
+                + HANDSHAKE_ROUND_TRIPS * world.geography.round_trip(client.machine, machine),
+        )
+        .await;
     }
     let is_paused = || world.node(machine).is_some_and(|node| !node.process.is_running());
     until(250, || world.network.joins(client.machine, machine) && !is_paused()).await;

@@ -4,7 +4,7 @@ use std::{rc::Rc, sync::Arc};
 
 use reshard_memory::Budget;
 use reshard_node::parts::{Embedded, Parts};
-use reshard_proto::Peer;
+use reshard_proto::{Peer, Place};
 use reshard_session::Session;
 use reshard_store::Store;
 
@@ -51,7 +51,7 @@ pub fn start(index: usize) {
     let parts = Parts {
         peer: Peer { id, address: address(index) },
         host: machine.host.clone(),
-        place: Default::default(),
+        place: Place::new(world.geography.site_name(index), None).expect("the names are valid"),
         session: session.clone(),
         stage_budget: Budget::new("its staging memory", MEMORY_BYTES),
         spill: None,

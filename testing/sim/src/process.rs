@@ -67,7 +67,7 @@ impl Process {
         let voters = (0..VOTERS).map(|turn| network::address((first + turn) % VOTERS));
         let url = world().url.with_addresses(voters.collect());
         let endpoint = Endpoint::over(&url, Box::new(Dialler(SendWrapper::new(self.clone()))));
-        Session::new_in(self.environment(), endpoint, chance(0.9), own)
+        Session::new_in(self.environment(), endpoint, world().is_scripted() || chance(0.9), own)
     }
 
     /// Connects a client, which uses its machine's node if `by_node`.

@@ -162,7 +162,7 @@ impl Consensus for Seat {
     fn seal(&self, ticket: Ticket, job: SealJob) -> BoxFuture<'_, Event> {
         Box::pin(async move {
             sleep_ms(0..if mishap(0.1) { 3000 } else { 30 }).await;
-            Event::Sealed(ticket, job.run_with_extent_bytes(EXTENT_BYTES))
+            Event::Sealed(ticket, job.run_with_extent_bytes(world().extent_bytes))
         })
     }
 

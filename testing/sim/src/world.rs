@@ -19,8 +19,9 @@ use tokio::{
 };
 
 use crate::{
-    Report, Violation,
+    Plan, Report, Violation,
     disk::Disk,
+    geography::Geography,
     judge::Judge,
     log::Log,
     network::{Network, address},
@@ -28,6 +29,7 @@ use crate::{
     process::Process,
     scheduler::Scheduler,
     tensor::MODELS,
+    voter::EXTENT_BYTES,
 };
 
 /// The first machines vote.
@@ -45,6 +47,8 @@ pub enum Job {
     Store,
     /// Reads these columns of a model.
     Stager(&'static str, Range<u64>),
+    /// Stages for the reader that a story of a [`Fleet`](crate::Fleet) gives it.
+    Scripted,
 }
 
 pub struct Machine {
@@ -67,6 +71,8 @@ pub struct World {
     pub url: Url,
     pub scheduler: Scheduler,
     pub network: Network,
+    pub geography: Geography,
+    pub extent_bytes: usize,
     pub log: RefCell<Log>,
     pub judge: Judge,
     /// Runs what no fault can stop.
@@ -87,15 +93,21 @@ pub struct World {
 }
 
 impl World {
-    pub fn create(seed: u64, trace: bool) {
+    pub fn create(seed: u64, trace: bool, plan: Option<&Plan>) {
         let mut random = Rng::with_seed(seed);
-        let stores = random.usize(VOTERS..=6);
+        let stores = plan.map_or_else(|| random.usize(VOTERS..=6), |plan| plan.stores);
         // Two stores on one host must never hold both copies.
-        let hosts = stores - usize::from(stores > VOTERS && random.bool());
+        let hosts = stores - usize::from(plan.is_none() && stores > VOTERS && random.bool());
         // Three hosts are twins. Two others want more, so that they own extents for the rest.
         let views = [8..40, 8..40, 8..40, 0..64, 4..64].map(|columns| (MODELS[0], columns));
         let views = views.into_iter().chain([(MODELS[1], 0..64)]);
         let stagers = views.map(|(model, columns)| Job::Stager(model, columns));
+        let stagers: Vec<_> =
+            plan.map_or_else(|| stagers.collect(), |plan| vec![Job::Scripted; plan.hosts.len()]);
+        let geography = match plan {
+            Some(plan) => plan.geography(),
+            None => Geography::new(&[], std::iter::repeat_n(None, stores + stagers.len()), None),
+        };
         let jobs = std::iter::repeat_n(Job::Store, stores).chain(stagers);
         let machines = jobs.enumerate().map(|(index, job)| Machine {
             host: format!("host{}", if index < stores { index % hosts } else { index }),
@@ -111,6 +123,8 @@ impl World {
             url: Url::from_secret(vec![address(0)], true, b"simulated"),
             scheduler: Scheduler::default(),
             network: Network::new(&mut random),
+            geography,
+            extent_bytes: plan.map_or(EXTENT_BYTES, |plan| plan.extent_bytes),
             log: RefCell::default(),
             judge: Judge::default(),
             background: Process::new(0),
@@ -148,6 +162,10 @@ impl World {
     pub fn clients(&self) -> Vec<Rc<Process>> {
         let workers = self.machines.iter().flat_map(|machine| machine.workers.borrow().clone()).flatten();
         self.ranks.borrow().iter().cloned().chain(workers).filter(|client| !client.has_ended()).collect()
+    }
+
+    pub fn is_scripted(&self) -> bool {
+        self.machines.last().is_some_and(|machine| matches!(machine.job, Job::Scripted))
     }
 
     /// The stores are the first machines.
