@@ -22,6 +22,12 @@ use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space,
 pub struct Namespace(Arc<File>);
 
 impl Namespace {
+    /// One in which only loopback works.
+    pub fn with_loopback() -> Result<Self> {
+        let namespace = Self::isolated()?;
+        namespace.batch("ip", "link set lo up\n").map(|()| namespace)
+    }
+
     /// One that has no link to any other.
     pub fn isolated() -> Result<Self> {
         Self::create(false)
