@@ -153,6 +153,11 @@ impl Job {
         }
     }
 
+    /// The rate of a host's link, if that is known.
+    pub fn link_mbit(&self) -> Option<f64> {
+        self.args.link_mbit.or(self.args.bound_mbit)
+    }
+
     /// How to run a rank.
     pub fn rank_program(&self) -> Vec<OsString> {
         match &self.args.rank_command {

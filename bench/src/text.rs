@@ -30,6 +30,11 @@ pub fn time(seconds: impl Into<Option<f64>>) -> String {
     }
 }
 
+/// Shows a ratio, or a dash for none.
+pub fn ratio(ratio: impl Into<Option<f64>>) -> String {
+    ratio.into().map_or("-".to_owned(), |ratio| format!("{ratio:.2}"))
+}
+
 /// Prints a report on standard output.
 pub fn print(report: &(impl Serialize + fmt::Display), json: bool) -> Result<()> {
     let text = if json {

@@ -4,6 +4,7 @@ mod crew;
 mod events;
 mod fault;
 mod gauge;
+mod joins;
 mod report;
 mod round;
 mod saving;
@@ -37,6 +38,7 @@ use crate::{
     },
     text::{self, Bytes, note},
     topology::Team,
+    workload::Group,
 };
 
 /// Plays this machine's part in the run. Returns whether every read was right.
@@ -129,7 +131,16 @@ async fn change_ranks(crew: &Crew<'_>, version: u64) -> Result<()> {
     let workload = &crew.job.workload;
     crew.everywhere(Step::Churn { version }).await?;
     let joining = workload.groups.iter().enumerate().filter(|(_, group)| group.from_version == version);
-    all(joining.map(|(group, _)| crew.ask(Team::Readers(group), Order::Open))).await?;
+    let join = async |(place, group): (usize, &Group)| {
+        let (team, version) = (Team::Readers(place), version - 1);
+        crew.ask(team, Order::Open).await?;
+        if group.loads_until.is_some() {
+            crew.ask(team, Order::Prepare { version }).await?;
+            crew.ask(team, Order::Read { version, wait: false }).await?;
+        }
+        Ok(())
+    };
+    all(joining.map(join)).await?;
     if workload.relaunches.contains_key(&version) {
         crew.everywhere(Step::RelaunchWriters { launch: LaunchId::draw(random_u64), version }).await?;
     }

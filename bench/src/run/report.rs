@@ -5,7 +5,13 @@ use std::collections::BTreeMap;
 use reshard_kit::{Crossed, Usage};
 use serde::Serialize;
 
-use super::{events::Events, fault::FaultReport, round::Record, sites::SiteReport};
+use super::{
+    events::Events,
+    fault::FaultReport,
+    joins::Joins,
+    round::{Due, Record},
+    sites::SiteReport,
+};
 use crate::{
     clock::seconds,
     job::Job,
@@ -34,6 +40,7 @@ pub struct Report {
     /// Absent until there is a second version.
     pub summary: Option<Summary>,
     pub events: Events,
+    pub joins: Joins,
     pub versions: Vec<VersionReport>,
     #[serde(skip)]
     pub first_start_ns: Option<u64>,
@@ -43,6 +50,7 @@ pub struct Report {
 #[derive(Debug, Serialize)]
 pub struct Summary {
     pub sync_s: Option<Spread>,
+    pub sync_over_bound: Option<Spread>,
     pub commit_s: Option<Spread>,
     pub saved_s: Option<Spread>,
     pub trainer_blocked_s: Option<Spread>,
@@ -85,6 +93,7 @@ impl Summary {
         let copies_bytes = COPIES as f64 * model_bytes;
         Some(Self {
             sync_s: spread(|version| version.sync_s),
+            sync_over_bound: spread(|version| version.sync_over_bound),
             commit_s: spread(|version| Some(version.commit_s)),
             saved_s: spread(|version| version.saved_s),
             trainer_blocked_s: spread(|version| Some(version.trainer_blocked_s)),
@@ -108,6 +117,8 @@ pub struct VersionReport {
     pub faulted: bool,
     pub sync_s: Option<f64>,
     pub healthy_sync_s: Option<f64>,
+    /// `sync_s` over the link bound, in a version that came whole.
+    pub sync_over_bound: Option<f64>,
     pub median_host_sync_s: Option<f64>,
     pub slowest_host: Option<String>,
     /// When the publish began, from the start of the first one.
@@ -149,11 +160,10 @@ pub struct VersionReport {
 
 impl Report {
     pub fn new(job: &Job) -> Self {
-        let link_mbit = job.args.link_mbit.or(job.args.bound_mbit);
         Self {
             workload: job.workload.name.clone(),
             model_bytes: job.workload.model_bytes,
-            bound_s: link_mbit.map(|mbit| job.topology.bound_s(mbit)),
+            bound_s: job.link_mbit().map(|mbit| job.topology.bound_s(mbit)),
             ..Self::default()
         }
     }
@@ -169,6 +179,7 @@ impl Report {
             *peak = usage.peak_bytes.max(*peak);
         }
         self.versions.push(version);
+        self.joins.add(job, record);
         self.summarise(job);
     }
 
@@ -206,6 +217,17 @@ impl Record {
         self.growth(&job.topology.select(Host::is_store), |counters| counters.stored_bytes) / COPIES
     }
 
+    pub fn store_sent_bytes(&self, job: &Job) -> u64 {
+        self.growth(&job.topology.select(Host::is_store), |counters| counters.store_sent_bytes)
+    }
+
+    /// What these reader hosts' nodes and ranks have received.
+    pub fn received_bytes(&self, hosts: &[usize]) -> u64 {
+        let by_ranks = self.checks.iter().filter(|(host, _)| hosts.contains(host));
+        self.growth(hosts, |counters| counters.received_bytes)
+            + by_ranks.map(|(_, check)| check.received_bytes).sum::<u64>()
+    }
+
     /// Whether the host's readers were waiting when the publish began.
     pub fn is_prompt(&self, job: &Job, host: usize) -> bool {
         self.due.iter().any(|due| due.prompt && job.topology.hosts[host].group() == Some(due.group))
@@ -233,17 +255,20 @@ impl Record {
         ends_ns
     }
 
-    fn group_seconds(&self, job: &Job) -> BTreeMap<String, f64> {
-        let of_group = |group: usize| {
+    pub fn group_seconds(&self, job: &Job) -> BTreeMap<String, f64> {
+        let of_group = |&Due { group, has_begun, .. }: &Due| {
             let member = |host: usize| job.topology.hosts[host].group() == Some(group);
             let called_ns =
                 self.reads.iter().filter(|(host, _)| member(*host)).map(|(_, read)| read.called_ns).min()?;
             Some((
                 job.workload.groups[group].name.clone(),
-                seconds(called_ns.max(self.commit_ns()), self.last_applied_ns(member)?),
+                seconds(
+                    if has_begun { called_ns } else { called_ns.max(self.commit_ns()) },
+                    self.last_applied_ns(member)?,
+                ),
             ))
         };
-        self.due.iter().filter_map(|due| of_group(due.group)).collect()
+        self.due.iter().filter_map(of_group).collect()
     }
 
     /// How much a figure of the nodes on the `wanted` hosts has grown since the round before ended.
@@ -282,13 +307,17 @@ impl VersionReport {
         let blocked =
             record.publishes.iter().map(|(_, publish)| seconds(publish.called_ns, publish.returned_ns));
         let leads = |host: usize| record.counters[1].get(&host).is_some_and(|counters| counters.leader);
-        let received_by_ranks = record.checks.iter().map(|(_, check)| check.received_bytes).sum::<u64>();
+        let is_whole = record.published_bytes(job) > job.workload.model_bytes / 2;
+        let bound_s = job.link_mbit().filter(|_| is_whole).map(|mbit| topology.bound_s(mbit));
         Self {
             version: record.version,
             reverted_to: job.workload.reverted_to(record.version),
             faulted: !record.faulted_hosts.is_empty(),
             sync_s: last_ns.map(|last_ns| seconds(start_ns, last_ns)),
             healthy_sync_s: record.healthy_end_ns(is_prompt).map(|last_ns| seconds(start_ns, last_ns)),
+            sync_over_bound: last_ns
+                .zip(bound_s)
+                .map(|(last_ns, bound_s)| seconds(start_ns, last_ns) / bound_s),
             median_host_sync_s: Spread::of(host_ends.values().map(|&end_ns| seconds(start_ns, end_ns)))
                 .map(|spread| spread.median),
             slowest_host: slowest.map(|(&host, _)| topology.hosts[host].name.clone()),
@@ -318,10 +347,10 @@ impl VersionReport {
                 .sum(),
             changed_bytes: record.checks.iter().map(|(_, check)| check.changed_bytes).sum(),
             changed_elements: record.checks.iter().map(|(_, check)| check.changed_elements).sum(),
-            received_bytes: record.growth(&readers, |counters| counters.received_bytes) + received_by_ranks,
+            received_bytes: record.received_bytes(&readers),
             store_received_bytes: record
                 .growth(&topology.select(Host::is_store), |counters| counters.received_bytes),
-            store_sent_bytes: record.growth(&everyone, |counters| counters.store_sent_bytes),
+            store_sent_bytes: record.store_sent_bytes(job),
             relay_sent_bytes: record.growth(&everyone, |counters| counters.relay_sent_bytes),
             catalog_messages: record.growth(&everyone, |counters| counters.catalog_messages),
             catalog_bytes: record.growth(&everyone, |counters| counters.catalog_bytes),

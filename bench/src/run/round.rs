@@ -17,6 +17,7 @@ use crate::{
         step::{Counters, Step, Used},
     },
     topology::Team,
+    workload::Workload,
 };
 
 /// The time from the order to publish until the publish. In it the order reaches every writer, and the
@@ -30,9 +31,19 @@ pub struct Due {
     pub group: usize,
     pub version: u64,
     pub prompt: bool,
+    /// Whether the read began when the group opened, and only ends in this round.
+    pub has_begun: bool,
 }
 
 impl Due {
+    fn new(workload: &Workload, place: usize, newest: u64) -> Option<Self> {
+        let group = &workload.groups[place];
+        let loaded_by = group.loads_until.map(|until| until.min(workload.last_version()));
+        let has_begun = newest >= group.from_version && loaded_by == Some(newest);
+        let version = if has_begun { group.from_version - 1 } else { group.reads(newest)? };
+        Some(Self { group: place, version, prompt: group.is_prompt() && !has_begun, has_begun })
+    }
+
     fn team(self) -> Team {
         Team::Readers(self.group)
     }
@@ -90,10 +101,8 @@ impl<'a> Round<'a> {
         baseline: BTreeMap<usize, Counters>,
         packing_overhead: f64,
     ) -> Self {
-        let groups = crew.job.workload.groups.iter().enumerate();
-        let due = groups.filter_map(|(place, group)| {
-            Some(Due { group: place, version: group.reads(version)?, prompt: group.is_prompt() })
-        });
+        let workload = &crew.job.workload;
+        let due = (0..workload.groups.len()).filter_map(|group| Due::new(workload, group, version));
         Self {
             crew,
             version,
@@ -113,7 +122,12 @@ impl<'a> Round<'a> {
         let contents = |version| job.workload.reverted_to(version).unwrap_or(version);
         let writers =
             job.workload.reverted_to(self.version).is_none().then_some((Team::Writers, self.version));
-        let teams = self.due.iter().map(|due| (due.team(), contents(due.version))).chain(writers);
+        let teams = self
+            .due
+            .iter()
+            .filter(|due| !due.has_begun)
+            .map(|due| (due.team(), contents(due.version)))
+            .chain(writers);
         all(teams.map(|(team, version)| crew.ask(team, Order::Prepare { version }))).await?;
         self.kill_absentees().await?;
         let lead =
@@ -183,7 +197,7 @@ impl<'a> Round<'a> {
             Ok(replies)
         };
         let read = async |due: &Due| {
-            if !due.prompt {
+            if !due.prompt && !due.has_begun {
                 self.committed.wait().await;
                 sleep(self.crew.job.workload.groups[due.group].start_delay).await;
                 self.crew.ask(due.team(), due.read_order()).await?;

@@ -146,6 +146,9 @@ impl fmt::Display for Summary {
                 time(worst)
             )?;
         }
+        if let Some(Spread { median, worst, .. }) = self.sync_over_bound {
+            writeln!(formatter, "Sync over bound:   median {median:.2}, worst {worst:.2}")?;
+        }
         if let Some(bytes) = self.received_per_changed_element {
             writeln!(formatter, "Received:          {bytes:.2} bytes for each changed element")?;
         }
@@ -191,6 +194,7 @@ impl fmt::Display for Report {
         if let Some(summary) = &self.summary {
             write!(formatter, "{summary}")?;
         }
+        write!(formatter, "{}", self.joins)?;
         writeln!(formatter, "Opening writers:   {}", time(self.open_writers_s))?;
         if let Some(last) = self.versions.last() {
             let groups = list(&last.groups, |name, seconds| format!("{name:?} {}", time(*seconds)));

@@ -24,7 +24,14 @@ use rustix::process::Signal;
 use step::{Counters, Kind, Outcome, Step, Used};
 use tokio::{sync::Mutex as AsyncMutex, time::sleep};
 
-use crate::{clock::now_ns, job::Job, rank::protocol::Order, text::note, topology::Team, workload::Action};
+use crate::{
+    clock::now_ns,
+    job::Job,
+    rank::protocol::Order,
+    text::note,
+    topology::{Host, Team},
+    workload::Action,
+};
 
 const LIVENESS_POLL: Duration = Duration::from_millis(250);
 const LINK_PATIENCE: Duration = Duration::from_secs(30);
@@ -173,16 +180,34 @@ impl<'a> Share<'a> {
                     self.cluster.retire(host);
                 }
             }
+            let is_replaced =
+                |host: &Host| host.team == Some(team) && group.replaces_host(&host.ranks, version);
+            ranks
+                .iter_mut()
+                .filter(|rank| is_replaced(&job.topology.hosts[rank.host]))
+                .for_each(|rank| rank.process.signal(Signal::KILL));
+            let nodes = job.local_hosts().filter(|(_, host)| is_replaced(host) && host.node.is_some());
+            all(nodes.map(|(host, _)| self.replace_node(host))).await?;
             let replace = async |rank: &mut RankProcess| {
                 *rank = self.spawn_rank(rank.host, team, rank.rank)?;
                 rank.set_up(job, team, None, version).await?;
                 rank.tell(&Order::Open).await?;
                 rank.hear().await
             };
-            let due = ranks.iter_mut().filter(|rank| group.replaces(rank.rank, version, job.workload.seed));
+            let due = ranks.iter_mut().filter(|rank| {
+                is_replaced(&job.topology.hosts[rank.host])
+                    || group.replaces(rank.rank, version, job.workload.seed)
+            });
             all(due.map(replace)).await?;
         }
         Ok(())
+    }
+
+    /// Returns once the new node answers.
+    async fn replace_node(&self, host: usize) -> Result<()> {
+        self.inflict(host, Action::KillWipe).await?;
+        self.undo(host, Action::KillWipe)?;
+        self.count(host).await.map(drop)
     }
 
     /// The link is probed on the port of the machine's first node, which has not started yet.

@@ -1,6 +1,6 @@
 //! A workload file as it is written. Checks that span several keys are in the parent module.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::RangeInclusive, time::Duration};
 
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -157,6 +157,10 @@ pub struct ReadersEntry {
     pub shuffled: bool,
     pub late: Option<Late>,
     pub site: Option<String>,
+    #[serde(default)]
+    pub offset: u64,
+    pub loads_until: Option<u64>,
+    pub replace_every: Option<u64>,
 }
 
 /// The last hosts of a reader group, which join after the others.
@@ -235,6 +239,13 @@ impl Fault {
     /// How long it lasts, unless it lasts until a version.
     pub fn length(&self) -> Duration {
         Duration::from_millis(self.for_ms.unwrap_or(0).into())
+    }
+
+    /// The versions in which it keeps a site cut off, if it lasts until a version.
+    pub fn outage_of(&self, site: &str) -> Option<RangeInclusive<u64>> {
+        let cuts_it =
+            self.action == Action::Partition && matches!(&self.node, Target::Site(name) if name == site);
+        self.until_version.filter(|_| cuts_it).map(|until| self.version..=until)
     }
 
     /// For a node that returns, the version before which it is killed.

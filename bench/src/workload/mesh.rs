@@ -82,6 +82,11 @@ impl Mesh {
         Ok(Self { sizes, rules, tensors, series, matters, unmatched })
     }
 
+    /// The size of its first dimension.
+    pub fn outer_size(&self) -> u32 {
+        self.sizes.first().copied().unwrap_or(1)
+    }
+
     pub fn ranks(&self) -> u32 {
         self.sizes.iter().product()
     }

@@ -1,6 +1,7 @@
 //! Workloads: the tensors, who writes and reads which boxes of them, when, and under which faults.
 
 mod file;
+mod group;
 mod mesh;
 mod part;
 mod places;
@@ -19,7 +20,8 @@ use std::{
 };
 
 pub use file::{Action, Changes, Element, Fault, Phase, RANKS_PER_HOST, SiteLink, Target};
-use file::{File, Late, ReadersEntry, TensorEntry};
+use file::{File, TensorEntry};
+pub use group::Group;
 pub use mesh::Mesh;
 pub use part::{Part, shards};
 use relaunch::{Relaunch, relaunches};
@@ -52,7 +54,10 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "disjoint",
     "disjoint-full",
     "disturbed",
+    "doubling",
+    "eventful",
     "experts",
+    "from-checkpoint",
     "frozen-layers",
     "halvard",
     "halvard-delta",
@@ -66,8 +71,10 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "hot-layers",
     "hot-shard",
     "hot-tensors",
+    "laggards",
     "late-readers",
     "llama70b",
+    "lost-rack",
     "many-groups",
     "moe",
     "narrow-columns",
@@ -78,9 +85,11 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "real-slice",
     "real-slice-events",
     "replicas",
+    "site-outage",
     "small-version",
     "tiny-tensors",
-    "tp2-and-tp4"
+    "tp2-and-tp4",
+    "two-sites"
 );
 
 /// A workload that has passed every check.
@@ -115,98 +124,6 @@ pub struct Workload {
     pub racks: Option<usize>,
 }
 
-/// Readers that share a mesh and a schedule.
-#[derive(Clone, Debug)]
-pub struct Group {
-    pub name: String,
-    pub mesh: Arc<Mesh>,
-    /// The ranks of each of its hosts.
-    pub hosts: Vec<Vec<u32>>,
-    pub every: u64,
-    pub lag: u64,
-    pub start_delay: Duration,
-    pub from_version: u64,
-    /// After this version its hosts are gone.
-    pub until_version: u64,
-    /// The share of its readers that new processes replace before each version.
-    pub turnover: f64,
-    /// The version that its readers' arrays hold when they open, and that they assume.
-    pub starts_with: Option<u64>,
-    /// Absent for the trainer's.
-    pub site: Option<String>,
-}
-
-impl Group {
-    fn new(key: &str, entry: ReadersEntry, tensors: Arc<[TensorEntry]>, seed: u64) -> Result<Self> {
-        require(entry.every >= 1, &format!("{key}.every"), "must be at least 1")?;
-        require(entry.from_version >= 1, &format!("{key}.from_version"), "must be at least 1")?;
-        require(entry.ranks_per_host >= 1, &format!("{key}.ranks_per_host"), "must be at least 1")?;
-        let until_version = entry.until_version.unwrap_or(u64::MAX);
-        require(
-            until_version >= entry.from_version,
-            &format!("{key}.until_version"),
-            "must not be before `from_version`",
-        )?;
-        require(
-            (0.0..=1.0).contains(&entry.turnover),
-            &format!("{key}.turnover"),
-            "must lie between 0 and 1",
-        )?;
-        let exists = entry.starts_with.is_none_or(|version| (1..entry.from_version).contains(&version));
-        require(exists, &format!("{key}.starts_with"), "must be a version before `from_version`")?;
-        let mesh = Mesh::new(key, entry.mesh, entry.rules, tensors)?;
-        Ok(Self {
-            name: entry.name,
-            hosts: deal(mesh.ranks(), entry.ranks_per_host, entry.shuffled.then_some(seed)),
-            mesh: Arc::new(mesh),
-            every: entry.every,
-            lag: entry.lag.into(),
-            start_delay: Duration::from_millis(entry.start_delay_ms.into()),
-            from_version: entry.from_version,
-            until_version,
-            turnover: entry.turnover,
-            starts_with: entry.starts_with,
-            site: entry.site,
-        })
-    }
-
-    /// Makes a group of their own out of the hosts that join late.
-    fn split_off(&mut self, key: &str, Late { hosts, from_version }: Late) -> Result<Self> {
-        let some = (1..self.hosts.len()).contains(&hosts);
-        require(some, &format!("{key}.late.hosts"), "must be at least 1, and fewer than the group has")?;
-        require(
-            from_version > self.from_version && from_version <= self.until_version,
-            &format!("{key}.late.from_version"),
-            "must be later than the group's, and not after its `until_version`",
-        )?;
-        let hosts = self.hosts.split_off(self.hosts.len() - hosts);
-        Ok(Self { name: format!("{}-late", self.name), hosts, from_version, ..self.clone() })
-    }
-
-    pub fn ranks(&self) -> u32 {
-        self.hosts.iter().map(|ranks| ranks.len() as u32).sum()
-    }
-
-    /// The version that the group reads when `newest` is published, if it reads then.
-    pub fn reads(&self, newest: u64) -> Option<u64> {
-        let due = (self.from_version..=self.until_version).contains(&newest)
-            && newest.is_multiple_of(self.every)
-            && newest > self.lag;
-        due.then(|| newest - self.lag)
-    }
-
-    /// Whether a new process takes the place of the reader with this rank before `version`.
-    pub fn replaces(&self, rank: u32, version: u64, seed: u64) -> bool {
-        let is_open = version > self.from_version && version <= self.until_version;
-        is_open && (mix(mix(!seed, version), rank.into()) >> 11) as f64 / 2f64.powi(53) < self.turnover
-    }
-
-    /// Whether the group already waits when a publish begins.
-    pub fn is_prompt(&self) -> bool {
-        self.lag == 0 && self.start_delay.is_zero()
-    }
-}
-
 impl Workload {
     pub fn load(job: &JobArgs) -> Result<Self> {
         let text = match &job.workload {
@@ -238,8 +155,7 @@ impl Workload {
 
     /// How many versions the model must retain for its most lagging readers.
     pub fn retain(&self) -> u32 {
-        let last_opening =
-            |group: &Group| if group.turnover > 0.0 { self.versions } else { group.from_version };
+        let last_opening = |group: &Group| if group.has_churn() { self.versions } else { group.from_version };
         let assumed =
             |group: &Group| group.starts_with.map_or(0, |it| last_opening(group).saturating_sub(it));
         self.groups
@@ -296,7 +212,8 @@ impl Workload {
         let mut groups = Vec::<Group>::new();
         for (at, entry) in file.readers.into_iter().enumerate() {
             let (key, late) = (format!("readers[{at}]"), entry.late);
-            let mut group = Group::new(&key, entry, tensors.clone(), mix(file.seed, at as u64))?;
+            let mut group =
+                Group::new(&key, entry, tensors.clone(), mix(file.seed, at as u64), &file.faults)?;
             let late = late.map(|late| group.split_off(&key, late)).transpose()?;
             for group in [group].into_iter().chain(late) {
                 let unique = groups.iter().all(|other| other.name != group.name);
@@ -343,12 +260,14 @@ fn check_fault(key: &str, fault: &Fault, versions: u64) -> Result<()> {
         "must lie between 1 and `versions`",
     )?;
     require((0.0..=1.0).contains(&fault.at), &format!("{key}.at"), "must lie between 0 and 1")?;
+    let may_last =
+        fault.action.may_last() || fault.action.hits_link() && matches!(fault.node, Target::Site(_));
     let has_one_end = fault.for_ms.is_some() != fault.until_version.is_some();
     require(has_one_end, &format!("{key}.for_ms"), "must be given, or else `until_version`")?;
     require(
-        fault.until_version.is_none_or(|until| until >= fault.version && fault.action.may_last()),
+        fault.until_version.is_none_or(|until| until >= fault.version && may_last),
         &format!("{key}.until_version"),
-        "must not be before `version`, and goes only with slow, slow_disk, hang_disk and half_cpu",
+        "must not be before `version`, and goes only with slow, slow_disk, hang_disk, half_cpu and a site's partition",
     )?;
     let Some(killed_before) = fault.killed_before() else {
         return require(

@@ -388,12 +388,15 @@ fn sites_have_their_links_and_a_rack_fails_together() {
     workload["racks"] = json!(3);
     let fault = |version: u64, action: &str, node: &str| json!({ "version": version, "phase": "publish", "at": 0, "action": action, "node": node, "for_ms": 300 });
     workload["faults"] = json!([fault(2, "pause", "rack:0"), fault(3, "partition", "site:far")]);
+    (workload["faults"][1]["for_ms"], workload["faults"][1]["until_version"]) = (json!(null), json!(3));
+    workload["versions"] = json!(4);
     let home = home_with(&workload);
     let script = "echo \"$RESHARD_SITE/$RESHARD_RACK\" >> places; exec \"$1\" bench-worker";
     fs::write(home.path("rank.sh"), script).unwrap();
     let report =
         bench(&home, &["--rank-command", &format!("sh rank.sh {}", env!("CARGO_BIN_EXE_reshard"))]).json();
     assert_all_right(&report, 3);
+    assert_eq!(column(&report, "needed_bytes"), json!([2, 2, 0, 2].map(|hosts| hosts * MODEL_BYTES)));
 
     let places = fs::read_to_string(home.path("places")).unwrap();
     assert_eq!(
@@ -410,4 +413,23 @@ fn sites_have_their_links_and_a_rack_fails_together() {
     assert_eq!([1, 2].map(|at| &report["versions"][at]["faults"][0]["host"]), ["rack:0", "site:far"]);
     bench(&home, &["--set", "faults.0.node=\"rack:3\""])
         .fails(InvalidArgument, &["faults[0].node", "no such"]);
+}
+
+#[test]
+fn a_group_loads_across_versions_and_replicas_are_replaced_in_turn() {
+    let mut workload = workload();
+    let mut joining = workload["readers"][0].clone();
+    (joining["name"], joining["from_version"], joining["loads_until"]) = (json!("new"), json!(2), json!(3));
+    (workload["versions"], workload["readers"][0]["replace_every"]) = (json!(4), json!(2));
+    workload["readers"].as_array_mut().unwrap().push(joining);
+    let home = home_with(&workload);
+    let report = bench(&home, &["--keep"]).json();
+    assert_all_right(&report, 4 + 2);
+    assert_eq!(column(&report, "needed_bytes"), json!([2, 2, 4, 4].map(|hosts| hosts * MODEL_BYTES)));
+    let join = &report["joins"][0];
+    assert_eq!((&join["group"], &join["read_s"]), (&json!("new"), &report["versions"][2]["groups"]["new"]));
+    assert!(join["read_s"].is_f64() && join["received_share"].as_f64().unwrap() >= 1.0, "{join}");
+    let run = fs::read_dir(home.path("runs")).unwrap().next().unwrap().unwrap().path();
+    let log = |host| fs::read_to_string(run.join(format!("logs/reader-{host}.log"))).unwrap();
+    assert_eq!([0, 1, 2].map(|host| log(host).matches("the node has started").count()), [2, 2, 1]);
 }
