@@ -16,6 +16,8 @@ pub const KEEPALIVE: Duration = Duration::from_millis(250);
 pub const PATIENCE: Duration = Duration::from_millis(1500);
 /// After this share of its patience, a caller asks the other voters whether a silent one still leads.
 pub const QUIET_SHARE_OF_PATIENCE: f64 = 0.4;
+/// How long a store at another site may be silent. A full link loses packets, and what is given up crosses it again.
+pub const FAR_PATIENCE: Duration = Duration::from_secs(4);
 /// How long a host's own node may be silent. Going on without it costs the relay, so this is generous.
 pub const NODE_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a peer may stall in mid-exchange while it holds one of a node's buffers.
@@ -29,6 +31,7 @@ const _: () = {
     // A node has tried another source before a reader, or a peer, that waits for it gives up.
     assert!(ms(PATIENCE) < ms(NODE_PATIENCE));
     assert!(ms(PATIENCE) < ms(PEER_PATIENCE));
+    assert!(ms(FAR_PATIENCE) < ms(NODE_PATIENCE));
 };
 
 // Voters.

@@ -253,6 +253,7 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
         DataRequest::Ask(Ask {
             tier: Tier::Store,
             is_optional: false,
+            crossing: None,
             goal: Goal {
                 model: "m".into(),
                 layout: info.version.layout,

@@ -12,7 +12,10 @@ use reshard_base::{Error, ErrorCode, Result, timing::KEEPALIVE, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Access, Address, Lane, Traffic, pool::ConnectionPool, stream::Stream, trust::Trust};
+use crate::{
+    Access, Address, Lane, RoundTrip, Traffic, coding::BlockDecoder, pool::ConnectionPool, stream::Stream,
+    trust::Trust,
+};
 
 /// The longest message. Payloads don't count.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -61,6 +64,8 @@ pub struct Connection {
     frame_bytes: Traffic,
     /// The payload that has been read since this side last wrote.
     unanswered_bytes: usize,
+    /// Present while the payload that is being read is coded.
+    decoder: Option<Box<BlockDecoder>>,
 }
 
 impl Connection {
@@ -82,6 +87,7 @@ impl Connection {
             state: State::Settled,
             frame_bytes: Traffic::default(),
             unanswered_bytes: 0,
+            decoder: None,
         }
     }
 
@@ -135,6 +141,16 @@ impl Connection {
     /// The bytes that fill one packet, if this is TCP.
     pub fn packet_bytes(&self) -> Option<usize> {
         self.stream.socket.packet_bytes()
+    }
+
+    /// The round trip to the peer, as the kernel has measured it.
+    pub fn round_trip(&self) -> RoundTrip {
+        self.stream.socket.round_trip()
+    }
+
+    /// Readies this end to send bulk over a link between sites. See [`Link::pace`](crate::Link::pace).
+    pub fn pace(&self) {
+        self.stream.socket.pace();
     }
 
     /// Whether the client of a Unix socket is known to be in this process's network namespace.
@@ -261,8 +277,21 @@ impl Connection {
         }
     }
 
+    /// Says that the payload after the last message comes as a [`BlockEncoder`](crate::BlockEncoder)'s blocks. Reads then
+    /// give its plain bytes, which the caller must check as it would any others.
+    pub fn expect_coded(&mut self) {
+        self.decoder = Some(Box::default());
+    }
+
     /// Receives raw bytes that follow a message, or the next part of them.
-    pub async fn read_payload(&mut self, into: &mut [u8]) -> Result<()> {
+    pub async fn read_payload(&mut self, mut into: &mut [u8]) -> Result<()> {
+        if self.decoder.is_some() {
+            let len = into.len();
+            let fill = |piece: &[u8]| {
+                into.split_off_mut(..piece.len()).expect("no more comes than is left").copy_from_slice(piece)
+            };
+            return self.visit_payload(len, fill).await;
+        }
         self.begin()?;
         self.read(into).await?;
         self.took_payload(into.len());
@@ -280,8 +309,11 @@ impl Connection {
     /// the core's cache.
     pub async fn visit_payload(&mut self, len: usize, visit: impl FnMut(&[u8])) -> Result<()> {
         self.begin()?;
-        self.stream.visit(len, visit).await.map_err(|error| self.failure(error))?;
-        self.took_payload(len);
+        let read = match &mut self.decoder {
+            Some(decoder) => Box::pin(decoder.visit(&mut self.stream, len, visit)).await,
+            None => self.stream.visit(len, visit).await.map(|()| len),
+        };
+        self.took_payload(read.map_err(|error| self.failure(error))?);
         Ok(())
     }
 
@@ -358,6 +390,7 @@ impl Connection {
         if let Side::Client { pool } = &self.side
             && let Some(pool) = pool.upgrade()
             && self.state == State::Settled
+            && self.decoder.take().is_none_or(|decoder| !decoder.has_more())
             && self.end_loan()
         {
             self.stream.shrink();
@@ -438,6 +471,9 @@ impl Connection {
 
     async fn read_header_or_keepalive(&mut self) -> Result<Option<u32>> {
         self.begin()?;
+        if self.decoder.take().is_some_and(|decoder| decoder.has_more()) {
+            return Err(self.failure("sent a coded payload that is longer than it announced"));
+        }
         let mut header = [0; HEADER_BYTES];
         self.read(&mut header).await?;
         let length = u32::from_le_bytes(header);

@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
-use reshard_base::{Context, Result, Scope};
+use reshard_base::{Context, Result, Scope, timing::FAR_PATIENCE};
 use tokio::sync::watch;
 
 use crate::{
@@ -77,6 +77,17 @@ impl Endpoint {
         }
         // Boxed, because a TLS session would otherwise add kilobytes to every caller's future.
         Box::pin(self.dial(address, lane, patience)).await.context(|| format!("cannot connect to {address}"))
+    }
+
+    /// The work of opening one more connection like `taken`, if its peer is far away and the pool has no other. A new
+    /// connection costs three round trips, which the next request then needn't wait for.
+    pub fn spare_for(&self, taken: &Connection) -> Option<impl Future<Output = ()> + Send + use<>> {
+        let is_wanted = taken.round_trip().is_long() && self.0.pool.wants_spare(taken.peer(), taken.lane());
+        let (endpoint, address, lane) =
+            is_wanted.then(|| (self.clone(), taken.peer().clone(), taken.lane()))?;
+        Some(async move {
+            _ = Box::pin(endpoint.dial(&address, lane, FAR_PATIENCE)).await.map(Connection::recycle)
+        })
     }
 
     async fn dial(&self, address: &Address, lane: Lane, patience: Duration) -> Result<Connection> {

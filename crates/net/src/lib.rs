@@ -8,6 +8,7 @@
 
 mod access;
 mod address;
+mod coding;
 mod connection;
 mod create;
 mod credential;
@@ -39,6 +40,7 @@ mod warrant;
 
 pub use access::Access;
 pub use address::{Address, Lane};
+pub use coding::{BLOCK_BYTES, BlockEncoder};
 pub use connection::{Connection, MAX_FRAME_BYTES};
 pub use create::create_dir;
 pub use endpoint::Endpoint;
@@ -48,7 +50,7 @@ pub use host::{
     default_host_id, default_socket, host_name, is_damaged_metadata, knows_its_machine, make_private_dir,
     raise_file_limit, runtime_dir,
 };
-pub use link::{Dialling, Link, Transport};
+pub use link::{Dialling, Link, RoundTrip, Transport};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};
 pub use lobby::{Door, Lobby, Seat};
 pub use lock::FolderLock;

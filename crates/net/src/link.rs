@@ -26,6 +26,24 @@ const MAX_SLICE: Duration = Duration::from_secs(365 * 24 * 3600);
 const DRAINED_BYTES: u64 = 20 << 10;
 /// Draining is noticed late by at most its time, so far or expected, over this, or a tick of the timer.
 const DRAIN_POLLS: u32 = 8;
+/// No idle network inside a site takes this long.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(10);
+
+/// How long a link takes to answer, as its sender has measured that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RoundTrip {
+    /// The least lately, which is that of an idle link.
+    pub least: Duration,
+    /// The recent mean, with the time in queues.
+    pub usual: Duration,
+}
+
+impl RoundTrip {
+    /// Whether the peer is so far away that round trips are worth saving.
+    pub fn is_long(self) -> bool {
+        self.least >= LONG_ROUND_TRIP
+    }
+}
 
 /// One end of a stream of bytes. Its calls never block, but fail with `WouldBlock`.
 pub trait Link: Send + Sync {
@@ -60,6 +78,14 @@ pub trait Link: Send + Sync {
     fn packet_bytes(&self) -> Option<usize> {
         None
     }
+
+    /// Its round trip, or zero if it has none worth measuring.
+    fn round_trip(&self) -> RoundTrip {
+        RoundTrip::default()
+    }
+
+    /// Has it keep its rate across idle times and the network's queues short, if it can.
+    fn pace(&self) {}
 
     /// This end's TCP port, if it has one.
     fn own_port(&self) -> Option<u16> {
@@ -130,7 +156,7 @@ impl<L: Link + ?Sized> Patient<L> {
         mut attempt: impl FnMut(&mut Self) -> io::Result<T>,
     ) -> io::Result<T> {
         tokio::task::coop::consume_budget().await;
-        let slice = (self.patience / PATIENCE_SLICES).min(MAX_SLICE);
+        let (slice, mut round_trip) = ((self.patience / PATIENCE_SLICES).min(MAX_SLICE), Duration::ZERO);
         let (mut silent_slices, mut slice_end, mut queues) = (0, None, None);
         loop {
             match attempt(self) {
@@ -140,7 +166,7 @@ impl<L: Link + ?Sized> Patient<L> {
             if silent_slices == PATIENCE_SLICES {
                 return Err(silent(self.patience));
             }
-            let end = *slice_end.get_or_insert_with(|| Instant::now() + slice);
+            let end = *slice_end.get_or_insert_with(|| Instant::now() + slice + round_trip);
             let ready = poll_fn(|context| self.link.poll_ready(context, interest, self.coming));
             if let Ok(ready) = timeout_at(end, ready).await {
                 ready?;
@@ -151,7 +177,8 @@ impl<L: Link + ?Sized> Patient<L> {
             let now = self.queued_bytes()?;
             let moved = queues.replace(now).is_some_and(|before| before != now);
             silent_slices = if moved { 0 } else { silent_slices + 1 };
-            slice_end = None;
+            // A long or a full link delays every sign of life, and the repeat of one that was lost.
+            (slice_end, round_trip) = (None, self.round_trip().usual);
         }
     }
 

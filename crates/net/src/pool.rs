@@ -14,6 +14,8 @@ const MAX_IDLE_PER_PEER: usize = 32;
 const MAX_IDLE_AGE: Duration = Duration::from_secs(300);
 /// How often a returning connection sweeps out the old ones of all peers.
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
+/// At most one spare connection to a peer is dialled in this time.
+const SPARE_EVERY: Duration = Duration::from_millis(500);
 
 /// Idle connections. They are registered with no runtime, so any runtime can take one.
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub(crate) struct ConnectionPool(Mutex<Shelves>);
 struct Shelves {
     /// Oldest first.
     by_peer: BTreeMap<(Address, Lane), VecDeque<Idle>>,
+    /// When a spare was last dialled.
+    spares: BTreeMap<(Address, Lane), Instant>,
     swept: Option<Instant>,
 }
 
@@ -49,6 +53,17 @@ impl ConnectionPool {
         }
     }
 
+    /// Whether the caller is to dial a spare, since the next request to this peer would find no connection.
+    pub fn wants_spare(&self, address: &Address, lane: Lane) -> bool {
+        let (key, mut shelves) = ((address.clone(), lane), self.0.lock());
+        shelves.spares.retain(|_, dialled| dialled.elapsed() < SPARE_EVERY);
+        let is_wanted =
+            shelves.by_peer.get(&key).is_none_or(VecDeque::is_empty) && !shelves.spares.contains_key(&key);
+        shelves.spares.extend(is_wanted.then(|| (key, Instant::now())));
+        is_wanted
+    }
+
+    /// One that has carried nothing yet is taken last.
     pub fn put(&self, connection: Connection) {
         let now = Instant::now();
         let mut shelves = self.0.lock();
@@ -63,6 +78,7 @@ impl ConnectionPool {
         if shelf.len() == MAX_IDLE_PER_PEER {
             shelf.pop_front();
         }
-        shelf.push_back(Idle { connection, since: now });
+        let place = if connection.frame_bytes().sent == 0 { 0 } else { shelf.len() };
+        shelf.insert(place, Idle { connection, since: now });
     }
 }

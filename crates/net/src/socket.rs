@@ -33,7 +33,7 @@ use tokio::{
 use crate::{
     Address,
     fork::SocketFd,
-    link::{Link, Patient, silent},
+    link::{Link, Patient, RoundTrip, silent},
     losses,
     splice::try_splice,
 };
@@ -276,6 +276,25 @@ impl Link for Socket {
         let status =
             unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_MAXSEG, value, &raw mut len) };
         (status == 0).then_some(bytes as usize)
+    }
+
+    fn round_trip(&self) -> RoundTrip {
+        // The words of the kernel's `tcp_info` up to `tcpi_min_rtt`, and the place of `tcpi_rtt`.
+        const WORDS: usize = 38;
+        const USUAL: usize = 17;
+        let mut info = [0u32; WORDS];
+        let (fd, mut len) = (self.fd.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+        // SAFETY: the socket is open, and the kernel writes at most `len` bytes. For a Unix socket it writes none.
+        unsafe {
+            libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut len)
+        };
+        let [least, usual] = [info[WORDS - 1], info[USUAL]].map(|us| Duration::from_micros(us.into()));
+        RoundTrip { least: least.min(usual), usual }
+    }
+
+    /// BBR alone has no slow start after an idle time. If the kernel lacks or refuses it, only time is lost.
+    fn pace(&self) {
+        _ = sockopt::set_tcp_congestion(&self.fd, "bbr");
     }
 
     fn poll_ready(

@@ -3,6 +3,9 @@
 //! The leader's link would carry each of them once for every host. So a host with a roster is only told the
 //! answer's hash. One member, the courier, fetches the bytes from the leader, and the rest fetch them from it.
 //! The hash came from the leader, so the answer is the leader's, whoever carried it.
+//!
+//! Far from the leader, that fetch would double each call's time. There the courier is always the first member, which
+//! makes its own calls in full, and so has the bytes when the others have the hash. See `journal/round-trips.md`.
 
 use std::{pin::pin, time::Duration};
 
@@ -25,6 +28,10 @@ const MIN_COURIERS: usize = 3;
 const FIRST_COURIER_TIME: Duration = Duration::from_millis(200);
 /// How long the couriers may take before the host asks the leader itself.
 const COURIER_TIME: Duration = Duration::from_secs(1);
+/// Both times grow by this many round trips to the leader, which a courier may have to ask on a new connection.
+const COURIER_ROUND_TRIPS: u32 = 5;
+/// A far courier waits for one part in this many of a round trip for the answer to a call of its own.
+const OWN_ANSWER_ONE_IN: u32 = 4;
 
 impl Session {
     /// Gives the members of this host's roster, itself among them.
@@ -37,11 +44,23 @@ impl Session {
         if self.couriers.lock().len() < MIN_COURIERS {
             return self.call(request).await;
         }
+        let is_first = self.own.as_ref().map(|(own, _)| own) == self.couriers.lock().first();
+        if is_first && self.round_trip().is_long() {
+            let response = self.call(request).await?;
+            let bytes = Bytes::from(encode(&response));
+            self.answers.insert(Hash::of(&bytes), bytes);
+            self.answer_kept.notify_waiters();
+            return Ok(response);
+        }
         let hash = match self.call(&CatalogRequest::ByHash(encode(request).into())).await? {
             CatalogResponse::Hashed(hash) => hash,
             response => return Ok(response),
         };
-        let bytes = match timeout(COURIER_TIME, Box::pin(self.ask_couriers(hash))).await.ok().flatten() {
+        let bytes = match timeout(COURIER_TIME + self.way_to_leader(), Box::pin(self.ask_couriers(hash)))
+            .await
+            .ok()
+            .flatten()
+        {
             Some(bytes) => Ok(bytes),
             None => self.answer(hash).await,
         };
@@ -53,10 +72,14 @@ impl Session {
         }
     }
 
+    fn way_to_leader(&self) -> Duration {
+        COURIER_ROUND_TRIPS * self.round_trip().usual
+    }
+
     /// All hosts turn to the same second courier, so a silent first one costs the leader only one more copy.
     async fn ask_couriers(&self, hash: Hash) -> Option<Bytes> {
         let (mut first, second) = (pin!(self.ask_courier(hash, 0)), pin!(self.ask_courier(hash, 1)));
-        match timeout(FIRST_COURIER_TIME, &mut first).await {
+        match timeout(FIRST_COURIER_TIME + self.way_to_leader(), &mut first).await {
             Ok(Some(bytes)) => Some(bytes),
             Ok(None) => second.await,
             Err(_) => match select(first, second).await.into_inner() {
@@ -69,7 +92,8 @@ impl Session {
     async fn ask_courier(&self, hash: Hash, turn: usize) -> Option<Bytes> {
         let courier = {
             let couriers = self.couriers.lock();
-            couriers.get((usize::from(hash.0[0]) + turn).checked_rem(couriers.len())?)?.clone()
+            let first = if self.round_trip().is_long() { 0 } else { usize::from(hash.0[0]) };
+            couriers.get((first + turn).checked_rem(couriers.len())?)?.clone()
         };
         if self.own.as_ref().is_some_and(|(own, _)| *own == courier) {
             return self.answer(hash).await.ok();
@@ -83,6 +107,10 @@ impl Session {
     /// The encoded answer with this hash, fetched once from the leader. A courier never asks another, so they
     /// can't wait for each other.
     pub async fn answer(&self, hash: Hash) -> Result<Bytes> {
+        let round_trip = self.round_trip();
+        if round_trip.is_long() {
+            _ = timeout(round_trip.least / OWN_ANSWER_ONE_IN, self.until_kept(hash)).await;
+        }
         let fetch = async {
             let response = self.call(&CatalogRequest::Answer(hash)).await?;
             let bytes = expect!(response, CatalogResponse::Answer(bytes) => bytes)?;
@@ -91,5 +119,15 @@ impl Session {
                 .ok_or_else(|| Error::unavailable(format!("the leader's answer {hash} arrived damaged")))
         };
         self.answers.get_or_fetch(hash, fetch).await
+    }
+
+    async fn until_kept(&self, hash: Hash) {
+        loop {
+            let kept = self.answer_kept.notified();
+            if self.answers.get(hash).is_some() {
+                return;
+            }
+            kept.await;
+        }
     }
 }

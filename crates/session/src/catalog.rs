@@ -14,7 +14,7 @@ use reshard_base::{
     Error, ErrorCode, ErrorKind, Result, Sighting, Stamp,
     timing::{ATTEND_PATIENCE, PATIENCE},
 };
-use reshard_net::{Address, Connection, Endpoint, Lane};
+use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use tokio::{
     sync::watch,
@@ -39,6 +39,7 @@ pub(super) struct Bearings {
     pub search: Arc<Mutex<LeaderSearch>>,
     /// Held by the call that asks whether a quiet leader has a successor.
     pub inquiry: tokio::sync::Mutex<()>,
+    pub round_trip: Mutex<RoundTrip>,
     seen: watch::Sender<Sighting>,
     /// Whether the leader has answered since an idle client last looked.
     answered: AtomicBool,
@@ -51,6 +52,7 @@ impl Bearings {
         Self {
             search: Arc::new(Mutex::new(LeaderSearch::new(addresses))),
             inquiry: Default::default(),
+            round_trip: Mutex::default(),
             seen: watch::Sender::default(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
@@ -62,6 +64,7 @@ impl Bearings {
         Self {
             search: self.search.clone(),
             inquiry: Default::default(),
+            round_trip: Mutex::default(),
             seen: self.seen.clone(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
@@ -205,6 +208,8 @@ impl Session {
         around: Option<String>,
         request: &CatalogRequest,
     ) -> Result<Result<CatalogResponse>> {
+        self.keep_a_spare(&connection);
+        *self.bearings.round_trip.lock() = connection.round_trip();
         let errand = match around {
             Some(leader) => {
                 self.probe_leader();

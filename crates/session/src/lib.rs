@@ -4,6 +4,7 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod allowance;
 mod answers;
 mod catalog;
 mod claims;
@@ -37,11 +38,11 @@ use parking_lot::Mutex;
 pub use recent::Recent;
 pub use reporter::Heard;
 use reshard_base::{Error, Hash, Result, timing::PATIENCE};
-use reshard_net::{Address, Connection, Endpoint, Lane};
+use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
 use reshard_plan::Layout;
 use reshard_proto::{
     Place,
-    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
+    message::{CatalogRequest, CatalogResponse, Crossing, DataRequest, DataResponse},
 };
 pub use revocations::fingerprint;
 use serde::{Serialize, de::DeserializeOwned};
@@ -100,6 +101,8 @@ pub struct Session {
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,
     couriers: Mutex<Vec<String>>,
+    /// Tells that this host, as a courier, has kept the answer to a call of its own.
+    answer_kept: tokio::sync::Notify,
     trouble: Mutex<Option<(Instant, Error)>>,
     /// Goodbyes that a clean exit waits for: releases of holds, and ranks leaving their groups.
     pub goodbyes: TaskTracker,
@@ -152,6 +155,7 @@ impl Session {
             layouts: Recent::default(),
             answers: Recent::default(),
             couriers: Mutex::default(),
+            answer_kept: Default::default(),
             trouble: Mutex::default(),
             goodbyes: TaskTracker::new(),
             environment,
@@ -171,6 +175,27 @@ impl Session {
     /// Whether `place` is known to be at another site than this process.
     pub fn is_far_from(&self, place: &Place) -> bool {
         self.place().is_some_and(|own| own.is_far_from(place))
+    }
+
+    /// The round trip to the voter that last answered.
+    pub fn round_trip(&self) -> RoundTrip {
+        *self.bearings.round_trip.lock()
+    }
+
+    /// What to tell a store at another site in a request on this connection.
+    pub fn crossing(&self, connection: &Connection) -> Crossing {
+        self.keep_a_spare(connection);
+        Crossing {
+            site: self.place().and_then(|place| place.site.clone()),
+            takes_coded: self.environment.may_code(),
+        }
+    }
+
+    /// In a node, sees to it that the next request to a far peer finds a connection open too.
+    fn keep_a_spare(&self, taken: &Connection) {
+        if let Some(dial) = self.own.as_ref().and_then(|_| self.endpoint.spare_for(taken)) {
+            self.environment.spawn(dial);
+        }
     }
 
     /// Starts a task that a clean exit waits for.

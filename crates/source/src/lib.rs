@@ -5,6 +5,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod answer;
+mod crossing;
 mod cuts;
 mod notices;
 mod outlet;
@@ -12,6 +13,7 @@ mod parcel;
 mod turns;
 mod workshop;
 
+pub use crossing::{FarSite, FarSites};
 pub use cuts::Deltas;
 pub use outlet::Outlet;
 pub use parcel::Parcel;

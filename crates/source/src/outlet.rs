@@ -66,8 +66,11 @@ impl Outlet {
 
     /// Sends the parcel for the order at `place` when its turn comes.
     pub(crate) async fn send(&self, connection: &mut Connection, place: u32, parcel: Parcel) -> Served {
-        // Loopback has no queue, and patches are too short to fill one.
-        if connection.is_loopback() || !matches!(parcel.head, Head::Packed { .. } | Head::Extent(_)) {
+        // Loopback has no queue, and patches are too short to fill one. Bytes for another site queue at that site's link.
+        if connection.is_loopback()
+            || parcel.is_far
+            || !matches!(parcel.head, Head::Packed { .. } | Head::Extent(_))
+        {
             return self.write(connection, place, parcel).await;
         }
         let turn = working(connection, async { Ok(self.turns.take().await) }).await?;
@@ -86,16 +89,17 @@ impl Outlet {
     async fn write(&self, connection: &mut Connection, order: u32, parcel: Parcel) -> Served {
         // What an owner hands to its own host has been counted by the store that sent it.
         let bytes = if self.counts_own_host || !connection.is_local() { parcel.bytes() } else { 0 };
-        let Parcel { head, body, is_pooled, permit } = parcel;
-        let response = Ok::<_, Error>(DataResponse::Parcel { order, head });
+        let Parcel { head, body, is_pooled, is_coded, permit, .. } = parcel;
+        let response = Ok::<_, Error>(DataResponse::Parcel { order, head, is_coded });
         let mut write = pin!(async {
-            let (first, rest) = body.split_first().map_or((&[][..], &[][..]), |(first, rest)| (first, rest));
+            let mut rest = body.into_iter();
+            let first = &rest.next().unwrap_or_default();
             match is_pooled {
                 true => connection.lend(&response, first).await?,
                 false => connection.send_with(&response, first).await?,
             }
             for part in rest {
-                connection.send_payload(part).await?;
+                connection.send_payload(&part).await?;
             }
             Ok(())
         });

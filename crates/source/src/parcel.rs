@@ -15,6 +15,9 @@ pub struct Parcel {
     pub(crate) body: Vec<Bytes>,
     /// Whether the bytes are in a pool's buffer, whose pages the kernel may send without copying them.
     pub(crate) is_pooled: bool,
+    /// Whether it goes to another site, and whether its bytes are entropy-coded for that.
+    pub(crate) is_far: bool,
+    pub(crate) is_coded: bool,
     /// Counts its memory while it waits for the link.
     pub(crate) permit: Option<OwnedSemaphorePermit>,
 }
@@ -22,7 +25,7 @@ pub struct Parcel {
 impl Parcel {
     /// A parcel whose bytes are on the heap.
     pub fn new(head: Head, body: Vec<Bytes>) -> Self {
-        Self { head, body, is_pooled: false, permit: None }
+        Self { head, body, is_pooled: false, is_far: false, is_coded: false, permit: None }
     }
 
     /// A parcel whose bytes are in a pool's buffer.

@@ -28,6 +28,7 @@ fn requests() -> [DataRequest; 5] {
         DataRequest::Ask(Ask {
             tier: Tier::Store,
             is_optional: false,
+            crossing: None,
             goal: Goal { model: "m".into(), layout: hash, publish: id.publish, base: None },
             orders: vec![Order {
                 extent: Located {

@@ -29,6 +29,10 @@ async fn read(mut connection: Connection) -> reshard_base::Result<()> {
             DataRequest::Stats => drop(connection.recv::<DataRequest>().await?),
             DataRequest::Release => drop(connection.recv_fd().await?),
             DataRequest::Layout(_) => connection.read_payload(&mut [0; 100]).await?,
+            DataRequest::Voters => {
+                connection.expect_coded();
+                connection.read_payload(&mut [0; 100]).await?
+            }
             _ => {}
         }
     }

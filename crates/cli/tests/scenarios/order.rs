@@ -87,6 +87,7 @@ async fn a_relay_gives_no_parcel_to_a_host_with_another_order() {
         let request = DataRequest::Ask(Ask {
             tier: Tier::Relay,
             is_optional: false,
+            crossing: None,
             goal: Goal {
                 model: MODEL.into(),
                 layout: info.version.layout,

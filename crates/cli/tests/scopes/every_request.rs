@@ -295,7 +295,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
             let goal = Goal { model: model.into(), layout, publish, base: None };
             let forms = [Form::Uncut, Form::Packed(name, Gather::of_range(0..1))];
             let orders = forms.map(|form| Order { extent: known.extent.clone().into(), form }).into();
-            requests.push(Ask(self::Ask { tier, is_optional: false, goal, orders }));
+            requests.push(Ask(self::Ask { tier, is_optional: false, crossing: None, goal, orders }));
         }
     }
     requests

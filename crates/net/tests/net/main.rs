@@ -1,5 +1,6 @@
 //! The crate as its callers see it, over real sockets.
 
+mod coding;
 mod credentials;
 mod frames;
 mod lending;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use reshard_base::{Checksum, checksum};
 
 use super::{
-    Delta, Lanes, SECTION_BYTES,
+    Changes, Delta, Lanes, SECTION_BYTES,
     delta::{Chunk, write_header},
     passes::{are_equal, value},
     section::SectionCodec,
@@ -158,6 +158,25 @@ impl Encoder {
         self.chunk_changes += changes;
         self.checksum.update(&self.sections[code_start..]);
         (self.delta.len() + self.sections.len() <= self.max_len).then_some(code_start)
+    }
+
+    /// Encodes a chunk from its `changes` alone, which are listed by byte offset, unless the delta turns out too long.
+    pub(super) fn add_changes(&mut self, chunk: Range<usize>, changes: &Changes) -> Option<()> {
+        // Any two states that differ by a step will do. These have zero in the lower of the two.
+        let (mut old, mut new) = (vec![0; SECTION_BYTES], vec![0; SECTION_BYTES]);
+        let mut unwritten = changes.indices.iter().map(|&at| at as usize).zip(&changes.steps).peekable();
+        for (section, width) in self.lanes.clone().sections(chunk) {
+            let (old, new) = (&mut old[..section.len()], &mut new[..section.len()]);
+            old.fill(0);
+            new.fill(0);
+            while let Some((at, step)) = unwritten.next_if(|(at, _)| section.contains(at)) {
+                let higher = if *step > 0 { &mut *new } else { &mut *old };
+                higher[at - section.start..][..width]
+                    .copy_from_slice(&step.unsigned_abs().to_le_bytes()[..width]);
+            }
+            self.add(section.start, width, old, new)?;
+        }
+        Some(())
     }
 
     /// Encodes the section at `start`, decodes that into `old`, and says whether the result is `new`. If not,

@@ -2,30 +2,18 @@
 
 use reshard_base::Result;
 
-use super::{Changes, Delta, Encoder, SECTION_BYTES, ensure};
+use super::{Changes, Delta, Encoder, ensure};
 
 impl Delta<'_> {
     /// The delta from this one's new state to its old one, unless that would save too little. It is decoded again
     /// and compared, because no digest can show whether it is right.
     pub fn inverse(&self) -> Result<Option<Vec<u8>>> {
         let (mut encoder, mut changes) = (Encoder::new(self.lanes()), Changes::default());
-        // Any two states that differ by a step will do. These have zero in the lower of the two.
-        let (mut old, mut new) = (vec![0; SECTION_BYTES], vec![0; SECTION_BYTES]);
         for (bytes, chunk) in self.changed_chunks().zip(self.by_chunk()) {
             chunk.decode(&mut changes)?;
-            let mut unwritten = changes.indices.iter().map(|&at| at as usize).zip(&changes.steps).peekable();
-            for (section, width) in self.lanes().sections(bytes) {
-                let (old, new) = (&mut old[..section.len()], &mut new[..section.len()]);
-                old.fill(0);
-                new.fill(0);
-                while let Some((at, step)) = unwritten.next_if(|(at, _)| section.contains(at)) {
-                    let higher = if *step > 0 { &mut *new } else { &mut *old };
-                    higher[at - section.start..][..width]
-                        .copy_from_slice(&step.unsigned_abs().to_le_bytes()[..width]);
-                }
-                if encoder.add(section.start, width, new, old).is_none() {
-                    return Ok(None);
-                }
+            changes.steps.iter_mut().for_each(|step| *step = -*step);
+            if encoder.add_changes(bytes, &changes).is_none() {
+                return Ok(None);
             }
         }
         let Some(inverse) = encoder.finish() else { return Ok(None) };

@@ -14,6 +14,7 @@ mod ladder;
 mod lanes;
 mod layer;
 mod list;
+mod merged;
 pub(crate) mod passes;
 mod section;
 #[cfg(test)]

@@ -160,10 +160,12 @@ pub enum DataResponse {
     },
     Hops(Vec<Option<u32>>),
     Declined,
-    /// `order` is the place of the order that it answers.
+    /// `order` is the place of the order that it answers. If it `is_coded`, its bytes follow as entropy-coded blocks.
     Parcel {
         order: u32,
         head: Head,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_coded: bool,
     },
     /// `claim` counts the descriptors that follow. The reader keeps them for as long as it needs the hold, which then
     /// outlives the node.

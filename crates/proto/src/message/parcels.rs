@@ -35,6 +35,18 @@ pub struct Ask {
     pub goal: Goal,
     /// The parcels.
     pub orders: Vec<Order>,
+    /// Present if the source is at another site than the asker.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crossing: Option<Crossing>,
+}
+
+/// What a store must know of an asker at another site.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Crossing {
+    /// The asker's site.
+    pub site: Option<Arc<str>>,
+    /// Whether the asker has the cores to decode entropy-coded bytes.
+    pub takes_coded: bool,
 }
 
 /// Names a transfer.

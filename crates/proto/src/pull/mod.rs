@@ -4,6 +4,7 @@
 //! from a source that would finish long after the others. See `journal/owners.md` and `journal/takeover.md`.
 
 mod deal;
+mod far;
 mod loss;
 mod meter;
 mod routes;
@@ -14,6 +15,7 @@ mod takeover;
 mod tests;
 
 pub use deal::deal;
+pub use far::FarWindow;
 pub use loss::LossCheck;
 pub use meter::Meter;
 pub use routes::{Owners, Routes};

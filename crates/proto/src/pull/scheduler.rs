@@ -9,6 +9,7 @@ use std::{
 };
 
 use super::{
+    far::{FAR_REQUEST_BYTES, FarPace, FarWindow},
     source::{Source, SourceId, Ticket},
     takeover::Pace,
 };
@@ -17,7 +18,7 @@ use crate::{Time, message::Tier};
 /// A request takes no more parcels once it is expected to bring this many bytes.
 const REQUEST_BYTES: f64 = (256 << 10) as f64;
 /// The most parcels in one request.
-const REQUEST_PARCELS: usize = 64;
+pub(super) const REQUEST_PARCELS: usize = 64;
 /// How long a source that failed is passed over.
 const SHUN_FAILED_FOR: Duration = Duration::from_secs(5);
 /// How long a source that has declined is offered no optional work.
@@ -116,6 +117,11 @@ pub(super) struct Request {
     pub source: SourceId,
     /// Its parcels that haven't come.
     pub parcels: Vec<u32>,
+    /// The weight of all its parcels, and the bytes that have come.
+    pub weight: u64,
+    pub bytes: u64,
+    /// What it takes of the [`FarWindow`].
+    pub far_bytes: f64,
     pub began: Time,
     pub is_cancelled: bool,
 }
@@ -127,6 +133,9 @@ pub struct Scheduler {
     pub(super) sources: Vec<Source>,
     pub(super) requests: BTreeMap<RequestId, Request>,
     pub(super) pace: Pace,
+    /// Bounds the requests to other sites, in the place of the [`Windows`].
+    pub far_window: FarWindow,
+    pub(super) far_pace: FarPace,
     /// Whether this host wants every parcel, or only those that others wait for.
     pub(super) is_eager: bool,
     /// This host as an owner.
@@ -151,6 +160,8 @@ impl Scheduler {
             sources: Vec::new(),
             requests: BTreeMap::new(),
             pace: Pace::default(),
+            far_window: FarWindow::default(),
+            far_pace: FarPace::default(),
             is_eager: false,
             own: None,
             source_ids: Default::default(),
@@ -201,7 +212,10 @@ impl Scheduler {
         weight: u64,
         route: impl Iterator<Item = (Tier, &'a str)>,
     ) {
-        let route: Vec<_> = route.map(|(tier, address)| self.source(tier, address)).collect();
+        let mut route: Vec<_> = route.map(|(tier, address)| self.source(tier, address)).collect();
+        for alike in route.chunk_by_mut(|a, b| self.sources[*a].tier == self.sources[*b].tier) {
+            alike.sort_by_key(|source| self.sources[*source].is_far);
+        }
         let state = self.parcels.entry(parcel).or_insert_with(|| {
             self.tickets += 1;
             let ticket = Ticket { can_wait: true, number: self.tickets, parcel };
@@ -254,6 +268,7 @@ impl Scheduler {
     pub fn arrived(&mut self, now: Time, request: RequestId, parcel: u32, bytes: u64) {
         let request = self.requests.get_mut(&request).expect("only a request that is out brings parcels");
         request.parcels.retain(|other| *other != parcel);
+        request.bytes += bytes;
         let weight = self.parcels.remove(&parcel).expect("a parcel comes once").weight;
         let source = &mut self.sources[request.source];
         source.note_delivered(now, weight);
@@ -263,10 +278,14 @@ impl Scheduler {
 
     /// Reports the end of a request.
     pub fn ended(&mut self, now: Time, request: RequestId, ending: Ending) {
-        let Request { source: id, parcels, began, .. } = self.requests.remove(&request).expect("it was out");
+        let request = self.requests.remove(&request).expect("it was out");
+        if self.sources[request.source].is_far && request.parcels.is_empty() {
+            self.note_far(now, &request);
+        }
+        let Request { source: id, parcels, began, .. } = request;
         let source = &mut self.sources[id];
         source.note_ended(now);
-        self.flying[source.tier as usize] -= 1;
+        self.flying[source.tier as usize] -= usize::from(!source.is_far);
         if parcels.is_empty() && source.assigned > 0 {
             self.pace.record(now - began);
         }
@@ -297,14 +316,21 @@ impl Scheduler {
             self.requeue(now, parcel);
         }
         self.take_over(now, circumstances);
+        let may_ask = |source: &Source| !source.is_far && source.requests < windows.per_source;
         for tier in TIERS {
             while self.flying[tier as usize] < windows.tiers[tier as usize]
-                && let Some(source) = self.next_source(tier, windows.per_source)
+                && let Some(source) = self.next_source(tier, may_ask)
             {
                 self.launch(now, source, windows);
             }
         }
+        self.launch_far(now, windows);
         std::mem::take(&mut self.actions)
+    }
+
+    /// The bytes that a parcel is expected to have for each of its weight.
+    pub(super) fn density(&self) -> f64 {
+        self.received.0 / self.received.1
     }
 
     fn next_ticket(&self, source: SourceId) -> Option<Ticket> {
@@ -312,11 +338,11 @@ impl Scheduler {
     }
 
     /// The source with the fewest requests, and among equals the next round the ring.
-    fn next_source(&mut self, tier: Tier, per_source: usize) -> Option<SourceId> {
+    pub(super) fn next_source(&mut self, tier: Tier, may_ask: impl Fn(&Source) -> bool) -> Option<SourceId> {
         let (count, cursor) = (self.sources.len(), self.cursors[tier as usize]);
         let is_ready = |id: &SourceId| {
             let source = &self.sources[*id];
-            source.tier == tier && source.requests < per_source && self.next_ticket(*id).is_some()
+            source.tier == tier && may_ask(source) && self.next_ticket(*id).is_some()
         };
         let ready = (0..count).map(|step| (step + cursor) % count).filter(is_ready);
         let next = ready.min_by_key(|id| self.sources[*id].requests)?;
@@ -324,10 +350,11 @@ impl Scheduler {
         Some(next)
     }
 
-    fn launch(&mut self, now: Time, id: SourceId, windows: Windows) {
-        let (request, density) = (self.next_request, self.received.0 / self.received.1);
+    pub(super) fn launch(&mut self, now: Time, id: SourceId, windows: Windows) {
+        let (request, density) = (self.next_request, self.density());
+        let most_bytes = if self.sources[id].is_far { FAR_REQUEST_BYTES } else { REQUEST_BYTES };
         let (mut parcels, mut weight, mut round) = (Vec::new(), 0, 0);
-        while weight as f64 * density < REQUEST_BYTES
+        while weight as f64 * density < most_bytes
             && parcels.len() < REQUEST_PARCELS
             && let Some(Ticket { parcel, .. }) = self.next_ticket(id)
         {
@@ -346,12 +373,21 @@ impl Scheduler {
         let source = &mut self.sources[id];
         source.note_asked(now);
         source.flying += weight;
-        self.flying[source.tier as usize] += 1;
+        self.flying[source.tier as usize] += usize::from(!source.is_far);
+        let far_bytes = if source.is_far { most_bytes.min(weight as f64 * density) } else { 0.0 };
         self.next_request += 1;
         let (tier, address) = (source.tier, source.address.clone());
         self.requests.insert(
             request,
-            Request { source: id, parcels: parcels.clone(), began: now, is_cancelled: false },
+            Request {
+                source: id,
+                parcels: parcels.clone(),
+                weight,
+                bytes: 0,
+                far_bytes,
+                began: now,
+                is_cancelled: false,
+            },
         );
         let is_optional = parcels.iter().all(|parcel| self.parcels[parcel].borrowed_from.is_some());
         self.actions.push(Action::Ask { request, tier, address, parcels, round, is_optional });
@@ -382,12 +418,14 @@ impl Scheduler {
             .filter(move |source| !state.tried.contains(source) && may_wait_for(*source))
     }
 
-    /// Where a parcel could go from `source`. One of a higher tier would only wait for the same store.
+    /// Where a parcel could go from `source`. One of a higher tier would only wait for the same store. No gain in time is
+    /// worth another crossing between sites.
     pub(super) fn alternative(&self, now: Time, parcel: u32, source: SourceId) -> Option<SourceId> {
         self.untried(parcel).find(|other| {
             let (its, own) = (&self.sources[*other], &self.sources[source]);
             *other != source
                 && its.shunned_until <= now
+                && (own.is_far || !its.is_far)
                 && (own.tier != Tier::Store || its.tier == Tier::Store)
         })
     }
@@ -408,7 +446,8 @@ impl Scheduler {
 
     /// The first holder of the parcel that may be offered optional work.
     pub(super) fn spare_store(&self, now: Time, parcel: u32) -> Option<SourceId> {
-        let store = self.untried(parcel).find(|source| self.sources[*source].tier == Tier::Store);
+        let is_near_store = |source: &Source| source.tier == Tier::Store && !source.is_far;
+        let store = self.untried(parcel).find(|source| is_near_store(&self.sources[*source]));
         store.filter(|store| {
             self.sources[*store].shunned_until.max(self.sources[*store].declines_until) <= now
         })
@@ -458,7 +497,7 @@ impl Scheduler {
         }
     }
 
-    fn source(&mut self, tier: Tier, address: &str) -> SourceId {
+    pub(super) fn source(&mut self, tier: Tier, address: &str) -> SourceId {
         let ids = &mut self.source_ids[tier as usize];
         ids.get(address).copied().unwrap_or_else(|| {
             ids.insert(address.to_owned(), self.sources.len());

@@ -21,6 +21,8 @@ pub(super) struct Ticket {
 pub(super) struct Source {
     pub tier: Tier,
     pub address: String,
+    /// Whether it is a store at another site.
+    pub is_far: bool,
     pub queue: BTreeSet<Ticket>,
     pub requests: usize,
     /// The weight of the parcels in its queue, and of those that it has been asked for and hasn't delivered.
@@ -46,6 +48,7 @@ impl Source {
         Self {
             tier,
             address,
+            is_far: false,
             queue: BTreeSet::new(),
             requests: 0,
             queued: 0,

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 use reshard_base::timing::SOURCE_LATE_AT_LEAST;
 
 use super::{
-    scheduler::{Circumstances, MAX_ROUNDS, Scheduler},
+    scheduler::{Circumstances, MAX_ROUNDS, Request, RequestId, Scheduler},
     source::{Source, SourceId},
 };
 use crate::{Time, message::Tier};
@@ -43,6 +43,8 @@ const SHUN_LATE_FOR: Duration = Duration::from_secs(2);
 /// A host that delivers nothing for this long is left, whatever its peers do and though it be this host itself. Its
 /// keepalives say only that it waits, and a transfer of one request has nothing to compare it with.
 const HOST_MUTE_FOR: Duration = Duration::from_secs(30);
+/// The same if the host waits for another site. On a thin link one extent can take minutes.
+const HOST_MUTE_BEHIND_A_LINK_FOR: Duration = Duration::from_secs(1800);
 
 /// How long requests to first choices have been taking.
 #[derive(Debug, Default)]
@@ -61,6 +63,7 @@ impl Pace {
 impl Scheduler {
     pub(super) fn take_over(&mut self, now: Time, circumstances: Circumstances) {
         self.leave_mute_hosts(now);
+        self.leave_last_far_store(now);
         // Until a request has finished, there is nothing to compare a source with.
         if now < self.pace.next_review || self.pace.took.is_empty() {
             return;
@@ -70,7 +73,7 @@ impl Scheduler {
             .sources
             .iter()
             .enumerate()
-            .filter(|(id, source)| source.requests > 0 && Some(*id) != self.own);
+            .filter(|(id, source)| source.requests > 0 && !source.is_far && Some(*id) != self.own);
         let mut suspects: Vec<_> =
             busy.map(|(id, source)| (source.needs(now, 0).unwrap_or(0.0), id)).collect();
         suspects.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -89,9 +92,14 @@ impl Scheduler {
 
     /// Such a request counts as failed. If the host was the last of a route, the stores are then tried again.
     fn leave_mute_hosts(&mut self, now: Time) {
-        let is_mute = |source: &Source| source.tier != Tier::Store && source.silence(now) > HOST_MUTE_FOR;
+        let is_mute = |request: &Request| {
+            let must_cross = request.parcels.iter().any(|parcel| self.must_cross(*parcel));
+            let limit = if must_cross { HOST_MUTE_BEHIND_A_LINK_FOR } else { HOST_MUTE_FOR };
+            let source = &self.sources[request.source];
+            source.tier != Tier::Store && source.silence(now) > limit
+        };
         let old = self.requests.iter().filter(|(_, it)| !it.is_cancelled && now > it.began + HOST_MUTE_FOR);
-        let mute = old.filter(|(_, it)| is_mute(&self.sources[it.source]));
+        let mute = old.filter(|(_, it)| is_mute(it));
         for (request, source) in Vec::from_iter(mute.map(|(id, request)| (*id, request.source))) {
             for parcel in &self.requests[&request].parcels {
                 self.parcels.get_mut(parcel).expect("it hasn't come").tried.push(source);
@@ -190,9 +198,13 @@ impl Scheduler {
                 now > request.began + limit && self.sooner(now, *parcel, laggard, margin).is_some()
             })
         });
-        let late: Vec<_> = late.map(|(id, request)| (*id, request.parcels.clone())).collect();
-        for (request, parcels) in &late {
-            for parcel in parcels {
+        self.leave(now, laggard, &Vec::from_iter(late.map(|(id, _)| *id)));
+    }
+
+    /// Cancels a source's `late` requests, if it has any, and passes it over for a while.
+    pub(super) fn leave(&mut self, now: Time, laggard: SourceId, late: &[RequestId]) {
+        for request in late {
+            for parcel in &self.requests[request].parcels {
                 self.parcels.get_mut(parcel).expect("it hasn't come").cancels += 1;
             }
             self.cancel(*request);

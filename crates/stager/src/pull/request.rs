@@ -22,6 +22,8 @@ pub(super) struct Arrival {
     pub parcel: u32,
     pub bytes: u64,
     pub has_crossed_link: bool,
+    /// The round trip of the idle link, if it has come from another site.
+    pub far_round_trip: Option<Duration>,
 }
 
 pub(super) struct Request<S> {
@@ -31,6 +33,8 @@ pub(super) struct Request<S> {
     pub tier: Tier,
     pub is_optional: bool,
     pub address: String,
+    /// Whether the source is at another site.
+    pub is_far: bool,
     pub parcels: Vec<(u32, Arc<Located>)>,
     pub patience: Duration,
     pub arrivals: mpsc::UnboundedSender<Arrival>,
@@ -89,11 +93,14 @@ impl<S: Sink> Request<S> {
             extent: extent.clone(),
             form: self.sink.form(*parcel, extent.digest, self.tier),
         };
+        let crossing = self.is_far.then(|| session.crossing(&connection));
+        let far_round_trip = self.is_far.then(|| connection.round_trip().least);
         let ask = Ask {
             tier: self.tier,
             is_optional: self.is_optional,
             goal: goal.clone(),
             orders: self.parcels.iter().map(order).collect(),
+            crossing,
         };
         connection.send(&DataRequest::Ask(ask)).await?;
         let (mut unanswered, mut lacks_some) = (Vec::from_iter(self.parcels.iter().map(Some)), false);
@@ -104,7 +111,8 @@ impl<S: Sink> Request<S> {
                 ending = Ending::Declined;
                 break;
             }
-            let (order, head) = expect!(response, DataResponse::Parcel { order, head } => (order, head))?;
+            let (order, head, is_coded) =
+                expect!(response, DataResponse::Parcel { order, head, is_coded } => (order, head, is_coded))?;
             let asked = unanswered.get_mut(order as usize).and_then(Option::take);
             let (parcel, extent) =
                 asked.ok_or_else(|| Error::unavailable("a parcel came that wasn't asked for"))?;
@@ -114,7 +122,13 @@ impl<S: Sink> Request<S> {
                 lacks_some = true;
                 continue;
             }
-            let bytes = self.sink.receive(*parcel, extent, head, &mut connection).await?;
+            let before = connection.frame_bytes().received;
+            is_coded.then(|| connection.expect_coded());
+            let mut bytes = self.sink.receive(*parcel, extent, head, &mut connection).await?;
+            if is_coded {
+                session.environment.note_coded(bytes);
+                bytes = connection.frame_bytes().received - before;
+            }
             (span.parcels, span.bytes) = (span.parcels + 1, span.bytes + bytes);
             if let Some(tally) = tally {
                 let weight = u64::from(weights[*parcel as usize]);
@@ -122,7 +136,13 @@ impl<S: Sink> Request<S> {
                 tally.received(&self.address, self.tier == Tier::Store || !has_crossed_link, bytes, weight);
                 session.counters.staged_bytes.fetch_add(weight, Relaxed);
             }
-            _ = self.arrivals.send(Arrival { request: self.id, parcel: *parcel, bytes, has_crossed_link });
+            _ = self.arrivals.send(Arrival {
+                request: self.id,
+                parcel: *parcel,
+                bytes,
+                has_crossed_link,
+                far_round_trip,
+            });
         }
         connection.recycle();
         tally.iter().filter(|_| !lacks_some).for_each(|tally| tally.answered(&self.address));

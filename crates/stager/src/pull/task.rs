@@ -8,11 +8,14 @@ use std::{
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use reshard_base::{Result, timing::PATIENCE};
+use reshard_base::{
+    Result,
+    timing::{FAR_PATIENCE, PATIENCE},
+};
 use reshard_proto::{
     Located,
     message::{PullTime, Roster},
-    pull::{Action, Circumstances, Ending, Meter, RequestId, Routes, Scheduler},
+    pull::{Action, Circumstances, Ending, FarWindow, Meter, RequestId, Routes, Scheduler},
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -35,11 +38,12 @@ const GUESSED_DENSITY: f64 = 1.0 / 32.0;
 struct Link {
     began: Instant,
     meter: Mutex<Meter>,
+    far_window: Mutex<FarWindow>,
 }
 
 impl Default for Link {
     fn default() -> Self {
-        Self { began: Instant::now(), meter: Mutex::default() }
+        Self { began: Instant::now(), meter: Mutex::default(), far_window: Mutex::default() }
     }
 }
 
@@ -112,6 +116,7 @@ impl<S: Sink> Puller<S> {
             Reach::Peers { peers, .. } => Some(peers.roster.subscribe()),
             Reach::Stores(_) => None,
         };
+        self.scheduler.far_window = *self.link.far_window.lock();
         self.plan(&mut roster).await;
         let mut check = tokio::time::interval(CHECK_EVERY);
         check.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -163,6 +168,8 @@ impl<S: Sink> Puller<S> {
 
     fn route(&mut self, parcel: u32) {
         if let Stage::Located(extent) = &self.stages[parcel as usize] {
+            let far = extent.sources.iter().filter(|source| self.transfer.session.is_far_from(&source.place));
+            far.for_each(|source| self.scheduler.set_far(&source.address));
             let weight = self.transfer.weights[parcel as usize].into();
             self.scheduler.route(self.link.began.elapsed(), parcel, weight, self.routes.of(parcel, extent));
         }
@@ -246,6 +253,9 @@ impl<S: Sink> Puller<S> {
         let session = &self.transfer.session;
         match action {
             Action::Ask { request: id, tier, address, parcels, round, is_optional } => {
+                let mut holders = self.extent_of(parcels[0]).sources.iter();
+                let is_far =
+                    holders.any(|holder| holder.address == address && session.is_far_from(&holder.place));
                 let request = Request {
                     id,
                     transfer: self.transfer.clone(),
@@ -253,11 +263,12 @@ impl<S: Sink> Puller<S> {
                     tier,
                     is_optional,
                     address,
+                    is_far,
                     parcels: parcels
                         .into_iter()
                         .map(|parcel| (parcel, self.extent_of(parcel).clone()))
                         .collect(),
-                    patience: PATIENCE * (round + 1),
+                    patience: (round + 1) * if is_far { FAR_PATIENCE } else { PATIENCE },
                     arrivals: self.arrivals.0.clone(),
                 };
                 let handle = session.environment.spawn_in(&mut self.requests, request.run());
@@ -279,7 +290,8 @@ impl<S: Sink> Puller<S> {
         }
     }
 
-    fn arrived(&mut self, Arrival { request, parcel, bytes, has_crossed_link }: Arrival) {
+    fn arrived(&mut self, Arrival { request, parcel, bytes, has_crossed_link, far_round_trip }: Arrival) {
+        far_round_trip.inspect(|round_trip| self.link.far_window.lock().round_trip = *round_trip);
         let now = self.now();
         (self.stages[parcel as usize], self.here, self.bytes) =
             (Stage::Here, self.here + 1, self.bytes + bytes);
@@ -306,6 +318,9 @@ impl<S: Sink> Puller<S> {
             Err(error) => std::panic::resume_unwind(error.into_panic()),
         };
         let (request, _) = self.running.remove(&task).expect("every request is listed");
+        let mut shared = self.link.far_window.lock();
+        self.scheduler.far_window = *shared;
         self.scheduler.ended(self.now(), request, ending);
+        *shared = self.scheduler.far_window;
     }
 }

@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 pub(crate) use part::Part;
 use reshard_base::{Error, Hash, NodeId, Result};
 use reshard_memory::Budget;
-use reshard_proto::{Durability, ExtentId, chain::State};
+use reshard_plan::{CHUNK_BYTES, Delta, Lanes, Summed, changes};
+use reshard_proto::{Durability, ExtentId, Seal, chain::State};
 use reshard_session::Environment;
 use tokio::sync::{Semaphore, watch};
 
@@ -101,6 +102,18 @@ impl Chains {
     pub(crate) fn find_readable(&self, id: ExtentId, digest: Hash) -> Result<Arc<ExtentCopy>, Fault> {
         let copy = self.index.lock().candidates(State { id, digest }).next().cloned();
         copy.ok_or_else(|| self.absent(id))
+    }
+
+    /// The delta from `old` to `new`, if it is short and decoding it gives the sealed bytes.
+    pub(crate) fn proven_delta(&self, seal: &Seal, lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Summed> {
+        let summed = Summed::new(changes::encode(lanes, old, new)?);
+        let (delta, mut buffer) = (Delta::parse(&summed.bytes).ok()?, self.files.chunk_buffer().ok()?);
+        let is_right = old.chunks(CHUNK_BYTES).enumerate().all(|(chunk, old)| {
+            let patched = &mut buffer[..old.len()];
+            patched.copy_from_slice(old);
+            delta.patch(chunk, patched).is_ok() && seal.matches(chunk, patched)
+        });
+        is_right.then_some(summed)
     }
 
     pub(crate) fn absent(&self, id: ExtentId) -> Fault {

@@ -4,11 +4,11 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use reshard_base::{Error, Result, checksum};
+use reshard_base::{Error, Result};
 use reshard_net::Connection;
-use reshard_plan::{CHUNK_BYTES, Delta, Lanes, changes};
+use reshard_plan::Lanes;
 use reshard_proto::{
-    Durability, Seal,
+    Durability,
     chain::{Link, State},
     message::{Body, Change, DataResponse, Witness},
 };
@@ -145,32 +145,21 @@ impl Ingest {
         };
         let old = if link.check().is_ok() { find_old.await } else { None };
         let Some((count, old)) = old else { return self.save(seal, whole, durability).await };
-        let (delta, whole) =
-            self.blocking(move |part| (part.proven_delta(&seal, &lanes, &old, &whole.buffer), whole)).await;
+        let (delta, whole) = self
+            .blocking(move |part| (part.chains.proven_delta(&seal, &lanes, &old, &whole.buffer), whole))
+            .await;
         if let Some(delta) = delta {
-            (link.count, link.len, link.sum) = (count, delta.len() as u32, checksum(&delta));
+            (link.count, link.len, link.sum) = (count, delta.bytes.len() as u32, delta.checksum);
             // Waiting for memory while holding some could last for ever, so the whole is kept if there is none.
             if link.check().is_ok()
                 && let Some(mut arrival) = self.cache.buffer_for_delta_now(&link)
             {
                 drop(whole);
-                arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
+                arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta.bytes);
                 return self.save_delta(link, arrival, durability).await;
             }
         }
         self.save(link.seal, whole, durability).await
-    }
-
-    /// The delta from `old` to `new`, if it is short and decoding it gives the sealed bytes.
-    fn proven_delta(&self, seal: &Seal, lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
-        let bytes = changes::encode(lanes, old, new)?;
-        let (delta, mut buffer) = (Delta::parse(&bytes).ok()?, self.chains.files.chunk_buffer().ok()?);
-        let is_right = old.chunks(CHUNK_BYTES).enumerate().all(|(chunk, old)| {
-            let patched = &mut buffer[..old.len()];
-            patched.copy_from_slice(old);
-            delta.patch(chunk, patched).is_ok() && seal.matches(chunk, patched)
-        });
-        is_right.then_some(bytes)
     }
 
     /// Returns once the delta and all that it rests on are as safe as asked.

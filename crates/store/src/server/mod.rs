@@ -1,5 +1,6 @@
 //! Giving extents out: as parcels for readers' hosts, uncut for their owners, or whole for repair.
 
+mod catching_up;
 mod fingerprints;
 mod salvage;
 
@@ -16,8 +17,11 @@ use reshard_proto::{
     message::{Ask, Bridge, DataResponse, Form, Goal, Head, Hop, Notice, Order, ParcelName, Patch},
 };
 use reshard_session::serve::{Served, reply, working};
-use reshard_source::{Deltas, Outlet, Parcel, Workshop, check_stencils};
-use tokio::{sync::OnceCell, time::Instant};
+use reshard_source::{Deltas, FarSites, Outlet, Parcel, Workshop, check_stencils};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::Instant,
+};
 
 use crate::{
     cache::{Cache, Span},
@@ -100,6 +104,8 @@ pub struct Server {
     cache: Arc<Cache>,
     workshop: Arc<Workshop>,
     outlet: Outlet,
+    far_sites: FarSites,
+    differences: Semaphore,
     lately_cut: LatelyCut,
     duties: Duties,
     fingerprints: fingerprints::Fingerprints,
@@ -114,8 +120,19 @@ impl Part for Server {
 impl Server {
     pub(crate) fn new(chains: Arc<Chains>, cache: Arc<Cache>) -> Arc<Self> {
         let (workshop, outlet) = (Workshop::new(&chains.environment), Outlet::of_store());
-        let (lately_cut, duties, fingerprints) = Default::default();
-        Arc::new(Self { chains, cache, workshop, outlet, lately_cut, duties, fingerprints })
+        let (far_sites, lately_cut, duties, fingerprints) = Default::default();
+        let differences = Semaphore::new(catching_up::DIFFERENCES_AT_ONCE);
+        Arc::new(Self {
+            chains,
+            cache,
+            workshop,
+            outlet,
+            far_sites,
+            differences,
+            lately_cut,
+            duties,
+            fingerprints,
+        })
     }
 
     pub(crate) fn sent_bytes(&self) -> u64 {
@@ -132,14 +149,22 @@ impl Server {
     pub async fn answer(
         self: &Arc<Self>,
         connection: &mut Connection,
-        Ask { goal, orders, is_optional, .. }: Ask,
+        Ask { goal, orders, is_optional, crossing, .. }: Ask,
     ) -> Served {
+        // Its own link limits another site. So its requests are no duty, and no traffic that repair or saving yields to.
+        if let Some(crossing) = crossing {
+            connection.pace();
+            let (site, environment) = (self.far_sites.of(&crossing), &self.chains.environment);
+            let prepare =
+                |order| site.take(environment, crossing.takes_coded, self.parcel(&goal, order, true));
+            return self.outlet.answer(connection, orders, prepare).await;
+        }
         if is_optional && self.duties.are_pressing() {
             return reply(connection, DataResponse::Declined, &[]).await;
         }
         let _duty = (!is_optional).then(|| self.duties.begin());
         self.chains.traffic.note();
-        self.outlet.answer(connection, orders, |order| self.parcel(&goal, order)).await
+        self.outlet.answer(connection, orders, |order| self.parcel(&goal, order, false)).await
     }
 
     /// Notes the stencils that a host will ask for.
@@ -147,28 +172,47 @@ impl Server {
         self.workshop.expect(notice);
     }
 
-    /// How many deltas lead from `base` to each state, if this store has them all.
+    /// How many deltas lead from `base` to each state, if this store has them all. If it can give their difference
+    /// instead, that counts as the most.
     pub fn count_hops(&self, base: PublishId, states: &[State]) -> Vec<Option<u32>> {
         let index = self.chains.index.lock();
-        states.iter().map(|state| Some(index.deltas_since(*state, base)?.len() as u32)).collect()
+        let count = |state: &State| match index.deltas_since(*state, base) {
+            Some(deltas) => Some(deltas.len() as u32),
+            None => catching_up::Ends::find(&index, base, *state).map(|_| u32::MAX),
+        };
+        states.iter().map(count).collect()
     }
 
-    async fn parcel(self: &Arc<Self>, goal: &Goal, Order { extent, form }: Order) -> Result<Parcel> {
+    async fn parcel(
+        self: &Arc<Self>,
+        goal: &Goal,
+        Order { extent, form }: Order,
+        is_far: bool,
+    ) -> Result<Parcel> {
         let copy = self
             .chains
             .find_readable(ExtentId { publish: goal.publish, index: extent.index }, extent.digest)?;
         match form {
             Form::Fingerprints(name, stencils) => self.fingerprints(&copy, name, stencils).await,
-            Form::Uncut => self.uncut(goal.base, &copy).await,
+            Form::Uncut => self.uncut(goal.base, &copy, is_far).await,
             Form::Packed(name, gather) => self.packed(&copy, name, &gather).await,
             Form::Patches(name, stencils) => self.patches(goal, &copy, name, stencils).await,
         }
     }
 
-    async fn uncut(self: &Arc<Self>, base: Option<PublishId>, copy: &Arc<ExtentCopy>) -> Result<Parcel> {
+    async fn uncut(
+        self: &Arc<Self>,
+        base: Option<PublishId>,
+        copy: &Arc<ExtentCopy>,
+        is_far: bool,
+    ) -> Result<Parcel> {
+        let shortest = async |hops: Vec<_>| match is_far && hops.len() > catching_up::MAX_UNMERGED {
+            true => self.chains.environment.blocking(move || catching_up::merge(hops)).await,
+            false => Ok(hops),
+        };
         if let Some(base) = base
-            && let Some(hops) = self.deltas_since(copy.state(), base).await?
-            && let deltas = Deltas::new(hops)
+            && let Some(hops) = self.changes_since(copy.state(), base).await?
+            && let deltas = Deltas::new(shortest(hops).await?)
             && deltas.bytes() <= MIN_WHOLE_BYTES.max(copy.seal.len.into())
         {
             return Ok(deltas.uncut());
@@ -231,7 +275,7 @@ impl Server {
         // The deltas are copied, or keeping their cuts would keep memory from the next publish.
         let read = async || {
             let copied = |(hop, delta): (_, Bytes)| (hop, Bytes::copy_from_slice(&delta));
-            let hops = self.deltas_since(state, base).await?;
+            let hops = self.changes_since(state, base).await?;
             Result::<_>::Ok(hops.map(|hops| Arc::new(Deltas::new(hops.into_iter().map(copied).collect()))))
         };
         let cell = self.lately_cut.cell(base, state);

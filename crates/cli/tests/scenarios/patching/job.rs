@@ -65,7 +65,10 @@ impl Deref for Job {
 impl Job {
     /// It has published version 1.
     pub async fn launch(seed: u64, node_args: &[&str]) -> Self {
-        let rig = Rig::launch(&[BOTH, STORE, STAGER], node_args).await;
+        Self::on(Rig::launch(&[BOTH, STORE, STAGER], node_args).await, seed).await
+    }
+
+    pub async fn on(rig: Rig, seed: u64) -> Self {
         rig.configure(1000, Durability::Disk).await;
         let tensors: [(_, _, &[u64]); 3] = [
             ("a", Dtype::BF16, &[1024, 1022]),
@@ -94,7 +97,7 @@ impl Job {
         self.open(&self.version(self.newest()).clone(), ranks).await;
     }
 
-    async fn publish(&mut self, model: Model) -> u64 {
+    pub async fn publish(&mut self, model: Model) -> u64 {
         assert_eq!(commit(&mut self.ranks, &model).await, self.newest() + 1);
         self.versions.push(model);
         self.newest()

@@ -10,3 +10,4 @@ mod polling;
 mod random;
 mod reverts;
 mod sharing;
+mod sites;

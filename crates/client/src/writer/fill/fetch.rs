@@ -115,8 +115,13 @@ impl Fetcher {
     async fn ask(&self, address: &Address, goal: &Goal, order: &Order, out: &mut [u8]) -> Result<Head> {
         let endpoint = &self.rank.session.endpoint;
         let mut connection = endpoint.connect(address, Lane::Data, PATIENCE).await?.trusted_with(None)?;
-        let ask =
-            Ask { tier: Tier::Store, is_optional: false, goal: goal.clone(), orders: vec![order.clone()] };
+        let ask = Ask {
+            tier: Tier::Store,
+            is_optional: false,
+            crossing: None,
+            goal: goal.clone(),
+            orders: vec![order.clone()],
+        };
         let response = exchange(&mut connection, &DataRequest::Ask(ask)).await?;
         let head = expect!(response, DataResponse::Parcel { head, .. } => head)?;
         if !matches!(head, Head::Lacking) {

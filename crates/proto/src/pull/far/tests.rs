@@ -1,0 +1,105 @@
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::pull::{Action, Circumstances, Ending, Routes};
+
+const MIB: u64 = 1 << 20;
+const ROUND_TRIP_MS: u64 = 150;
+
+#[derive(Debug, Default)]
+struct Outcome {
+    ms: u64,
+    cancels: usize,
+    most_requests: usize,
+    /// How many parcels each source has delivered.
+    parcels: BTreeMap<String, usize>,
+}
+
+/// Pulls equal parcels, where each request takes `took(source, requests that are out)` ms. Stores are named "far" or
+/// "near" and a number, and any other source is an owner.
+fn pull(
+    (count, weight): (u32, u64),
+    route: impl Fn(u32) -> Vec<&'static str>,
+    took: impl Fn(&str, u64) -> u64,
+) -> Outcome {
+    let mut scheduler = Scheduler::new(1.0, 0);
+    scheduler.far_window.round_trip = Duration::from_millis(ROUND_TRIP_MS);
+    ["far0", "far1"].into_iter().for_each(|store| scheduler.set_far(store));
+    let tier = |name: &str| {
+        if name.starts_with("far") || name.starts_with("near") { Tier::Store } else { Tier::Owner }
+    };
+    for parcel in 0..count {
+        scheduler.route(Time::ZERO, parcel, weight, route(parcel).into_iter().map(|name| (tier(name), name)));
+    }
+    scheduler.set_eager(true);
+    let windows = Routes::direct(false).windows(1, 1);
+    let circumstances = Circumstances { windows, has_room: true, is_all_located: true, takes_patches: false };
+    let (mut out, mut outcome) = (BTreeMap::<_, (u64, Vec<u32>, String)>::new(), Outcome::default());
+    loop {
+        let now = Duration::from_millis(outcome.ms);
+        for (request, (_, parcels, source)) in out.extract_if(.., |_, (end, ..)| *end <= outcome.ms).take(1) {
+            parcels.iter().for_each(|parcel| scheduler.arrived(now, request, *parcel, weight));
+            scheduler.ended(now, request, Ending::Answered);
+            *outcome.parcels.entry(source).or_default() += parcels.len();
+        }
+        if scheduler.missing().next().is_none() {
+            return outcome;
+        }
+        for action in scheduler.poll(now, circumstances) {
+            match action {
+                Action::Ask { request, address, parcels, .. } => {
+                    out.insert(
+                        request,
+                        (outcome.ms + took(&address, out.len() as u64 + 1), parcels, address),
+                    );
+                }
+                Action::Cancel(request) => {
+                    out.remove(&request);
+                    scheduler.ended(now, request, Ending::Cancelled);
+                    outcome.cancels += 1;
+                }
+                Action::Stuck { .. } => panic!("stuck"),
+            }
+        }
+        outcome.most_requests = outcome.most_requests.max(out.len());
+        outcome.ms += if out.values().any(|(end, ..)| *end <= outcome.ms) { 0 } else { 10 };
+    }
+}
+
+fn far_stores(parcel: u32) -> Vec<&'static str> {
+    if parcel.is_multiple_of(2) { vec!["far0", "far1"] } else { vec!["far1", "far0"] }
+}
+
+#[test]
+fn many_small_parcels_cross_in_one_round_trip_on_few_connections() {
+    let outcome = pull((100, 30 << 10), far_stores, |_, _| ROUND_TRIP_MS);
+    assert!(outcome.ms == ROUND_TRIP_MS && outcome.most_requests <= 2, "{outcome:?}");
+}
+
+#[test]
+fn the_window_opens_on_a_long_link_and_not_on_a_full_one() {
+    let long = pull((640, 2 * MIB), far_stores, |_, _| 2 * ROUND_TRIP_MS);
+    assert!(long.most_requests == 2 * STORE_REQUESTS && long.ms <= 26 * ROUND_TRIP_MS, "{long:?}");
+    // The host's share of the link is 1 MiB/s.
+    let full = pull((40, 2 * MIB), far_stores, |_, out| 2000 * out);
+    assert_eq!((full.most_requests, full.cancels), (2, 0));
+}
+
+#[test]
+fn nothing_crosses_to_gain_time_on_a_source_at_this_site() {
+    let route = |parcel| vec![if parcel < 20 { "slow" } else { "quick" }, "far0", "far1"];
+    let owners = pull((60, MIB), route, |source, _| if source == "slow" { 100_000 } else { 20 });
+    assert_eq!(Vec::from_iter(owners.parcels), [("quick".into(), 40), ("slow".into(), 20)]);
+    let stores =
+        pull((20, MIB), |_| vec!["far0", "near0"], |source, _| if source == "near0" { 900 } else { 20 });
+    assert_eq!(Vec::from_iter(stores.parcels), [("near0".into(), 20)]);
+}
+
+#[test]
+fn a_far_store_is_left_for_trickling_but_not_for_an_unfair_share() {
+    let with =
+        |slow_ms| pull((2, 32 * MIB), far_stores, |source, _| if source == "far0" { slow_ms } else { 3000 });
+    assert_eq!(with(20_000).cancels, 0);
+    let trickling = with(900_000);
+    assert!(trickling.cancels == 1 && trickling.ms < 30_000, "{trickling:?}");
+}
