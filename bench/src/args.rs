@@ -114,6 +114,9 @@ pub struct PlanArgs {
     /// How many versions are retained, for the size of the disks [default: 4, or more for readers that lag]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) retain: Option<u32>,
+    /// How many stores hold each byte
+    #[arg(long, value_name = "2|3", default_value_t = 2)]
+    pub(crate) copies: u32,
 }
 
 /// Runs one rank of a benchmark, which gives it orders on standard input.

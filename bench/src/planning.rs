@@ -7,16 +7,16 @@ use std::{
 };
 
 use rayon::prelude::*;
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_kit::proc_bytes;
 use reshard_plan::{ApplyPlan, Declaration, Demand, Layout, Plan, Shard, View};
-use reshard_proto::sizing;
+use reshard_proto::{Copies, sizing};
 use serde::Serialize;
 
 use crate::{
     args::{JobArgs, PlanArgs},
     text::{Bytes, time},
-    topology::{COPIES, Host, Team, Topology},
+    topology::{Host, Team, Topology},
     traffic::{Demanded, Traffic},
     workload::{Mesh, Workload, shards},
 };
@@ -69,7 +69,15 @@ struct LinkBytes {
 impl Report {
     pub fn new(args: &PlanArgs) -> Result<Self> {
         let workload = Workload::load(&args.job)?;
-        let topology = Topology::new(&workload, &args.job);
+        let mut topology = Topology::new(&workload, &args.job);
+        topology.copies = args.copies.into();
+        let (copies, stores) = (Copies::new(args.copies)?, topology.select(Host::is_store).len());
+        if stores < copies.count() {
+            return Err(Error::invalid(format!(
+                "{} copies need as many stores, and this job has {stores}",
+                args.copies
+            )));
+        }
         let world_size = workload.writers.ranks();
         let declare = |rank| Declaration::new(&shards(&workload.writers.parts(rank)), &[], world_size);
         let declarations = (0..world_size).into_par_iter().map(declare).collect::<Result<Vec<_>>>()?;
@@ -88,13 +96,13 @@ impl Report {
         let total = |demands: &[Demanded], each: fn(&Plan) -> u64| {
             demands.iter().map(|demanded| demanded.members * each(&demanded.plan)).sum()
         };
-        let (hosts, stores) = (reader_hosts().count(), topology.select(Host::is_store).len());
+        let hosts = reader_hosts().count();
         let traffic = match relays {
             true => Traffic::of(&layout, &by_host, stores),
             false => Traffic { stores_send: total(pullers, Plan::bytes), host_sends: 0, host_receives: 0 },
         };
         let (plan_reader_s, plan_reader_bytes) = cost_of_one_reader(&workload, &layout)?;
-        let job = sizing_job(&workload, &layout, args.retain);
+        let job = sizing_job(&workload, &layout, args.retain, copies);
         let demand_bytes = by_host.iter().map(|demanded| demanded.plan.bytes()).max().unwrap_or(0);
         Ok(Self {
             disk_bytes: job.disk_bytes(stores),
@@ -123,7 +131,7 @@ impl Report {
     }
 }
 
-fn sizing_job(workload: &Workload, layout: &Layout, retain: Option<u32>) -> sizing::Job {
+fn sizing_job(workload: &Workload, layout: &Layout, retain: Option<u32>, copies: Copies) -> sizing::Job {
     let steps =
         (2..=workload.versions.clamp(2, MAX_STEPS_SIZED)).map(|version| workload.changed_share(version));
     sizing::Job {
@@ -131,6 +139,7 @@ fn sizing_job(workload: &Workload, layout: &Layout, retain: Option<u32>) -> sizi
         extents: layout.extent_count(),
         changed_share: steps.fold(0.0, f64::max),
         retain: retain.unwrap_or_else(|| workload.retain()),
+        copies,
     }
 }
 
@@ -147,7 +156,7 @@ impl LinkBytes {
         let extents = |host: &Host| host.ranks.clone().into_iter().flat_map(|rank| layout.extents_of(rank));
         let trainer_out = |host: &Host| {
             extents(host).map(|extent| layout.extent(extent).len).sum::<u64>()
-                * (COPIES - u64::from(host.is_store()))
+                * (topology.copies - u64::from(host.is_store()))
         };
         let trainers = topology.hosts.iter().filter(|host| host.team == Some(Team::Writers));
         let readers = topology.hosts.iter().filter(|host| host.group().is_some());
@@ -288,7 +297,7 @@ mod tests {
             no_stagers: false,
             no_relay,
         };
-        Report::new(&PlanArgs { job, json: true, link_mbit: 375.0, retain: None }).unwrap()
+        Report::new(&PlanArgs { job, json: true, link_mbit: 375.0, retain: None, copies: 2 }).unwrap()
     }
 
     #[test]

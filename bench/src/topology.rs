@@ -74,6 +74,7 @@ impl Host {
 pub struct Topology {
     pub hosts: Vec<Host>,
     model_bytes: u64,
+    pub copies: u64,
 }
 
 impl Topology {
@@ -107,7 +108,7 @@ impl Topology {
                 hosts.len() - first_reader,
             ));
         }
-        Self { hosts, model_bytes: workload.model_bytes }
+        Self { hosts, model_bytes: workload.model_bytes, copies: COPIES }
     }
 
     /// The places of the hosts that `wanted` picks.
@@ -117,7 +118,7 @@ impl Topology {
 
     /// What one store keeps of a version, if extents are spread evenly.
     pub fn stored_bytes(&self) -> u64 {
-        (COPIES * self.model_bytes).div_ceil(self.select(Host::is_store).len() as u64)
+        (self.copies * self.model_bytes).div_ceil(self.select(Host::is_store).len() as u64)
     }
 
     /// The most bytes of a version that one store must receive. A store gets its own writers' bytes for free.

@@ -403,6 +403,7 @@ impl Node {
             id: self.peer.id,
             host: self.host.clone(),
             address: self.peer.address.clone(),
+            place: self.place.clone(),
             unready: self.is_in_transit(),
             received_bytes: traffic.received,
             sent_bytes: traffic.sent,

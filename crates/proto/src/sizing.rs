@@ -1,6 +1,6 @@
 //! How much disk and memory a job needs. `docs/operations/sizing.md` explains the parts.
 
-use crate::limits::MAX_UNSAVED_VERSIONS;
+use crate::{Copies, limits::MAX_UNSAVED_VERSIONS};
 
 /// The most that a delta takes for each changed byte: the new value, and its place.
 const DELTA_BYTES_PER_CHANGED_BYTE: f64 = 1.25;
@@ -35,6 +35,8 @@ pub struct Job {
     pub changed_share: f64,
     /// How many versions are retained.
     pub retain: u32,
+    /// How many stores hold each extent.
+    pub copies: Copies,
 }
 
 impl Job {
@@ -42,9 +44,12 @@ impl Job {
         (DELTA_BYTES_PER_CHANGED_BYTE * self.changed_share).min(1.0)
     }
 
-    /// The `--disk` of each of so many stores. It outlasts a dense step, a new layout and the loss of a store, all at once.
+    /// The `--disk` of each of so many stores. It outlasts a dense step, a new layout and the loss of as many stores as
+    /// its copies allow, all at once.
     pub fn disk_bytes(&self, stores: usize) -> u64 {
-        let part_of_the_model = (UNEVENNESS * 2.0 / stores.saturating_sub(1).max(2) as f64).min(1.0);
+        let copies = self.copies.count();
+        let part_of_the_model =
+            (UNEVENNESS * copies as f64 / stores.saturating_sub(copies - 1).max(copies) as f64).min(1.0);
         let extents = (part_of_the_model * f64::from(self.extents)).ceil();
         let versions = f64::from(self.retain) + VERSIONS_IN_TRANSIT;
         let wholes = (1.0 + UPSETS + (versions - 1.0) * self.delta_share()).min(versions);
@@ -72,7 +77,13 @@ mod tests {
     #[test]
     fn a_sparse_job_has_room_for_three_whole_versions_and_a_dense_one_for_all() {
         let shares = |changed_share, stores| {
-            let job = Job { model_bytes: 140_000_000_000, extents: 4352, changed_share, retain: 4 };
+            let job = Job {
+                model_bytes: 140_000_000_000,
+                extents: 4352,
+                changed_share,
+                retain: 4,
+                copies: Copies::TWO,
+            };
             let share_bytes = 2.0 * job.model_bytes as f64 / stores as f64;
             (10.0 * job.disk_bytes(stores) as f64 / share_bytes).round() / 10.0
         };

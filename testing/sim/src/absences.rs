@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// What a commit takes at most if nobody is waited for. The mean is 150 ms.
-const UNDISTURBED: Duration = Duration::from_millis(250);
+pub const UNDISTURBED: Duration = Duration::from_millis(250);
 const ALL: Part = Part { rows: 0..ROWS, columns: 0..COLUMNS };
 
 /// A story about stand-ins. The tests in `tests/absences.rs` say what each shows.
@@ -79,34 +79,34 @@ fn set_paused(machine: usize, is_paused: bool) {
     world().node(machine).expect("it is up").process.set_paused(is_paused);
 }
 
-fn cut_off(machine: usize) {
+pub fn cut_off(machine: usize) {
     let others = (0..world().machines.len()).filter(|other| *other != machine);
     world().network.edit_cuts(|cuts| cuts.extend(others.flat_map(|it| [(machine, it), (it, machine)])));
 }
 
-fn newest() -> Version {
+pub fn newest() -> Version {
     world().log.borrow().catalog.models[MODEL].visible().next_back().expect("it has a version").clone()
 }
 
 /// Each machine with the index of each extent that it can rebuild in some version.
-fn chains() -> BTreeSet<(usize, u32)> {
+pub fn chains() -> BTreeSet<(usize, u32)> {
     let of = |machine| copies::intact(machine).into_iter().map(move |id| (machine, id.index));
     (0..world().store_count()).flat_map(of).collect()
 }
 
-fn check(holds: bool, complaint: &str) {
+pub fn check(holds: bool, complaint: &str) {
     if !holds {
         broken(Promise::Progress, complaint.into());
     }
 }
 
-fn check_time(took: Duration, limit: Duration, what: &str) {
+pub fn check_time(took: Duration, limit: Duration, what: &str) {
     check(took < limit, &format!("{what} took {took:?}"));
 }
 
 /// A trainer of one rank on a store's host, and a reader that keeps up.
-struct Job {
-    store: Store,
+pub struct Job {
+    pub store: Store,
     writer: Writer,
     reader: Reader,
     array: Vec<u8>,
@@ -114,12 +114,12 @@ struct Job {
     /// The machines that hold some chain together, and don't lead. The first is on the trainer's host.
     holders: [usize; 2],
     /// The trainer's machine.
-    home: usize,
-    chains: BTreeSet<(usize, u32)>,
+    pub home: usize,
+    pub chains: BTreeSet<(usize, u32)>,
 }
 
 impl Job {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let world = world();
         until(100, || world.log.borrow().catalog.stores.len() == world.store_count()).await;
         let leader = world.log.borrow().leader.as_ref().expect("it has registered them").process.machine;
@@ -156,7 +156,7 @@ impl Job {
         job
     }
 
-    async fn publish(&mut self) -> Commit {
+    pub async fn publish(&mut self) -> Commit {
         self.content.step += 1;
         let (array, meta) = (self.content.bytes(&ALL), Some(self.content.meta()));
         let options = PublishOptions { meta, ..Default::default() };
@@ -167,7 +167,7 @@ impl Job {
     }
 
     /// Tells how long it took.
-    async fn commit(&mut self) -> Duration {
+    pub async fn commit(&mut self) -> Duration {
         let began = now();
         self.publish().await.wait_committed(DEADLINE).await.expect("a commit failed");
         now() - began
@@ -182,7 +182,7 @@ impl Job {
     }
 
     /// Publishes and reads so many versions, a second apart, and tells how long the slowest commit took.
-    async fn sync(&mut self, versions: u32) -> Duration {
+    pub async fn sync(&mut self, versions: u32) -> Duration {
         let mut slowest = Duration::ZERO;
         for _ in 0..versions {
             let next = now() + Duration::from_secs(1);
@@ -194,7 +194,7 @@ impl Job {
     }
 
     /// Every holder is back, so all ends as if none had been away.
-    async fn recover(&mut self) {
+    pub async fn recover(&mut self) {
         eventually(Promise::Progress, async || {
             check(chains() == self.chains, "a chain was copied");
             let has_loose_deltas =
@@ -307,7 +307,7 @@ impl Job {
         self.read_whole().await;
     }
 
-    async fn read_whole(&mut self) {
+    pub async fn read_whole(&mut self) {
         self.array.fill(0);
         let mut arrays = Destinations::contiguous([&mut self.array[..]]);
         self.reader

@@ -50,7 +50,7 @@ pub async fn run_one() {
     copies_return().await;
 }
 
-async fn remove_models(session: &Session) {
+pub async fn remove_models(session: &Session) {
     for model in MODELS {
         let summary = world().log.borrow().catalog.models.get(model).map(|model| model.summary(Vec::new()));
         for name in summary.into_iter().flat_map(|it| it.versions).flat_map(|version| version.pins) {
@@ -67,7 +67,7 @@ pub async fn until_empty() {
 }
 
 /// Asks as often as a script would.
-async fn until_healthy(session: &Session) {
+pub async fn until_healthy(session: &Session) {
     let deadline = now() + HEALTHY_WITHIN;
     loop {
         let Ok(CatalogResponse::Status(status)) = session.call(&CatalogRequest::Status).await else {
@@ -125,7 +125,7 @@ async fn publish_on_small_disks(session: &Session) {
 pub async fn shrink_disks(session: &Session, changed_share: f64, versions: u32) {
     let model_bytes = ROWS * COLUMNS * size_of::<u16>() as u64;
     let extents = model_bytes.div_ceil(EXTENT_BYTES as u64) as u32;
-    let job = Job { model_bytes, extents, changed_share, retain: versions };
+    let job = Job { model_bytes, extents, changed_share, retain: versions, copies: Default::default() };
     for store in 0..world().store_count() {
         world().machines[store].disk_limit_bytes.set(job.disk_bytes(world().store_count()));
         faults::crash(store, false);

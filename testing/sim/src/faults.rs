@@ -133,7 +133,7 @@ pub async fn calm_down() {
 }
 
 /// Some outlast the leases and the leader's patience with a store.
-fn duration_ms() -> Range<u64> {
+pub fn duration_ms() -> Range<u64> {
     [0..500, 0..5000, 0..5000, 15_000..45_000][below(4)].clone()
 }
 
@@ -146,7 +146,7 @@ fn undo_later(undo: impl FnOnce() + 'static) {
     });
 }
 
-fn has_memory_copies(machine: usize) -> bool {
+pub fn has_memory_copies(machine: usize) -> bool {
     copies::replicas(machine).values().any(|replica| replica.durability == Durability::Memory)
 }
 
@@ -193,7 +193,7 @@ pub fn replace_disk(what: &'static str, index: usize, other: Disk) {
     });
 }
 
-fn wipe(index: usize) {
+pub fn wipe(index: usize) {
     replace_disk("wipe", index, Disk::new(NodeId(random(|random| random.u64(..)))));
 }
 
@@ -270,9 +270,12 @@ pub fn pause_machine(index: usize, whole: bool, lasts: Duration) {
 
 /// Cuts `machine` and a few others off from the rest, in one direction or both.
 fn partition(machine: usize) {
+    separate(|other| other == machine || chance(0.2));
+}
+
+pub fn separate(is_inside: impl Fn(usize) -> bool) {
     let world = world();
-    let (inside, outside): (Vec<_>, Vec<_>) =
-        (0..world.machines.len()).partition(|other| *other == machine || chance(0.2));
+    let (inside, outside): (Vec<_>, Vec<_>) = (0..world.machines.len()).partition(|other| is_inside(*other));
     let directions = [&[true][..], &[false], &[true, false], &[true, false]][below(4)];
     note("partition", (&inside, directions));
     let pairs = inside.iter().flat_map(|one| outside.iter().map(|other| (*one, *other)));

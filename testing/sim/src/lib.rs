@@ -30,6 +30,7 @@ mod network;
 mod node;
 mod operator;
 mod process;
+mod racks;
 mod rank;
 mod reader;
 mod scheduler;
@@ -47,6 +48,7 @@ pub use fleet::{Fleet, Host, Plan, Traffic};
 pub use flips::Flips;
 pub use geography::{Carried, Site};
 pub use judge::{Promise, Violation};
+pub use racks::RackStory;
 pub use silences::Case;
 use tokio::{runtime::Builder, time::timeout};
 use world::{World, world};
@@ -103,6 +105,19 @@ pub fn run_fleet(plan: Plan, seed: u64, story: impl AsyncFnOnce(&Fleet) + Send +
     report.violation.inspect(|violation| panic!("seed {seed}: {violation}"));
 }
 
+/// Like [`run`], with racks that fail as a whole, and with models whose number of copies changes.
+pub fn run_in_racks(seed: u64, trace: bool) -> Report {
+    run_on_a_thread(seed, trace, racks::story)
+}
+
+/// Plays one story about racks, sites or three copies, with no random faults.
+pub fn run_rack_story(story: RackStory, seed: u64, trace: bool) -> Report {
+    run_on_a_thread(seed, trace, async move || {
+        start(true);
+        story.play().await;
+    })
+}
+
 fn run_on_a_thread(seed: u64, trace: bool, story: impl AsyncFnOnce() + Send + 'static) -> Report {
     run_planned(None, seed, trace, story)
 }
@@ -149,6 +164,13 @@ fn start(is_calm: bool) {
 }
 
 async fn story() {
+    endure_faults().await;
+    faults::calm_down().await;
+    judge::progress::check().await;
+    drills::run_one().await;
+}
+
+async fn endure_faults() {
     let world = world();
     start(false);
     for model in tensor::MODELS {
@@ -158,7 +180,4 @@ async fn story() {
     }
     world.background.spawn(operator::drain_stores());
     _ = timeout(FAULTS_FOR, faults::inject()).await;
-    faults::calm_down().await;
-    judge::progress::check().await;
-    drills::run_one().await;
 }

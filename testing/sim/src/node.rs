@@ -48,10 +48,11 @@ pub fn start(index: usize) {
         store.expect("no damage keeps a store from starting")
     });
     let voter = (index < VOTERS).then(|| Voter::start(process.clone()));
+    let Place { site, rack } = machine.place.borrow().clone();
     let parts = Parts {
         peer: Peer { id, address: address(index) },
         host: machine.host.clone(),
-        place: Place::new(world.geography.site_name(index), None).expect("the names are valid"),
+        place: Place { site: world.geography.site_name(index).map(Into::into).or(site), rack },
         session: session.clone(),
         stage_budget: Budget::new("its staging memory", MEMORY_BYTES),
         spill: None,

@@ -12,7 +12,7 @@ use std::{
 use fastrand::Rng;
 use reshard_base::{Checksum, NodeId, encode};
 use reshard_net::Url;
-use reshard_proto::Time;
+use reshard_proto::{Place, Time};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -54,6 +54,8 @@ pub enum Job {
 pub struct Machine {
     /// Its failure domain.
     pub host: String,
+    /// The `--site` and the `--rack` of its node's next start.
+    pub place: RefCell<Place>,
     pub job: Job,
     pub disk: Rc<RefCell<Disk>>,
     /// The `--disk` of its node's next start.
@@ -111,6 +113,7 @@ impl World {
         let jobs = std::iter::repeat_n(Job::Store, stores).chain(stagers);
         let machines = jobs.enumerate().map(|(index, job)| Machine {
             host: format!("host{}", if index < stores { index % hosts } else { index }),
+            place: RefCell::default(),
             job,
             disk: Rc::new(RefCell::new(Disk::new(NodeId(random.u64(..))))),
             disk_limit_bytes: Cell::new(u64::MAX),

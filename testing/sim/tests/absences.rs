@@ -2,7 +2,7 @@
 
 use std::env;
 
-use reshard_sim::{Absence, run_absence};
+use reshard_sim::{Absence, RackStory, run_absence, run_rack_story};
 
 /// Each seed has another number of stores, and other delays.
 fn play(story: Absence) {
@@ -62,4 +62,38 @@ fn stand_ins_take_no_version_beyond_the_bound_on_unsaved_ones() {
 #[test]
 fn no_stand_in_counts_on_a_version_that_is_not_kept_for_it() {
     play(Absence::AfterARevert);
+}
+
+/// Most of these stories need five hosts, which only some seeds have.
+fn play_in_racks(story: RackStory) {
+    let trace = env::var_os("RESHARD_SIM_TRACE").is_some();
+    let reports = (0..).map(|seed| (seed, run_rack_story(story, seed, trace)));
+    for (seed, report) in reports.filter(|(_, report)| report.counts.contains_key("story played")).take(4) {
+        assert!(report.violation.is_none(), "{story:?}, seed {seed}: {}", report.violation.unwrap());
+    }
+}
+
+#[test]
+fn a_silent_rack_is_waited_for_twice_and_keeps_its_chains() {
+    [2, 3].into_iter().for_each(|copies| play_in_racks(RackStory::RackIsCutOff { copies }));
+}
+
+#[test]
+fn copies_from_before_the_racks_were_named_are_moved_apart() {
+    play_in_racks(RackStory::NamedUnderATrainer);
+}
+
+#[test]
+fn with_one_holder_of_three_away_a_sync_costs_its_change_even_if_nobody_can_stand_in() {
+    play_in_racks(RackStory::ThirdHolderIsAway);
+}
+
+#[test]
+fn existing_versions_gain_and_lose_a_third_copy_under_a_trainer() {
+    play_in_racks(RackStory::CopiesChange);
+}
+
+#[test]
+fn chains_are_at_another_site_only_while_the_writers_has_too_few_stores() {
+    play_in_racks(RackStory::SiteIsShortOfStores);
 }

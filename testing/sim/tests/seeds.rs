@@ -3,9 +3,10 @@
 
 use std::{collections::BTreeMap, env, ops::Range, sync::Mutex, thread};
 
-use reshard_sim::{Report, run};
+use reshard_sim::{Report, run, run_in_racks};
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
+const SEEDS_IN_RACKS: Range<u64> = 0..24;
 /// More threads only wait for each other, since every buffer is mapped into one address space.
 const MAX_THREADS: usize = 8;
 
@@ -82,13 +83,23 @@ const MUST_HAPPEN_IN_WINDOW: &[&str] = &[
     "writers killed in the window",
 ];
 
-fn chosen_seeds() -> Range<u64> {
+const MUST_HAPPEN_IN_RACKS: &[&str] = &[
+    "rack cut off",
+    "rack loses power",
+    "rack lost",
+    "rack paused",
+    "rack wiped",
+    "saved with three copies",
+    "two stores lost",
+];
+
+fn chosen_seeds(default: &Range<u64>) -> Range<u64> {
     let number = |name| env::var(name).ok().map(|text| text.parse::<u64>().expect("a number"));
-    let first = number("RESHARD_SIM_FIRST").unwrap_or(DEFAULT_SEEDS.start);
-    first..first + number("RESHARD_SIM_SEEDS").unwrap_or(DEFAULT_SEEDS.end)
+    let first = number("RESHARD_SIM_FIRST").unwrap_or(default.start);
+    first..first + number("RESHARD_SIM_SEEDS").unwrap_or(default.end)
 }
 
-fn run_all(seeds: Range<u64>) -> BTreeMap<u64, Report> {
+fn run_all(run: fn(u64, bool) -> Report, seeds: Range<u64>) -> BTreeMap<u64, Report> {
     let (seeds, reports) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
     let next = || seeds.lock().unwrap().next();
     thread::scope(|scope| {
@@ -106,7 +117,16 @@ fn run_all(seeds: Range<u64>) -> BTreeMap<u64, Report> {
 
 #[test]
 fn every_promise_is_kept() {
-    let reports = run_all(chosen_seeds());
+    judge(run, &DEFAULT_SEEDS, &[MUST_HAPPEN, MUST_HAPPEN_IN_WINDOW].concat());
+}
+
+#[test]
+fn racks_and_third_copies_outlast_their_faults() {
+    judge(run_in_racks, &SEEDS_IN_RACKS, MUST_HAPPEN_IN_RACKS);
+}
+
+fn judge(run: fn(u64, bool) -> Report, default_seeds: &Range<u64>, due: &[&str]) {
+    let reports = run_all(run, chosen_seeds(default_seeds));
     let mut counts = BTreeMap::<_, u64>::new();
     for (what, count) in reports.values().flat_map(|report| &report.counts) {
         *counts.entry(*what).or_default() += count;
@@ -123,16 +143,15 @@ fn every_promise_is_kept() {
         reports.len(),
         failures.join("\n")
     );
-    if chosen_seeds() == DEFAULT_SEEDS {
-        let due = MUST_HAPPEN.iter().chain(MUST_HAPPEN_IN_WINDOW);
-        let missed: Vec<_> = due.filter(|what| !counts.contains_key(*what)).collect();
+    if chosen_seeds(default_seeds) == *default_seeds {
+        let missed: Vec<_> = due.iter().filter(|what| !counts.contains_key(*what)).collect();
         assert!(missed.is_empty(), "this never happened: {missed:?}");
     }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let reports = run_all(0..3);
-    assert_eq!(reports, run_all(0..3));
+    let reports = run_all(run, 0..3);
+    assert_eq!(reports, run_all(run, 0..3));
     assert_ne!(reports[&0].fingerprint, reports[&1].fingerprint);
 }

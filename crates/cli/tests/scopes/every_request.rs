@@ -110,7 +110,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
     let (next, tenure) = (PublishId { sequence: publish.sequence + 1, ..publish }, Tenure::UntilClosed);
     let mut requests = vec![
         opening(model(), 1),
-        Attend { group, rank: 0, stores: Hash::default(), own_store: None },
+        Attend { group, rank: 0, stores: Hash::default(), own_store: None, site: None },
         Leave {
             group,
             rank: 0,

@@ -1,4 +1,4 @@
-//! Getting one extent onto two stores.
+//! Getting one extent onto its stores.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,18 +7,21 @@ use reshard_base::{
     timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
 };
 use reshard_proto::{
-    Durability, ExtentId, Footprint, Peer, Placed, PublishId, StandIn, message::Base, placement::StoreEntry,
+    Durability, ExtentId, Footprint, Place, Placed, PublishId,
+    message::Base,
+    placement::{StoreEntry, Wish},
 };
 use tokio::time::{Instant, sleep};
 
 use super::{
     holders::Parent,
     memory::WholeBytes,
-    put::{Kept, Link, Offer},
+    put::{Link, Offer},
     rank::Rank,
     round::Round,
     sealed::Sealed,
     snapshot::{Difference, Packed},
+    takers::{Taker, Takers},
     waiting::Waiting,
 };
 
@@ -28,7 +31,7 @@ const MIN_EXTENTS_TO_HURRY: u32 = 16;
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
 /// The most failed rounds that lengthen the patience.
 const MAX_PATIENT_ROUNDS: u32 = 6;
-/// A third store is tried when an extent has taken this many times as long as the slowest whole one last did, for its bytes.
+/// One more store is tried when an extent has taken this many times as long as the slowest whole one last did, for its bytes.
 const SLOW_FACTOR: u32 = 3;
 /// How many extents a rank sends at a time. Deltas mostly wait for the stores' disks.
 pub(super) const EXTENTS_IN_FLIGHT: usize = 16;
@@ -39,21 +42,6 @@ const DELTAS_PER_WHOLE_IN_FLIGHT: f64 = (EXTENTS_IN_FLIGHT / WHOLES_IN_FLIGHT) a
 const SLOW_AT_LEAST: Duration = Duration::from_secs(1);
 /// A whole extent with no earlier one to compare with is slow after this long.
 const SLOW_AT_FIRST: Duration = Duration::from_secs(10);
-
-/// A store that has taken an extent.
-pub(super) struct Holder {
-    pub store: StoreEntry,
-    pub kept: Kept,
-    /// If it is only a stand-in, the holder whose delta it has taken.
-    pub stands_in_for: Option<Peer>,
-}
-
-impl Holder {
-    /// The store that the chain stays with.
-    fn of_chain(&self) -> &Peer {
-        self.stands_in_for.as_ref().unwrap_or(&self.store.peer)
-    }
-}
 
 /// One extent on its way.
 pub(super) struct Extent {
@@ -93,42 +81,38 @@ impl Extent {
     }
 
     /// What the next version's extent continues, once this one is committed.
-    pub fn as_parent(&self, holders: &[Holder]) -> Parent {
+    pub fn as_parent(&self, takers: &Takers) -> Parent {
         let base = Base { publish: self.offer.seal.id.publish, digest: self.offer.seal.digest() };
-        let stand_in = holders.iter().find(|it| it.stands_in_for.is_some()).map(|it| it.store.peer.clone());
-        let holders = holders.iter().map(|holder| holder.of_chain().clone()).collect();
+        let stand_in = takers.stand_in.as_ref().map(|it| it.store.peer.clone());
+        let holders = takers.of_chain().cloned().collect();
         Parent::new(base, holders, stand_in, self.offer.link.as_ref().map(|link| &link.parent))
     }
 
-    pub fn footprint(&self, holders: &[Holder]) -> Footprint {
-        let stored_bytes = holders.iter().map(|holder| holder.kept.file_bytes).min().unwrap_or(0);
+    pub fn footprint(&self, takers: &Takers) -> Footprint {
+        let stored_bytes = takers.all().map(|taker| taker.kept.file_bytes).min().unwrap_or(0);
         Footprint { stored_bytes, ..self.footprint }
     }
 
-    pub fn placed(&self, holders: [&Holder; 2]) -> Placed {
-        let is_delta = holders.iter().any(|holder| holder.kept.is_delta);
-        let stand_in = holders
-            .iter()
-            .find_map(|it| Some(StandIn { holder: it.stands_in_for.as_ref()?.id, store: it.store.peer.id }));
-        let holders = holders.map(|holder| holder.of_chain().id).into();
+    pub fn placed(&self, takers: &Takers) -> Placed {
+        let ((holders, stand_in), is_delta) = (takers.ids(), takers.all().any(|taker| taker.kept.is_delta));
         Placed { digest: self.offer.seal.digest(), holders, is_delta, stand_in }
     }
 
     /// Stores an extent that no version needs, so it waits for no store to come back or to make room.
     pub async fn store_as_parent(&self) -> Result<Parent> {
-        let (mut holders, durability) = (Vec::new(), self.rank().outlook.lock().durability);
-        if Round::new(self, &mut holders, durability, PATIENCE).run().await.is_err() {
-            Round::new(self, &mut holders, durability, 2 * PATIENCE).run().await.map_err(|it| it.error())?;
+        let (mut takers, durability) = (Takers::default(), self.rank().outlook.lock().durability);
+        if Round::new(self, &mut takers, durability, PATIENCE).run().await.is_err() {
+            Round::new(self, &mut takers, durability, 2 * PATIENCE).run().await.map_err(|it| it.error())?;
         }
-        Ok(self.as_parent(&holders))
+        Ok(self.as_parent(&takers))
     }
 
-    /// Adds stores to `holders` until there are two.
-    pub async fn store(&self, mut holders: Vec<Holder>, durability: Durability) -> Result<Vec<Holder>> {
+    /// Adds stores to `takers` until they are enough.
+    pub async fn store(&self, mut takers: Takers, durability: Durability) -> Result<Takers> {
         let (began, mut waiting) = (Instant::now(), Waiting::default());
         for round in 0.. {
             let patience = PATIENCE * (1 + round.min(MAX_PATIENT_ROUNDS));
-            let Err(shortfall) = Round::new(self, &mut holders, durability, patience).run().await else {
+            let Err(shortfall) = Round::new(self, &mut takers, durability, patience).run().await else {
                 break;
             };
             let error = shortfall.error();
@@ -141,7 +125,7 @@ impl Extent {
             self.rank().session.note(&error);
             sleep(ROUND_PAUSE).await;
         }
-        Ok(holders)
+        Ok(takers)
     }
 
     /// How long it should take, to judge by the last whole extents.
@@ -168,36 +152,49 @@ impl Extent {
         self.rank().outlook.lock().pace.late_after(bytes, expected.unwrap_or(SLOW_AT_LEAST))
     }
 
-    /// If it has a delta, the two stores on which that continues the chain.
-    pub fn holders_of_chain(&self) -> Option<[StoreEntry; 2]> {
+    /// If it has a delta, the stores on which that continues the chain.
+    pub fn holders_of_chain(&self) -> Option<Vec<StoreEntry>> {
         let link = self.offer.link.as_ref().filter(|link| link.delta.is_some())?;
-        self.rank().outlook.lock().holders_of_chain(self.index(), &link.parent)
+        let outlook = self.rank().outlook.lock();
+        outlook.holders_of_chain(self.index(), &link.parent, &self.rank().as_sender(&outlook.stores))
     }
 
     /// Lets readers start on each host's first extent while the second copies are still on their way. That
     /// is enough to fill their links, and a receipt for every first copy would double the leader's work.
     /// A delta's second copy comes too soon after its first for that to gain anything.
-    pub fn report_first_copy(&self, holder: &Holder) {
+    pub fn report_first_copy(&self, holder: &Taker) {
         let (rank, publish) = (self.rank().clone(), self.offer.seal.id.publish);
         if self.offer.turn == 0
             && !publish.is_origin()
             && self.is_whole()
             && rank.layout.extent_count() >= MIN_EXTENTS_TO_HURRY
         {
-            let extents = vec![(self.index(), self.placed([holder; 2]))];
+            let (digest, holders) = (self.offer.seal.digest(), [holder.store.peer.id; 2].into());
+            let extents = vec![(
+                self.index(),
+                Placed { digest, holders, is_delta: holder.kept.is_delta, stand_in: None },
+            )];
             self.rank().session.environment.spawn(tokio::time::timeout(PATIENCE, async move {
                 rank.send_receipt(publish, extents, None).await
             }));
         }
     }
 
-    pub fn best_store(&self, allowed: impl Fn(&StoreEntry) -> bool) -> Option<StoreEntry> {
-        let (rank, spread_index) = (self.rank(), self.index() + self.rank().spread);
+    /// The best store for one more copy, given where the `other_copies` are and where stores have `failed`.
+    pub fn best_store(
+        &self,
+        other_copies: &[&Place],
+        failed: &[&Place],
+        allowed: impl Fn(&StoreEntry) -> bool,
+    ) -> Option<StoreEntry> {
+        let (rank, extent) = (self.rank(), self.index() + self.rank().spread);
         let outlook = rank.outlook.lock();
-        let ranked = match &self.offer.link {
-            Some(link) => outlook.ranked_for_chain(self.index(), &link.parent, spread_index),
-            None => outlook.stores.ranked(&rank.host, spread_index, self.offer.turn + rank.spread),
+        let sender = rank.as_sender(&outlook.stores);
+        let preferred = &match &self.offer.link {
+            Some(link) => outlook.preferred_for_chain(self.index(), &link.parent, &sender),
+            None => outlook.stores.dealt(&sender, outlook.copies, extent, self.offer.turn + rank.spread),
         };
-        outlook.best(ranked.into_iter().filter(|store| allowed(store))).cloned()
+        let wish = Wish { near: sender.place, extent, preferred, other_copies, failed };
+        outlook.stores.choose(&wish, allowed, |id| outlook.is_shunned(id)).cloned()
     }
 }

@@ -1,12 +1,17 @@
 //! What a rank knows of the stores and of its last version's holders, and so where an extent goes.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use reshard_base::NodeId;
 use reshard_proto::{
-    Durability, Peer, PublishId,
+    Copies, Durability, Holders, Peer, PublishId,
     message::{Base, Predecessor},
-    placement::{Shift, StoreEntry, Stores},
+    placement::{Fit, Sender, Shift, StoreEntry, Stores},
 };
 use tokio::time::Instant;
 
@@ -22,7 +27,7 @@ const STAND_INS_REMEMBERED: usize = 4;
 pub(super) struct Parent {
     pub base: Base,
     pub holders: Vec<Peer>,
-    /// The stores that have stood in since both holders last had the whole chain, the latest first.
+    /// The stores that have stood in since all holders last had the whole chain, the latest first.
     pub stand_ins: Vec<Peer>,
 }
 
@@ -38,6 +43,7 @@ impl Parent {
 pub(super) struct Outlook {
     pub stores: Arc<Stores>,
     pub durability: Durability,
+    pub copies: Copies,
     /// How long the slowest extent took in the last publish that sent any whole.
     pub slowest_whole: Option<Duration>,
     pub pace: Pace,
@@ -55,10 +61,16 @@ pub(super) struct Outlook {
 }
 
 impl Outlook {
-    pub fn new(stores: Stores, durability: Durability, predecessor: Option<Predecessor>) -> Self {
+    pub fn new(
+        stores: Stores,
+        durability: Durability,
+        copies: Copies,
+        predecessor: Option<Predecessor>,
+    ) -> Self {
         let mut outlook = Self {
             stores: Arc::new(stores),
             durability,
+            copies,
             slowest_whole: None,
             pace: Pace::default(),
             needs_chains: false,
@@ -123,49 +135,53 @@ impl Outlook {
         self.stores = Arc::new(stores);
     }
 
-    /// The two stores on which a chain goes on, whether or not they answer, if either may have a stand-in.
-    pub fn holders_of_chain(&self, index: u32, parent: &Parent) -> Option<[StoreEntry; 2]> {
-        let [first, second] = &parent.holders[..] else { return None };
-        let entry = |holder: &Peer| {
-            let id = self.shifts.get(&index).filter(|it| it.from == holder.id).map_or(holder.id, |it| it.to);
-            self.stores.0.iter().find(|store| store.peer.id == id).cloned()
-        };
-        Some([entry(first)?, entry(second)?])
-            .filter(|[first, second]| first.host != second.host && !self.needs_chains)
+    /// The stores on which a chain goes on, whether or not they answer, if they may have a stand-in. They may be fewer
+    /// than the model asks for, or share a rack: repair mends that without holding up a sync.
+    pub fn holders_of_chain(&self, index: u32, parent: &Parent, sender: &Sender) -> Option<Vec<StoreEntry>> {
+        let holders = self.next_holders(index, parent, sender);
+        let entries: Vec<_> =
+            holders.iter().map(|id| self.stores.get(*id).cloned()).collect::<Option<_>>()?;
+        let hosts = BTreeSet::from_iter(entries.iter().map(|store| &store.host)).len();
+        (hosts == entries.len() && !self.needs_chains).then_some(entries)
     }
 
-    /// All stores, best first, for the next delta on a chain. `spread_index` picks those that replace a holder.
-    pub fn ranked_for_chain(&self, index: u32, parent: &Parent, spread_index: u32) -> Vec<&StoreEntry> {
-        let holders = Vec::from_iter(parent.holders.iter().map(|holder| holder.id));
-        let mut ranked = self.stores.ranked_for_chain(&holders, spread_index);
-        // The old holder stays next in line, in case the new one fails.
-        if let Some(Shift { from, to }) = self.shifts.get(&index).filter(|it| holders.contains(&it.from)) {
-            ranked.sort_by_key(|store| match store.peer.id {
-                id if id == *from => 1,
-                id if id == *to || holders.contains(&id) => 0,
-                _ => 2,
-            });
+    /// The stores that have the chain. One that it is leaving comes last, in case the others fail.
+    pub fn preferred_for_chain(&self, index: u32, parent: &Parent, sender: &Sender) -> Vec<NodeId> {
+        let former = parent.holders.iter().map(|holder| holder.id);
+        self.next_holders(index, parent, sender).into_iter().chain(former).collect()
+    }
+
+    /// The parent's holders after the leader's shift, and no more than the model asks for.
+    fn next_holders(&self, index: u32, parent: &Parent, sender: &Sender) -> Holders {
+        let holders = Holders::from_iter(parent.holders.iter().map(|holder| holder.id));
+        let holders = match self.shifts.get(&index).filter(|shift| !holders.contains(&shift.to)) {
+            Some(&Shift { from, to }) if from != to => holders.replaced(from, to),
+            Some(shift) if holders.len() < self.copies.count() => holders.with(shift.to),
+            _ => holders,
+        };
+        if holders.len() <= self.copies.count() {
+            return holders;
         }
-        ranked
+        let worth = |id: &NodeId| {
+            let store = self.stores.get(*id).filter(|store| store.alive)?;
+            let others = holders.without(*id).into_iter().filter_map(|id| Some(&self.stores.get(id)?.place));
+            Some((Reverse(Fit::of(&store.place, sender.place, others)), store.host == sender.host))
+        };
+        holders.into_iter().min_by_key(worth).map_or(holders, |least| holders.without(least))
     }
 
     pub fn shun(&mut self, store: NodeId) {
         self.failed.insert(store, Instant::now());
     }
 
-    fn is_shunned(&self, store: NodeId) -> bool {
+    pub fn is_shunned(&self, store: NodeId) -> bool {
         self.failed.get(&store).is_some_and(|when| when.elapsed() < SHUN_FOR)
-    }
-
-    /// The first of `ranked` that seems to work, or else the one that is likeliest to.
-    pub fn best<'a>(&self, ranked: impl Iterator<Item = &'a StoreEntry>) -> Option<&'a StoreEntry> {
-        ranked.min_by_key(|store| (!store.alive, self.is_shunned(store.peer.id)))
     }
 
     /// The addresses of those of these stores from which `taker` can take a chain, best first.
     /// A draining store isn't listed, but serves.
     pub fn sources(&self, stores: &[Peer], taker: NodeId) -> Vec<String> {
-        let entry = |id| self.stores.0.iter().find(|store| store.peer.id == id);
+        let entry = |id| self.stores.get(id);
         let mut holders: Vec<_> = stores.iter().filter(|store| store.id != taker).collect();
         holders.retain(|holder| entry(holder.id).is_none_or(|store| store.alive));
         holders.sort_by_key(|holder| self.is_shunned(holder.id));

@@ -23,6 +23,7 @@ mod seat;
 mod session;
 mod snapshot;
 mod steps;
+mod takers;
 mod upload;
 mod waiting;
 

@@ -10,8 +10,9 @@ use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
-    HoldStatus, Peer, Placed, PublishId,
+    HoldStatus, Peer, Place, Placed, PublishId,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
+    placement::{Sender, Stores},
 };
 use reshard_session::{Session, expect, unexpected_answer};
 use tokio::time::timeout;
@@ -31,6 +32,8 @@ pub(super) struct Rank {
     pub session: Arc<Session>,
     pub rank: u32,
     pub host: String,
+    /// Where the host was when the rank opened.
+    place: Place,
     /// The host's node, and its socket.
     pub local: Option<(NodeId, Address)>,
     pub layout: Arc<Layout>,
@@ -74,6 +77,10 @@ impl Rank {
             .map(|(stats, _)| stats.host.clone())
             .or_else(|| environment.variable("RESHARD_HOST_ID"));
         let host = host.map_or_else(|| environment.host_id(), Ok)?;
+        let place = match &node {
+            Some((stats, _)) => stats.place.clone(),
+            None => Place::new(environment.variable("RESHARD_SITE").as_deref(), None)?,
+        };
         let opening = Opening {
             model: model.to_owned(),
             run: options.run.clone(),
@@ -89,8 +96,18 @@ impl Rank {
             is_standby,
         };
         let response = open(store.session(), opening).await?;
-        let Opened { group, layout, turn, hosts, stores, durability, footing, predecessor, in_other_layout } =
-            expect!(response, CatalogResponse::Opened(opened) => opened)?;
+        let Opened {
+            group,
+            layout,
+            turn,
+            hosts,
+            stores,
+            durability,
+            copies,
+            footing,
+            predecessor,
+            in_other_layout,
+        } = expect!(response, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
             ErrorKind::NotFound => Error::conflict(
@@ -104,6 +121,7 @@ impl Rank {
             session: store.session().clone(),
             rank: options.rank,
             host,
+            place,
             local: node.map(|(stats, socket)| (stats.id, socket)),
             layout,
             // An import's ranks take turns, so most would store an origin before they had compared anything.
@@ -111,7 +129,7 @@ impl Rank {
             turn,
             hosts,
             spread: u32::from(checksum(model.as_bytes()) as u16),
-            outlook: Mutex::new(Outlook::new(stores, durability, predecessor)),
+            outlook: Mutex::new(Outlook::new(stores, durability, copies, predecessor)),
             group,
             seat,
             declared,
@@ -120,6 +138,12 @@ impl Rank {
             failure: OnceLock::new(),
             ended: OnceLock::new(),
         })
+    }
+
+    /// The rank's host, as placement sees it. A store there knows best where that is now.
+    pub fn as_sender<'a>(&'a self, stores: &'a Stores) -> Sender<'a> {
+        let place = stores.on_host(&self.host).map_or(&self.place, |own| &own.place);
+        Sender { host: &self.host, place, hosts: self.hosts }
     }
 
     /// The way to a store: its socket if it is the host's own.
@@ -175,16 +199,16 @@ impl Rank {
     /// Returns when the group has ended.
     pub async fn attend(&self) -> Error {
         loop {
-            let (stores, own_store) = {
-                let stores = &self.outlook.lock().stores;
-                (stores.epoch(), stores.0.iter().find(|store| store.host == self.host).map(|own| own.peer.id))
-            };
-            let request = CatalogRequest::Attend { group: self.group, rank: self.rank, stores, own_store };
+            let known = self.outlook.lock().stores.clone();
+            let (stores, site) = (known.epoch(), self.as_sender(&known).place.site.clone());
+            let own_store = known.on_host(&self.host).map(|own| own.peer.id);
+            let request =
+                CatalogRequest::Attend { group: self.group, rank: self.rank, stores, own_store, site };
             let response = self.session.call(&request).await;
             match response {
-                Ok(CatalogResponse::Attended { stores, durability, predecessor, shifts }) => {
+                Ok(CatalogResponse::Attended { stores, durability, copies, predecessor, shifts }) => {
                     let mut outlook = self.outlook.lock();
-                    (outlook.durability, outlook.shifts) = (durability, shifts);
+                    (outlook.durability, outlook.copies, outlook.shifts) = (durability, copies, shifts);
                     outlook.follow(predecessor);
                     stores.into_iter().for_each(|stores| outlook.set_stores(stores));
                 }

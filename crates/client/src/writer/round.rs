@@ -1,19 +1,23 @@
-//! One round of getting an extent onto two stores, in which each store is tried at most once.
+//! One round of getting an extent onto its stores, in which each store is tried at most once.
 //!
-//! A delta goes to the two holders of its chain. If one of them is away or late, a *stand-in* takes the delta for it, and the
+//! A delta goes to the holders of its chain. If one of them is away or late, a *stand-in* takes the delta for it, and the
 //! holder keeps its place. A holder is replaced here only if it refuses for good, or if no stand-in can help.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use reshard_base::{Error, ErrorKind, NodeId, Result};
-use reshard_proto::{Durability, placement::StoreEntry};
+use reshard_proto::{
+    Durability,
+    placement::{StoreEntry, share_a_rack},
+};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    extent::{Extent, Holder},
+    extent::Extent,
     pace::LATE_FACTOR,
     put::{Kept, Role},
+    takers::{Taker, Takers},
     waiting::Shortfall,
 };
 
@@ -21,69 +25,127 @@ use super::{
 enum Cover {
     Unsought,
     Trying(StoreEntry),
-    Found(Holder),
+    Found(Taker),
 }
 
 pub(super) struct Round<'a> {
     extent: &'a Extent,
-    holders: &'a mut Vec<Holder>,
+    takers: &'a mut Takers,
     durability: Durability,
     patience: Duration,
     puts: FuturesUnordered<BoxFuture<'static, (StoreEntry, Role, Result<Kept>)>>,
     /// The stores that are being offered the extent as holders.
     trying: Vec<StoreEntry>,
-    failed: BTreeMap<NodeId, (String, Error)>,
+    failed: BTreeMap<NodeId, (StoreEntry, Error)>,
+    /// The stores that were so slow that one more was asked.
+    raced: Vec<StoreEntry>,
     /// The holders of the delta's chain, for as long as a stand-in may help one of them.
-    chain: Option<[StoreEntry; 2]>,
+    chain: Option<Vec<StoreEntry>>,
     cover: Cover,
-    /// When the chain's second holder is late, once the first has answered.
+    /// When the chain's other holders are late, once the first has answered.
     late_at: Option<Instant>,
+    /// Whether that time has passed.
+    is_late: bool,
+    /// When a stand-in in the absent holder's rack is late. The whole rack may be away.
+    cover_late_at: Option<Instant>,
 }
 
 impl<'a> Round<'a> {
     pub fn new(
         extent: &'a Extent,
-        holders: &'a mut Vec<Holder>,
+        takers: &'a mut Takers,
         durability: Durability,
         patience: Duration,
     ) -> Self {
-        let (puts, trying, failed, late_at) = Default::default();
+        let (puts, trying, failed, raced, late_at, is_late, cover_late_at) = Default::default();
         let (chain, cover) = (extent.holders_of_chain(), Cover::Unsought);
-        Self { extent, holders, durability, patience, puts, trying, failed, chain, cover, late_at }
+        Self {
+            extent,
+            takers,
+            durability,
+            patience,
+            puts,
+            trying,
+            failed,
+            raced,
+            chain,
+            cover,
+            late_at,
+            is_late,
+            cover_late_at,
+        }
     }
 
-    /// Adds to the holders until there are two. A slow store isn't cancelled but raced, since the delay may be ours.
+    /// Adds to the takers until they are enough. A slow store isn't cancelled but raced, since the delay may be ours.
     pub async fn run(mut self) -> Result<(), Shortfall> {
-        let (mut wanted, mut slow_after, mut raced) = (2, self.extent.slow_after(), Vec::new());
+        let (mut racers, mut slow_after) = (0, self.extent.slow_after());
+        let copies = self.extent.rank().outlook.lock().copies;
         self.offer_to_chain();
         loop {
             self.seek_cover();
-            if self.holders.len() >= 2 {
-                self.leave(&raced);
+            let needed = self.chain.as_ref().map_or(copies.count(), Vec::len);
+            if self.takers.of_chain().count() >= needed {
+                self.takers.are_enough = true;
+                self.leave();
                 return Ok(());
             }
-            self.offer_to_others(wanted);
-            let deadline = self.late_at.unwrap_or_else(|| Instant::now() + slow_after);
-            match timeout_at(deadline, self.puts.next()).await {
+            self.offer_to_others(needed + racers);
+            let deadline = self.late_at.into_iter().chain(self.cover_late_at).min();
+            match timeout_at(deadline.unwrap_or_else(|| Instant::now() + slow_after), self.puts.next()).await
+            {
                 Ok(Some((store, role, result))) => self.note(store, role, result),
                 Ok(None) => {
-                    let holder = self.holders.first().map(|holder| holder.store.host.clone());
-                    return Err(Shortfall { holder, failures: self.failed.into_values().collect() });
+                    let holders =
+                        self.takers.holders.iter().map(|holder| holder.store.host.clone()).collect();
+                    let failures =
+                        self.failed.into_values().map(|(store, error)| (store.host, error)).collect();
+                    return Err(Shortfall { copies, holders, failures });
                 }
-                Err(_) if self.late_at.take().is_some() => {
+                Err(_) if deadline.is_none() => {
+                    (racers, slow_after) = (racers + 1, slow_after * 2);
+                    self.raced.extend(self.trying.iter().cloned());
+                }
+                Err(_) if deadline == self.late_at => {
+                    (self.late_at, self.is_late) = (None, true);
                     let mut outlook = self.extent.rank().outlook.lock();
                     self.trying.iter().for_each(|store| outlook.pace.note_late(store.peer.id));
                 }
                 Err(_) => {
-                    (wanted, slow_after) = (wanted + 1, slow_after * 2);
-                    raced.clone_from(&self.trying);
+                    if let Cover::Trying(store) = self.set_cover(Cover::Unsought) {
+                        self.raced.push(store);
+                    }
                 }
             }
         }
     }
 
     fn has(&self, store: &StoreEntry) -> bool {
-        self.holders.iter().any(|holder| holder.store.peer.id == store.peer.id)
+        self.takers.holders.iter().any(|holder| holder.store.peer.id == store.peer.id)
+    }
+
+    fn set_cover(&mut self, cover: Cover) -> Cover {
+        self.cover_late_at = None;
+        std::mem::replace(&mut self.cover, cover)
+    }
+
+    /// The best store that hasn't been tried, for a copy beside those on `others`.
+    fn best_store(
+        &self,
+        others: &[&StoreEntry],
+        absent: &[StoreEntry],
+        allowed: impl Fn(&StoreEntry) -> bool,
+    ) -> Option<StoreEntry> {
+        let silent = self.failed.values().filter(|(_, error)| error.is_transient()).map(|(store, _)| store);
+        let silent =
+            BTreeMap::from_iter(silent.chain(&self.raced).chain(absent).map(|it| (it.peer.id, &it.place)));
+        let expected = others.iter().filter(|other| !silent.contains_key(&other.peer.id));
+        let expected = Vec::from_iter(expected.map(|other| &other.place));
+        let failed = Vec::from_iter(silent.values().copied());
+        self.extent.best_store(&expected, &failed, |store| {
+            let is_untried =
+                !self.failed.contains_key(&store.peer.id) && !silent.contains_key(&store.peer.id);
+            is_untried && others.iter().all(|other| other.host != store.host) && allowed(store)
+        })
     }
 
     fn offer(&mut self, store: StoreEntry, role: Role) {
@@ -120,75 +182,99 @@ impl<'a> Round<'a> {
     fn offer_to_others(&mut self, wanted: usize) {
         let is_out = |store: &&StoreEntry| !self.has(store) && !self.trying.contains(store);
         let covered = self.chain.iter().flatten().filter(is_out).count();
-        while self.holders.len() + self.trying.len() + covered < wanted {
-            let is_free = |store: &StoreEntry| {
-                let mut others = self.holders.iter().map(|holder| &holder.store).chain(&self.trying);
-                others.all(|other| other.host != store.host) && !self.failed.contains_key(&store.peer.id)
-            };
-            let Some(store) = self.extent.best_store(is_free) else { break };
+        while self.takers.holders.len() + self.trying.len() + covered < wanted {
+            let others = self.takers.holders.iter().map(|holder| &holder.store).chain(&self.trying);
+            let Some(store) = self.best_store(&Vec::from_iter(others), &[], |_| true) else { break };
             self.offer(store, Role::Holder);
         }
     }
 
-    /// The holder of the chain that is relied on, and the one that needs a stand-in, if one does.
-    fn absence(&mut self) -> Option<[StoreEntry; 2]> {
+    /// The holders of the chain that are relied on, and those that need a stand-in, if any does.
+    fn absence(&mut self) -> Option<[Vec<StoreEntry>; 2]> {
         let mut chain = self.chain.clone()?;
         let outlook = self.extent.rank().outlook.lock();
         let standing = |store: &StoreEntry| match self.failed.get(&store.peer.id) {
             _ if self.has(store) => Standing::Done,
-            _ if self.trying.contains(store) && outlook.pace.lags(store.peer.id) => Standing::Late,
+            _ if self.trying.contains(store) && (self.is_late || outlook.pace.lags(store.peer.id)) => {
+                Standing::Late
+            }
             _ if self.trying.contains(store) => Standing::InTime,
             Some((_, error)) if !error.is_transient() => Standing::Refused,
             None if store.alive && !outlook.pace.is_unconfirmed(store.peer.id) => Standing::Busy,
             _ => Standing::Away,
         };
         chain.sort_by_key(standing);
-        let [better, worse] = chain.each_ref().map(standing);
+        let standings = Vec::from_iter(chain.iter().map(standing));
         drop(outlook);
         // A holder that took the extent whole had no base, and then the absent one may have none either.
         let is_on_the_chain =
-            |it: &Holder| it.kept.is_delta && chain.iter().any(|store| store.peer.id == it.store.peer.id);
-        if better >= Standing::Away || worse == Standing::Refused || !self.holders.iter().all(is_on_the_chain)
-        {
+            |it: &Taker| it.kept.is_delta && chain.iter().any(|store| store.peer.id == it.store.peer.id);
+        let (best, is_refused) = (standings[0], standings.contains(&Standing::Refused));
+        if best >= Standing::Away || is_refused || !self.takers.holders.iter().all(is_on_the_chain) {
             self.chain = None;
-        } else if better == Standing::Busy {
+            return None;
+        } else if best == Standing::Busy {
             self.offer(chain[0].clone(), Role::Holder);
         }
+        let mut present = standings.iter().filter(|it| **it <= best.max(Standing::InTime)).count();
         // A holder that has been in time with another extent meanwhile may still be late with this one.
-        let is_late = worse >= Standing::Late || !matches!(self.cover, Cover::Unsought);
-        (self.chain.is_some() && better < worse && is_late).then_some(chain)
+        if !matches!(self.cover, Cover::Unsought) && self.takers.holders.len() + 1 == chain.len() {
+            present = chain.len() - 1;
+        }
+        let absent = chain.split_off(present);
+        (!absent.is_empty()).then_some([chain, absent])
     }
 
-    /// Starts a stand-in's put if one is needed, and counts the stand-in once the other holder has the delta.
+    /// Starts a stand-in's put if one is needed, and counts the stand-in once the other holders have the delta.
     fn seek_cover(&mut self) {
         let Some([present, absent]) = self.absence() else { return };
-        self.late_at = None;
-        match std::mem::replace(&mut self.cover, Cover::Unsought) {
-            Cover::Trying(store) => self.cover = Cover::Trying(store),
-            Cover::Found(stand_in) if !self.has(&present) => self.cover = Cover::Found(stand_in),
-            Cover::Found(stand_in) if stand_in.store.host != present.host => {
-                self.holders.push(Holder { stands_in_for: Some(absent.peer), ..stand_in })
-            }
+        let are_done = present.iter().all(|store| self.has(store));
+        self.late_at.take_if(|_| are_done);
+        let is_covered = match &self.cover {
+            Cover::Trying(_) => false,
+            Cover::Found(stand_in) if present.iter().all(|it| it.host != stand_in.store.host) => true,
             Cover::Found(_) | Cover::Unsought => {
-                let fits = |store: &StoreEntry| {
-                    let is_untried =
-                        store.peer.id != absent.peer.id && !self.failed.contains_key(&store.peer.id);
-                    store.alive && store.host != present.host && is_untried
-                };
-                // The absent holder's whole host may be away.
-                let elsewhere = self.extent.best_store(|store| fits(store) && store.host != absent.host);
-                match elsewhere.or_else(|| self.extent.best_store(fits)) {
-                    Some(store) => self.offer(store, Role::StandIn),
-                    None => self.chain = None,
-                }
+                self.set_cover(Cover::Unsought);
+                let is_hopeless = !self.offer_to_a_stand_in(&present, &absent);
+                // Two holders of three are enough for a commit.
+                self.chain.take_if(|_| is_hopeless && present.len() < 2);
+                is_hopeless && present.len() >= 2
             }
+        };
+        if is_covered && are_done {
+            if let Cover::Found(stand_in) = self.set_cover(Cover::Unsought) {
+                self.takers.stand_in = Some(stand_in);
+            }
+            self.takers.absent = absent.into_iter().map(|store| store.peer).collect();
         }
+    }
+
+    /// Tells whether a store is left to try.
+    fn offer_to_a_stand_in(&mut self, present: &[StoreEntry], absent: &[StoreEntry]) -> bool {
+        let others = Vec::from_iter(present);
+        // Only a second copy is worth waiting for another site.
+        let fits = |store: &StoreEntry| {
+            store.alive && (present.len() < 2 || present.iter().any(|it| it.place.site == store.place.site))
+        };
+        // The absent holder's whole host may be away.
+        let elsewhere = self.best_store(&others, absent, |store| {
+            fits(store) && absent.iter().all(|it| it.host != store.host)
+        });
+        let Some(store) = elsewhere.or_else(|| self.best_store(&others, absent, fits)) else { return false };
+        let is_beside = |others: &[StoreEntry]| others.iter().any(|it| share_a_rack(&it.place, &store.place));
+        let has_rival =
+            || self.best_store(&others, absent, |it| fits(it) && it.place != store.place).is_some();
+        let is_in_doubt = is_beside(absent) && !is_beside(present) && has_rival();
+        self.cover_late_at = is_in_doubt.then(|| Instant::now() + self.extent.late_after());
+        self.offer(store, Role::StandIn);
+        true
     }
 
     fn note(&mut self, store: StoreEntry, role: Role, result: Result<Kept>) {
-        match role {
-            Role::Holder => self.trying.retain(|other| *other != store),
-            Role::StandIn => self.cover = Cover::Unsought,
+        match (role, &self.cover) {
+            (Role::Holder, _) => self.trying.retain(|other| *other != store),
+            (Role::StandIn, Cover::Trying(last)) if *last == store => _ = self.set_cover(Cover::Unsought),
+            (Role::StandIn, _) => {}
         }
         let kept = match result {
             Ok(kept) => kept,
@@ -197,28 +283,29 @@ impl<'a> Round<'a> {
                 if error.kind != ErrorKind::Full || self.extent.is_whole() {
                     self.extent.rank().outlook.lock().shun(store.peer.id);
                 }
-                self.failed.insert(store.peer.id, (store.host, error));
+                self.failed.insert(store.peer.id, (store, error));
                 return;
             }
         };
-        let holder = Holder { store, kept, stands_in_for: None };
+        self.raced.retain(|other| *other != store);
+        let taker = Taker { store, kept };
         if role == Role::StandIn && kept.is_delta {
-            self.cover = Cover::Found(holder);
-        } else if self.holders.is_empty() {
-            self.extent.report_first_copy(&holder);
+            self.set_cover(Cover::Found(taker));
+        } else if self.takers.holders.is_empty() {
+            self.extent.report_first_copy(&taker);
             let late_after = self.extent.late_after().max(kept.took * LATE_FACTOR);
             self.late_at = self.chain.is_some().then(|| Instant::now() + (late_after - kept.took));
-            self.holders.push(holder);
-        } else if self.holders[0].store.host != holder.store.host {
-            self.holders.push(holder);
+            self.takers.holders.push(taker);
+        } else if self.takers.holders.iter().all(|holder| holder.store.host != taker.store.host) {
+            self.takers.holders.push(taker);
         }
     }
 
     /// A race for a whole extent is over before the loser can tell that its disk is slow, and the next publish shouldn't
     /// repeat it.
-    fn leave(&self, raced: &[StoreEntry]) {
+    fn leave(&self) {
         for loser in
-            raced.iter().filter(|store| self.extent.offer.link.is_none() && self.trying.contains(store))
+            self.raced.iter().filter(|store| self.extent.offer.link.is_none() && self.trying.contains(store))
         {
             self.extent.rank().outlook.lock().shun(loser.peer.id);
         }

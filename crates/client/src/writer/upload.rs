@@ -8,7 +8,7 @@ use std::{
 
 use futures::{FutureExt, future::OptionFuture};
 use reshard_base::{NodeId, Result};
-use reshard_proto::{Durability, Footprint, Placed, PublishId};
+use reshard_proto::{Durability, Footprint, Placed, PublishId, placement::Racks};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -16,10 +16,11 @@ use tokio::{
 };
 
 use super::{
-    extent::{EXTENTS_IN_FLIGHT, Extent, Holder, WHOLES_IN_FLIGHT},
+    extent::{EXTENTS_IN_FLIGHT, Extent, WHOLES_IN_FLIGHT},
     pace::Usual,
     rank::Rank,
     snapshot::Packed,
+    takers::Takers,
 };
 
 /// A rank's early receipts are this far apart for each rank of its group, so the leader gets 2,500 a second at most.
@@ -32,7 +33,7 @@ pub(super) struct Upload {
     /// The extents that the caller's thread is still packing.
     arriving: mpsc::UnboundedReceiver<Packed>,
     /// The extents that have arrived and aren't being sent, each with the stores that have it.
-    extents: BTreeMap<u32, (Extent, Vec<Holder>)>,
+    extents: BTreeMap<u32, (Extent, Takers)>,
     slowest_whole: Option<Duration>,
 }
 
@@ -48,8 +49,7 @@ impl Upload {
 
     /// Makes this publish, which has committed, the base of the next.
     pub fn note_commit(&self) {
-        let parents =
-            self.extents.iter().map(|(index, (extent, holders))| (*index, extent.as_parent(holders)));
+        let parents = self.extents.iter().map(|(index, (extent, takers))| (*index, extent.as_parent(takers)));
         let mut outlook = self.rank.outlook.lock();
         outlook.note_commit(self.publish, parents.collect());
         outlook.pace.note_commit(self.usual());
@@ -58,24 +58,24 @@ impl Upload {
 
     fn usual(&self) -> Option<Usual> {
         let deltas =
-            || self.extents.values().filter_map(|(extent, holders)| Some((extent.offer.delta()?, holders)));
-        let slowest = deltas().flat_map(|(_, holders)| holders).map(|holder| holder.kept.took).max()?;
+            || self.extents.values().filter_map(|(extent, takers)| Some((extent.offer.delta()?, takers)));
+        let slowest = deltas().flat_map(|(_, takers)| takers.all()).map(|taker| taker.kept.took).max()?;
         Some(Usual { slowest, longest_bytes: deltas().map(|(delta, _)| delta.len()).max()? })
     }
 
-    /// Forgets the copies that the leader won't accept. A stand-in counts only together with both holders of its chain.
+    /// Forgets the copies that the leader won't accept.
     pub fn redo(&mut self, lost: Option<NodeId>, durability: Durability, needs_chains: bool) {
         let all_are_lost = durability > self.durability;
         self.durability = self.durability.max(durability);
-        for (_, holders) in self.extents.values_mut() {
-            let names_it =
-                |it: &Holder| it.stands_in_for.iter().chain([&it.store.peer]).any(|it| Some(it.id) == lost);
-            if needs_chains || holders.iter().any(names_it) {
-                holders.retain(|holder| holder.stands_in_for.is_none());
-            }
-            holders.retain(|holder| !all_are_lost && Some(holder.store.peer.id) != lost);
-        }
         let mut outlook = self.rank.outlook.lock();
+        let racks = needs_chains.then(|| Racks::new(&outlook.stores, |_| true));
+        for (_, takers) in self.extents.values_mut() {
+            if all_are_lost {
+                *takers = Takers::default();
+            }
+            lost.inspect(|lost| takers.forget(*lost));
+            racks.as_ref().inspect(|racks| takers.keep_chains(outlook.copies, racks));
+        }
         outlook.needs_chains |= needs_chains;
         if let Some(lost) = lost {
             outlook.shun(lost);
@@ -85,28 +85,26 @@ impl Upload {
 
     /// What the stored extents have changed and added.
     pub fn footprint(&self) -> Footprint {
-        self.extents.values().map(|(extent, holders)| extent.footprint(holders)).sum()
+        self.extents.values().map(|(extent, takers)| extent.footprint(takers)).sum()
     }
 
     pub fn stand_ins_rest_on(&self) -> BTreeSet<PublishId> {
-        let stood_in =
-            self.extents.values().filter(|(_, holders)| holders.iter().any(|it| it.stands_in_for.is_some()));
+        let stood_in = self.extents.values().filter(|(_, takers)| !takers.absent.is_empty());
         stood_in.filter_map(|(extent, _)| Some(extent.offer.link.as_ref()?.parent.base.publish)).collect()
     }
 
     fn placed(&self, index: u32) -> Option<(u32, Placed)> {
-        let (extent, holders) = self.extents.get(&index)?;
-        let [first, second] = &holders[..] else { return None };
-        Some((index, extent.placed([first, second])))
+        let (extent, takers) = self.extents.get(&index)?;
+        takers.are_enough.then(|| (index, extent.placed(takers)))
     }
 
-    /// Brings every extent to two copies, and lists them. Early ones are reported on the way, so that
+    /// Stores every extent, and lists them. Early ones are reported on the way, so that
     /// readers can start on them.
     pub async fn store_all(&mut self) -> Result<(Vec<(u32, Placed)>, Durability)> {
         let (rank, publish) = (self.rank.clone(), self.publish);
         let indices = rank.layout.extents_of(rank.rank);
         let mut to_arrive = indices.len() - self.extents.len();
-        let lacking = self.extents.extract_if(.., |_, (_, holders)| holders.len() < 2);
+        let lacking = self.extents.extract_if(.., |_, (_, takers)| !takers.are_enough);
         let mut queue = Queue { waiting: lacking.map(|(_, extent)| extent).collect(), ..Default::default() };
         let (mut unreported, mut reporting) = (Vec::new(), None);
         loop {
@@ -120,18 +118,18 @@ impl Upload {
             tokio::select! {
                 biased;
                 Some(sent) = queue.next() => {
-                    let Sent { extent, holders, took } = sent?;
+                    let Sent { extent, takers, took } = sent?;
                     let index = extent.index();
                     if extent.is_whole() {
                         self.slowest_whole = self.slowest_whole.max(Some(took));
                     }
-                    self.extents.insert(index, (extent, holders));
+                    self.extents.insert(index, (extent, takers));
                     unreported.extend(self.placed(index));
                 }
                 packed = self.arriving.recv(), if to_arrive > 0 => {
                     let packed = packed.ok_or_else(|| rank.ended())?;
                     to_arrive -= 1;
-                    queue.waiting.push_back((Extent::new(rank.clone(), publish, packed), Vec::new()));
+                    queue.waiting.push_back((Extent::new(rank.clone(), publish, packed), Takers::default()));
                 }
                 Some(()) = OptionFuture::from(reporting.as_mut()) => reporting = None,
             }
@@ -147,17 +145,17 @@ async fn report(rank: &Rank, publish: PublishId, extents: Vec<(u32, Placed)>) {
     sleep_until(next).await;
 }
 
-/// An extent that has two copies.
+/// An extent that has enough copies.
 struct Sent {
     extent: Extent,
-    holders: Vec<Holder>,
+    takers: Takers,
     took: Duration,
 }
 
 /// The extents that lack a copy, in their order.
 #[derive(Default)]
 struct Queue {
-    waiting: VecDeque<(Extent, Vec<Holder>)>,
+    waiting: VecDeque<(Extent, Takers)>,
     running: JoinSet<Result<Sent>>,
     wholes_running: usize,
 }
@@ -167,12 +165,12 @@ impl Queue {
         while self.running.len() < EXTENTS_IN_FLIGHT {
             let may_start =
                 |(next, _): &mut (Extent, _)| !next.is_whole() || self.wholes_running < WHOLES_IN_FLIGHT;
-            let Some((extent, holders)) = self.waiting.pop_front_if(may_start) else { break };
+            let Some((extent, takers)) = self.waiting.pop_front_if(may_start) else { break };
             self.wholes_running += usize::from(extent.is_whole());
             rank.session.environment.spawn_in(&mut self.running, async move {
                 let began = Instant::now();
-                let holders = extent.store(holders, durability).await?;
-                Ok(Sent { extent, holders, took: began.elapsed() })
+                let takers = extent.store(takers, durability).await?;
+                Ok(Sent { extent, takers, took: began.elapsed() })
             });
         }
     }

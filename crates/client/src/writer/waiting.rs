@@ -1,28 +1,30 @@
-//! How long an extent waits for two stores, which depends on what keeps the best two from taking it.
+//! How long an extent waits for its stores, which depends on what keeps the best from taking it.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use reshard_base::{Error, ErrorKind, timing::STORES_UNREACHABLE_FOR};
+use reshard_proto::Copies;
 
 /// How long it waits for full stores to free something, once only that can help.
 const FULL_FOR: Duration = Duration::from_secs(5);
 
 /// A round in which every store was tried, and too few took the extent.
 pub(super) struct Shortfall {
-    /// The host that has a copy, if one does.
-    pub holder: Option<String>,
+    pub copies: Copies,
+    /// The hosts that have a copy.
+    pub holders: Vec<String>,
     /// Each failed store's host and error.
     pub failures: Vec<(String, Error)>,
 }
 
 impl Shortfall {
-    /// Whether there would be two copies if the stores with such errors recovered.
+    /// Whether there would be enough copies if the stores with such errors recovered.
     fn is_mended_by(&self, recovers: impl Fn(&Error) -> bool) -> bool {
         let recovered = self.failures.iter().filter(|(_, error)| recovers(error)).map(|(host, _)| host);
-        recovered.chain(&self.holder).collect::<BTreeSet<_>>().len() >= 2
+        recovered.chain(&self.holders).collect::<BTreeSet<_>>().len() >= self.copies.count()
     }
 
-    /// Whether there would be two copies if the full stores had room, and the silent ones were back.
+    /// Whether there would be enough copies if the full stores had room, and the silent ones were back.
     fn lacks_room(&self) -> bool {
         self.is_mended_by(|error| error.is_transient() || error.kind == ErrorKind::Full)
     }
@@ -37,9 +39,11 @@ impl Shortfall {
                 Error { message: format!("{}; {}", lasting.message, passing.message), ..*lasting }
             }
             (Some(error), None) | (None, Some(error)) => error.clone(),
-            (None, None) => Error::unavailable("the cluster needs stores on two hosts"),
+            (None, None) => {
+                Error::unavailable(format!("the cluster needs stores on {} hosts", self.copies.word()))
+            }
         };
-        error.context("can't store two copies on different hosts")
+        error.context(format!("can't store {} copies on different hosts", self.copies.word()))
     }
 }
 
@@ -92,7 +96,11 @@ mod tests {
     /// Host "a" has a copy.
     fn shortfall(failures: &[(&str, ErrorKind)]) -> Shortfall {
         let failure = |&(host, kind): &(&str, _)| (host.into(), Error::new(kind, host));
-        Shortfall { holder: Some("a".into()), failures: failures.iter().map(failure).collect() }
+        Shortfall {
+            copies: Copies::TWO,
+            holders: vec!["a".into()],
+            failures: failures.iter().map(failure).collect(),
+        }
     }
 
     /// The second at which the wait ends, if each round from `start` on fails in this way.

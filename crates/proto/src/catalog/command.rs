@@ -55,6 +55,10 @@ pub enum Command {
     /// Replaces one holder of an extent with a store that has made a copy, which may be the same store. Either way that
     /// holder needs no stand-in any more.
     Move { extent: ExtentId, from: NodeId, to: NodeId },
+    /// Makes a store that has made a copy one more holder, if the extent has fewer than its model asks for.
+    AddHolder { extent: ExtentId, store: NodeId },
+    /// Takes a holder from each of these extents that has more than its model asks for. Its copy is then surplus.
+    DropHolders(Vec<(ExtentId, NodeId)>),
     /// A user's change, applied once for each `request` number.
     Change { request: RequestId, change: Change },
     /// Has new models' numbers leap too, after a majority that release 0.3 has forced.

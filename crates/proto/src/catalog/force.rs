@@ -56,7 +56,10 @@ impl Catalog {
                 _ => {}
             },
             (
-                command @ (Command::RegisterStore { .. } | Command::Move { .. } | Command::Revoke { .. }),
+                command @ (Command::RegisterStore { .. }
+                | Command::Move { .. }
+                | Command::AddHolder { .. }
+                | Command::Revoke { .. }),
                 _,
             ) => _ = self.apply(command),
             _ => {}

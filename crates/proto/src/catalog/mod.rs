@@ -19,10 +19,7 @@ mod scopes;
 mod size;
 mod stored;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 pub use command::{Change, Command, Commit, NewGroup, Outcome};
@@ -39,8 +36,7 @@ use serde::{Deserialize, Serialize};
 pub use size::check_size;
 
 use crate::{
-    ExtentId, FeatureLevel, HoldId, Holders, Manifest, ManifestEntry, ManifestStore, Place, Placed,
-    PublishId,
+    ExtentId, FeatureLevel, HoldId, Manifest, ManifestEntry, ManifestStore, Place, Placed, PublishId,
     launch::{LaunchId, Members},
     limits::{check_name, check_pin},
     message::Resolved,
@@ -154,6 +150,10 @@ impl Catalog {
             Command::NoteLoss => self.numbering.note_loss(),
             Command::Release(ids) => self.release(&ids),
             Command::Move { extent, from, to } => self.move_copy(extent, from, to)?,
+            Command::AddHolder { extent, store } => self.add_holder(extent, store)?,
+            Command::DropHolders(copies) => {
+                copies.into_iter().for_each(|(extent, store)| self.drop_holder(extent, store))
+            }
             Command::Change { request, change } => {
                 return self.once(request, |catalog| catalog.change(change));
             }
@@ -289,34 +289,6 @@ impl Catalog {
         let models = self.models.iter().filter(|(name, _)| scope.has(name));
         let parked = self.parked.values().filter(|parked| scope.has(&parked.model));
         models.flat_map(|(_, model)| model.versions.values()).chain(parked.map(|parked| &parked.version))
-    }
-
-    /// Whether these are two or more registered stores, each on a host of its own.
-    pub fn are_apart(&self, holders: impl Into<Holders>) -> bool {
-        let holders = holders.into();
-        holders.len() >= 2 && self.too_close(holders).is_none()
-    }
-
-    /// The first two holders that aren't known to be on different hosts.
-    pub fn too_close(&self, holders: Holders) -> Option<[NodeId; 2]> {
-        let mut pairs =
-            holders.iter().enumerate().flat_map(|(at, id)| holders[..at].iter().map(|first| [*first, *id]));
-        pairs.find(|[first, second]| !self.are_on_two_hosts(*first, *second))
-    }
-
-    /// Whether `from` is a holder, and `to` is on another host than each of the rest.
-    pub fn can_move(&self, holders: Holders, from: NodeId, to: NodeId) -> bool {
-        holders.contains(&from)
-            && holders.iter().all(|kept| *kept == from || self.are_on_two_hosts(*kept, to))
-    }
-
-    /// Whether a move leaves the extent's stand-in, if it still needs one, on another host than the whole copy.
-    pub fn spares_stand_in(&self, placed: &Placed, from: NodeId, to: NodeId) -> bool {
-        placed.stand_in.is_none_or(|it| it.holder == from || self.are_on_two_hosts(it.store, to))
-    }
-
-    fn are_on_two_hosts(&self, first: NodeId, second: NodeId) -> bool {
-        matches!([first, second].map(|id| self.stores.get(&id)), [Some(a), Some(b)] if a.host != b.host)
     }
 
     /// The group that an opening has joined.
@@ -463,29 +435,6 @@ impl Catalog {
             ),
             false => Error::unavailable("this voter doesn't know the writer group yet"),
         })
-    }
-
-    fn move_copy(&mut self, extent: ExtentId, from: NodeId, to: NodeId) -> Result<()> {
-        let stale = || Error::conflict(format!("{extent} has changed since its repair began"));
-        let placed =
-            self.version_of(extent.publish).and_then(|version| version.extents.get(extent.index as usize));
-        let placed = *placed.ok_or_else(stale)?;
-        let stand_in = placed.stand_in.filter(|stand_in| stand_in.holder != from);
-        let moved = Placed { holders: placed.holders.replaced(from, to), stand_in, ..placed };
-        // A move that is repeated changes nothing.
-        if !self.can_move(placed.holders, from, to) && !self.are_apart(moved.holders)
-            || !self.spares_stand_in(&placed, from, to)
-        {
-            return Err(stale());
-        }
-        let numbered = self.published.get(&extent.publish).map(|(name, oldest)| {
-            self.models.get_mut(name).expect("models stay").versions_of(extent.publish, *oldest)
-        });
-        let parked = self.parked.get_mut(&extent.publish).map(|parked| &mut parked.version);
-        for version in numbered.into_iter().flatten().chain(parked) {
-            Arc::make_mut(&mut version.extents)[extent.index as usize] = moved;
-        }
-        Ok(())
     }
 
     fn change(&mut self, change: Change) -> Result<Outcome> {

@@ -7,6 +7,8 @@ use crate::limits::MAX_CATALOG_BYTES;
 
 /// More than one extent of a manifest takes in a snapshot.
 const BYTES_PER_EXTENT: u64 = 48;
+/// What a third holder adds to that.
+const BYTES_PER_HOLDER: u64 = 9;
 /// More than a pin takes besides its name.
 const BYTES_PER_PIN: u64 = 12;
 /// More than a version or a model takes besides its names, its `meta` and its extents.
@@ -16,10 +18,13 @@ impl Catalog {
     /// About how many bytes its models and layouts take in a snapshot. The rest is bounded by the clients that live.
     pub fn bytes(&self) -> u64 {
         let models = self.models.iter().map(|(name, model)| {
+            let further_holders = model.settings.copies.count() as u64 - 2;
             let versions = model.versions.values().map(|version| {
                 let text =
                     name.len() + version.info.run.len() + version.info.meta.as_ref().map_or(0, String::len);
-                BYTES_PER_RECORD + text as u64 + BYTES_PER_EXTENT * version.extents.len() as u64
+                BYTES_PER_RECORD
+                    + text as u64
+                    + (BYTES_PER_EXTENT + further_holders * BYTES_PER_HOLDER) * version.extents.len() as u64
             });
             let pins = model.pins.by_name().keys().map(|pin| BYTES_PER_PIN + pin.len() as u64);
             BYTES_PER_RECORD + name.len() as u64 + versions.chain(pins).sum::<u64>()

@@ -71,20 +71,23 @@ impl Absences {
             let Some(stand_in) = placement(step, extent).and_then(|placed| placed.stand_in) else {
                 return false;
             };
-            let (holder, urge) =
-                (stand_in.holder, *urges.entry(extent.publish).or_insert_with(|| urge(extent.publish)));
-            if nodes.is_lost(step, holder) || step.catalog.stores.get(&holder).is_none_or(|it| it.draining) {
-                return true;
-            }
-            let is_restarting = step.catalog.restarting.contains(&holder);
-            let answers = nodes.is_storing(step, holder) && !is_restarting && !has_just_failed(holder);
-            let is_pressed = urge.outranks(step.catalog, holder);
-            let is_overdue = due_since.is_some_and(|since| step.now > since + GAP_FILLED_WITHIN);
-            if is_overdue || is_pressed && (!answers || nodes.has_disk_trouble(holder)) {
-                remedies.push((Remedy::Replace, extent, holder));
-            } else if answers {
-                due_since.get_or_insert(step.now);
-                remedies.push((Remedy::Fill, extent, holder));
+            let urge = *urges.entry(extent.publish).or_insert_with(|| urge(extent.publish));
+            for holder in stand_in.absent() {
+                if nodes.is_lost(step, holder)
+                    || step.catalog.stores.get(&holder).is_none_or(|it| it.draining)
+                {
+                    continue;
+                }
+                let is_restarting = step.catalog.restarting.contains(&holder);
+                let answers = nodes.is_storing(step, holder) && !is_restarting && !has_just_failed(holder);
+                let is_pressed = urge.outranks(step.catalog, holder);
+                let is_overdue = due_since.is_some_and(|since| step.now > since + GAP_FILLED_WITHIN);
+                if is_overdue || is_pressed && (!answers || nodes.has_disk_trouble(holder)) {
+                    remedies.push((Remedy::Replace, extent, holder));
+                } else if answers {
+                    due_since.get_or_insert(step.now);
+                    remedies.push((Remedy::Fill, extent, holder));
+                }
             }
             true
         });

@@ -42,7 +42,7 @@ impl Confirmation {
             let stand_in = placed.stand_in.filter(|_| occasion == Occasion::Commit);
             for store in (Placed { stand_in, ..*placed }).takers() {
                 let occasion = match stand_in {
-                    Some(stand_in) if stand_in.store == store => Occasion::StandIn,
+                    Some(_) if !placed.holders.contains(&store) => Occasion::StandIn,
                     Some(_) => Occasion::SoleHolder,
                     None => occasion,
                 };

@@ -8,6 +8,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -99,12 +100,20 @@ impl Scale {
     }
 }
 
+/// Where an extent's writer is.
+#[derive(Clone, Debug, Default)]
+struct Home {
+    /// The store on its host. A copy there crosses no link.
+    store: Option<NodeId>,
+    site: Option<Arc<str>>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Levelling {
     series: BTreeMap<String, Series>,
     rests: BTreeMap<NodeId, Rest>,
-    /// By model and the extent's index, the store on its writer's host. A copy there crosses no link.
-    homes: BTreeMap<String, BTreeMap<u32, NodeId>>,
+    /// By model and the extent's index.
+    homes: BTreeMap<String, BTreeMap<u32, Home>>,
 }
 
 impl Levelling {
@@ -145,8 +154,8 @@ impl Levelling {
         self.series.get(model)?.plans.get(&extent.index).map(|plan| plan.shift)
     }
 
-    /// Takes over the shift by which repair has replaced an absent holder. Until the writer is told, it goes on naming that
-    /// holder in every version.
+    /// Takes over the shift by which repair has replaced or added a holder. Until the writer is told, it goes on naming the
+    /// old holders in every version.
     pub fn adopt(&mut self, step: &Step, extent: ExtentId, shift: Shift) {
         let (model, version) =
             (step.catalog.model_of(extent.publish), step.catalog.version_of(extent.publish));
@@ -169,13 +178,17 @@ impl Levelling {
         }
     }
 
-    /// Notes which store, if any, is on a rank's host.
-    pub fn note_rank(&mut self, group: &NewGroup, rank: u32, own_store: Option<NodeId>) {
+    /// Notes which store, if any, is on a rank's host, and the rank's site.
+    pub fn note_rank(&mut self, group: &NewGroup, rank: u32, store: Option<NodeId>, site: Option<Arc<str>>) {
         let homes = self.homes.entry(group.model.clone()).or_default();
         for index in group.extents[rank as usize].clone() {
-            homes.remove(&index);
-            homes.extend(own_store.map(|store| (index, store)));
+            homes.insert(index, Home { store, site: site.clone() });
         }
+    }
+
+    /// The store on the host of the extent's writer.
+    pub fn home(&self, catalog: &Catalog, extent: ExtentId) -> Option<NodeId> {
+        self.homes.get(catalog.model_of(extent.publish)?)?.get(&extent.index)?.store
     }
 
     /// The shifts that a rank should follow, since their new stores have the chains.
@@ -279,10 +292,12 @@ impl Levelling {
         let loads = || scales.values().map(|scale| scale.load_bytes);
         let mean = loads().sum::<u64>() / (scales.len() as u64).max(1);
         let tolerance = mean / LEVEL_WITHIN_ONE_IN;
-        if loads().max().unwrap_or(0) <= loads().min().unwrap_or(0) + tolerance {
-            return;
-        }
-        for pass in [Pass::Back, Pass::Home, Pass::AcrossTheMean(mean), Pass::Any] {
+        let is_level = loads().max().unwrap_or(0) <= loads().min().unwrap_or(0) + tolerance;
+        let has_sites = BTreeSet::from_iter(step.catalog.stores.values().map(|it| &it.place.site)).len() > 1;
+        let passes = [Pass::Back, Pass::Home, Pass::AcrossTheMean(mean), Pass::Any];
+        for pass in
+            has_sites.then_some(Pass::Site).into_iter().chain(passes.into_iter().filter(|_| !is_level))
+        {
             for (name, series) in &mut self.series {
                 let model = &step.catalog.models[name];
                 let version = &model.versions[&series.newest];
@@ -291,8 +306,10 @@ impl Levelling {
                     if series.plans.contains_key(&index) || !(placed.is_delta || is_at_rest) {
                         continue;
                     }
-                    let home = self.homes.get(name).and_then(|homes| homes.get(&index)).copied();
-                    let chain = Candidate { catalog: step.catalog, model, version, index, home, tolerance };
+                    let home = self.homes.get(name).and_then(|homes| homes.get(&index));
+                    let (home, site) = home.map_or((None, None), |home| (home.store, home.site.as_ref()));
+                    let chain =
+                        Candidate { catalog: step.catalog, model, version, index, home, site, tolerance };
                     let Some(shift) = chain.best_shift(scales, pass) else { continue };
                     scales.entry(shift.from).and_modify(|from| from.load_bytes -= weight(version));
                     let cost_bytes = chain.cost_bytes(shift);
@@ -305,8 +322,10 @@ impl Levelling {
 }
 
 /// Which shifts are looked for. The earlier passes keep the later from moving more than they must.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Pass {
+    /// From another site to the writer's, whatever the loads.
+    Site,
     /// To a store that has an older version of the chain, and so needs only the deltas since.
     Back,
     /// To the store on the writer's host.
@@ -323,6 +342,7 @@ struct Candidate<'a> {
     version: &'a Version,
     index: u32,
     home: Option<NodeId>,
+    site: Option<&'a Arc<str>>,
     tolerance: u64,
 }
 
@@ -338,20 +358,29 @@ impl Candidate<'_> {
         let may_give =
             |(_, from): &(u64, NodeId)| self.home != Some(*from) || scales[from].room_bytes.is_none();
         loads.into_iter().rev().filter(may_give).find_map(|(load_bytes, from)| {
+            let fit = |store| self.catalog.fit(store, from, holders.without(from));
             let is_wanted = |to: NodeId| match pass {
+                Pass::Site => self.is_at_the_writers_site(to) && !self.is_at_the_writers_site(from),
+                _ if fit(to) > fit(from) => false,
                 Pass::Back => self.was_on(to),
                 Pass::Home => self.home == Some(to),
                 Pass::AcrossTheMean(mean) => load_bytes > mean,
                 Pass::Any => true,
             };
             let takers = scales.iter().filter(|(to, scale)| {
-                load_bytes > scale.load_bytes + weight.max(self.tolerance)
+                (pass == Pass::Site || load_bytes > scale.load_bytes + weight.max(self.tolerance))
                     && is_wanted(**to)
                     && can_shift(self.catalog, holders, Shift { from, to: **to })
                     && scale.room_bytes.is_some_and(|room| self.fits(Shift { from, to: **to }, room))
             });
-            takers.min_by_key(|(_, scale)| scale.load_bytes).map(|(to, _)| Shift { from, to: *to })
+            takers
+                .min_by_key(|(to, scale)| (fit(**to), scale.load_bytes))
+                .map(|(to, _)| Shift { from, to: *to })
         })
+    }
+
+    fn is_at_the_writers_site(&self, store: NodeId) -> bool {
+        self.site.is_some() && self.catalog.stores[&store].place.site.as_ref() == self.site
     }
 
     fn cost_bytes(&self, shift: Shift) -> u64 {

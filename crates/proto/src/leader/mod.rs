@@ -26,6 +26,7 @@ mod rosters;
 mod saving;
 mod status;
 mod surplus;
+mod thinning;
 mod timeline;
 mod watchers;
 
@@ -38,10 +39,11 @@ pub use rosters::Rosters;
 pub use status::Answers;
 
 use crate::{
-    Durability, ExtentId, HoldId, Peer, PublishId, Time,
+    Durability, ExtentId, HoldId, Holders, Peer, PublishId, Time,
     catalog::{self, Catalog, Command, NewGroup, Outcome},
     limits::{check_name, check_pin},
     message::{CatalogRequest, CatalogResponse, Occasion, UnsavedPart},
+    placement::Racks,
     salvage::RepairOrder,
 };
 
@@ -160,6 +162,7 @@ struct Step<'a> {
     now: Time,
     unix_ms: u64,
     catalog: &'a Catalog,
+    racks: &'a Racks,
     outbox: &'a mut Outbox,
 }
 
@@ -176,6 +179,13 @@ impl Step<'_> {
         ticket
     }
 
+    /// Whether an extent of this model has enough holders to be saved, and they are far enough apart.
+    fn is_well_placed(&self, model: &str, holders: Holders) -> bool {
+        holders.len() >= self.catalog.copies(model).count()
+            && self.catalog.are_apart(holders)
+            && self.racks.crowded(&holders).is_none()
+    }
+
     fn propose(&mut self, pending: Pending, command: Command) {
         self.start(pending, |ticket| Action::Propose(ticket, command));
     }
@@ -185,6 +195,8 @@ impl Step<'_> {
 #[derive(Debug)]
 pub struct Leader {
     outbox: Outbox,
+    /// As of the last tick, with the stores that repair can be expected to get a copy to.
+    racks: Option<Racks>,
     state: State,
 }
 
@@ -228,12 +240,16 @@ impl Leader {
             rollouts: rollouts::Rollouts::new(now),
             catalog_bytes: (0, now),
         };
-        Self { outbox: Outbox::default(), state }
+        Self { outbox: Outbox::default(), racks: None, state }
     }
 
     /// Takes one event, and returns what to do.
     pub fn handle(&mut self, clock: Clock, catalog: &Catalog, event: Event) -> Vec<Action> {
-        let step = &mut Step { now: clock.now, unix_ms: clock.unix_ms, catalog, outbox: &mut self.outbox };
+        let (Clock { now, unix_ms }, outbox) = (clock, &mut self.outbox);
+        self.racks.take_if(|_| matches!(event, Event::Tick));
+        let survey = || self.state.racks(&Step { now, unix_ms, catalog, racks: &Racks::default(), outbox });
+        let racks = self.racks.get_or_insert_with(survey);
+        let step = &mut Step { now, unix_ms, catalog, racks, outbox };
         match event {
             Event::Request(call, request, scope) => {
                 if let Err(error) = self.state.request(step, call, request, scope) {
@@ -275,9 +291,9 @@ impl State {
                 self.presence.note_opening(step, &opening);
                 self.openings.open(step, &self.nodes, call, opening)?;
             }
-            Attend { group, rank, stores, own_store } => {
+            Attend { group, rank, stores, own_store, site } => {
                 self.presence.attend(step, call, group, rank, stores)?;
-                self.repair.levelling.note_rank(&step.catalog.groups[&group].sealed, rank, own_store);
+                self.repair.levelling.note_rank(&step.catalog.groups[&group].sealed, rank, own_store, site);
             }
             Leave { group, rank, reason, ends_launch: true, .. } => {
                 let reason = presence::end_of_launch(rank, &reason);
@@ -393,6 +409,17 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Saving waits until an extent's copies are in different racks, but never for a rack that can't take one.
+    fn racks(&self, step: &Step) -> Racks {
+        let nodes = &self.nodes;
+        Racks::new(&nodes.stores(step), |id| {
+            !(nodes.has_disk_trouble(id)
+                || nodes.is_short_of_room(step, id)
+                || self.repair.keeps_failing(nodes, id)
+                || self.saves.is_an_obstacle(step, nodes, id))
+        })
     }
 
     /// Refuses what would add to a catalog that is past its limit. The catalog itself can't, since the entries that an

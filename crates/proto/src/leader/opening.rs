@@ -296,6 +296,7 @@ fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResp
         hosts: firsts.count() as u32,
         stores,
         durability,
+        copies: step.catalog.copies(&sealed.model),
         footing: sealed.footing,
         predecessor: predecessor::of(step.catalog, sealed, rank),
         in_other_layout: predecessor::in_other_layout(step.catalog, sealed),

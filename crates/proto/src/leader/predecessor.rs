@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reshard_base::{Hash, NodeId};
 
 use crate::{
-    ExtentId,
+    ExtentId, Holders,
     catalog::{Catalog, NewGroup, Version},
     message::Predecessor,
 };
@@ -39,6 +39,13 @@ pub(super) fn other_holders(catalog: &Catalog, extent: ExtentId) -> impl Iterato
         let related = newer.chain(older).filter(move |(_, version)| version.info.layout == layout);
         related.flat_map(move |(_, version)| version.extents[extent.index as usize].holders)
     })
+}
+
+/// The holders of the same extent in the model's newest version, if that has the same layout.
+pub(super) fn newest_holders(catalog: &Catalog, extent: ExtentId) -> Option<Holders> {
+    let Chain { index, layout, model } = Chain::of(catalog, extent)?;
+    let newest = catalog.models.get(model)?.visible().next_back()?;
+    (newest.info.layout == layout).then(|| newest.extents[index as usize].holders)
 }
 
 /// If the extent has a stand-in: every store that its versions name, back to the last one without. Between them, they

@@ -181,6 +181,7 @@ impl Presence {
                 Ok((group, None)) => Ok(CatalogResponse::Attended {
                     stores: (attendee.stores != epoch).then(|| stores.clone()),
                     durability: durability(catalog, &group.sealed.model),
+                    copies: catalog.copies(&group.sealed.model),
                     predecessor: predecessor::of(catalog, &group.sealed, attendee.rank),
                     shifts: levelling.shifts_of(&group.sealed, attendee.rank),
                 }),

@@ -34,7 +34,9 @@ pub(super) struct OpenPublish {
     confirming_since: Time,
     /// Whether a holder has been passed by for being slow to confirm.
     has_passed_by: bool,
-    /// Whether a holder is absent, or has said that it must read something back before the version is saved.
+    /// Whether the ranks have been sent back to put copies in different racks. They may not reach those, so it happens once.
+    has_spread: bool,
+    /// Whether a holder is absent or misplaced, or has said that it must read something back before the version is saved.
     is_unproven: bool,
     pub extents: BTreeMap<u32, Placed>,
     /// Extents in the order of their first receipts.
@@ -74,13 +76,27 @@ impl OpenPublish {
         self.has_stand_ins() && !(may_trail(catalog, group) && self.stand_ins_rest_on().all(is_kept))
     }
 
+    /// Whether it must be saved by its commit, and would need repair for that.
+    fn needs_holders(&self, step: &Step, group: &NewGroup) -> bool {
+        let copies = step.catalog.copies(&group.model).count();
+        let is_misplaced = |Placed { holders, .. }: &Placed| {
+            holders.len() < copies || !self.has_spread && step.racks.crowded(holders).is_some()
+        };
+        !may_trail(step.catalog, group) && self.extents.values().any(is_misplaced)
+    }
+
     /// Sends ranks back to store extents again.
     fn redo(&mut self, step: &mut Step, group: &NewGroup, lost: Option<NodeId>) {
         let durability = durability(step.catalog, &group.model);
         let (extents, needs_chains) = (&self.extents, self.needs_chains(step.catalog, group));
+        let needs_holders = self.needs_holders(step, group);
+        self.has_spread |= needs_holders;
+        let needs_chains = needs_chains || needs_holders;
         let on_lost = |index| {
             let placed: &Placed = &extents[&index];
-            placed.stores().any(|id| Some(id) == lost) || needs_chains && placed.stand_in.is_some()
+            placed.stores().any(|id| Some(id) == lost)
+                || needs_chains && placed.stand_in.is_some()
+                || needs_holders && !step.is_well_placed(&group.model, placed.holders)
         };
         self.closings.retain(|rank, closing| {
             closing.durability >= durability && !group.extents[*rank as usize].clone().any(on_lost)
@@ -109,6 +125,7 @@ impl OpenPublish {
         let misplaced = self.extents.values().find_map(|placed| misplaced_holder(catalog, placed));
         if misplaced.is_some()
             || self.needs_chains(catalog, group)
+            || self.needs_holders(step, group)
             || self.durability() < durability(catalog, &group.model)
         {
             return self.redo(step, group, misplaced);
@@ -119,7 +136,8 @@ impl OpenPublish {
         let occasion =
             if may_trail(catalog, group) { Occasion::Commit } else { Occasion::Publish { closed_for } };
         let durability = self.durability();
-        self.is_unproven = self.has_stand_ins();
+        self.is_unproven = self.has_stand_ins()
+            || !self.extents.values().all(|placed| step.is_well_placed(&group.model, placed.holders));
         self.phase = Phase::Confirming(Confirmation::start(step, id, extents, durability, occasion, pending));
         self.confirming_since = step.now;
         self.commit_if_confirmed(step, id);
@@ -380,7 +398,8 @@ fn misplaced_holder(catalog: &Catalog, placed: &Placed) -> Option<NodeId> {
             .or_else(|| catalog.too_close(placed.takers()))
             .map(|[_, second]| second)
     };
-    placed.stores().find(is_closed).or_else(shares_a_host)
+    let stands_alone = placed.stand_in.map(|it| it.store).filter(|_| placed.takers().len() < 2);
+    placed.stores().find(is_closed).or_else(shares_a_host).or(stands_alone)
 }
 
 /// The answer for a publish that isn't open.
@@ -404,7 +423,11 @@ fn check_receipt(group: &NewGroup, receipt: &Receipt) -> Result<()> {
         Some(closing) => closing.options.check().map(|()| listed.eq(own))?,
         None => listed.all(|index| own.contains(&index)),
     };
-    (fits && receipt.extents.iter().all(|(_, placed)| placed.holders.len() >= 2))
-        .then_some(())
-        .ok_or_else(|| Error::invalid(format!("rank {}'s receipt doesn't fit its extents", receipt.rank)))
+    (fits
+        && receipt
+            .extents
+            .iter()
+            .all(|(_, placed)| placed.holders.len() >= 2 && placed.whole_holders().next().is_some()))
+    .then_some(())
+    .ok_or_else(|| Error::invalid(format!("rank {}'s receipt doesn't fit its extents", receipt.rank)))
 }

@@ -4,6 +4,8 @@
 //!
 //! The versions of an extent share a chain of files. So they go to one store, one at a time, and the newest first.
 
+mod strikes;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
@@ -12,17 +14,19 @@ use std::{
 
 use reshard_base::{ErrorKind, NodeId, Result, timing::REPAIR_OVERDUE_AFTER};
 
+use self::strikes::Strikes;
 use super::{
     Action, Pending, Step,
     absences::{Absences, Remedy, Urge},
     levelling::Levelling,
     nodes::{Has, Nodes, Source},
     predecessor::{self, Chain},
+    thinning,
 };
 use crate::{
     ExtentId, Holders, Peer, Placed, PublishId, Time,
     catalog::{Change, Command, RequestId},
-    placement::Shift,
+    placement::{Fit, Racks, Shift},
     salvage::RepairOrder,
 };
 
@@ -34,47 +38,8 @@ const COPIES_PER_STORE: usize = 2;
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(3);
 /// How long the same damaged files are left alone after they have failed to make up their extent.
 const REST_AFTER_LOSS: Duration = Duration::from_secs(60);
-/// How long a failed copy counts against the store that tried it.
-const STRIKES_LAST: Duration = Duration::from_secs(600);
-/// A store that has failed this many times more than another is tried after it. One failure may be chance.
-const STRIKES_PER_RANK: u32 = 2;
-
-/// The recent failures of each store to copy, by source. Those that are its own fault have itself as the source.
-///
-/// Resting a store isn't enough: the first of several that are full has rested before the last is tried.
-#[derive(Debug, Default)]
-struct Strikes(BTreeMap<(NodeId, NodeId), (u32, Time)>);
-
-impl Strikes {
-    fn add(&mut self, now: Time, to: NodeId, source: NodeId, count: u32) {
-        let (strikes, last) = self.0.entry((to, source)).or_default();
-        (*strikes, *last) = (*strikes + count, now);
-    }
-
-    /// The stores of the lowest rank are tried first. Any one source may do.
-    fn rank(&self, to: NodeId, sources: &[Source]) -> u32 {
-        let count = |source| self.0.get(&(to, source)).map_or(0, |(strikes, _)| *strikes);
-        let others = sources.iter().map(|source| source.store).filter(|source| *source != to);
-        (count(to) + others.map(count).min().unwrap_or(0)) / STRIKES_PER_RANK
-    }
-
-    /// When the store last failed, if it has failed too often for chance.
-    fn last_of_several(&self, to: NodeId) -> Option<Time> {
-        let own = self.0.range((to, NodeId(0))..=(to, NodeId(u64::MAX)));
-        own.filter(|(_, (count, _))| *count >= STRIKES_PER_RANK).map(|(_, (_, last))| *last).max()
-    }
-
-    fn note(&mut self, now: Time, job: &Job, result: Result<(), ErrorKind>) {
-        let others = job.sources.iter().map(|source| source.store).filter(|source| *source != job.to);
-        match result {
-            Ok(()) => others.chain([job.to]).for_each(|source| _ = self.0.remove(&(job.to, source))),
-            Err(ErrorKind::NotFound) => {}
-            Err(ErrorKind::Conflict) => others.for_each(|source| self.add(now, job.to, source, 1)),
-            Err(ErrorKind::Full) => self.add(now, job.to, job.to, STRIKES_PER_RANK),
-            Err(_) => self.add(now, job.to, job.to, 1),
-        }
-    }
-}
+/// The most holders that one entry drops.
+const DROPPED_AT_ONCE: usize = 4096;
 
 #[derive(Debug)]
 struct Job {
@@ -100,8 +65,12 @@ enum Need {
     Lost,
     /// The holder is on the host of another copy.
     SameHost,
+    /// The model asks for one more holder.
+    TooFew,
     /// The holder is being drained.
     Draining,
+    /// The holder is in the rack of another copy.
+    SameRack,
     /// The holder has more chains than another store.
     Levelling,
 }
@@ -156,10 +125,10 @@ impl Repair {
         self.running.contains_key(&extent)
     }
 
-    /// How many extents have waited too long. A drain puts nothing at risk, so it may take long while it moves.
+    /// How many extents have waited too long. Those that have lost no copy may take long while repair moves.
     pub fn overdue(&self, now: Time) -> usize {
         let counts_from = |&(since, need): &(Time, Need)| match need {
-            Need::Draining => since.max(self.last_success),
+            Need::TooFew | Need::Draining | Need::SameRack => since.max(self.last_success),
             _ => since,
         };
         self.waiting.values().filter(|waiting| now > counts_from(waiting) + REPAIR_OVERDUE_AFTER).count()
@@ -177,6 +146,11 @@ impl Repair {
     pub fn may_mend(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: Holders) -> bool {
         let sources = nodes.sources(step, extent, holders);
         sources.iter().any(|source| holders.contains(&source.store)) && !self.has_failed(extent, &sources)
+    }
+
+    /// Whether the store's present process has failed to copy too often for chance.
+    pub fn keeps_failing(&self, nodes: &Nodes, store: NodeId) -> bool {
+        self.strikes.last_of_several(store).is_some_and(|last| !nodes.has_started_since(store, last))
     }
 
     fn has_failed(&self, extent: ExtentId, sources: &[Source]) -> bool {
@@ -232,15 +206,23 @@ impl Repair {
     fn scan(&mut self, step: &mut Step, nodes: &Nodes) {
         let catalog = step.catalog;
         self.resting_extents.retain(|_, until| *until > step.now);
-        self.strikes.0.retain(|_, (_, last)| step.now < *last + STRIKES_LAST);
+        self.strikes.expire(step.now);
         let lost: BTreeSet<_> = catalog.stores.keys().filter(|id| nodes.is_lost(step, **id)).collect();
         let missed_before = std::mem::take(&mut self.missed);
         (self.wanted, self.load) = Default::default();
+        let (racks, mut spare) = (Racks::new(&nodes.stores(step), |_| true), Vec::new());
         for (extent, placed) in catalog.extents() {
-            // A store can come back on the host of another copy.
-            if let Some([_, second]) = catalog.too_close(placed.holders) {
-                self.wanted.insert((Need::SameHost, Reverse(extent), second));
+            let copies = catalog.copies_of(extent.publish);
+            if placed.holders.len() > copies
+                && let Some(holder) = thinning::spare(step, nodes, &self.levelling, extent, placed.holders)
+                && placed.held_by(placed.holders, holder).stand_in.is_none()
+            {
+                spare.extend((spare.len() < DROPPED_AT_ONCE).then_some((extent, holder)));
+                placed.stores().for_each(|store| *self.load.entry(store).or_default() += 1);
+                continue;
             }
+            let misplaced = self.misplaced(step, (nodes, &racks), extent, placed, copies);
+            self.wanted.extend(misplaced.map(|(need, holder)| (need, Reverse(extent), holder)));
             if let Some(stand_in) = placed.stand_in {
                 self.absences.note(extent);
                 self.load.entry(stand_in.store).or_default();
@@ -260,8 +242,40 @@ impl Repair {
                 }
             }
         }
-        let emptied =
-            catalog.stores.keys().filter(|id| !self.load.contains_key(id) && nodes.can_forget(step, **id));
+        if !spare.is_empty() {
+            step.propose(Pending::Nothing, Command::DropHolders(spare));
+        }
+        self.forget_emptied(step, nodes);
+    }
+
+    /// What is wrong with the choice of an extent's holders, and with which. A further holder goes to the site of that one.
+    fn misplaced(
+        &self,
+        step: &Step,
+        (nodes, racks): (&Nodes, &Racks),
+        extent: ExtentId,
+        &Placed { holders, .. }: &Placed,
+        copies: usize,
+    ) -> Option<(Need, NodeId)> {
+        // A store can come back on the host of another copy.
+        if let Some([_, second]) = step.catalog.too_close(holders) {
+            return Some((Need::SameHost, second));
+        }
+        if holders.len() < copies {
+            return Some((Need::TooFew, holders[0]));
+        }
+        // Otherwise the holder that is away would stay, and the only copy in reach would move.
+        let pair =
+            racks.crowded(&holders).filter(|pair| pair.iter().all(|id| nodes.serves(step, *id, extent)))?;
+        Some((Need::SameRack, thinning::mover(step, &self.levelling, extent, pair)))
+    }
+
+    fn forget_emptied(&self, step: &mut Step, nodes: &Nodes) {
+        let emptied = step
+            .catalog
+            .stores
+            .keys()
+            .filter(|id| !self.load.contains_key(id) && nodes.can_forget(step, **id));
         for id in emptied.collect::<Vec<_>>() {
             let request = id.0 ^ step.unix_ms;
             let removal = Command::Change {
@@ -335,18 +349,24 @@ impl Repair {
     ) -> Option<Job> {
         let catalog = step.catalog;
         let placed = placement(step, extent)?;
+        let kept = if need == Need::TooFew { placed.holders } else { placed.holders.without(from) };
+        let fit = |id: &NodeId| catalog.fit(*id, from, kept);
         let fits = |id: &NodeId| {
             room.contains_key(id)
                 && !self.obstacles.contains(&(extent.publish, *id))
-                && catalog.can_move(placed.holders, from, *id)
-                && catalog.spares_stand_in(&placed, from, *id)
+                && placed.holders.contains(&from)
+                && catalog.can_add(kept, *id)
+                && (need == Need::TooFew || catalog.spares_stand_in(&placed, from, *id))
+                && (need != Need::SameRack || fit(id) == Fit::default())
         };
         let sources = nodes.sources(step, extent, placed.holders);
         let rank = |id: &NodeId| self.strikes.rank(*id, &sources);
         let is_replaced = need == Need::Absent && room.keys().any(|id| *id != from && fits(id));
         let is_eligible = |id: &NodeId| fits(id) && !(is_replaced && *id == from);
-        let best_rank = room.keys().filter(|id| is_eligible(id)).map(rank).min()?;
-        let is_best = |id: &NodeId| is_eligible(id) && rank(id) == best_rank;
+        let (best_rank, best_fit) =
+            room.keys().filter(|id| is_eligible(id)).map(|id| (rank(id), fit(id))).min()?;
+        let is_best =
+            |id: &NodeId| is_eligible(id) && rank(id) == best_rank && (*id == from || fit(id) == best_fit);
         let emptiest = || {
             let open = room.iter().filter(|(id, free)| **free > 0 && is_best(id));
             open.map(|(id, _)| *id).min_by_key(|id| {
@@ -380,14 +400,22 @@ impl Repair {
             Ok(()) => {
                 self.last_success = step.now;
                 self.losses.remove(&extent);
-                let was_absent = placement(step, extent).is_some_and(|placed| placed.is_absent(from));
-                if was_absent && from != to {
-                    self.levelling.adopt(step, extent, Shift { from, to });
+                let placed = placement(step, extent);
+                let was_absent = placed.is_some_and(|placed| placed.is_absent(from));
+                let newest = predecessor::newest_holders(step.catalog, extent).unwrap_or_default();
+                let is_the_writers = placed.is_some_and(|it| it.holders.iter().all(|id| newest.contains(id)));
+                let (shift, command) = match need {
+                    Need::TooFew => (Shift { from: to, to }, Command::AddHolder { extent, store: to }),
+                    _ => (Shift { from, to }, Command::Move { extent, from, to }),
+                };
+                let is_misplaced = is_the_writers && matches!(need, Need::TooFew | Need::SameRack);
+                if is_misplaced || was_absent && from != to {
+                    self.levelling.adopt(step, extent, shift);
                 }
                 if was_absent || from != to {
                     nodes.note_copy(step, extent, to, began);
                     self.levelling.note_copy(step, extent, to);
-                    return step.propose(Pending::Move(extent), Command::Move { extent, from, to });
+                    return step.propose(Pending::Move(extent), command);
                 }
                 self.missed.remove(&(extent, from));
             }
@@ -415,7 +443,7 @@ impl Repair {
 
 /// Where the manifest puts an extent, if its version exists.
 pub(super) fn placement(step: &Step, extent: ExtentId) -> Option<Placed> {
-    step.catalog.version_of(extent.publish)?.extents.get(extent.index as usize).copied()
+    step.catalog.placed(extent)
 }
 
 /// Has `to` make sure of its copy of an extent of a version that exists. It reads back the files that it hasn't

@@ -127,14 +127,14 @@ impl Saver {
     }
 
     /// Saves the versions that every holder has passed, unless one is known to have lost a copy since.
-    fn save_passed(&mut self, step: &mut Step, nodes: &Nodes) {
+    fn save_passed(&mut self, step: &mut Step, nodes: &Nodes, model: &str) {
         let has_passed = |&(&publish, candidate): &(&PublishId, &Candidate)| {
             let is_safe = |(index, placed): (u32, &Placed)| {
                 let has_it = |id: &NodeId| {
                     nodes.silence(step, *id) <= NODE_DEAD_AFTER
                         && !nodes.lacks(*id, ExtentId { publish, index })
                 };
-                placed.holders.iter().all(has_it) && step.catalog.are_apart(placed.holders)
+                placed.holders.iter().all(has_it) && step.is_well_placed(model, placed.holders)
             };
             candidate.unpassed.is_empty()
                 && !self.decided.contains(&publish)
@@ -222,7 +222,7 @@ impl Saves {
     ) {
         let Some(saver) = self.savers.get_mut(model) else { return };
         saver.note_answer(step.now, ticket, store, failed);
-        saver.save_passed(step, nodes);
+        saver.save_passed(step, nodes, model);
         if saver.round.awaited.is_empty() {
             self.tick(step, nodes, repair);
         }
@@ -235,6 +235,11 @@ impl Saves {
             Some(model) if self.waiting.keys().any(|query| query.model == model) => Urge::Caller,
             _ => Urge::None,
         }
+    }
+
+    /// Whether the store is down, or has failed or lagged in reading back.
+    pub fn is_an_obstacle(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
+        self.savers.values().any(|saver| saver.is_an_obstacle(step, nodes, store))
     }
 
     /// The stores that keep an awaited version from being saved, since they are down, fail, or read far too slowly.

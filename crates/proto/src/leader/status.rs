@@ -9,6 +9,7 @@ use crate::{
     ClusterStatus, GroupPhase, GroupStatus, NodeStatus, ParkedStatus, PublishId,
     catalog::{Catalog, Parked},
     launch::LaunchId,
+    placement::Racks,
 };
 
 /// The process of each node that has just answered a question.
@@ -21,6 +22,10 @@ struct Copies {
     counts: [u64; 3],
     /// Those with no known copy, and a holder that has yet to report or whose damaged files may be mended.
     unreported: u64,
+    /// Those with two copies within reach, of three.
+    short: u64,
+    /// Those with two copies in one rack, and none in another that could take one.
+    crowded: u64,
     /// The publishes of those with no copy.
     lost: BTreeSet<PublishId>,
 }
@@ -51,12 +56,16 @@ impl State {
         let (catalog, nodes, mut all) = (step.catalog, &self.nodes, Copies::default());
         let has_answered =
             |id: &&NodeId| answers.is_none_or(|it| it.get(id) == Some(&nodes.heard[id].standing.process));
+        let racks = Racks::new(&nodes.stores(step), |_| true);
         let may_be_hidden = nodes.may_hide_copies(step);
         for (extent, placed) in catalog.extents_in(scope) {
             let serves = |id: &&NodeId| nodes.serves(step, **id, extent);
             let copies = placed.holders.iter().filter(serves).filter(has_answered).count();
             // Two copies on one host survive no more than one does.
-            let copies = if catalog.are_apart(placed.holders) { copies.min(2) } else { copies.min(1) };
+            let is_apart = catalog.are_apart(placed.holders);
+            let copies = if is_apart { copies } else { copies.min(1) };
+            all.short += u64::from(copies >= 2 && copies < catalog.copies_of(extent.publish));
+            all.crowded += u64::from(is_apart && racks.crowded(&placed.holders).is_some());
             let is_in_doubt =
                 |id| serves(&id) || nodes.is_awaited(step, *id) || nodes.may_serve(step, *id, extent);
             let may_be_mended = || self.repair.may_mend(step, nodes, extent, placed.holders);
@@ -64,7 +73,7 @@ impl State {
                 all.unreported += 1;
                 continue;
             }
-            all.counts[copies] += 1;
+            all.counts[copies.min(2)] += 1;
             if copies == 0 {
                 all.lost.insert(extent.publish);
             }
@@ -135,6 +144,9 @@ impl State {
             extents: copies.counts.iter().sum::<u64>() + copies.unreported,
             extents_with_one_copy: copies.counts[1],
             extents_with_no_copy: copies.counts[0],
+            extents_without_a_third_copy: copies.short,
+            extents_sharing_a_rack: copies.crowded,
+            most_copies: models().map(|(_, model)| model.settings.copies).max().unwrap_or_default(),
             extents_unreported: copies.unreported,
             unreadable: copies.unreadable(catalog, scope),
             unsaved: self.saves.status(step, scope),

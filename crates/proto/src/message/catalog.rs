@@ -1,6 +1,9 @@
 //! Messages to and from the catalog's leader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use reshard_base::{Hash, NodeId, Scope};
@@ -9,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Reading, Report, Roll, Roster, RosterKey, SaveQuery, Shortfall, Subject, Trail};
 use crate::{
-    Among, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus, HolderId,
-    Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings, Standing,
-    SyncReport, Tenure, Usage, VersionInfo,
+    Among, ClusterStatus, Condition, Copies, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus,
+    HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
+    Standing, SyncReport, Tenure, Usage, VersionInfo,
     catalog::{Change, RequestId, Warrants},
     launch::{Footing, LaunchId},
     placement::{Shift, Stores},
@@ -25,7 +28,7 @@ pub enum CatalogRequest {
     Open(Opening),
     /// Shows that a rank lives. Answered with `Attended` after a while, or with the error that ended
     /// the group. `stores` is the epoch of the list that the rank has, and `own_store` the one on its host.
-    Attend { group: u64, rank: u32, stores: Hash, own_store: Option<NodeId> },
+    Attend { group: u64, rank: u32, stores: Hash, own_store: Option<NodeId>, site: Option<Arc<str>> },
     /// Ends a group. `reason` completes "rank N ...". The other ranks get `Full` if this one lacks room, or else `Conflict`.
     /// With `ends_launch` this rank will never open again, so they are refused when they do.
     Leave {
@@ -153,6 +156,8 @@ pub enum CatalogResponse {
     Attended {
         stores: Option<Stores>,
         durability: Durability,
+        #[serde(default)]
+        copies: Copies,
         predecessor: Option<Predecessor>,
         /// The rank's extents whose chains should change stores, by index.
         shifts: BTreeMap<u32, Shift>,
@@ -168,6 +173,7 @@ pub enum CatalogResponse {
     /// The rank must store its extents again: those on `lost`, or all if they are less durable than this.
     Redo {
         /// Whether stand-ins don't count, because saving trails too far or their deltas rest on a version that may go.
+        /// Nor do extents with too few holders then, or with two in one rack.
         #[serde(default)]
         needs_chains: bool,
         lost: Option<NodeId>,
@@ -267,6 +273,9 @@ pub struct Opened {
     pub stores: Stores,
     /// What the model asks for.
     pub durability: Durability,
+    /// How many copies it asks for.
+    #[serde(default)]
+    pub copies: Copies,
     /// Whether the ranks are in step.
     pub footing: Footing,
     /// What the rank can build on.

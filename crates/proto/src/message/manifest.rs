@@ -22,6 +22,17 @@ impl<Id: Copy + Default + PartialEq> Holders<Id> {
         Holders(self.into_iter().map(rename).collect())
     }
 
+    /// With one more, unless the list is full.
+    pub fn with(mut self, id: Id) -> Self {
+        self.0.try_push(id);
+        self
+    }
+
+    /// All but this one.
+    pub fn without(self, gone: Id) -> Self {
+        self.into_iter().filter(|id| *id != gone).collect()
+    }
+
     /// With `to` in the place of `from`.
     pub fn replaced(self, from: Id, to: Id) -> Self {
         self.map(|id| if id == from { to } else { id })
@@ -31,6 +42,12 @@ impl<Id: Copy + Default + PartialEq> Holders<Id> {
 impl<Id: Default, const COUNT: usize> From<[Id; COUNT]> for Holders<Id> {
     fn from(ids: [Id; COUNT]) -> Self {
         const { assert!(COUNT <= MAX_HOLDERS) };
+        Self(ids.into_iter().collect())
+    }
+}
+
+impl<Id: Default> FromIterator<Id> for Holders<Id> {
+    fn from_iter<Ids: IntoIterator<Item = Id>>(ids: Ids) -> Self {
         Self(ids.into_iter().collect())
     }
 }
@@ -58,7 +75,11 @@ pub struct StandIn<Id = NodeId> {
     /// The holder, whose chain may end some versions earlier.
     #[serde(rename = "h")]
     pub holder: Id,
-    /// The store that has the delta, on another host than each of the other holders.
+    /// A second absent holder, of three.
+    #[serde(rename = "2", default = "Option::default", skip_serializing_if = "Option::is_none")]
+    pub second_holder: Option<Id>,
+    /// The store that has the delta, on another host than each of the other holders. If two holders of three have the
+    /// delta and no store is left to stand in, this is one of those two.
     #[serde(rename = "s")]
     pub store: Id,
 }
@@ -66,7 +87,22 @@ pub struct StandIn<Id = NodeId> {
 impl<Id> StandIn<Id> {
     /// The same stores under other names.
     pub fn map<Other>(self, mut rename: impl FnMut(Id) -> Other) -> StandIn<Other> {
-        StandIn { holder: rename(self.holder), store: rename(self.store) }
+        StandIn {
+            holder: rename(self.holder),
+            store: rename(self.store),
+            second_holder: self.second_holder.map(rename),
+        }
+    }
+
+    /// For these absent holders, if there are any.
+    pub fn new(store: Id, absent: impl IntoIterator<Item = Id>) -> Option<Self> {
+        let mut absent = absent.into_iter();
+        Some(Self { holder: absent.next()?, second_holder: absent.next(), store })
+    }
+
+    /// The holders that it stands in for.
+    pub fn absent(self) -> impl Iterator<Item = Id> {
+        [self.holder].into_iter().chain(self.second_holder)
     }
 }
 
@@ -90,7 +126,7 @@ pub struct Placed {
 impl Placed {
     /// Whether a store stands in for this one.
     pub fn is_absent(&self, holder: NodeId) -> bool {
-        self.stand_in.is_some_and(|stand_in| stand_in.holder == holder)
+        self.stand_in.is_some_and(|stand_in| stand_in.absent().any(|id| id == holder))
     }
 
     /// The holders that have the whole chain.
@@ -100,12 +136,22 @@ impl Placed {
 
     /// The stores that have taken this version's new bytes.
     pub fn takers(&self) -> Holders {
-        self.stand_in.map_or(self.holders, |StandIn { holder, store }| self.holders.replaced(holder, store))
+        self.whole_holders().chain(self.outsider()).take(MAX_HOLDERS).collect()
     }
 
     /// Every store that it names.
     pub fn stores(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.holders.into_iter().chain(self.stand_in.map(|stand_in| stand_in.store))
+        self.holders.into_iter().chain(self.outsider())
+    }
+
+    /// With other holders, of which `caught_up` is absent no longer.
+    pub fn held_by(&self, holders: Holders, caught_up: NodeId) -> Self {
+        let still = |it: StandIn| StandIn::new(it.store, it.absent().filter(|id| *id != caught_up));
+        Self { holders, stand_in: self.stand_in.and_then(still), ..*self }
+    }
+
+    fn outsider(&self) -> Option<NodeId> {
+        self.stand_in.map(|stand_in| stand_in.store).filter(|store| !self.holders.contains(store))
     }
 }
 
@@ -232,7 +278,7 @@ impl Manifest {
             Some(Location { address: store.address.clone(), place: store.place.clone(), has })
         };
         self.extents.iter().map(move |&ManifestEntry { index, digest, holders, is_delta, stand_in }| {
-            let is_absent = |at| stand_in.is_some_and(|stand_in| stand_in.holder == at);
+            let is_absent = |at| stand_in.is_some_and(|stand_in| stand_in.absent().any(|it| it == at));
             let holders =
                 holders.into_iter().map(|at| (at, if is_absent(at) { Stock::Gap } else { Stock::Chain }));
             let sources = holders.chain(stand_in.map(|stand_in| (stand_in.store, Stock::Delta)));

@@ -1,10 +1,12 @@
 //! Judging a [`ClusterStatus`], for the command, the page and the metrics alike.
 
+use std::collections::BTreeSet;
+
 use reshard_base::timing::{REPAIR_OVERDUE_AFTER, SAVING_OVERDUE_AFTER};
 
 use crate::{
     ClusterStatus, DiskTrouble, GroupPhase, HoldStatus, NodeStatus, SourceKey, StagingReport, StagingState,
-    catalog::check_size,
+    catalog::check_size, placement::share_a_rack,
 };
 
 /// A voter this many entries behind has stopped following, whereas a few are always on their way.
@@ -25,7 +27,11 @@ impl ClusterStatus {
 
     /// Everything that weakens the cluster's promises, worst first. A stager that is gone weakens none.
     pub fn problems(&self) -> Vec<String> {
-        let short = [(self.extents_with_no_copy, "no copy"), (self.extents_with_one_copy, "only one copy")];
+        let short = [
+            (self.extents_with_no_copy, "no copy"),
+            (self.extents_with_one_copy, "only one copy"),
+            (self.extents_without_a_third_copy, "only two of their three copies"),
+        ];
         let short = short.into_iter().filter(|(count, _)| *count > 0);
         let mut problems: Vec<_> = short
             .map(|(count, copies)| format!("{count} of {} extents have {copies} within reach", self.extents))
@@ -59,10 +65,9 @@ impl ClusterStatus {
             let count = self.copies_moving;
             problems.push(format!("{count} copies are moving between stores that have little room"));
         }
-        let mut usable = self.nodes.iter().filter(|node| node.store && node.alive && !node.draining);
-        if !usable.next().is_some_and(|first| usable.any(|other| other.host != first.host)) {
-            problems.push("nothing can be published until stores are up on two hosts".into());
-        }
+        problems.extend(
+            [self.lack_of_hosts(), self.crowded_copies(), self.crowded_voters()].into_iter().flatten(),
+        );
         for store in self.nodes.iter().filter(|node| node.store) {
             problems.extend(
                 store.trouble().map(|what| format!("store {} at {} is {what}", store.id, store.address)),
@@ -89,7 +94,39 @@ impl ClusterStatus {
         problems
     }
 
-    /// The extents with two copies within reach.
+    fn lack_of_hosts(&self) -> Option<String> {
+        let usable = self.nodes.iter().filter(|node| node.store && node.alive && !node.draining);
+        match BTreeSet::from_iter(usable.map(|node| &node.host)).len() {
+            ..2 => Some("nothing can be published until stores are up on two hosts".into()),
+            hosts => (hosts < self.most_copies.count())
+                .then(|| "no model with three copies can be saved until stores are up on three hosts".into()),
+        }
+    }
+
+    fn crowded_copies(&self) -> Option<String> {
+        let (count, all) = (self.extents_sharing_a_rack, self.extents);
+        (count > 0).then(|| {
+            format!("{count} of {all} extents have two copies in one rack, until repair has moved one")
+        })
+    }
+
+    /// With two racks, or fewer than three voters, some rack can't be lost whichever nodes vote.
+    fn crowded_voters(&self) -> Option<String> {
+        let votes = |node: &&NodeStatus| self.voters.iter().any(|voter| voter.id == node.id);
+        let voters = Vec::from_iter(self.nodes.iter().filter(votes).map(|node| &node.place));
+        let count_in = |place| voters.iter().filter(|other| share_a_rack(place, other)).count();
+        let fullest = voters.iter().find(|place| 2 * count_in(place) > self.voters.len())?;
+        let members = self.nodes.iter().filter(|node| node.store || votes(node));
+        let near = members.filter(|node| voters.iter().any(|voter| voter.site == node.place.site));
+        let racks =
+            BTreeSet::from_iter(near.map(|it| (&it.place, it.place.rack.is_none().then_some(&it.host))));
+        let (rack, count, all) = (fullest.rack.as_ref()?, count_in(fullest), self.voters.len());
+        (racks.len() >= 3 && all >= 3).then(|| {
+            format!("rack {rack:?} has {count} of the {all} voters, so the catalog would stop with it; move a voter to another rack")
+        })
+    }
+
+    /// The extents with two or more copies within reach.
     pub fn extents_with_two_copies(&self) -> u64 {
         self.extents
             .saturating_sub(self.extents_with_one_copy + self.extents_with_no_copy + self.extents_unreported)

@@ -19,6 +19,9 @@ impl ClusterStatus {
             extents: _,
             extents_with_one_copy: _,
             extents_with_no_copy: _,
+            extents_without_a_third_copy: _,
+            extents_sharing_a_rack: _,
+            most_copies: _,
             extents_unreported: _,
             unreadable: _,
             unsaved: _,
@@ -85,7 +88,7 @@ impl NodeStatus {
 impl NodeStats {
     /// Only who the node is, without the counters, which add up all the models that it serves.
     pub fn without_counters(self) -> Self {
-        let Self { id, host, address, unready, process, voter, leader, .. } = self;
-        Self { id, host, address, unready, process, voter, leader, ..Self::default() }
+        let Self { id, host, address, place, unready, process, voter, leader, .. } = self;
+        Self { id, host, address, place, unready, process, voter, leader, ..Self::default() }
     }
 }

@@ -56,6 +56,15 @@ pub struct ClusterStatus {
     pub extents_with_one_copy: u64,
     /// Those with none.
     pub extents_with_no_copy: u64,
+    /// Those with two, whose model asks for three.
+    #[serde(default)]
+    pub extents_without_a_third_copy: u64,
+    /// Those with two copies in one rack, although another rack at that site has none.
+    #[serde(default)]
+    pub extents_sharing_a_rack: u64,
+    /// The most copies that a model asks for.
+    #[serde(default)]
+    pub most_copies: crate::Copies,
     /// Those with no known copy, and a store that has yet to say whether it has one, or to try mending one.
     pub extents_unreported: u64,
     /// The versions that have an extent with no copy, as (model, number).
@@ -279,6 +288,9 @@ pub struct NodeStats {
     pub host: String,
     /// Its advertised address.
     pub address: String,
+    /// Where it is.
+    #[serde(default)]
+    pub place: crate::Place,
     /// Whether it is stopping, or has a voter that doesn't count yet.
     pub unready: bool,
     /// Changes whenever its store starts.

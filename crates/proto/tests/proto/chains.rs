@@ -83,7 +83,8 @@ fn a_rank_hears_at_once_that_repair_has_moved_its_extent() {
     let mut rig = with_versions(&[[1, 2]]);
     lose_store_1(&mut rig);
     let attend = |rig: &mut Rig, stores| {
-        let call = rig.send(CatalogRequest::Attend { group: 1, rank: 0, stores, own_store: None });
+        let call =
+            rig.send(CatalogRequest::Attend { group: 1, rank: 0, stores, own_store: None, site: None });
         rig.tick(1);
         call
     };

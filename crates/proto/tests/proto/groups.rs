@@ -17,7 +17,7 @@ fn group(rig: &mut Rig, call: Call) -> Option<u64> {
 }
 
 fn attend(group: u64, rank: u32) -> CatalogRequest {
-    CatalogRequest::Attend { group, rank, stores: Hash::default(), own_store: None }
+    CatalogRequest::Attend { group, rank, stores: Hash::default(), own_store: None, site: None }
 }
 
 #[test]

@@ -79,6 +79,7 @@ impl Job {
     fn told(&mut self) -> Vec<[u64; 2]> {
         let told = |rank| {
             let call = self.rig.send(CatalogRequest::Attend {
+                site: None,
                 group: 1,
                 rank,
                 stores: Hash::default(),
@@ -190,7 +191,13 @@ fn a_chain_stays_on_its_writers_host_and_goes_there_first() {
     let mut job = Job::piled(true);
     for (rank, store) in (0..).zip([1, 1, 1, 1, 3, 3]) {
         let own_store = Some(NodeId(store));
-        job.rig.send(CatalogRequest::Attend { group: 1, rank, stores: Hash::default(), own_store });
+        job.rig.send(CatalogRequest::Attend {
+            group: 1,
+            rank,
+            stores: Hash::default(),
+            own_store,
+            site: None,
+        });
     }
     job.pass(2);
     let told = job.told();

@@ -11,6 +11,7 @@ mod formats;
 mod groups;
 mod holds;
 mod levelling;
+mod racks;
 mod reopening;
 mod repairs;
 mod restarts;

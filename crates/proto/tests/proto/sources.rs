@@ -8,11 +8,12 @@ use reshard_proto::{
 };
 
 use crate::{
+    racks::set_copies,
     rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, register},
     upkeep::report,
 };
 
-fn receipt_on(holders: Holders<u64>) -> CatalogRequest {
+pub fn receipt_on(holders: Holders<u64>) -> CatalogRequest {
     let CatalogRequest::Receipt(mut receipt) = closing(FIRST, 0, [1, 2], Default::default()) else {
         unreachable!()
     };
@@ -20,12 +21,13 @@ fn receipt_on(holders: Holders<u64>) -> CatalogRequest {
     CatalogRequest::Receipt(receipt)
 }
 
-fn holders(rig: &Rig) -> Vec<u64> {
+pub fn holders(rig: &Rig) -> Vec<u64> {
     rig.catalog.version_of(FIRST).unwrap().extents[0].holders.map(|id| id.0).to_vec()
 }
 
-fn with_three_holders() -> Rig {
+pub fn with_three_holders() -> Rig {
     let mut rig = Rig::with_group(1);
+    set_copies(&mut rig, 3).unwrap();
     rig.send(receipt_on([1, 2, 3].into()));
     assert_eq!(rig.asked_stores(), [1, 2, 3], "each confirms before the commit");
     rig.confirm_all();

@@ -23,7 +23,7 @@ fn receipt(publish: PublishId, holder: u64, store: u64) -> CatalogRequest {
     let CatalogRequest::Receipt(mut receipt) = closing(publish, 0, [1, 2], Default::default()) else {
         unreachable!()
     };
-    let stand_in = Some(StandIn { holder, store }.map(NodeId));
+    let stand_in = StandIn::new(NodeId(store), [NodeId(holder)]);
     receipt.extents[0].1 = Placed { is_delta: true, stand_in, ..placed([1, 2]) };
     CatalogRequest::Receipt(receipt)
 }
@@ -156,8 +156,13 @@ fn a_lost_holder_is_replaced_and_the_writer_is_told() {
     rig.pass(3, &present());
     rig.answer(3, Ok(()));
     assert_eq!(named(&rig), [3, 2]);
-    let call =
-        rig.send(CatalogRequest::Attend { group: 1, rank: 0, stores: Default::default(), own_store: None });
+    let call = rig.send(CatalogRequest::Attend {
+        group: 1,
+        rank: 0,
+        stores: Default::default(),
+        own_store: None,
+        site: None,
+    });
     rig.tick(1);
     let Some(Ok(CatalogResponse::Attended { shifts, .. })) = rig.reply(call) else { panic!("no answer") };
     assert_eq!((shifts[&0].from, shifts[&0].to), (NodeId(1), NodeId(3)));

@@ -32,7 +32,8 @@ fn only_a_committed_entry_frees_bytes() {
     assert_eq!(guidance(&mut rig, report(1, true)).free, [], "its group is unknown");
 
     let mut rig = Rig::with_group(1);
-    let attend = CatalogRequest::Attend { group: 1, rank: 0, stores: Default::default(), own_store: None };
+    let attend =
+        CatalogRequest::Attend { group: 1, rank: 0, stores: Default::default(), own_store: None, site: None };
     rig.pass(200, &[report(1, true), attend]);
     rig.stalled = true;
     rig.send(CatalogRequest::Leave {

@@ -289,7 +289,14 @@ pub fn planned_disk_bytes() -> u64 {
     let of_model = |model: Model| {
         let model_bytes = model.shards(&model.whole()).iter().map(Shard::bytes).sum();
         let retain = model.spec().retain + visitors::PINS_KEPT as u32 + u32::from(model == cast::PROMOTED);
-        sizing::Job { model_bytes, extents: crew::MAX_RANKS, changed_share: 1.0, retain }.disk_bytes(STORES)
+        sizing::Job {
+            model_bytes,
+            extents: crew::MAX_RANKS,
+            changed_share: 1.0,
+            retain,
+            copies: Default::default(),
+        }
+        .disk_bytes(STORES)
     };
     Model::ALL.into_iter().map(of_model).sum()
 }

@@ -16,6 +16,7 @@ mod joining;
 pub mod order;
 mod pins;
 pub mod progress;
+pub mod racks;
 pub mod reading;
 pub mod recovery;
 pub mod refusals;
@@ -102,6 +103,7 @@ pub struct Judge {
     refusals: RefCell<refusals::Record>,
     deletion: RefCell<deletion::Record>,
     progress: RefCell<progress::Record>,
+    racks: RefCell<racks::Record>,
     pins: RefCell<pins::Record>,
     reverting: RefCell<reverting::Record>,
 }
@@ -144,6 +146,7 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
         _ => note("entry", (command, outcome)),
     }
     saving::applied(before, command, after);
+    racks::applied(before, after);
     reading::applied(command, outcome);
     deletion::applied(command, outcome);
     for (model, version) in versions(after) {

@@ -126,6 +126,7 @@ pub async fn copies_return() {
         short.map(|(id, placed)| format!("{id} stays short of copies: {placed:?}"))
     })
     .await;
+    eventually(Promise::Progress, async || super::racks::misplaced(&world.log.borrow().catalog)).await;
     eventually(Promise::Recovery, async || {
         match Process::new(0).session(None).call(&CatalogRequest::Status).await {
             Ok(CatalogResponse::Status(status)) => recovery::misreport(&status, &world.log.borrow().catalog),

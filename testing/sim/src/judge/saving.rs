@@ -250,9 +250,12 @@ fn holders(catalog: &Catalog, id: ExtentId) -> Option<reshard_proto::Holders> {
 }
 
 pub(super) fn applied(before: &Catalog, command: &Command, after: &Catalog) {
-    if let Command::Move { extent, from, .. } = *command
-        && placed(before, extent) != placed(after, extent)
-    {
+    let departures = match command {
+        Command::Move { extent, from, .. } => &[(*extent, *from)][..],
+        Command::DropHolders(copies) => copies,
+        _ => &[],
+    };
+    for &(extent, from) in departures.iter().filter(|(id, _)| placed(before, *id) != placed(after, *id)) {
         let is_good = |holder: &NodeId| host_with(*holder, extent, |_| true).is_some();
         let good = holders(after, extent).into_iter().flatten().filter(is_good).collect();
         let world = world();
@@ -312,7 +315,7 @@ fn host_with_inherited_loss(record: &Record, store: NodeId, id: ExtentId) -> Opt
     is_excused.then(|| world().machines[machine].host.clone())
 }
 
-/// The log says that the version is saved, so it has two whole chains on different hosts.
+/// The log says that the version is saved, so each holder has a whole chain, on a host of its own.
 /// A copy may be missing only if it went after all ranks were done: that is the one crash to survive.
 pub(super) fn saved(version: &Version) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
@@ -333,7 +336,11 @@ pub(super) fn saved(version: &Version) {
                 .or_else(|| record.excused_on_old_disks.get(&(id, *holder)).cloned())
         };
         let hosts: BTreeSet<_> = placed.holders.iter().filter_map(host).collect();
-        require!(Saving, hosts.len() >= 2, "{id} was saved with copies on {hosts:?} only");
+        require!(
+            Saving,
+            hosts.len() >= placed.holders.len().max(2),
+            "{id} was saved with copies on {hosts:?} only"
+        );
     }
 }
 

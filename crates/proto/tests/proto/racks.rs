@@ -1,0 +1,162 @@
+//! Keeping copies in different racks, and as many as the model asks for.
+
+use reshard_base::{Error, ErrorKind::*, NodeId, Result};
+use reshard_proto::{
+    ExtentId, Place, PublishId, VersionState, VoterStatus,
+    catalog::{Change, Command, RequestId},
+    leader::Event,
+    limits::MAX_UNSAVED_VERSIONS,
+    message::{CatalogRequest, CatalogResponse, Heartbeat},
+};
+
+use crate::{
+    rig::{FIRST, MODEL, Rig, assert_refused, closing},
+    sources::{holders, receipt_on, with_three_holders},
+    upkeep::report,
+};
+
+fn change(rig: &mut Rig, change: Change) -> Result<CatalogResponse> {
+    let made = rig.catalog.changes_made();
+    rig.ask(CatalogRequest::Change { request: RequestId { number: made, after: Some(made) }, change })
+}
+
+pub fn set_copies(rig: &mut Rig, copies: u32) -> Result<CatalogResponse> {
+    change(
+        rig,
+        Change::Configure { model: MODEL.into(), retain: None, durability: None, copies: Some(copies) },
+    )
+}
+
+/// The heartbeats of stores in these racks. The first two have the version. Rack "far" is at another site.
+fn beats(racks: &[&str]) -> Vec<CatalogRequest> {
+    let beat = |(store, rack): (u64, &&str)| {
+        let CatalogRequest::Heartbeat(beat) = report(store, store <= 2) else { unreachable!() };
+        let place = Place::new((*rack == "far").then_some("far"), Some(rack)).unwrap();
+        CatalogRequest::Heartbeat(Heartbeat { place, ..beat })
+    };
+    (1..).zip(racks).map(beat).collect()
+}
+
+/// With version 1 on stores 1 and 2, which have passed all its read-backs.
+fn committed_among(beats: &[CatalogRequest], copies: u32) -> Rig {
+    let mut rig = Rig::with_group(1);
+    set_copies(&mut rig, copies).unwrap();
+    rig.pass(1, beats);
+    rig.send(receipt_on([1, 2].into()));
+    rig.confirm_all();
+    rig
+}
+
+fn state_after(rig: &mut Rig, seconds: u64, beats: &[CatalogRequest]) -> VersionState {
+    for _ in 0..seconds {
+        rig.pass(1, beats);
+        for (_, ticket, _) in std::mem::take(&mut rig.passes) {
+            rig.handle(Event::ReadBack(ticket, Ok(Vec::new())));
+        }
+    }
+    rig.catalog.version_of(FIRST).unwrap().info.state
+}
+
+#[test]
+fn a_version_is_saved_only_once_repair_has_put_its_copies_in_two_racks() {
+    let beats = &beats(&["a", "a", "a", "far", "b"]);
+    let rig = &mut committed_among(beats, 2);
+    assert_eq!((state_after(rig, 5, beats), rig.asked_stores()), (VersionState::Committed, vec![5]));
+    assert_eq!(
+        rig.status().problems(),
+        ["1 of 1 extents have two copies in one rack, until repair has moved one"]
+    );
+    rig.answer(5, Ok(()));
+    assert!(holders(rig).contains(&5) && rig.status().problems().is_empty());
+    assert_eq!(state_after(rig, 2, beats), VersionState::Saved);
+}
+
+#[test]
+fn one_rack_will_do_if_the_site_has_no_other() {
+    let beats = &beats(&["a", "a", "a", "far"]);
+    let rig = &mut committed_among(beats, 2);
+    assert_eq!((state_after(rig, 3, beats), rig.asked_stores()), (VersionState::Saved, vec![]));
+    assert_eq!(rig.status().health(), "healthy");
+}
+
+#[test]
+fn saving_waits_for_no_rack_that_is_down_or_fails_to_copy() {
+    let beats = &beats(&["a", "a", ""]);
+    assert_eq!(state_after(&mut committed_among(beats, 2), 5, &beats[..2]), VersionState::Saved);
+    let rig = &mut committed_among(beats, 2);
+    assert_eq!(state_after(rig, 2, beats), VersionState::Committed, "a host with no rack is its own");
+    rig.answer(3, Err(Error::full("no room")));
+    assert_eq!((state_after(rig, 2, beats), rig.status().extents_sharing_a_rack), (VersionState::Saved, 1));
+}
+
+#[test]
+fn a_lost_copy_is_made_again_at_its_site_and_outside_the_others_rack() {
+    let beats = &beats(&["a", "b", "b", "far", "a"]);
+    let rig = &mut committed_among(beats, 2);
+    rig.pass(22, &beats[1..]);
+    assert_eq!(rig.asked_stores(), [5]);
+}
+
+#[test]
+fn behind_a_full_trail_the_writer_itself_must_place_the_copies() {
+    for (racks, copies, redos) in [(["a", "a", "b"], 2, [true, false]), (["a", "b", "c"], 3, [true, true])] {
+        let rig = &mut committed_among(&beats(&racks), copies);
+        let mut is_redone = |sequence| {
+            let call = rig.send(closing(PublishId { sequence, ..FIRST }, 0, [1, 2], Default::default()));
+            rig.confirm_all();
+            matches!(rig.reply(call), Some(Ok(CatalogResponse::Redo { needs_chains: true, .. })))
+        };
+        assert!(!(1..MAX_UNSAVED_VERSIONS as u64).any(&mut is_redone));
+        assert_eq!([MAX_UNSAVED_VERSIONS as u64; 2].map(is_redone), redos);
+    }
+}
+
+#[test]
+fn the_status_names_a_rack_with_most_voters_if_there_are_three_racks() {
+    for (racks, is_named) in [
+        (&["a", "a", "b", "c"][..], true),
+        (&["a", "a", "b", "b", "far"], false),
+        (&["a", "b", "", "a"], false),
+    ] {
+        let mut rig = Rig::new();
+        rig.pass(2, &beats(racks));
+        let mut status = rig.status();
+        let (address, behind, trouble) = (String::new(), None, None);
+        let voter = VoterStatus { id: NodeId(0), address, voting: true, leader: false, behind, trouble };
+        status.voters = (1..=3).map(|id| VoterStatus { id: NodeId(id), ..voter.clone() }).collect();
+        let named = status.problems().iter().any(|it| it.starts_with(r#"rack "a" has 2 of the 3 voters"#));
+        assert_eq!(named, is_named, "{racks:?}");
+    }
+}
+
+#[test]
+fn a_third_copy_goes_to_a_third_rack_before_the_version_is_saved() {
+    let beats = &beats(&["a", "b", "a", "c"]);
+    let rig = &mut committed_among(beats, 3);
+    assert_eq!((state_after(rig, 3, beats), rig.asked_stores()), (VersionState::Committed, vec![4]));
+    assert_eq!(rig.status().problems(), ["1 of 1 extents have only two of their three copies within reach"]);
+    rig.answer(4, Ok(()));
+    assert_eq!((state_after(rig, 2, beats), holders(rig)), (VersionState::Saved, vec![1, 2, 4]));
+}
+
+#[test]
+fn a_third_holder_is_dropped_only_while_the_other_two_serve() {
+    let (rig, extent) = (&mut with_three_holders(), ExtentId { publish: FIRST, index: 0 });
+    rig.catalog.apply(Command::DropHolders(vec![(extent, NodeId(3))])).unwrap();
+    set_copies(rig, 2).unwrap();
+    rig.pass(5, &[report(1, true)]);
+    assert_eq!(holders(rig), [1, 2, 3]);
+    rig.pass(2, &[report(1, true), report(3, true)]);
+    assert_eq!(holders(rig), [1, 3]);
+}
+
+#[test]
+fn three_copies_need_three_hosts_that_take_extents() {
+    let rig = &mut Rig::new();
+    assert_refused(set_copies(rig, 4), InvalidArgument, "copies is 2 or 3, not 4");
+    set_copies(rig, 3).unwrap();
+    assert_refused(change(rig, Change::DrainSpare(NodeId(1))), Conflict, "fewer than three hosts");
+    set_copies(rig, 2).unwrap();
+    change(rig, Change::Drain { node: NodeId(1), draining: true }).unwrap();
+    assert_refused(set_copies(rig, 3), Conflict, "the cluster has them on 2");
+}
