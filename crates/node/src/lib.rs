@@ -408,6 +408,7 @@ impl Node {
             received_bytes: traffic.received,
             sent_bytes: traffic.sent,
             staged_bytes: self.session.counters.staged_bytes.load(Relaxed),
+            owned_bytes: self.session.counters.owned.load(Relaxed),
             cancelled_pulls: self.session.counters.cancelled.load(Relaxed),
             relay_sent_bytes: self.stager.outlet.sent_bytes(),
             usage: self.usage(),

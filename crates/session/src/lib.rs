@@ -79,6 +79,8 @@ pub struct PullCounters {
     pub staged_bytes: AtomicU64,
     /// Pulls that were cancelled.
     pub cancelled: AtomicU64,
+    /// Bytes that it took uncut, as their owner.
+    pub owned: AtomicU64,
 }
 
 /// One process's way to a cluster.

@@ -143,6 +143,8 @@ async fn repair_adds_no_delta_to_a_full_chain_that_cannot_be_compacted() {
     let limit = Rlimit { current: Some(BYTES / 2), maximum: Some(BYTES / 2) };
     prlimit(Pid::from_raw(rig.pid(sick).unwrap() as i32), Resource::Fsize, limit).unwrap();
     trainer.run_to(FULL + 2).await;
+    let has_only_its_chain = async || versions_on(&rig, sick).1.iter().all(|delta| *delta <= FULL);
+    until("it has freed what it took as a stand-in", has_only_its_chain).await;
 
     // Repair turns first to a store that has most of the chain.
     set_draining(&rig, drained, true).await;

@@ -170,8 +170,8 @@ struct Round {
     reads: Vec<LastRead>,
     /// Whether one of its readers had never read. A node stages a version for those too, since they usually ask soon.
     had_newcomer: bool,
-    /// Whether its node served other hosts, for which it takes in deltas uncut.
-    has_served: bool,
+    /// What its node took in uncut for other hosts, whether or not they then asked for it.
+    owned: u64,
 }
 
 /// One host's rounds. A reader without a node counts as a host.
@@ -199,19 +199,16 @@ impl Account {
     fn disagreements(&self) -> Vec<String> {
         let mut faults = Vec::new();
         // A node may pull a reader's patches a round early, so the rounds are added up.
-        let rounds = || {
-            self.rounds
-                .iter()
-                .filter(|round| self.host.is_none() || !(round.had_newcomer || round.has_served))
-        };
+        let rounds = || self.rounds.iter().filter(|round| self.host.is_none() || !round.had_newcomer);
         let received: u64 = rounds().map(|round| round.received).sum();
         let told: u64 = rounds().flat_map(|round| &round.reads).map(|read| read.received_bytes).sum();
         // Readers of one host count the bytes that they have in common each for itself.
         let least =
             rounds().filter_map(|round| round.reads.iter().map(|read| read.received_bytes).max()).sum();
-        if !(least..=told * 11 / 10 + CHATTER_BYTES).contains(&received) {
+        let owned: u64 = rounds().map(|round| round.owned).sum();
+        if !(least..=told * 11 / 10 + owned + CHATTER_BYTES).contains(&received) {
             let each = |round: &Round| {
-                (round.received, Vec::from_iter(round.reads.iter().map(|it| it.received_bytes)))
+                (round.received, round.owned, Vec::from_iter(round.reads.iter().map(|it| it.received_bytes)))
             };
             faults.push(format!(
                 "it received {received}, and tells of {told}: {:?}",
@@ -249,23 +246,23 @@ async fn play(seed: u64) -> Vec<Account> {
         let (model, newest) = (trainer.draw(one_in, 1), trainer.versions.len() as u64);
         let before =
             join_all(accounts.iter().map(|account| received_by(account.host, &trainer, &fleet))).await;
-        let served = async |trainer: &Trainer, host| trainer.rig.counters(host).await.relay_sent_bytes;
-        let served_before = join_all(HOSTS.map(|host| served(&trainer, host))).await;
+        let owned = async |trainer: &Trainer, host| trainer.rig.counters(host).await.owned_bytes;
+        let owned_before = join_all(HOSTS.map(|host| owned(&trainer, host))).await;
         let newcomers =
             Vec::from_iter(fleet.iter().filter(|it| it.worker.reader.version().is_none()).map(|it| it.host));
         let Trainer { ranks, versions, random, .. } = &mut trainer;
         let reads =
             join_all(fleet.iter_mut().map(|member| member.play(newest, random.u8(..3) == 0, versions)));
         let (reads, _) = tokio::join!(reads, commit(ranks, &model));
-        let served_after = join_all(HOSTS.map(|host| served(&trainer, host))).await;
+        let owned_after = join_all(HOSTS.map(|host| owned(&trainer, host))).await;
         for (Account { host, rounds, .. }, before) in accounts.iter_mut().zip(before) {
             let own = fleet.iter().zip(&reads).filter(|(member, _)| member.host == *host);
             rounds.push(Round {
                 received: received_by(*host, &trainer, &fleet).await - before,
                 reads: own.filter_map(|(_, read)| read.clone()).collect(),
                 had_newcomer: newcomers.contains(host),
-                has_served: (0..HOSTS.len())
-                    .any(|at| Some(HOSTS[at]) == *host && served_after[at] > served_before[at]),
+                owned: (HOSTS.iter().position(|it| Some(*it) == *host))
+                    .map_or(0, |at| owned_after[at] - owned_before[at]),
             });
         }
     }

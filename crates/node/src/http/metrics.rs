@@ -70,6 +70,7 @@ fn register_node(registry: &mut Registry, stats: &NodeStats, ready: bool) {
         ("relay_sent_bytes", "Parcel bytes relayed to other hosts", stats.relay_sent_bytes),
         ("repaired_bytes", "Extent bytes copied here by repair", stats.repaired_bytes),
         ("damaged_extents", "Stored copies found damaged", stats.damaged_extents),
+        ("owned_bytes", "Bytes taken uncut, to be cut for other hosts", stats.owned_bytes),
         ("cancelled_pulls", "Pulls cancelled because their source fell behind", stats.cancelled_pulls),
         ("catalog_messages", "Messages of this voter's catalog, heartbeats aside", stats.catalog_messages),
         ("catalog_bytes", "Bytes of those messages", stats.catalog_bytes),

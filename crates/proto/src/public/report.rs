@@ -311,6 +311,9 @@ pub struct NodeStats {
     pub store_sent_bytes: u64,
     /// Parcel bytes that it relayed.
     pub relay_sent_bytes: u64,
+    /// Bytes of extents and deltas that it took uncut, as their owner.
+    #[serde(default)]
+    pub owned_bytes: u64,
     /// Extent bytes that it copied for repair.
     pub repaired_bytes: u64,
     /// Stored copies found damaged, and put in quarantine.

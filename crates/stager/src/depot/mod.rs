@@ -4,7 +4,11 @@
 
 mod shelves;
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -237,11 +241,13 @@ impl Sink for Stock {
         head: Head,
         connection: &mut Connection,
     ) -> Result<u64> {
-        match head {
+        let bytes = match head {
             Head::Hops(hops) => self.receive_deltas(extent, hops, connection).await,
             Head::Extent(seal) => self.receive_whole(extent, seal, connection).await,
             _ => Err(unexpected_answer()),
-        }
+        }?;
+        self.session.counters.owned.fetch_add(bytes, Relaxed);
+        Ok(bytes)
     }
 
     fn is_sated(&self) -> bool {
