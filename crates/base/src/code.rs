@@ -53,7 +53,7 @@ codes! {
     TensorsChanged = "tensors_changed",
     /// A message or a record is sound, but needs a later release.
     UnknownMessage = "unknown_message",
-    /// The node's release can't run at the cluster's feature level.
+    /// The process's release can't run at the cluster's feature level, or the call takes a higher level.
     UnsupportedFeatureLevel = "unsupported_feature_level",
     /// The version can't be read, since it was lost between its commit and its saving.
     VersionLost = "version_lost",

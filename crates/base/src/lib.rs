@@ -8,6 +8,9 @@ mod creator;
 mod error;
 mod hash;
 mod id;
+#[cfg(feature = "pretend")]
+pub mod pretend;
+mod release;
 mod scope;
 mod secrets;
 mod stamp;
@@ -19,6 +22,7 @@ pub use creator::Creator;
 pub use error::{Context, Error, ErrorKind, Result};
 pub use hash::{Checksum, Hash, checksum};
 pub use id::{NodeId, random_u64};
+pub use release::{FeatureLevel, FeatureLevels, Introduction, Release};
 pub use scope::{MAX_SCOPE_BYTES, Scope, fits_pattern};
 pub use secrets::hide_credentials;
 pub use stamp::{BareSighting, Era, Line, Reign, Sighting, Stamp};

@@ -84,6 +84,8 @@ pub const LEADER_TICK: Duration = Duration::from_millis(50);
 pub const MAX_CLOCK_STEP: Duration = Duration::from_millis(250);
 /// How long after its last answered heartbeat a node is still ready.
 pub const NODE_READY_FOR: Duration = Duration::from_secs(5);
+/// How long a client that runs may be without a connection, after its node or the leader has restarted.
+pub const CLIENTS_RECONNECT_WITHIN: Duration = Duration::from_secs(5);
 /// A node that is silent for this long gets no new extents, and leaves its rosters.
 pub const NODE_DEAD_AFTER: Duration = Duration::from_secs(3);
 /// A store that is silent for this long has its extents copied elsewhere. A restart is shorter.

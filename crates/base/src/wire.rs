@@ -41,6 +41,30 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8], what: &str) -> Result<T> 
 
 const MAX_CAUSE_CHARS: usize = 100;
 
+/// [`decode`], but a field that `T` lacks gives [`ErrorCode::UnknownMessage`]. It is for what every reader must understand alike.
+pub fn decode_whole<'a, T: Deserialize<'a> + Serialize>(bytes: &'a [u8], what: &str) -> Result<T> {
+    let value = decode(bytes, what)?;
+    let again = encode(&value);
+    if again != bytes && count_values(&again) < count_values(bytes) {
+        let release = env!("CARGO_PKG_VERSION");
+        let message = format!("{what} has a field that reshard {release} doesn't know; run a later release");
+        return Err(Error::invalid(message).with_code(ErrorCode::UnknownMessage));
+    }
+    Ok(value)
+}
+
+/// How many keys and values some CBOR has, at any depth.
+fn count_values(bytes: &[u8]) -> usize {
+    use minicbor::data::Type;
+    let mut decoder = minicbor::Decoder::new(bytes);
+    let enter = || match decoder.datatype().ok()? {
+        Type::Array => decoder.array().ok().map(drop),
+        Type::Map => decoder.map().ok().map(drop),
+        _ => decoder.skip().ok(),
+    };
+    std::iter::from_fn(enter).count()
+}
+
 /// For `#[serde(with)]`: carries a value as one string of bytes, in the frozen encoding of [`crate::encode`].
 ///
 /// It is for values that are hashed or signed, whose form can't change anyway.

@@ -42,6 +42,12 @@ impl Client {
         self.connect_with(ConnectOptions { no_delta: true, ..Default::default() }).await
     }
 
+    /// [`Self::connect`], for a command that `reshard upgrade` should list under this word.
+    pub async fn connect_as(&self, purpose: &'static str) -> Result<Store> {
+        self.connect_with(ConnectOptions { no_delta: true, purpose: Some(purpose), ..Default::default() })
+            .await
+    }
+
     /// Lets the stores keep what is published as deltas from the last version.
     pub async fn connect_to_publish(&self) -> Result<Store> {
         self.connect_with(ConnectOptions::default()).await

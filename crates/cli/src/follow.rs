@@ -44,7 +44,7 @@ pub async fn follow(args: FollowArgs) -> Result<()> {
     let follower =
         Follower::new(Options { model, pin, engine, assume, name, max_behind, max_paused, timeout })?;
     let store = OnceCell::new();
-    let connect = || async { store.get_or_try_init(|| client.connect()).await.cloned() };
+    let connect = || async { store.get_or_try_init(|| client.connect_as("follower")).await.cloned() };
     let outcome = follower.run(connect, runtime::stop_signal()?).await;
     if let Some(store) = store.get() {
         store.close(reshard_base::timing::PATIENCE).await;

@@ -18,6 +18,7 @@ mod restore;
 mod runtime;
 mod safetensors;
 mod up;
+mod upgrade;
 
 use std::ffi::OsString;
 
@@ -84,6 +85,8 @@ enum Command {
     /// Issue or revoke a credential, or print a status token
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
+    /// Show which release each node and client runs, or finish a rolling upgrade
+    Upgrade(upgrade::UpgradeArgs),
     /// Move every copy off a store
     Drain(members::DrainArgs),
     /// Take a node out of the cluster
@@ -165,6 +168,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Import(args) => runtime::run(safetensors::import(args)),
         Command::Export(args) => runtime::run(safetensors::export(args)),
         Command::Credential(command) => runtime::run(credential::credential(command)),
+        Command::Upgrade(args) => runtime::run(upgrade::upgrade(args)),
         Command::Drain(args) => runtime::run(members::drain(args)),
         Command::RemoveNode(args) => runtime::run(members::remove_node(args)),
     }

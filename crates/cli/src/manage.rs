@@ -2,6 +2,7 @@
 
 use reshard_base::Result;
 use reshard_client::{Selector, Store};
+use reshard_net::Role;
 use reshard_proto::Durability;
 use serde_json::json;
 
@@ -24,6 +25,7 @@ pub struct RmArgs {
 
 pub async fn rm(RmArgs { model, version, client }: RmArgs) -> Result<()> {
     let store = client.connect().await?;
+    store.check_role(Role::Admin)?;
     let version = match version.selector() {
         Some(selector) => Some(number(&store, &model, selector, &client).await?),
         None => None,
@@ -95,6 +97,7 @@ pub struct RevertArgs {
 
 pub async fn revert(RevertArgs { model, version, client }: RevertArgs) -> Result<()> {
     let store = client.connect().await?;
+    store.check_role(Role::Writer)?;
     let old = number(&store, &model, version, &client).await?;
     let version = store.revert(&model, Selector::Number(old), client.bulk_timeout()).await?;
     let json = json!({ "model": model, "version": version, "reverted_to": old });

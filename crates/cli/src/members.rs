@@ -8,6 +8,7 @@ use std::{
 
 use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_client::{ClusterStatus, NodeStatus, Store};
+use reshard_net::Role;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,6 +40,7 @@ pub struct DrainArgs {
 
 pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: DrainArgs) -> Result<()> {
     let store = client.connect().await?;
+    store.url().access().require(Role::Admin)?;
     let id = the_one(&node, &find_ids(&store.status(client.timeout()).await?, &node)?)?;
     let json = json!({ "node": id.to_string(), "draining": !undo });
     if undo {
@@ -93,6 +95,7 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
 
 pub async fn remove_node(MemberArgs { node, client }: MemberArgs) -> Result<()> {
     let store = client.connect().await?;
+    store.url().access().require(Role::Admin)?;
     let status = store.status(client.timeout()).await?;
     let found = find_ids(&status, &node)?;
     if !is_one_dead_node(&status, &found) {

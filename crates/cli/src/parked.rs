@@ -1,6 +1,7 @@
 //! `reshard promote` and `reshard discard`: what an operator does with a commit that a forced majority has parked.
 
 use reshard_base::Result;
+use reshard_net::Role;
 use reshard_proto::PublishId;
 use serde_json::json;
 
@@ -28,6 +29,7 @@ fn parse_id(text: &str) -> Result<PublishId, &'static str> {
 
 pub async fn promote(ParkedArgs { model, id, client }: ParkedArgs) -> Result<()> {
     let store = client.connect().await?;
+    store.check_role(Role::Admin)?;
     let before = find_model(&store, store.models(client.timeout()).await?, &model)?;
     let pins = before.parked.iter().filter(|parked| parked.publish == id).flat_map(|parked| &parked.pins);
     let taken = Vec::from_iter(pins.filter(|pin| before.versions.iter().any(|it| it.pins.contains(pin))));

@@ -30,7 +30,13 @@ async fn a_role_allows_only_its_own_work() {
     let [reader, stager, writer] = ["reader", "stager", "writer"].map(|role| cluster.url_of(role));
     cluster.run_as(&writer, &["import", "m", "in.safetensors", "--pin", "first"]).ok();
 
-    let writes: [&[&str]; 5] = [
+    let writes: [&[&str]; 10] = [
+        // The error is the same if the version is missing.
+        &["pin", "m", "7", "mine"],
+        &["pin", "m", "missing", "mine", "--move"],
+        &["rm", "m", "missing"],
+        &["revert", "m", "missing"],
+        &["promote", "missing", "7.41"],
         &["import", "m", "in.safetensors"],
         &["rm", "m"],
         &["pin", "m", "1", "mine"],
@@ -38,7 +44,10 @@ async fn a_role_allows_only_its_own_work() {
         &["configure", "m", "--retain", "1"],
     ];
     let node = &cluster.nodes[2].address;
-    let operations: [&[&str]; 4] = [
+    let operations: [&[&str]; 7] = [
+        &["drain", "missing"],
+        &["remove-node", "missing"],
+        &["upgrade", "--finish"],
         &["drain", node],
         &["remove-node", node],
         &["credential", "issue", "reader"],
@@ -57,6 +66,7 @@ async fn a_role_allows_only_its_own_work() {
     }
     for node in [Some(0), None] {
         let store = cluster.connect(&reader, node).await.unwrap();
+        assert_error(store.pin("m", 7, "mine", WAIT).await, Denied, &[]);
         assert_error(publish(&store, "m", &small_model(2)).await, Denied, &[]);
         assert_eq!(check_fetch(&store, "m", Selector::Latest, &cut(&small_model(1), &[])).await, 1);
     }

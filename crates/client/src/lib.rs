@@ -36,6 +36,7 @@ mod reader;
 mod revert;
 mod store;
 mod turns;
+mod upgrade;
 mod writer;
 
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
@@ -50,7 +51,7 @@ pub use reshard_proto::launch::LaunchId;
 pub use reshard_proto::{
     Among, ClusterStatus, Durability, Fleet, Footprint, GroupPhase, GroupStatus, HoldStatus, Manifest,
     ModelSummary, NodeStats, NodeStatus, PublishOptions, ReaderState, ReaderStatus, Selector, Settings,
-    SyncReport, Tenure, Usage, VersionInfo, VersionState, VoterStatus,
+    SyncReport, Tenure, UpgradeStatus, Usage, VersionInfo, VersionState, VoterStatus,
 };
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{

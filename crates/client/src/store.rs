@@ -7,9 +7,11 @@ use futures::{
     future::{Either, OptionFuture, ready, select, try_join},
     stream::FuturesUnordered,
 };
-use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result, timing::PATIENCE};
+use reshard_base::{
+    Context, Error, ErrorKind, Hash, Introduction, NodeId, Release, Result, timing::PATIENCE,
+};
 use reshard_memory::{Budget, Pool};
-use reshard_net::{Address, Connection, Endpoint, Lane, Traffic, Url};
+use reshard_net::{Address, Connection, Endpoint, Lane, Role, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{
     ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport, Tenure,
@@ -40,6 +42,9 @@ pub struct ConnectOptions {
     pub no_node: bool,
     /// Never send or ask for deltas.
     pub no_delta: bool,
+    /// A word for what this process does, which `reshard upgrade` shows.
+    #[doc(hidden)]
+    pub purpose: Option<&'static str>,
 }
 
 /// All that the catalog knows of a version.
@@ -71,7 +76,9 @@ impl Store {
                 None => Some(reshard_net::default_socket(&url)?),
             };
         reshard_net::raise_file_limit();
-        let session = Session::new_in(environment, Endpoint::new(&url)?, !options.no_delta, None);
+        let (name, purpose) = (environment.name(), options.purpose.map(String::from));
+        let endpoint = Endpoint::of_client(&url, Introduction { name, release: Release::own(), purpose });
+        let session = Session::new_in(environment, endpoint, !options.no_delta, None);
         Self::connect_through(session, socket, timeout).await
     }
 
@@ -135,6 +142,13 @@ impl Store {
     /// The cluster's URL.
     pub fn url(&self) -> &Url {
         self.session.endpoint.url()
+    }
+
+    /// Refuses a credential without this role, as the catalog would. A call that looks something up before it changes anything
+    /// begins with this, so that its error doesn't depend on what it finds.
+    #[doc(hidden)]
+    pub fn check_role(&self, needed: Role) -> Result<()> {
+        self.url().access().require_role(needed)
     }
 
     /// The TCP bytes that this handle has moved.
@@ -362,6 +376,7 @@ impl Store {
         change: Change,
         timeout: Duration,
     ) -> Result<()> {
+        self.check_role(Role::Writer)?;
         let began = tokio::time::Instant::now();
         self.wait_saved(model, version, timeout).await?;
         self.change(change, timeout.saturating_sub(began.elapsed())).await.map(drop)
@@ -376,6 +391,7 @@ impl Store {
         moving: bool,
         timeout: Duration,
     ) -> Result<u64> {
+        self.check_role(Role::Writer)?;
         let resolve = async || match selector {
             Selector::Number(number) => Ok(number),
             _ => Ok::<_, Error>(self.info(model, selector.clone(), timeout).await?.version.number),

@@ -27,6 +27,11 @@ impl Access {
         Error::denied(format!("this takes a {needed} credential, and the URL has a {self}"))
     }
 
+    /// Gives that error unless the role is enough, whatever the scope.
+    pub fn require_role(&self, needed: Role) -> Result<()> {
+        self.role.covers(needed).then_some(()).ok_or_else(|| self.too_weak_for(needed))
+    }
+
     /// [`Self::covers`], with that error.
     pub fn require(&self, needed: Role) -> Result<()> {
         self.covers(needed).then_some(()).ok_or_else(|| self.too_weak_for(needed))

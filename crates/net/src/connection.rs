@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, ErrorCode, Result, timing::KEEPALIVE, wire};
+use reshard_base::{Error, ErrorCode, Introduction, Result, timing::KEEPALIVE, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -121,6 +121,11 @@ impl Connection {
     /// The highest version of the protocol that both sides speak.
     pub fn protocol(&self) -> u16 {
         self.stream.protocol
+    }
+
+    /// What the peer has said of itself, if it is a client.
+    pub fn introduction(&self) -> Option<Arc<Introduction>> {
+        self.stream.introduction.clone()
     }
 
     /// Whether this is a Unix socket.

@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
-use reshard_base::{Context, Result, Scope, timing::FAR_PATIENCE};
+use reshard_base::{Context, Introduction, Result, Scope, timing::FAR_PATIENCE};
 use tokio::sync::watch;
 
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
 /// What an endpoint's clones and listeners share.
 pub(crate) struct Shared {
     pub url: Url,
+    pub introduction: Option<Arc<Introduction>>,
     pub tls: Tls,
     pub trust: Arc<Trust>,
     pub meter: Arc<Meter>,
@@ -31,6 +32,7 @@ impl Shared {
     pub fn new(url: &Url) -> Self {
         Self {
             url: url.clone(),
+            introduction: None,
             tls: Tls::default(),
             trust: Arc::new(Trust::new(url.credential().grant.terms.cluster)),
             meter: Arc::default(),
@@ -48,6 +50,11 @@ impl Endpoint {
     /// An endpoint that proves the URL's credential, and trusts the URL's cluster.
     pub fn new(url: &Url) -> Result<Self> {
         Ok(Self(Arc::new(Shared::new(url))))
+    }
+
+    /// [`Endpoint::new`] for a client, which says who it is in each handshake.
+    pub fn of_client(url: &Url, introduction: Introduction) -> Self {
+        Self(Arc::new(Shared { introduction: Some(introduction.into()), ..Shared::new(url) }))
     }
 
     /// An endpoint that dials through `transport`. Its links stay in this process, so they have no TLS and no

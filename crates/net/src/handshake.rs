@@ -13,7 +13,9 @@
 //! `Hello` and `Welcome` come after [`MAGIC`] and the sender's highest and lowest version of the protocol. Both sides
 //! then speak the highest that they have in common.
 
-use reshard_base::{Error, ErrorCode, MAX_SCOPE_BYTES, Result, encode, wire};
+use std::sync::Arc;
+
+use reshard_base::{Error, ErrorCode, Introduction, MAX_SCOPE_BYTES, Result, encode, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -33,8 +35,8 @@ mod tests;
 const MAGIC: [u8; 8] = *b"reshard\0";
 /// The longest frame from a peer that has proved nothing.
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 512;
-/// The same for a frame with a proof, which carries the credential's scope.
-const MAX_PROOF_FRAME_BYTES: usize = MAX_HANDSHAKE_FRAME_BYTES + MAX_SCOPE_BYTES;
+/// The same for a frame with a proof, which carries the credential's scope and a client's introduction.
+const MAX_PROOF_FRAME_BYTES: usize = 2 * MAX_HANDSHAKE_FRAME_BYTES + MAX_SCOPE_BYTES;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -81,6 +83,9 @@ struct Proof {
     grant: Grant,
     #[serde(with = "wire::frozen")]
     signature: Signature,
+    /// Only a client gives one. It isn't in `Hello`, which is never encrypted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    introduction: Option<Arc<Introduction>>,
 }
 
 impl Transcript {
@@ -90,7 +95,11 @@ impl Transcript {
 
     fn prove(&self, signer: Signer, shared: &Shared) -> Proof {
         let credential = shared.url.credential();
-        Proof { grant: credential.grant.clone(), signature: credential.sign(&self.message(signer)) }
+        Proof {
+            grant: credential.grant.clone(),
+            signature: credential.sign(&self.message(signer)),
+            introduction: shared.introduction.clone(),
+        }
     }
 
     fn check(&self, signer: Signer, proof: &Proof, shared: &Shared) -> Result<Access, Refusal> {
@@ -155,7 +164,9 @@ pub(crate) async fn admit(stream: &mut Stream, hello: Opening<Hello>, shared: &S
     stream.write(&welcome, &[], None).await?;
     let tls_binding = if tls { Some(stream.encrypt(shared.tls.server()?).await?) } else { None };
     let transcript = Transcript { hello: hello.bytes, welcome, tls_binding };
-    let outcome = transcript.check(Signer::Client, &read_proof(stream).await?, shared);
+    let proof = read_proof(stream).await?;
+    let outcome = transcript.check(Signer::Client, &proof, shared);
+    stream.introduction = proof.introduction;
     let verdict = outcome.as_ref().map(|_| transcript.prove(Signer::Server, shared));
     stream.write(&frame(&verdict)?, &[], None).await?;
     outcome.map_err(|refusal| refusal.error("its credential"))

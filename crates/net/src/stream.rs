@@ -108,6 +108,8 @@ pub(crate) struct Stream {
     pub socket: Patient,
     /// The version of the protocol, once the handshake has settled it.
     pub protocol: u16,
+    /// What the peer said of itself in the handshake.
+    pub introduction: Option<std::sync::Arc<reshard_base::Introduction>>,
     tls: Option<Box<rustls::Connection>>,
     inbox: Inbox,
     /// What the socket didn't take of an [`Stream::offer`]. With TLS, rustls keeps it instead.
@@ -118,6 +120,7 @@ impl Stream {
     pub fn new(link: Box<dyn Link>, patience: Duration) -> Self {
         Self {
             socket: Patient::new(link, patience),
+            introduction: None,
             protocol: 0,
             tls: None,
             inbox: Inbox::default(),

@@ -37,6 +37,6 @@ impl Voucher {
 }
 
 /// What is signed. No handshake and no status token accepts that signature.
-fn statement(message: &[u8]) -> Vec<u8> {
+pub(crate) fn statement(message: &[u8]) -> Vec<u8> {
     encode(&("reshard voucher", blake3::hash(message).as_bytes()))
 }

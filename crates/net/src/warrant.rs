@@ -30,6 +30,6 @@ impl Url {
 }
 
 /// What is signed. No handshake, status token or voucher accepts that signature.
-fn statement(credential_id: u64) -> Vec<u8> {
+pub(crate) fn statement(credential_id: u64) -> Vec<u8> {
     encode(&("reshard revocation", credential_id))
 }

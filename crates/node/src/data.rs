@@ -22,7 +22,14 @@ pub(crate) type Vetted = Recent<(), 1024>;
 
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()> {
     connection.set_patience(PEER_PATIENCE);
+    let (visit, level) = (node.clients.visit(&connection), node.session.feature_level());
     while let Some(request) = connection.next_known_request(Err::<DataResponse, _>).await? {
+        let checked = visit.check(*level.borrow());
+        if let Err(error) = checked {
+            connection.send(&Err::<DataResponse, _>(error)).await?;
+            continue;
+        }
+        visit.note_request(&request);
         match dispatch(node, &mut connection, request).await {
             Ok(()) => {}
             Err(Failure::Refused(error)) => connection.send(&Err::<DataResponse, _>(error)).await?,

@@ -54,6 +54,7 @@ impl Folder {
     /// Locks and reads a folder, whatever its labels say, and leaves its record as it is until [`Self::save`].
     pub fn open(dir: &Path) -> Result<Self> {
         create_dir(dir).context(|| format!("cannot create the folder {dir:?}"))?;
+        crate::level::check(dir)?;
         let own =
             Place::open(dir, Part::Folder)?.ok_or_else(|| Error::not_found(format!("{dir:?} is gone")))?;
         let lock = lock(&own.dir, FolderLock::try_take)?;
@@ -62,6 +63,7 @@ impl Folder {
 
     /// Opens the folder for a node with these roles. The inner error says what the node must wait for.
     pub fn open_as(dir: &Path, cluster: u64, roles: Roles) -> Result<Result<Self>> {
+        crate::level::check(dir)?;
         adopt(dir, cluster)?;
         if !roles.voter && !roles.store {
             return Self::open(dir)?.join(cluster).map(Ok);

@@ -14,12 +14,12 @@ use std::{
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, ErrorKind, NodeId, Result,
+    Error, ErrorKind, NodeId, Release, Result,
     timing::{HEARTBEAT, NODE_READY_FOR},
 };
 use reshard_proto::{
     Condition, DiskTrouble, Generation, Standing,
-    message::{CatalogRequest, CatalogResponse, Heartbeat},
+    message::{CatalogRequest, CatalogResponse, ClientList, Heartbeat},
 };
 use reshard_session::expect;
 use tokio::time::{Instant, sleep, timeout};
@@ -121,6 +121,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let standing = node.store.as_ref().map(|store| store.standing()).unwrap_or_default();
     let (unready, stagings) = (node.is_in_transit(), node.stager.waits.news());
     let on_trial = node.folder.clone().filter(|folder| folder.is_on_trial());
+    let Release { version, feature_levels } = Release::own();
     let heartbeat = Heartbeat {
         peer: node.peer.clone(),
         host: node.host.clone(),
@@ -138,8 +139,8 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         readings,
         usage: node.usage(),
         condition: Condition {
-            version: env!("CARGO_PKG_VERSION").into(),
-            feature_levels: reshard_proto::FeatureLevels::SUPPORTED,
+            version,
+            feature_levels,
             unready,
             scrub_overdue,
             disk_trouble: disk_trouble(node).map(Box::new),
@@ -168,6 +169,10 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     if let Some(store) = &node.store {
         guidance.lacking.into_iter().for_each(|lacking| store.note_lacking(lacking));
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);
+    }
+    if let Some(census) = guidance.census.filter(|_| !node.pulse.is_stopping()) {
+        let list = ClientList { census, node: node.peer.id, clients: node.clients.list() };
+        node.session.call(&CatalogRequest::Clients(list)).await?;
     }
     Ok(())
 }

@@ -2,12 +2,14 @@
 //! extents and vote in the catalog.
 
 mod catalog;
+mod clients;
 mod crowd;
 mod data;
 mod folder;
 mod heap;
 mod heartbeat;
 mod http;
+mod level;
 #[doc(hidden)]
 mod needs;
 pub mod parts;
@@ -201,6 +203,9 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         accepting.spawn(async move { web.run(subject).await });
     }
     accepting.spawn(heap::keep_trimming(node.clone()));
+    if node.store.is_some() || voter.is_some() {
+        accepting.spawn(level::keep(dir.as_path().into(), node.session.feature_level()));
+    }
     accepting.spawn(revoked::keep(folder.clone(), dir, node.session.clone()));
     let mut beating = JoinSet::new();
     beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
@@ -288,6 +293,7 @@ struct Node {
     catalog: Option<CatalogServer>,
     pulse: Arc<Pulse>,
     vetted: data::Vetted,
+    clients: clients::Clients,
 }
 
 /// A node, and what its process has besides.

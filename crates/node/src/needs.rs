@@ -27,7 +27,7 @@ fn named(model: &str) -> Subject {
 impl Needs {
     /// Checks the role. The subjects are left to the caller, since most of them take the catalog.
     pub fn check_role(&self, access: &Access) -> Result<()> {
-        access.role.covers(self.role).then_some(()).ok_or_else(|| access.too_weak_for(self.role))
+        access.require_role(self.role)
     }
 
     /// For the catalog lane. `from_store` tells whether a heartbeat has the id of a registered store.
@@ -64,6 +64,9 @@ impl Needs {
             ReleaseSilent { model } | Promote { model, .. } => needs(Admin, [named(model)]),
             Change { change, .. } => Self::of_change(change, access),
             Heartbeat(beat) => Self::of_heartbeat(beat, from_store),
+            Census => needs(Reader, [Subject::Cluster]),
+            Clients(list) => needs(Stager, [Subject::Node(list.node)]),
+            FinishUpgrade => needs(Admin, [Subject::Cluster]),
             Readers { model } | WaitApplied { model, .. } => needs(Reader, [named(model)]),
             // The ids of reporters and readers are random, and only voters are ever told them.
             Report(report) => needs(Reader, report.changed.iter().map(|reader| named(&reader.model))),

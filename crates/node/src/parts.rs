@@ -63,6 +63,7 @@ impl Parts {
             catalog,
             pulse,
             vetted: Default::default(),
+            clients: Default::default(),
         };
         (Arc::new(node), async { _ = OptionFuture::from(lead).await })
     }

@@ -19,9 +19,12 @@ use crate::{folder::Folder, summed};
 const FILE: &str = "seen-revoked";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+/// The cluster's id, and its revocations.
+pub(crate) type Saved = (u64, (BTreeSet<u64>, Warrants));
+
 /// What the file holds, unless it is another cluster's.
 fn load(dir: &Path, cluster: u64) -> (BTreeSet<u64>, Warrants) {
-    let (owner, known): (u64, _) = summed::load(&dir.join(FILE), "the revocations that a restore has undone");
+    let (owner, known): Saved = summed::load(&dir.join(FILE), "the revocations that a restore has undone");
     if owner == cluster { known } else { Default::default() }
 }
 

@@ -96,7 +96,7 @@ pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Resul
             let folder = node.folder.clone().ok_or_else(|| Error::invalid("this node has no folder"));
             waiting::obey(connection, move |order| folder?.obey(&order)).await?;
         }
-        (Lane::Catalog, Some(catalog)) => catalog.serve(connection).await?,
+        (Lane::Catalog, Some(catalog)) => catalog.serve(connection, &node.clients).await?,
         (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, node.peer.id, seen, called_by).await?,
         (Lane::Catalog, None) => {
             while connection.next_known_request::<CatalogCall, _>(CatalogReply::refusal).await?.is_some() {

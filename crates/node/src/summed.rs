@@ -52,3 +52,15 @@ pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let name = path.file_name().and_then(OsStr::to_str).expect("the node names its own files");
     replace_file(&folder, name, |file| file.write_all(&summed(value)))
 }
+
+#[cfg(test)]
+mod tests {
+    /// The Raft crate pins the records of `seen`.
+    #[test]
+    fn golden_records_keep_their_bytes() {
+        reshard_golden::Positional::default()
+            .frozen::<reshard_base::FeatureLevel>("Level")
+            .frozen::<crate::revoked::Saved>("Revoked")
+            .check("frozen.txt");
+    }
+}

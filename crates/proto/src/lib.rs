@@ -3,16 +3,15 @@
 //!
 //! | Types | Module | A change needs |
 //! |---|---|---|
-//! | Public | `public` | A line in the changelog, and a new protocol version |
-//! | Wire | [`message`], with the parts that it takes from the state machines | A new protocol version |
-//! | Stored | `catalog::stored` | A new format, and code that reads the old one |
+//! | Public | `public` | A line in the changelog, and what the wire needs |
+//! | Wire | [`message`], with the parts that it takes from the state machines | A default for each new field, and a feature level if the field matters |
+//! | Stored | `catalog::stored` | A new feature level |
 //! | Names | `ids` | They never change. |
 
 #![forbid(unsafe_code)]
 
 pub mod catalog;
 pub mod chain;
-mod features;
 mod ids;
 mod inventory;
 pub mod launch;
@@ -26,12 +25,12 @@ pub mod pull;
 pub mod salvage;
 pub mod sizing;
 
-pub use features::{FeatureLevel, FeatureLevels};
 pub use ids::*;
 pub use inventory::*;
 pub use message::manifest::*;
 pub use place::Place;
 pub use public::*;
+pub use reshard_base::{FeatureLevel, FeatureLevels};
 
 /// Time since some fixed moment on a monotonic clock.
 pub type Time = std::time::Duration;

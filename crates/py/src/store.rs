@@ -83,7 +83,7 @@ impl Store {
         timeout: f64,
     ) -> PyResult<Self> {
         let process = Process::current_or_start(py)?;
-        let options = ConnectOptions { url, socket, no_node: !node, no_delta: !delta };
+        let options = ConnectOptions { url, socket, no_node: !node, no_delta: !delta, purpose: None };
         let connect = async { client::Store::connect(options, seconds(timeout)).await.map_err(raise) };
         let store = wait(py, process, &process.control, connect)?;
         Ok(Self {

@@ -187,6 +187,8 @@ mod tests {
             .frozen::<crate::disk::Change>("Change")
             .frozen::<reshard_base::BareSighting>("BareSighting")
             .frozen::<Stamp>("Stamp")
+            .frozen::<crate::Birth>("Birth")
+            .frozen::<crate::storage::Standing>("Standing")
             .check("frozen.txt");
     }
 

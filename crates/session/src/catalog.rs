@@ -11,8 +11,8 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, ErrorCode, ErrorKind, Result, Sighting, Stamp,
-    timing::{ATTEND_PATIENCE, PATIENCE},
+    Error, ErrorCode, ErrorKind, FeatureLevel, Result, Sighting, Stamp,
+    timing::{ATTEND_PATIENCE, CLIENTS_RECONNECT_WITHIN, PATIENCE},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
@@ -31,6 +31,8 @@ const MAX_FAILURES: u32 = 15;
 const FAILURES_PER_PATIENCE: u32 = 5;
 /// How often an idle client asks who the voters are.
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
+// A client skips one round after the leader has answered it.
+const _: () = assert!(2 * FOLLOW_EVERY.as_millis() < CLIENTS_RECONNECT_WITHIN.as_millis());
 /// How long an idle client looks for the leader, before it tries its node again.
 const FOLLOW_FOR: Duration = Duration::from_secs(10);
 
@@ -41,6 +43,7 @@ pub(super) struct Bearings {
     pub inquiry: tokio::sync::Mutex<()>,
     pub round_trip: Mutex<RoundTrip>,
     seen: watch::Sender<Sighting>,
+    feature_level: watch::Sender<FeatureLevel>,
     /// Whether the leader has answered since an idle client last looked.
     answered: AtomicBool,
     /// The last refusal by a catalog that is older than `seen`, unless a leader has answered since.
@@ -54,6 +57,7 @@ impl Bearings {
             inquiry: Default::default(),
             round_trip: Mutex::default(),
             seen: watch::Sender::default(),
+            feature_level: watch::Sender::default(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
         }
@@ -66,6 +70,7 @@ impl Bearings {
             inquiry: Default::default(),
             round_trip: Mutex::default(),
             seen: self.seen.clone(),
+            feature_level: self.feature_level.clone(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
         }
@@ -221,7 +226,7 @@ impl Session {
         let wants_stores = self.bearings.search.lock().wants_stores();
         let call = CatalogCall { wants_stores, ..CatalogCall::new(seen, errand) };
         self.unless_succeeded(address, patience, connection.send(&call)).await?;
-        let CatalogReply { sighting, passed_on, revocations, stores, response } = loop {
+        let CatalogReply { sighting, passed_on, revocations, stores, feature_level, response } = loop {
             if let Some(reply) =
                 self.unless_succeeded(address, patience, connection.recv_or_keepalive()).await?
             {
@@ -245,6 +250,9 @@ impl Session {
             return Ok(response);
         }
         search.set_stores(stores);
+        self.bearings
+            .feature_level
+            .send_if_modified(|known| std::mem::replace(known, feature_level.max(*known)) < feature_level);
         if !passed_on {
             search.reached_leader(address);
         }
@@ -299,6 +307,11 @@ impl Session {
     /// Follows the newest catalog that has answered this process.
     pub fn sighting(&self) -> watch::Receiver<Sighting> {
         self.bearings.seen.subscribe()
+    }
+
+    /// Follows the highest feature level that a leader has told this process.
+    pub fn feature_level(&self) -> watch::Receiver<FeatureLevel> {
+        self.bearings.feature_level.subscribe()
     }
 
     /// Why this process gets no answers, if the last leader that it reached has an older catalog than it has seen.

@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use reshard_base::{Error, ErrorCode, Result, Sighting, Stamp, wire::encode};
+use reshard_base::{Error, ErrorCode, FeatureLevel, Result, Sighting, Stamp, wire::encode};
 use reshard_net::{Endpoint, Voucher};
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest};
 use serde::{Deserialize, Serialize};
@@ -19,12 +19,23 @@ pub struct CatalogCall<'a> {
     /// Whether the leader should fill in [`CatalogReply::stores`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_stores: bool,
+    /// See [`reshard_base::pretend`].
+    #[cfg(feature = "pretend")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "reshard_base::pretend::field")]
+    pub pretended_weight: Option<u64>,
 }
 
 impl<'a> CatalogCall<'a> {
     /// A call that wants nothing but the errand.
     pub fn new(seen: Stamp, errand: Errand<'a>) -> Self {
-        Self { seen, errand, wants_stores: false }
+        Self {
+            seen,
+            errand,
+            wants_stores: false,
+            #[cfg(feature = "pretend")]
+            pretended_weight: reshard_base::pretend::is_on().then_some(1),
+        }
     }
 }
 
@@ -75,6 +86,9 @@ pub struct CatalogReply {
     /// A few stores that don't vote, if the caller wanted them. They can tell it where the voters have moved to.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stores: Vec<String>,
+    /// The feature level of the catalog that answered.
+    #[serde(default, skip_serializing_if = "FeatureLevel::is_first")]
+    pub feature_level: FeatureLevel,
     /// The answer.
     pub response: Result<CatalogResponse>,
 }
@@ -101,6 +115,7 @@ impl CatalogReply {
             passed_on: false,
             revocations: 0,
             stores: Vec::new(),
+            feature_level: FeatureLevel::FIRST,
             response,
         }
     }

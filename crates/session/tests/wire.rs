@@ -1,9 +1,9 @@
 //! The bytes of every message on the catalog's and the data's lanes.
 
-use reshard_base::Result;
+use reshard_base::{Hash, Result, wire};
 use reshard_golden::Golden;
-use reshard_plan::{DType, Demand, Shard};
-use reshard_proto::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use reshard_plan::{DType, Declaration, Demand, Layout, Plan, Profile, Shard};
+use reshard_proto::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse, Fingerprint};
 use reshard_session::{CatalogCall, CatalogReply};
 
 #[test]
@@ -19,5 +19,32 @@ fn golden_messages_are_still_read() {
         .message::<Body>("Body")
         .message::<CatalogCall>("CatalogCall")
         .message::<CatalogReply>("CatalogReply")
+        .opaque("Declaration", &wire::encode(&declaration()), |bytes| {
+            Layout::seal(&[wire::decode(bytes, "it")?]).map(|it| assert_eq!(it.hash(), layout().hash()))
+        })
+        .opaque("Layout", &layout().encode(), |bytes| {
+            Layout::decode(bytes).map(|it| assert_eq!((it.encode(), it.extent(0).len), (bytes.into(), 48)))
+        })
+        .opaque("Profile", &Profile::of(&layout(), &Plan::new(&layout(), &demand)).encode(), |bytes| {
+            Profile::decode(bytes, &layout()).map(|it| assert_eq!((it.share(0) * 48.0).round(), 6.0))
+        })
+        .opaque("Fingerprint", &fingerprint().encode(), |bytes| {
+            assert_eq!(Fingerprint::decode(bytes), Some(fingerprint()));
+            Ok(())
+        })
         .check();
+}
+
+fn declaration() -> Declaration {
+    let half = |row| Shard::part("w", DType::U8, &[4, 6], &[row, 0], &[2, 6]);
+    let shards = [half(0), half(2), Shard::whole("w2", DType::BF16, &[12])];
+    Declaration::new(&shards, &[("tied".into(), "w".into())], 1).unwrap()
+}
+
+fn layout() -> Layout {
+    Layout::seal(&[declaration()]).unwrap()
+}
+
+fn fingerprint() -> Fingerprint {
+    Fingerprint { hash: Hash::of(b"bytes"), sum: Default::default() }
 }

@@ -163,6 +163,22 @@ mod tests {
     }
 
     #[test]
+    fn golden_headers_keep_their_bytes() {
+        let id = |sequence| ExtentId { publish: PublishId { group: 300, sequence }, index: 7 };
+        let linear_sum = Some(decode(&[5; 64], "a sum").unwrap());
+        let seal = Seal { linear_sum, ..Seal::of(id(2), b"bytes") };
+        let parent = State { id: id(1), digest: reshard_base::Hash::of(b"parent") };
+        let link = Link { seal: seal.clone(), parent, count: 3, len: 4, sum: 6 };
+        let used =
+            |header: Header| header.0[..=header.0.iter().rposition(|byte| *byte != 0).unwrap()].to_vec();
+        reshard_golden::Positional::default()
+            .bytes("Extent", &used(Header::of_extent(&seal)))
+            .bytes("Delta", &used(Header::of_delta(&link)))
+            .bytes("Spare", &used(Header::of_spare()))
+            .check("frozen.txt");
+    }
+
+    #[test]
     fn any_wrong_bit_is_damage_and_never_another_format() {
         for bit in 0..8 * HEADER_BYTES {
             let mut header = header();

@@ -32,6 +32,12 @@ impl Positional {
         })
     }
 
+    /// Adds bytes that are put together by hand.
+    pub fn bytes(mut self, name: &str, bytes: &[u8]) -> Self {
+        self.lines.push(format!("{name} - {}", hex(bytes)));
+        self
+    }
+
     /// Compares the samples with a file in the tested crate's `tests/golden`. It has the names of the fields too, since two
     /// of one type could change places with no change in the bytes.
     pub fn check(self, file: &str) {
@@ -39,6 +45,7 @@ impl Positional {
         let text: String =
             self.lines.iter().chain(&self.sampling.fields).map(|line| format!("{line}\n")).collect();
         if env::var_os(crate::WRITE_VARIABLE).is_some() && !path.exists() {
+            fs::create_dir_all("tests/golden").unwrap();
             fs::write(&path, &text).unwrap();
         }
         let golden = fs::read_to_string(&path).unwrap_or_default();

@@ -87,8 +87,9 @@ impl<'a> Sampler<'a> {
         let is_new = self.sampling.enums.insert(full_name);
         if is_new {
             self.note(&format!("enum {name}"), variants);
-            self.others
-                .extend((1..variants.len() as u32).map(|other| [&self.choices[..], &[other]].concat()));
+            // See `reshard_base::pretend`.
+            let real = (1..variants.len() as u32).filter(|at| !variants[*at as usize].starts_with("Pretend"));
+            self.others.extend(real.map(|other| [&self.choices[..], &[other]].concat()));
         }
         self.choices.push(0);
         0
@@ -132,9 +133,10 @@ impl<'de> Deserializer<'de> for &mut Sampler<'_> {
         deserialize_str => visit_str("t"),
         deserialize_string => visit_str("t"),
         deserialize_unit => visit_unit(),
+        deserialize_ignored_any => visit_unit(),
     }
 
-    serde::forward_to_deserialize_any!(identifier ignored_any);
+    serde::forward_to_deserialize_any!(identifier);
 
     fn is_human_readable(&self) -> bool {
         false

@@ -132,6 +132,8 @@ pub struct Cluster {
     listed: Mutex<Option<Vec<String>>>,
     /// For each host, what its node does from its next start on.
     roles: Mutex<Vec<Option<Roles>>>,
+    /// The hosts whose nodes run another program than [`ClusterSpec::program`].
+    programs: Mutex<BTreeMap<usize, Vec<OsString>>>,
     /// For each host, its node while that is meant to be running or paused.
     nodes: Mutex<Vec<Option<Process>>>,
     brakes: BTreeMap<usize, Brake>,
@@ -168,6 +170,7 @@ impl Cluster {
             addresses: spec.network.addresses(spec.hosts.len())?,
             url: OnceLock::new(),
             listed: Mutex::default(),
+            programs: Mutex::default(),
             roles: Mutex::new(spec.hosts.iter().map(|host| host.node).collect()),
             nodes: Mutex::new(spec.hosts.iter().map(|_| None).collect()),
             probe: Probe::new(fabric.as_ref().map(|fabric| fabric.router().clone()))?,
@@ -244,6 +247,11 @@ impl Cluster {
     /// Sets what a node does from its next start on.
     pub fn set_roles(&self, host: usize, roles: Roles) {
         self.roles.lock()[host] = Some(roles);
+    }
+
+    /// Sets which program a node runs from its next start on.
+    pub fn set_program(&self, host: usize, program: Vec<OsString>) {
+        self.programs.lock().insert(host, program);
     }
 
     /// Lists the present voters in the URL, for the administrator and for processes that start from now on.
@@ -352,7 +360,8 @@ impl Cluster {
         if role == Role::Node && self.has_a_new_disk(host) {
             self.format(host, Source::New)?;
         }
-        let (mut command, log) = (self.command_on(host, &self.spec.program, role)?, self.log(name));
+        let program = self.programs.lock().get(&host).unwrap_or(&self.spec.program).clone();
+        let (mut command, log) = (self.command_on(host, &program, role)?, self.log(name));
         let Addresses { listen, advertise } = &self.addresses[host];
         command.args(["node", "--host-id", name, "--listen", listen, "--advertise", advertise]);
         command.arg("--dir").arg(self.data_dir(host)).arg("--socket").arg(self.socket(host));

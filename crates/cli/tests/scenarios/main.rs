@@ -37,6 +37,7 @@ mod spills;
 mod stored;
 mod stores;
 mod surplus;
+mod upgrades;
 mod voters;
 mod witnesses;
 mod worker;

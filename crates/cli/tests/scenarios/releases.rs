@@ -7,7 +7,7 @@ use reshard_base::{ErrorCode, Result, Stamp, wire};
 use reshard_client::Selector;
 use reshard_net::{Address, Endpoint, Lane};
 use reshard_proto::{Place, message::DataResponse};
-use reshard_session::CatalogReply;
+use reshard_session::{CatalogCall, CatalogReply, Errand, Signed, call_voter};
 use serde::Serialize;
 
 use crate::{common::WAIT, rig::*};
@@ -57,6 +57,23 @@ async fn a_later_releases_fields_are_skipped_and_its_requests_refused_on_a_conne
             catalog.call(&call(Later::Latest { model: MODEL, site: "far" })).await.unwrap();
         answered.response.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_carries_a_request_that_it_does_not_know_to_the_leader() {
+    let rig = Rig::launch(&[VOTER; 2], &[]).await;
+    let endpoint = Endpoint::new(rig.url().unwrap()).unwrap();
+    let request = Bytes::from(wire::encode(&Later::Teleport { bytes: 7 }));
+    let signed = Signed { voucher: endpoint.vouch(&request).into(), request };
+    until("the refusal is the leader's own", async || {
+        let leader = rig.leader().await;
+        let errand = Errand::Around { leader: rig.address(leader).into(), signed: signed.clone() };
+        let follower = Address::Tcp(rig.address(1 - leader).into());
+        let connection = endpoint.connect(&follower, Lane::Catalog, WAIT).await.unwrap();
+        let reply = call_voter(connection, &CatalogCall::new(Stamp::default(), errand)).await.unwrap();
+        reply.passed_on && reply.response.is_err_and(|error| error.code == ErrorCode::UnknownMessage)
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -183,6 +183,19 @@ fn golden_grants_keep_their_bytes() {
     reshard_golden::Positional::default().frozen::<Grant>("Grant").check("frozen.txt");
 }
 
+/// Each side works these out by itself, so two releases that differed in them would refuse each other's signatures.
+#[test]
+fn golden_statements_keep_their_bytes() {
+    let transcript = Transcript { hello: vec![1], welcome: vec![2], tls_binding: Some([3; 32]) };
+    reshard_golden::Positional::default()
+        .bytes("Preamble", &preamble(Versions { lowest: 7, highest: 8 }))
+        .bytes("Client", &transcript.message(Signer::Client))
+        .bytes("Server", &transcript.message(Signer::Server))
+        .bytes("Voucher", &crate::voucher::statement(b"message"))
+        .bytes("Warrant", &crate::warrant::statement(300))
+        .check("signed.txt");
+}
+
 #[test]
 fn golden_messages_are_still_read() {
     reshard_golden::Golden::default()

@@ -44,6 +44,14 @@ impl dyn Consensus + '_ {
         self.look(&mut |catalog| taken = Some(take(catalog)));
         taken.expect("the catalog is shown once")
     }
+
+    /// Proposes a command, but refuses one that some voter may not understand. The catalog's server proposes only through this.
+    pub(super) fn propose_at_level(&self, command: Command) -> BoxFuture<'_, Result<Result<Outcome>>> {
+        match self.read(Catalog::feature_level).require(command.level()) {
+            Ok(()) => self.propose(command),
+            Err(refusal) => std::future::ready(Ok(Err(refusal))).boxed(),
+        }
+    }
 }
 
 /// A node's present voter. Another takes its place when the log is opened again.

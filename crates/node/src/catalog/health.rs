@@ -40,15 +40,7 @@ impl CatalogServer {
         for node in status.nodes.iter_mut().filter(|node| is_member(node)) {
             node.ready &= answer(node).is_some_and(|stats| !stats.unready);
         }
-        let describe = |VoterInfo { id, address, voting, leader, behind, trouble }| {
-            let absence = answers.get(&id).filter(|stats| !stats.voter).map(|stats| match stats.unready {
-                true => "not running in its node, whose log says why",
-                false => "running without `--voter`",
-            });
-            let trouble = absence.or(trouble).map(String::from);
-            VoterStatus { id, address, voting, leader, behind, trouble }
-        };
-        status.voters = voters.into_iter().map(describe).collect();
+        status.voters = voters.iter().map(|it| describe(it.clone(), answers.get(&it.id))).collect();
         status.direct_reads = self.direct.list();
         status.narrow(&scope);
         Ok(CatalogResponse::Status(status))
@@ -63,4 +55,14 @@ impl CatalogServer {
             };
         join_all(nodes.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().flatten().collect()
     }
+}
+
+/// A voter, with what its node has just answered.
+pub(super) fn describe(voter: VoterInfo, answer: Option<&NodeStats>) -> VoterStatus {
+    let VoterInfo { id, address, voting, leader, behind, trouble } = voter;
+    let absence = answer.filter(|stats| !stats.voter).map(|stats| match stats.unready {
+        true => "not running in its node, whose log says why",
+        false => "running without `--voter`",
+    });
+    VoterStatus { id, address, voting, leader, behind, trouble: absence.or(trouble).map(String::from) }
 }

@@ -69,7 +69,7 @@ impl<'a> Term<'a> {
     /// Returns when a proposal or a barrier fails, which leaves the leader's state in doubt.
     async fn lead(self, mut leader: Leader, inputs: &'a mut mpsc::UnboundedReceiver<Input>) -> Error {
         if self.voter.read(Catalog::has_yet_to_leap)
-            && let Err(error) = self.voter.propose(Command::NoteLoss).await
+            && let Err(error) = self.voter.propose_at_level(Command::NoteLoss).await
         {
             return error;
         }
@@ -95,7 +95,7 @@ impl<'a> Term<'a> {
                 return agenda.barriers.push(barrier.boxed());
             }
             Action::Propose(ticket, command) => {
-                async move { Ok(Event::Applied(ticket, voter.propose(command).await?)) }.boxed()
+                async move { Ok(Event::Applied(ticket, voter.propose_at_level(command).await?)) }.boxed()
             }
             Action::Seal(ticket, job) => voter.seal(ticket, job).map(Ok).boxed(),
             Action::Confirm { ticket, store, publish, extents, durability, occasion } => {

@@ -14,6 +14,7 @@ mod health;
 mod lead;
 mod passing;
 mod revocations;
+mod upgrade;
 mod witness;
 
 use std::{
@@ -45,6 +46,8 @@ use reshard_proto::{
 use reshard_raft::{Frozen, Leadership, Machine, Saved};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session, patience_for};
 use tokio::sync::{mpsc, oneshot};
+
+use crate::clients::Clients;
 
 /// How many stores a caller is told of, for the day that all voters have moved.
 const STORES_NAMED: usize = 4;
@@ -119,6 +122,7 @@ pub(crate) struct CatalogServer {
     direct: direct_reads::DirectReaders,
     answers: answers::Answers,
     fences: fencing::Fences,
+    founders: upgrade::Founders,
     credentials: revocations::VoterCredentials,
     duplicate_ids: duplicate_ids::DuplicateIds,
     callbacks: Arc<callbacks::Callbacks>,
@@ -173,6 +177,7 @@ impl CatalogServer {
                 direct,
                 answers,
                 fences,
+                founders: Default::default(),
                 credentials,
                 duplicate_ids,
                 callbacks,
@@ -190,16 +195,27 @@ impl CatalogServer {
         stats.log_entries = self.voter.log_entries();
     }
 
-    pub async fn serve(&self, mut connection: Connection) -> Result<()> {
+    pub async fn serve(&self, mut connection: Connection, clients: &Clients) -> Result<()> {
+        let visit = clients.visit(&connection);
         loop {
             let before = frame_bytes(&connection);
-            let Some(CatalogCall { seen, errand, wants_stores }) =
-                connection.next_known_request(CatalogReply::refusal).await?
+            let Some(CatalogCall {
+                seen,
+                errand,
+                wants_stores,
+                #[cfg(feature = "pretend")]
+                pretended_weight,
+            }) = connection.next_known_request(CatalogReply::refusal).await?
             else {
                 return Ok(());
             };
+            if let Err(error) = visit.check(self.voter.read(Catalog::feature_level)) {
+                connection.send(&CatalogReply::refusal(error)).await?;
+                continue;
+            }
             let asked = match errand {
                 Errand::Ask(request) => {
+                    visit.note_call(&request);
                     Ok(Asked::directly(&connection, request.into_owned(), frame_bytes(&connection) - before))
                 }
                 Errand::Around { leader, signed } if self.follows(&leader) => {
@@ -237,10 +253,21 @@ impl CatalogServer {
                 Ok(asked) => self.reply(&mut connection, call, seen, asked).await?,
                 Err(error) => CatalogReply::unstamped(Err(error), Vec::new()),
             };
+            #[cfg(feature = "pretend")]
+            if let (Some(weight), Ok(CatalogResponse::Committed { .. })) = (pretended_weight, &reply.response)
+            {
+                _ = connection.working(self.voter.propose_at_level(Command::PretendToCount(weight))).await?;
+            }
+            let feature_level = self.voter.read(Catalog::feature_level);
             let is_leaders = reply.sighting.stamp != Stamp::default();
             let stores = if wants_stores && is_leaders { self.some_stores(call) } else { Vec::new() };
             connection
-                .send(&CatalogReply { revocations: self.take_in_revocations(), stores, ..reply })
+                .send(&CatalogReply {
+                    revocations: self.take_in_revocations(),
+                    stores,
+                    feature_level,
+                    ..reply
+                })
                 .await?;
             if is_lifeline {
                 return self.keep_lifeline(connection, call).await;
@@ -307,6 +334,9 @@ impl CatalogServer {
             self.routes.note(&beat.peer.address, through.as_deref());
             self.note_credential(beat, access.credential_id);
             if let Err(error) = self.callbacks.check(beat) {
+                return refused(error);
+            }
+            if let Err(error) = connection.working(Box::pin(self.note_founder(beat))).await? {
                 return refused(error);
             }
         }
@@ -399,6 +429,12 @@ impl CatalogServer {
             CatalogRequest::Revoke { credential, warrant } => return self.revoke(credential, warrant).await,
             CatalogRequest::Change { change: Change::Revoke(_), .. } => {
                 return Err(Error::invalid("a revocation needs an administrator's warrant"));
+            }
+            CatalogRequest::Census => {
+                return Box::pin(self.upgrade_status(call)).await.map(CatalogResponse::Upgrade);
+            }
+            CatalogRequest::FinishUpgrade => {
+                return Box::pin(self.finish_upgrade(call)).await.map(CatalogResponse::Upgrade);
             }
             CatalogRequest::Vet { scope, subject } => {
                 return self.check_scope(&scope, &[subject]).await.map(|()| CatalogResponse::Done);

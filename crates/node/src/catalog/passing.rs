@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use parking_lot::Mutex;
 use reshard_base::{
     Error, Result, Stamp,
-    timing::PATIENCE,
+    timing::{ATTEND_PATIENCE, PATIENCE},
     wire::{decode, encode},
 };
 use reshard_net::{Address, Lane};
@@ -97,7 +97,9 @@ impl CatalogServer {
         signed: Signed,
     ) -> CatalogReply {
         let carry = async {
-            let patience = patience_for(&decode(&signed.request, "a request")?);
+            // The leader may be of a later release, and know a request that this voter doesn't.
+            let patience =
+                decode(&signed.request, "a request").map_or(ATTEND_PATIENCE, |it| patience_for(&it));
             let connection =
                 self.session.endpoint.connect(&Address::Tcp(leader.into()), Lane::Catalog, patience).await?;
             let errand = Errand::PassedOn { by: self.address.clone(), from, signed };

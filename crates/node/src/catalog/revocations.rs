@@ -95,12 +95,12 @@ impl CatalogServer {
     async fn log_revocation(&self, credential: u64, warrant: Bytes, signer: u64) -> Result<()> {
         let _turn = self.credentials.turn.lock().await;
         // The last turn may have ended with its entry on the way, if its caller hung up. This empty one comes after it.
-        self.voter.propose(Command::Release(Vec::new())).await??;
+        self.voter.propose_at_level(Command::Release(Vec::new())).await??;
         self.take_in_revocations();
         if !self.voter.read(|catalog| catalog.revoked.contains(&credential)) {
             self.check_revocable(credential, signer).await?;
         }
-        self.voter.propose(Command::Revoke { credential, warrant }).await?.map(drop)
+        self.voter.propose_at_level(Command::Revoke { credential, warrant }).await?.map(drop)
     }
 
     /// Fails if revoking the credential would leave nobody to run the cluster, or to undo the harm.

@@ -174,6 +174,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn golden_labels_and_records_are_still_read() {
+        use crate::folder::record::Record;
+        reshard_golden::Golden::default().json::<Stored>("Label").json::<Record>("Record").check_as("folder");
+    }
+
+    #[test]
     fn a_wrong_bit_in_either_file_changes_nothing_and_in_both_leaves_no_label() {
         let home = tempfile::tempdir().unwrap();
         let (dir, label) = (OpenDir::open(home.path()).unwrap(), Label::new(7, NodeId(8)));

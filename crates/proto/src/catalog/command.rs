@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
-use reshard_base::{Error, Hash, NodeId};
+use reshard_base::{Error, FeatureLevel, Hash, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
@@ -24,7 +24,10 @@ pub enum Command {
         place: crate::Place,
     },
     /// Raises the cluster's feature level. A voter whose release doesn't support the new one reads no further.
-    RaiseLevel { to: crate::FeatureLevel },
+    RaiseLevel { to: FeatureLevel },
+    /// See [`reshard_base::pretend`].
+    #[cfg(feature = "pretend")]
+    PretendToCount(#[serde(deserialize_with = "reshard_base::pretend::variant")] u64),
     /// Opens a group with its encoded layout, and fences the model's older group.
     OpenGroup { group: NewGroup, layout: Bytes },
     /// Ends a group, and so aborts its open publish.
@@ -77,6 +80,17 @@ pub enum Command {
     Obsolete {},
     /// Notes that a known store is moving to these stores' address, and so is no successor of theirs.
     Displace(Vec<NodeId>),
+}
+
+impl Command {
+    /// The lowest feature level at which every voter understands all of this command. No leader logs it before then.
+    pub fn level(&self) -> FeatureLevel {
+        #[cfg(feature = "pretend")]
+        if let Self::PretendToCount(_) = self {
+            return FeatureLevel::PRETENDED;
+        }
+        FeatureLevel::FIRST
+    }
 }
 
 /// What users and operators change.

@@ -46,6 +46,8 @@ impl Catalog {
                 self.park(supposed, model, number);
                 commit.options.pin.into_iter().for_each(|name| self.keep_pin(supposed, model, number, name));
             }
+            // Stores may have written files of that level, and the commands after it may need it.
+            (command @ Command::RaiseLevel { .. }, _) => _ = self.apply(command),
             (Command::Save(publishes), _) => publishes.into_iter().for_each(|it| self.salvage_save(it)),
             (Command::Revert { model, .. }, Outcome::Version(number)) => self.park(supposed, &model, number),
             (Command::Change { change, .. }, _) => match change {

@@ -80,9 +80,13 @@ pub struct Group {
 /// The replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    /// What every node is known to understand.
-    #[serde(default)]
-    pub feature_level: FeatureLevel,
+    /// What every process is known to understand. A catalog's first leader sets it to its own highest level.
+    pub feature_level: Option<FeatureLevel>,
+    /// See [`reshard_base::pretend`].
+    #[cfg(feature = "pretend")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "reshard_base::pretend::field")]
+    pub pretended_count: Option<u64>,
     /// Models by name. A removed model stays, empty, so that its numbers aren't reused.
     pub models: BTreeMap<String, Model>,
     /// Open groups, and the last few that ended.
@@ -137,7 +141,9 @@ impl Catalog {
             Command::OpenStandby { group, layout } => {
                 return self.open_group(group, layout, true).map(Outcome::Group);
             }
-            Command::RaiseLevel { to } => self.feature_level = self.feature_level.max(to),
+            Command::RaiseLevel { to } => self.feature_level = self.feature_level.max(Some(to)),
+            #[cfg(feature = "pretend")]
+            Command::PretendToCount(more) => *self.pretended_count.get_or_insert(0) += more,
             Command::EndGroup { group, reason } => self.end_group(group, reason),
             Command::Commit(commit) => return self.commit(commit).map(Outcome::Version),
             Command::Save(publishes) => publishes.into_iter().for_each(|publish| self.save(publish)),
@@ -170,6 +176,11 @@ impl Catalog {
             }
         }
         Ok(Outcome::Done)
+    }
+
+    /// The cluster's feature level.
+    pub fn feature_level(&self) -> FeatureLevel {
+        self.feature_level.unwrap_or_default()
     }
 
     /// The number above which a forced majority has made every model go on, or 0.

@@ -9,6 +9,7 @@
 
 mod absences;
 mod aligning;
+mod census;
 mod confirming;
 mod draining;
 mod fleet;
@@ -203,6 +204,7 @@ pub struct Leader {
 #[derive(Debug)]
 struct State {
     nodes: nodes::Nodes,
+    censuses: census::Censuses,
     openings: opening::Openings,
     presence: presence::Presence,
     publishes: publishing::Publishes,
@@ -225,6 +227,7 @@ impl Leader {
     pub fn new(term: u64, now: Time) -> Self {
         let state = State {
             nodes: nodes::Nodes::new(now),
+            censuses: census::Censuses::new(term, now),
             openings: Default::default(),
             presence: Default::default(),
             publishes: Default::default(),
@@ -324,6 +327,11 @@ impl State {
             | ReleaseSilent { .. }
             | Release(_) => self.holds.request(step, call, request, scope)?,
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
+            Census => self.censuses.begin(step, call),
+            Clients(list) => {
+                self.censuses.hear(&self.nodes, list);
+                step.reply(call, Ok(CatalogResponse::Done));
+            }
             Watch { model, after, seen } => {
                 check_name("model", &model)?;
                 self.watchers.watch(call, model, after, seen);
@@ -368,6 +376,7 @@ impl State {
                     (heartbeat.peer.id, heartbeat.store && heartbeat.standing.is_stopping);
                 let mut guidance = self.nodes.heartbeat(step, heartbeat)?;
                 guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
+                guidance.census = self.censuses.question_for(node);
                 let response = CatalogResponse::Guidance(guidance);
                 match is_stopping {
                     // The store may be this leader's own, which goes on stopping as soon as it has its answer.
@@ -381,7 +390,7 @@ impl State {
                 self.fleets.request(step, &self.holds, call, request)?
             }
             Follow(report) => _ = step.start(Pending::Follower(call, Box::new(report)), Action::Barrier),
-            ByHash(_) | Answer(_) | Vet { .. } | Revocations { .. } | Revoke { .. } => {
+            ByHash(_) | Answer(_) | Vet { .. } | Revocations { .. } | Revoke { .. } | FinishUpgrade => {
                 return Err(Error::invalid("this request can't be answered by its hash"));
             }
             // Any leader that has a version tells the truth about its saving.
@@ -578,6 +587,7 @@ impl State {
             self.catalog_bytes = (step.catalog.bytes(), step.now + MEASURE_EVERY);
         }
         self.nodes.tick(step);
+        self.censuses.tick(step, &self.nodes);
         self.timeline.tick(step);
         self.openings.tick(step, &self.nodes);
         self.presence.tick(step, &self.nodes, &self.publishes, &self.repair.levelling);

@@ -136,8 +136,8 @@ impl Nodes {
 
     pub fn heartbeat(&mut self, step: &mut Step, mut beat: Heartbeat) -> Result<Guidance> {
         let catalog = step.catalog;
+        catalog.feature_level.map_or(Ok(()), |level| beat.condition.feature_levels.check(level))?;
         self.check_replacement(step, &beat)?;
-        beat.condition.feature_levels.check(catalog.feature_level)?;
         self.note_earlier_silences(step, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
         let known =
@@ -187,6 +187,7 @@ impl Nodes {
             surplus: Default::default(),
             lacking: node.lacking(step, beat.peer.id),
             silences,
+            census: None,
             open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
             rosters: self.changed_rosters(step, beat.peer.id, beat.readings),
         })

@@ -157,7 +157,7 @@ impl State {
             copies_moving: (self.repair.to_level() + self.surplus.pending()) as u64,
             has_room_for_a_loss: self.has_room_for_a_loss(step),
             catalog_bytes: self.catalog_bytes.0,
-            feature_level: catalog.feature_level,
+            feature_level: catalog.feature_level(),
             numbers_above: catalog.numbers_above(),
             parked: copies.parked(catalog, scope),
             holds: self.holds.status(step),

@@ -117,6 +117,12 @@ pub enum CatalogRequest {
     Revocations { known: Warrants },
     /// Revokes a credential. Doing so twice does no harm.
     Revoke { credential: u64, warrant: Bytes },
+    /// Asks who runs which release. Answered with `Upgrade`, which the voter makes from its leader's `Census`.
+    Census,
+    /// A node's answer to a census. Answered with `Done`.
+    Clients(super::ClientList),
+    /// Raises the feature level, if everybody can follow. Answered with `Upgrade`.
+    FinishUpgrade,
     /// A node's report. Answered with `Guidance`.
     Heartbeat(Heartbeat),
     /// Answered with `Timeline`: the last syncs, newest first. `detail`, or else the newest that any host has
@@ -208,6 +214,8 @@ pub enum CatalogResponse {
     Status(ClusterStatus),
     Settings(Settings),
     Guidance(Guidance),
+    Census(super::Census),
+    Upgrade(crate::UpgradeStatus),
     /// The ids of the revoked credentials, and for a voter or a store their warrants.
     Revocations(BTreeSet<u64>, Warrants),
     Timeline(Vec<SyncReport>),
@@ -387,6 +395,9 @@ pub struct Heartbeat {
 pub struct Guidance {
     /// The leader has no inventory of this store.
     pub send_inventory: bool,
+    /// A census that the node should answer, with `Clients`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub census: Option<Roll>,
     /// Publishes that a committed entry has aborted or deleted.
     pub free: Vec<PublishId>,
     /// What it has of live versions, and no manifest needs.

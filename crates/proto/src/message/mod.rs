@@ -2,6 +2,7 @@
 //! every request is safe to send twice.
 
 mod catalog;
+mod census;
 mod data;
 pub(crate) mod manifest;
 mod parcels;
@@ -14,6 +15,7 @@ mod saving;
 mod subject;
 
 pub use catalog::*;
+pub use census::*;
 pub use data::*;
 pub use parcels::*;
 pub use patches::*;

@@ -1,15 +1,17 @@
 //! The types that users give and get. `reshard_client` exports them, and commands print them as JSON.
 //!
-//! None of them is stored. Messages carry them, so a change here also needs a new protocol version.
+//! None of them is stored. Messages carry them, so a change here follows the rules of [`reshard_base::wire`].
 
 mod health;
 mod narrowing;
 mod readers;
 mod report;
 mod timeline;
+mod upgrade;
 mod version;
 
 pub use readers::*;
 pub use report::*;
 pub use timeline::*;
+pub use upgrade::*;
 pub use version::*;

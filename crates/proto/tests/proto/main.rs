@@ -23,4 +23,5 @@ mod scopes;
 mod sources;
 mod stand_ins;
 mod surplus;
+mod upgrades;
 mod upkeep;

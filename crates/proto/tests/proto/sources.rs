@@ -1,9 +1,9 @@
-//! Extents with more than two holders, the places of stores, and the cluster's feature level.
+//! Extents with more than two holders, and the places of stores.
 
-use reshard_base::{ErrorCode, ErrorKind::InvalidArgument, NodeId};
+use reshard_base::{ErrorKind::InvalidArgument, NodeId};
 use reshard_proto::{
-    FeatureLevel, FeatureLevels, Holders, Place,
-    catalog::{Catalog, Command},
+    Holders, Place,
+    catalog::Catalog,
     message::{CatalogRequest, Heartbeat},
 };
 
@@ -72,31 +72,4 @@ fn a_receipt_with_under_two_holders_is_refused() {
     for holders in [[].into(), [1].into()] {
         assert_refused(Rig::with_group(1).ask(receipt_on(holders)), InvalidArgument, "doesn't fit");
     }
-}
-
-#[test]
-fn the_level_only_rises_and_a_node_that_lacks_it_is_refused() {
-    let (mut rig, later) = (Rig::new(), FeatureLevel(FeatureLevels::SUPPORTED.highest.0 + 1));
-    let wider = FeatureLevels { highest: later, ..FeatureLevels::SUPPORTED };
-    let upgraded = beat_of(1, |beat| beat.condition.feature_levels = wider);
-    for beat in [upgraded.clone(), report(2, false)] {
-        rig.ask(beat).unwrap();
-    }
-    let reported = Vec::from_iter(rig.status().nodes.iter().map(|node| node.feature_levels));
-    assert_eq!(reported, [Some(wider), Some(FeatureLevels::SUPPORTED), None]);
-
-    for to in [later, FeatureLevel::default()] {
-        rig.catalog.apply(Command::RaiseLevel { to }).unwrap();
-    }
-    assert_eq!(rig.status().feature_level, later);
-    rig.ask(upgraded).unwrap();
-    let refusals = [
-        rig.ask(report(2, false)).map(drop),
-        Command::from_stored(&Command::RaiseLevel { to: later }.to_stored()).map(drop),
-        Catalog::from_stored(&rig.catalog.to_stored()).map(drop),
-    ];
-    assert_eq!(
-        refusals.map(|it| it.map_err(|error| error.code)),
-        [Err(ErrorCode::UnsupportedFeatureLevel); 3]
-    );
 }

@@ -31,7 +31,7 @@ impl Command {
             "a command in the catalog's log",
         )?;
         if let Self::RaiseLevel { to } = command {
-            FeatureLevels::SUPPORTED.check(to)?;
+            FeatureLevels::own().check_stored(to)?;
         }
         Ok(command)
     }
@@ -49,7 +49,7 @@ impl Catalog {
             bytes,
             "the catalog's snapshot",
         )?;
-        FeatureLevels::SUPPORTED.check(catalog.feature_level)?;
+        FeatureLevels::own().check_stored(catalog.feature_level())?;
         Ok(catalog)
     }
 }
@@ -60,7 +60,7 @@ fn write(value: &impl Serialize) -> Vec<u8> {
 
 fn read<Live, Format3, Format2, Format1>(bytes: &[u8], what: &str) -> Result<Live>
 where
-    Live: DeserializeOwned,
+    Live: DeserializeOwned + Serialize,
     Format3: DeserializeOwned + Serialize,
     Format2: DeserializeOwned + Into<Format3>,
     Format1: DeserializeOwned + Into<Format2>,
@@ -69,7 +69,8 @@ where
         None => decode::<Format1>(bytes, what)?.into().into(),
         Some((2, value)) => decode::<Format2>(value, what)?.into(),
         Some((3, value)) => decode(value, what)?,
-        Some((&FORMAT, value)) => return wire::decode(value, what),
+        // A voter that skipped a field would go on with another catalog than the rest.
+        Some((&FORMAT, value)) => return wire::decode_whole(value, what),
         Some((format, _)) => {
             return Err(Error::invalid(format!(
                 "{what} has format {format}, and this release reads 1 to {FORMAT}"
@@ -118,6 +119,6 @@ mod tests {
 
     #[test]
     fn golden_commands_and_snapshots_are_still_read() {
-        Golden::default().message::<Command>("Command").message::<Catalog>("Catalog").check();
+        Golden::default().logged::<Command>("Command", Command::level).stored::<Catalog>("Catalog").check();
     }
 }
