@@ -129,6 +129,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | Entry | Decision | Since then |
 |---|---|---|
 | [tagged-wire](tagged-wire.md) | Messages and the catalog are CBOR with named fields, and errors have codes. | |
+| [rolling-upgrades](rolling-upgrades.md) | An operator raises the feature level after a census of nodes and clients, and a pretended release tests that. | |
 | [catalog-format-2](catalog-format-2.md) | Each command has a format number, and old ones are converted on reading. | Superseded by [tagged-wire](tagged-wire.md). |
 | [types-and-timeouts](types-and-timeouts.md) | Golden files sample every variant, and one table has the timeouts. | Its copies of the stored types are superseded by [tagged-wire](tagged-wire.md). |
 | [credentials-and-tls](credentials-and-tls.md) | A credential is a key that the cluster has signed, and is checked offline. | |

@@ -39,7 +39,7 @@ Those are fixed. Two things stay as they are.
 Versions were still unsaved over a minute after the last fault, which breaks the last rule above. They count towards the bound on unsaved versions meanwhile. The obvious cure is to stop at the first step that fails. But any later step may be whole in a file that has lost
 its header, so that would trade a wait for a loss. A store could instead tell the leader which other versions the same attempt has ruled out.
 
-**A `pin` with a reader's credential** first waits for the version, and so gets `NotFound` for a missing one, where it used to get `Denied`. It can still pin nothing.
+**A `pin` with a reader's credential** first waits for the version, and so gets `NotFound` for a missing one, where it used to get `Denied`. It can still pin nothing. That [has since been fixed](bugs/lookup-comes-before-the-role.md).
 
 ## The replaced tests
 

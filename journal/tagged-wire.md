@@ -63,7 +63,7 @@ so the file is named after the workspace's version, and only the current version
 ## The feature level
 
 Skipping is wrong for a field that changes what a command does: two voters would then hold different catalogs. Such a field or command waits for the cluster's level, which is in the log.
-Nothing raises it yet. What had to be in this release is the refusal: a voter reads no entry or snapshot of a level that it lacks, and the leader turns such a node away.
+[An operator raises it](rolling-upgrades.md). What had to be in this release is the refusal: a voter reads no entry or snapshot of a level that it lacks, and the leader turns such a node away.
 
 ## Errors' text
 
