@@ -4,8 +4,8 @@
 //! set, and then has one more feature level. Its calls to the catalog have a new field. At the new level the leader logs a new
 //! command for each commit that it reports to such a caller, and the catalog counts those in a new field.
 //!
-//! Otherwise the program skips those fields and fails on that command, as one
-//! that lacks them does. All their names start with "pretend", which keeps them out of the golden samples.
+//! Otherwise the program skips those fields and fails on that command, as one that lacks them does.
+//! All their names start with "pretend", which keeps them out of the golden samples.
 
 use std::sync::LazyLock;
 

@@ -1,6 +1,6 @@
 //! Peers that hold no key, or the wrong one, and so can only be built from the inside.
 
-use reshard_base::{ErrorKind, Scope, decode};
+use reshard_base::{ErrorKind, Scope};
 
 use super::*;
 use crate::{
@@ -44,11 +44,11 @@ async fn a_proof_works_once() {
     let (server, reader) = cluster(false);
     let mut recorded = Vec::new();
     let record = |transcript: &Transcript| {
-        recorded = encode(&transcript.prove(Signer::Client, &reader));
+        recorded = wire::encode(&transcript.prove(Signer::Client, &reader));
         transcript.prove(Signer::Client, &reader)
     };
     assert_eq!(outcome(unix_pair(), &server, record).await.unwrap().role, Role::Reader);
-    assert_not_genuine(outcome(unix_pair(), &server, |_| decode(&recorded, "proof").unwrap()).await);
+    assert_not_genuine(outcome(unix_pair(), &server, |_| wire::decode(&recorded, "proof").unwrap()).await);
 }
 
 #[tokio::test]
