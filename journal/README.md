@@ -96,6 +96,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [surplus-copies](surplus-copies.md) | A moved copy is freed by an order that any later repair voids. | |
 | [freeing-on-proof](freeing-on-proof.md) | A store keeps the files below a gap in a chain. | |
 | [background-share](background-share.md) | Repair and the scrub get a share of a busy store's time. | For repair, [giving-way](giving-way.md) |
+| [archive](archive.md) | Stores upload the difference from the last archived version, under names that are hashes. | |
 | [giving-way](giving-way.md) | Repair pauses in mid-extent while a sync is in flight. | |
 | [slow-disks](slow-disks.md) | A store times its own disk, and refuses work while that is slow. | |
 

@@ -72,6 +72,7 @@ class Info:
         stored_bytes: What one copy of it added to the disks. It is None for a version from before 0.4.
         reverted_to: If `revert` made it, the version that was first published with its contents.
         saved: Whether two stores have read it back. Until then it is only committed, and may be lost.
+        archived: Whether it is in its model's archive.
     """
 
     version: int
@@ -88,6 +89,7 @@ class Info:
     stored_bytes: int | None = None
     reverted_to: int | None = None
     saved: bool = True
+    archived: bool = False
 
 
 def describe(version: _native.Version) -> Info:
@@ -106,6 +108,7 @@ def describe(version: _native.Version) -> Info:
         stored_bytes=version.stored_bytes,
         reverted_to=version.reverted_to,
         saved=version.saved,
+        archived=version.archived,
     )
 
 

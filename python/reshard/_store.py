@@ -44,6 +44,10 @@ class Settings(_SettingsPair):
 
     #: How many stores hold each byte.
     copies: int = 2
+    #: Where its pinned versions are archived.
+    archive: str | None = None
+    #: One in this many saved versions is archived too, or none with 0.
+    archive_every: int = 0
 
     def __repr__(self) -> str:
         fields = {**self._asdict(), **vars(self)}
@@ -337,6 +341,15 @@ class Store(ClosingAfterCommits):
         limit = seconds(timeout, TRANSFER_TIMEOUT)
         self._native.wait_saved(_model(model), natural("version", version), limit)
 
+    def archive(self, model: str, version: int | str | None = None, *, timeout: float | None = None) -> int:
+        """Archive a version, or the latest, even if it isn't due. Return its number once that is done."""
+        return self._native.archive(_model(model), selector(version), seconds(timeout, TRANSFER_TIMEOUT))
+
+    def wait_archived(self, model: str, version: int | None = None, *, timeout: float | None = None) -> None:
+        """Wait until a version is archived, or all that are due. One that was skipped raises `Conflict`."""
+        number = None if version is None else natural("version", version)
+        self._native.wait_archived(_model(model), number, seconds(timeout, TRANSFER_TIMEOUT))
+
     def pin(
         self, model: str, version: int | str, name: str, *, move: bool = False, timeout: float | None = None
     ) -> None:
@@ -379,15 +392,28 @@ class Store(ClosingAfterCommits):
         retain: int | None = None,
         durability: Literal["disk", "memory"] | None = None,
         copies: int | None = None,
+        archive: str | Literal[False] | None = None,
+        archive_every: int | None = None,
         timeout: float | None = None,
     ) -> Settings:
-        """Change the settings that are given, and return all of them."""
+        """Change the settings that are given, and return all of them.
+
+        With `archive="s3://bucket/prefix"`, the stores upload the model's pinned versions there, and one in
+        `archive_every` of the others. `archive=False` ends that. Both need the admin's credential.
+        """
         count = None if retain is None else natural("retain", retain, bits=32)
         survives = None if durability is None else text("durability", durability)
         copies = None if copies is None else natural("copies", copies, bits=32)
-        now = self._native.configure(_model(model), count, survives, copies, seconds(timeout, ASK_TIMEOUT))
+        url = None if archive is None or archive is False else text("archive", archive)
+        every = None if archive_every is None else natural("archive_every", archive_every, bits=32)
+        now = self._native.configure(
+            _model(model),
+            (count, survives, copies),
+            (url, every, archive is False),
+            seconds(timeout, ASK_TIMEOUT),
+        )
         settings = Settings(*now[:2])
-        settings.copies = now[2]
+        settings.copies, settings.archive, settings.archive_every = now[2:]
         return settings
 
     def traffic(self) -> Traffic:

@@ -35,6 +35,8 @@ macro_rules! codes {
 
 // In the order of the alphabet. A released name never changes.
 codes! {
+    /// An object of an archive is wrong or missing.
+    DamagedArchive = "damaged_archive",
     /// What a store was sent doesn't agree with its seal.
     DamagedPut = "damaged_put",
     /// A change was answered so late that the catalog can't tell whether it has made it.
@@ -47,6 +49,8 @@ codes! {
     MalformedMessage = "malformed_message",
     /// The peer's release and this one have no version of the protocol in common.
     NoCommonProtocol = "no_common_protocol",
+    /// The version was skipped by its archive, or was never due.
+    NotArchived = "not_archived",
     /// The catalog is older than one that this process has seen, or has forked from it.
     OlderCatalog = "older_catalog",
     /// A rank's tensors are no longer those that it declared. The other ranks of its group get this code too.

@@ -1,5 +1,6 @@
 //! The `reshard` command, as a library so that the Python wheel can offer it too.
 
+mod archive;
 mod client;
 mod credential;
 mod files;
@@ -72,6 +73,9 @@ enum Command {
     Import(safetensors::ImportArgs),
     /// Write a version as safetensors files
     Export(safetensors::ExportArgs),
+    /// List, await or restore the versions in object storage
+    #[command(subcommand)]
+    Archive(archive::ArchiveCommand),
     /// Plan a workload without moving bytes
     Plan(reshard_bench::PlanArgs),
     /// Run a workload on a cluster of its own and check every byte
@@ -167,6 +171,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Configure(args) => runtime::run(manage::configure(args)),
         Command::Import(args) => runtime::run(safetensors::import(args)),
         Command::Export(args) => runtime::run(safetensors::export(args)),
+        Command::Archive(command) => runtime::run(archive::archive(command)),
         Command::Credential(command) => runtime::run(credential::credential(command)),
         Command::Upgrade(args) => runtime::run(upgrade::upgrade(args)),
         Command::Drain(args) => runtime::run(members::drain(args)),

@@ -1,7 +1,7 @@
 //! The commands that change models: `rm`, `pin`, `unpin`, `revert`, `release`, `fence` and `configure`.
 
 use reshard_base::Result;
-use reshard_client::{Selector, Store};
+use reshard_client::{ArchiveOptions, Selector, Store};
 use reshard_net::Role;
 use reshard_proto::Durability;
 use serde_json::json;
@@ -37,7 +37,7 @@ pub async fn rm(RmArgs { model, version, client }: RmArgs) -> Result<()> {
     })
 }
 
-async fn number(store: &Store, model: &str, selector: Selector, client: &Client) -> Result<u64> {
+pub async fn number(store: &Store, model: &str, selector: Selector, client: &Client) -> Result<u64> {
     match selector {
         Selector::Number(number) => Ok(number),
         other => Ok(store.info(model, other, client.timeout()).await?.version.number),
@@ -151,20 +151,26 @@ pub struct ConfigureArgs {
     #[arg(long, value_name = "2|3")]
     copies: Option<u32>,
     #[command(flatten)]
+    archive: crate::archive::ArchiveFlags,
+    #[command(flatten)]
     client: Client,
 }
 
 pub async fn configure(args: ConfigureArgs) -> Result<()> {
-    let ConfigureArgs { model, retain, durability, copies, client } = args;
+    let ConfigureArgs { model, retain, durability, copies, archive, client } = args;
+    let (wishes, archive) = ((retain, durability, copies), ArchiveOptions::from(archive));
     let store = client.connect().await?;
-    let only_looks = retain.is_none() && durability.is_none() && copies.is_none();
-    let settings = match only_looks {
+    let only_looks = wishes == (None, None, None) && archive == ArchiveOptions::default();
+    let (settings, archive) = match only_looks {
         // Only looking must neither need a writer's credential nor create the model.
-        true => find_model(&store, store.models(client.timeout()).await?, &model)?.settings,
-        false => store.configure(&model, retain, durability, copies, client.timeout()).await?,
+        true => find_model(&store, store.models(client.timeout()).await?, &model)
+            .map(|it| (it.settings, it.archive))?,
+        false => store.configure_with_archive(&model, wishes, archive, client.timeout()).await?,
     };
     let (retain, durability, copies) = (settings.retain, settings.durability, settings.copies.count());
-    let json = json!({ "model": model, "retain": retain, "durability": durability, "copies": copies });
-    let text = || format!("{model:?}: retain {retain}, durability {durability}, copies {copies}");
+    let mut json = json!({ "model": model, "retain": retain, "durability": durability, "copies": copies });
+    archive.iter().for_each(|archive| json["archive"] = json!(archive));
+    let archive = archive.map(|archive| format!(", archive {archive}")).unwrap_or_default();
+    let text = || format!("{model:?}: retain {retain}, durability {durability}, copies {copies}{archive}");
     if only_looks { client.format.print(json, text) } else { client.format.announce(json, text) }
 }

@@ -119,6 +119,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         DataRequest::Repair {
             store: holder,
             order: reshard_proto::salvage::RepairOrder {
+                archived: None,
                 insists: false,
                 id,
                 digest: extent.digest,

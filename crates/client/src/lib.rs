@@ -25,6 +25,7 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod archive;
 mod errands;
 mod fleet;
 mod hold;
@@ -39,6 +40,7 @@ mod turns;
 mod upgrade;
 mod writer;
 
+pub use archive::ArchiveOptions;
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
 pub use memory::{Device, DeviceMemory, PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
@@ -49,14 +51,15 @@ pub use reshard_net::{Address, Traffic, Url};
 pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources, Sum, TensorInfo, View};
 pub use reshard_proto::launch::LaunchId;
 pub use reshard_proto::{
-    Among, ClusterStatus, Durability, Fleet, Footprint, GroupPhase, GroupStatus, HoldStatus, Manifest,
-    ModelSummary, NodeStats, NodeStatus, PublishOptions, ReaderState, ReaderStatus, Selector, Settings,
-    SyncReport, Tenure, UpgradeStatus, Usage, VersionInfo, VersionState, VoterStatus,
+    Among, ArchiveSettings, ArchiveState, ArchiveStatus, ClusterStatus, Durability, Fleet, Footprint,
+    GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats, NodeStatus, PublishOptions,
+    ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus, Usage, VersionInfo,
+    VersionState, VoterStatus,
 };
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{
-    Commit, Compared, Comparer, DeviceSnapshot, DeviceSource, HostMemory, Inlet, LaunchState, Pages,
-    RankLayout, WholeBytes, Writer, WriterMemory, WriterOptions,
+    Commit, Compared, Comparer, DeviceSnapshot, DeviceSource, ExtentSource, HostMemory, Inlet, LaunchState,
+    Pages, RankLayout, WholeBytes, Writer, WriterMemory, WriterOptions,
 };
 
 /// A timeout that never comes.

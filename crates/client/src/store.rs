@@ -451,7 +451,10 @@ impl Store {
         timeout: Duration,
     ) -> Result<Settings> {
         let response = self
-            .change(Change::Configure { model: model.to_owned(), retain, durability, copies }, timeout)
+            .change(
+                Change::Configure { model: model.to_owned(), retain, durability, copies, archive: None },
+                timeout,
+            )
             .await?;
         expect!(response, CatalogResponse::Settings(settings) => settings)
     }

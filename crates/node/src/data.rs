@@ -93,6 +93,11 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
                 .await?;
             reply(connection, DataResponse::Done, &[]).await
         }
+        Archive { store: id, order } => {
+            let upload = store(node, Some(id))?.archiver.upload(&node.session, *order);
+            let uploaded = working(connection, Box::pin(upload)).await?;
+            reply(connection, DataResponse::Uploaded(uploaded), &[]).await
+        }
         ReadExtent { id, digest } => store(node, None)?.server.send_extent(connection, id, digest).await,
         Ancestry(state) => store(node, None)?.server.send_ancestry(connection, state).await,
         ReadDelta(link) => store(node, None)?.server.send_delta(connection, link).await,

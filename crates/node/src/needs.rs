@@ -50,6 +50,7 @@ impl Needs {
                 needs(Reader, [named(model), Subject::Hold(*hold)])
             }
             AwaitSaved(query) => needs(Reader, [named(&query.model)]),
+            Archiving { model, .. } => needs(Reader, [named(model)]),
             Release(hold) => needs(Reader, [Subject::Hold(*hold)]),
             Layout(hash) => needs(Reader, [Subject::Layout(*hash)]),
             Answer(hash) => needs(Reader, [Subject::Answer(*hash)]),
@@ -85,6 +86,9 @@ impl Needs {
             Pin { model, .. } | MovePin { model, .. } | Unpin { model, .. } | Fence { model } => {
                 needs(Role::Writer, [named(model)])
             }
+            Archive { model, .. } => needs(Role::Writer, [named(model)]),
+            // The stores write with their own credentials, so no team may choose where.
+            Configure { archive: Some(_), .. } => needs(Role::Admin, [Subject::Cluster]),
             // A lower `retain` deletes versions, so a writer may set it only for models that it was given as its own.
             Configure { model, .. } if access.scope.is_limited() => needs(Role::Writer, [named(model)]),
             Configure { model, .. } | Remove { model, .. } | Discard { model, .. } => {
@@ -155,6 +159,7 @@ impl Needs {
                 needs(Node, [Subject::Cluster])
             }
             ReadExtent { .. }
+            | Archive { .. }
             | ReadChunk { .. }
             | ReadChunkScraps { .. }
             | ReadDelta(_)

@@ -41,6 +41,12 @@ impl Variables {
             .collect()
     }
 
+    /// The same, with a default for one variable.
+    pub fn or(mut self, name: &str, default: &str) -> Self {
+        self.0.entry(name.to_owned()).or_insert_with(|| default.to_owned());
+        self
+    }
+
     /// A value that was read from a file often ends with a newline, which is dropped.
     pub(crate) fn get(&self, name: &str) -> Option<&str> {
         self.0.get(name).map(|value| value.trim())

@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
 
 use crate::{
-    DType, MAX_RANKS, MAX_TENSORS, Shard,
+    DType, Layout, MAX_RANKS, MAX_TENSORS, Shard,
     codec::{self, Interner},
     names::{self, FrontCoded, Names},
     region::{Dims, Region},
@@ -25,6 +25,9 @@ pub struct Declaration {
     schema: Arc<ByteBuf>,
     /// A list of encoded [`Holding`]s.
     holdings: Arc<ByteBuf>,
+    /// In the place of those two, rank 0 may give the whole group's encoded layout.
+    #[serde(default)]
+    layout: Option<Arc<ByteBuf>>,
 }
 
 /// What a rank holds of a tensor.
@@ -74,7 +77,27 @@ impl Declaration {
             world_size,
             schema: Arc::new(codec::pack(&schema, WHAT)?.into()),
             holdings: Arc::new(codec::pack(&(lengths, ByteBuf::from(encoded.concat())), WHAT)?.into()),
+            layout: None,
         })
+    }
+
+    /// Declares one rank of a group that is to have exactly this layout, as when an archived version is restored.
+    pub fn of_layout(layout: &Layout, rank: u32) -> Self {
+        let (schema, holdings) = Default::default();
+        Self {
+            world_size: layout.world_size(),
+            schema,
+            holdings,
+            layout: (rank == 0).then(|| Arc::new(layout.encode().into())),
+        }
+    }
+
+    /// The layout that it gives for a group of so many ranks, if it gives one.
+    pub(crate) fn layout(&self, ranks: usize) -> Option<Result<Layout>> {
+        Some(Layout::decode(self.layout.as_ref()?).and_then(|layout| {
+            codec::ensure(layout.world_size() as usize == ranks, WHAT, "its layout has another world size")
+                .map(|()| layout)
+        }))
     }
 
     /// The number of ranks in the group, according to this one.

@@ -93,6 +93,9 @@ impl Layout {
 
     /// [`Layout::seal`] with a lower bound on extents' lengths than [`MAX_EXTENT_BYTES`]: a multiple of 8.
     pub fn seal_with_extent_bytes(ranks: &[Declaration], extent_bytes: usize) -> Result<Self> {
+        if let Some(given) = ranks.first().and_then(|first| first.layout(ranks.len())) {
+            return given;
+        }
         let record = seal::seal(ranks, extent_bytes as u64)?;
         Self::build(codec::pack(&record, "the layout")?, record)
     }

@@ -16,6 +16,8 @@ pub const MAX_READERS: usize = 1 << 16;
 pub const MAX_VERSION: u64 = i64::MAX as u64;
 /// The most versions of a model that wait to be saved. It outlasts two passes of reading and a repair.
 pub const MAX_UNSAVED_VERSIONS: usize = 16;
+/// The most versions of a model that stay only because they wait to be archived.
+pub const MAX_KEPT_FOR_ARCHIVE: usize = 8;
 
 /// Checks a name. `what` says whose it is.
 pub fn check_name(what: &str, name: &str) -> Result<()> {

@@ -37,6 +37,9 @@ pub struct RepairOrder {
     /// Whether the extent lacks its second copy, and every store that could take that has failed to. The store then
     /// takes it even if that leaves room for only one publish.
     pub insists: bool,
+    /// The extent in an archive, or an earlier state of its chain, for when the sources fall short.
+    #[serde(default)]
+    pub archived: Option<Box<crate::message::ArchivedExtent>>,
 }
 
 /// What a store knows of an extent.

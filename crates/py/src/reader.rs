@@ -327,6 +327,8 @@ pub struct Version {
     reverted_to: Option<u64>,
     #[pyo3(get)]
     saved: bool,
+    #[pyo3(get)]
+    archived: bool,
     layout: Arc<Layout>,
 }
 
@@ -348,6 +350,7 @@ impl Version {
             stored_bytes,
             reverted_to: version.reverted_to,
             saved: version.state == reshard_client::VersionState::Saved,
+            archived: version.archive == Some(reshard_client::ArchiveState::Archived),
             layout,
         }
     }

@@ -232,6 +232,15 @@ impl Store {
         self.handle.call(py, async |store| store.wait_saved(model, version, seconds(timeout)).await)
     }
 
+    fn archive(&self, py: Python<'_>, model: &str, which: Option<Which>, timeout: f64) -> PyResult<u64> {
+        self.handle.call(py, async |store| store.archive(model, selector(which), seconds(timeout)).await)
+    }
+
+    fn wait_archived(&self, py: Python<'_>, model: &str, version: Option<u64>, timeout: f64) -> PyResult<()> {
+        self.handle
+            .call(py, async |store| store.wait_archived(model, version, seconds(timeout)).await.map(drop))
+    }
+
     fn pin(
         &self,
         py: Python<'_>,
@@ -262,16 +271,18 @@ impl Store {
         &self,
         py: Python<'_>,
         model: &str,
-        retain: Option<u32>,
-        durability: Option<&str>,
-        copies: Option<u32>,
+        wishes: (Option<u32>, Option<String>, Option<u32>),
+        archive: (Option<String>, Option<u32>, bool),
         timeout: f64,
-    ) -> PyResult<(u32, String, usize)> {
-        let durability = durability.map(str::parse).transpose().map_err(raise)?;
-        let settings = self.handle.call(py, async |store| {
-            store.configure(model, retain, durability, copies, seconds(timeout)).await
+    ) -> PyResult<(u32, String, usize, Option<String>, u32)> {
+        let ((retain, durability, copies), (url, every, stop)) = (wishes, archive);
+        let durability = durability.as_deref().map(str::parse).transpose().map_err(raise)?;
+        let (settings, archive) = self.handle.call(py, async |store| {
+            let archive = client::ArchiveOptions { url, every, stop };
+            store.configure_with_archive(model, (retain, durability, copies), archive, seconds(timeout)).await
         })?;
-        Ok((settings.retain, settings.durability.to_string(), settings.copies.count()))
+        let (url, every) = archive.map_or((None, 0), |it| (Some(it.url), it.every));
+        Ok((settings.retain, settings.durability.to_string(), settings.copies.count(), url, every))
     }
 
     /// The URL with its credential, for connecting from another process.

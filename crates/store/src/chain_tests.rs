@@ -372,7 +372,10 @@ async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
     let (durability, sources, wanted_for) = (Durability::Disk, Vec::new(), Duration::ZERO);
     rig.store
         .repairer
-        .repair(&session(), &RepairOrder { id, digest, durability, sources, wanted_for, insists: false })
+        .repair(
+            &session(),
+            &RepairOrder { id, digest, durability, sources, wanted_for, insists: false, archived: None },
+        )
         .await
         .unwrap();
     sleep(Duration::from_secs(10)).await;

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod archiver;
 mod arrival;
 mod audit;
 mod cache;
@@ -37,6 +38,7 @@ mod verifier;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+pub use archiver::Archiver;
 pub use arrival::Offer;
 pub use audit::Audit;
 use cache::Cache;
@@ -71,6 +73,8 @@ pub struct Store {
     compactor: Arc<Compactor>,
     /// Vouches for extents.
     pub verifier: Arc<Verifier>,
+    /// Uploads extents to archives.
+    pub archiver: Arc<Archiver>,
     /// Copies extents from other stores.
     pub repairer: Arc<Repairer>,
     /// Takes extents from writers.
@@ -104,11 +108,18 @@ impl Store {
         let cache = Cache::new(chains.clone(), memory, watches_the_machine);
         let compactor = Compactor::new(chains.clone(), cache.clone());
         let verifier = Verifier::new(chains.clone(), cache.clone(), compactor.clone());
-        let repairer = Repairer::new(chains.clone(), cache.clone(), compactor.clone(), verifier.clone());
+        let archiver = Archiver::new(chains.clone());
+        let repairer = Repairer::new(
+            chains.clone(),
+            cache.clone(),
+            compactor.clone(),
+            verifier.clone(),
+            archiver.clone(),
+        );
         let ingest =
             Ingest::new(chains.clone(), cache.clone(), compactor.clone(), verifier.clone(), repairer.clone());
         let server = Server::new(chains.clone(), cache.clone());
-        Arc::new(Self { chains, cache, compactor, verifier, repairer, ingest, server })
+        Arc::new(Self { chains, cache, compactor, verifier, archiver, repairer, ingest, server })
     }
 
     fn start(self: Arc<Self>) -> Arc<Self> {

@@ -78,7 +78,7 @@ fn conversation(group: u64) -> Vec<u8> {
     }
     let changes = [
         Change::Pin { model: model(), version: 1, name: "p".into() },
-        Change::Configure { model: model(), retain: Some(1), durability: None, copies: None },
+        Change::Configure { model: model(), retain: Some(1), durability: None, copies: None, archive: None },
         Change::Drain { node: NodeId(1), draining: true },
         Change::Remove { model: model(), version: Some(1) },
     ];
@@ -111,6 +111,7 @@ fn carry_out(action: Action, catalog: &mut Catalog) -> Option<Event> {
         Action::Seal(ticket, job) => Event::Sealed(ticket, job.run()),
         Action::ReadBack { ticket, .. } => Event::ReadBack(ticket, Ok(Vec::new())),
         Action::Confirm { ticket, .. } | Action::Repair { ticket, .. } => Event::Answered(ticket, Ok(())),
+        Action::Archive { ticket, .. } => Event::Uploaded(ticket, Ok(Default::default())),
     })
 }
 

@@ -94,7 +94,13 @@ async fn split_a_chain(session: &Session) {
     }
     _ = operator::change(
         session,
-        Change::Configure { model: MODEL.into(), retain: Some(1), durability: None, copies: None },
+        Change::Configure {
+            model: MODEL.into(),
+            retain: Some(1),
+            durability: None,
+            copies: None,
+            archive: None,
+        },
     )
     .await;
     launch_succeeds(Launch::sparse(MODEL, 1, 6)).await;
@@ -131,8 +137,13 @@ pub async fn shrink_disks(session: &Session, changed_share: f64, versions: u32) 
         faults::crash(store, false);
         node::start(store);
     }
-    let retention =
-        Change::Configure { model: MODEL.into(), retain: Some(1), durability: None, copies: None };
+    let retention = Change::Configure {
+        model: MODEL.into(),
+        retain: Some(1),
+        durability: None,
+        copies: None,
+        archive: None,
+    };
     _ = operator::change(session, retention).await;
 }
 

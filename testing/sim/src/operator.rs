@@ -90,10 +90,11 @@ async fn edit(session: &Session, model: &'static str) {
             retain: Some(1 + below(4) as u32),
             durability: None,
             copies: None,
+            archive: None,
         },
         _ => {
             let durability = Some(if chance(0.4) { Durability::Memory } else { Durability::Disk });
-            Change::Configure { model: owned, retain: None, durability, copies: None }
+            Change::Configure { model: owned, retain: None, durability, copies: None, archive: None }
         }
     };
     _ = change(session, wanted).await;

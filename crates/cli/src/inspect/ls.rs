@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, Result};
 use reshard_client::Store;
-use reshard_proto::{ModelSummary, VersionInfo, message::Subject};
+use reshard_proto::{ArchiveState, ModelSummary, VersionInfo, message::Subject};
 use serde_json::{Value, json};
 
 use super::{footprint_cells, version_json};
@@ -49,6 +49,7 @@ fn model_json(model: &ModelSummary) -> Value {
         "copies": model.settings.copies,
         "durability": model.settings.durability,
         "versions": model.versions.iter().map(version_json).collect::<Value>(),
+        "archive": model.archive,
         "parked": model.parked.iter().map(parked_json).collect::<Value>(),
     })
 }
@@ -89,6 +90,14 @@ fn models_table(models: &[ModelSummary]) -> String {
     output::headed(["MODEL", "NEWEST", "COMMITTED", "SIZE", "VERSIONS", "RETAIN", "DURABILITY"], rows)
 }
 
+fn archive_note(state: ArchiveState) -> &'static str {
+    match state {
+        ArchiveState::Waiting => ", to archive",
+        ArchiveState::Archived => ", archived",
+        ArchiveState::Skipped => ", not archived",
+    }
+}
+
 fn versions_table(model: &ModelSummary) -> String {
     let rows = model.versions.iter().map(|version| {
         let [changed, stored] = footprint_cells(version.footprint);
@@ -99,7 +108,7 @@ fn versions_table(model: &ModelSummary) -> String {
             changed,
             stored,
             version.durability.to_string(),
-            version.state.name().into(),
+            version.state.name().to_owned() + version.archive.map_or("", archive_note),
             version.run.clone(),
             output::list(&version.pins),
         ]

@@ -26,6 +26,7 @@ fn version_json(version: &VersionInfo) -> Value {
         "pins": version.pins,
         "durability": version.durability,
         "state": version.state,
+        "archive": version.archive,
         "layout": version.layout.to_string(),
     })
 }

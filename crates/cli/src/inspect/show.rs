@@ -142,6 +142,7 @@ fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncR
             format!("{} (tensors: {tensors}, writer ranks: {ranks}, extents: {extents})", version.layout),
         ),
     ];
+    let archive = version.archive.map(|state| ("archive", state.name().into()));
     let publish = sync.and_then(|sync| sync.publishing).map(|report| {
         let (duration, behind) = (seconds(report.duration_ms), seconds(report.last_rank_behind_ms));
         let last = format!("rank {} came last, {behind} after the median", report.last_rank);
@@ -153,7 +154,12 @@ fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncR
         ("reader hosts", format!("{}, {wait}; stores sent {stores} and relays {relays}", sync.host_count))
     });
     output::table(
-        fields.into_iter().chain(publish).chain(readers).map(|(name, value)| [name.to_owned(), value]),
+        fields
+            .into_iter()
+            .chain(archive)
+            .chain(publish)
+            .chain(readers)
+            .map(|(name, value)| [name.to_owned(), value]),
     )
 }
 

@@ -129,6 +129,7 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
     if status.copies_moving > 0 {
         fields.push(("levelling", format!("{} copies to move or to free", status.copies_moving)));
     }
+    fields.extend(status.archives.iter().map(|archive| ("archive", crate::archive::describe(archive))));
     if !status.revoked.is_empty() {
         fields.push(("revoked", output::list(status.revoked.iter().copied().map(output::id))));
     }

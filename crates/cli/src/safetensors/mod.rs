@@ -10,7 +10,7 @@ mod index;
 mod leftovers;
 mod meta;
 mod part;
-mod preflight;
+pub mod preflight;
 mod replace;
 mod share;
 mod source;

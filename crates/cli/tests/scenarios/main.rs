@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod archives;
 mod budgets;
 mod chain_damage;
 mod chain_files;

@@ -73,6 +73,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => Gets::Refusal,
         Keep { .. }
         | AwaitSaved(_)
+        | Archiving { .. }
         | MakeRoom { .. }
         | Resolve { .. }
         | Release(_)
@@ -95,6 +96,7 @@ fn from_node(request: &DataRequest) -> Gets {
         }
         Witness
         | ReadBack { .. }
+        | Archive { .. }
         | Survey { .. }
         | ReadChunk { .. }
         | ReadChunkScraps { .. }
@@ -148,6 +150,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Versions { model: model() },
         NextNumber { model: model() },
         AwaitSaved(reshard_proto::message::SaveQuery { model: model(), version: 1, publish: None }),
+        Archiving { model: model(), version: 1 },
         Info { model: model(), selector: selector() },
         IsLost(ExtentId { publish, index: 0 }),
         Models,
@@ -197,19 +200,28 @@ fn forged_reader() -> message::ReaderReport {
     message::ReaderReport { model, name, host, ranks: 1, version: Some(1), ..Default::default() }
 }
 
-fn changes(store: NodeId) -> [Change; 12] {
+fn changes(store: NodeId) -> [Change; 14] {
     let (model, name) = (|| OTHER.to_owned(), || "pin".to_owned());
     [
         Change::Pin { model: model(), version: 1, name: name() },
         Change::Unpin { model: model(), name: SECRET.into() },
         Change::Remove { model: model(), version: None },
         Change::Remove { model: model(), version: Some(1) },
-        Change::Configure { model: model(), retain: Some(1), durability: None, copies: None },
+        Change::Configure { model: model(), retain: Some(1), durability: None, copies: None, archive: None },
         Change::Drain { node: store, draining: true },
         Change::DrainSpare(store),
         Change::Fence { model: model() },
         Change::RemoveNode(store),
         Change::Revoke(1),
+        Change::Archive { model: model(), version: 1 },
+        // Not even for its own model, since the stores would write with their credentials.
+        Change::Configure {
+            model: OWN.into(),
+            retain: None,
+            durability: None,
+            copies: None,
+            archive: Some(reshard_proto::catalog::ArchiveChange::Stop),
+        },
         Change::Discard { model: model(), publish: PublishId::default() },
         Change::MovePin { model: model(), version: 1, name: name() },
     ]
@@ -255,7 +267,12 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         sources: vec![],
         wanted_for: Default::default(),
         insists: false,
+        archived: None,
     };
+    let manifest =
+        message::ManifestName { url: String::new(), model: OTHER.into(), series: 1, number: 1, id: digest };
+    let upload =
+        message::ArchiveOrder { manifest, layout, part: message::ArchivePart::Extent { state, base: None } };
     let mut requests = vec![
         Stats,
         Layout(layout),
@@ -267,6 +284,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         Confirm { store, publish, extents: vec![], durability, occasion: message::Occasion::Revert },
         Witness,
         Repair { store, order },
+        Archive { store, order: upload.into() },
         Ancestry(state),
         ReadDelta(link()),
         ReadScraps { link: link(), skip: 0 },

@@ -46,7 +46,7 @@ const SLOW_AT_FIRST: Duration = Duration::from_secs(10);
 /// One extent on its way.
 pub(super) struct Extent {
     pub offer: Arc<Offer>,
-    _whole: Arc<dyn WholeBytes>,
+    whole: Arc<dyn WholeBytes>,
     footprint: Footprint,
 }
 
@@ -64,7 +64,7 @@ impl Extent {
         let turn = rank.turn + index - rank.layout.extents_of(rank.rank).start;
         let whole = Arc::from(whole);
         let offer = Arc::new(Offer { rank, turn, seal, link, whole: Arc::downgrade(&whole) });
-        Self { offer, _whole: whole, footprint }
+        Self { offer, whole, footprint }
     }
 
     pub fn rank(&self) -> &Arc<Rank> {
@@ -125,6 +125,7 @@ impl Extent {
             self.rank().session.note(&error);
             sleep(ROUND_PAUSE).await;
         }
+        self.whole.release();
         Ok(takers)
     }
 

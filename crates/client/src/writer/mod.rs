@@ -25,6 +25,7 @@ mod snapshot;
 mod steps;
 mod takers;
 mod upload;
+mod verbatim;
 mod waiting;
 
 use std::{sync::Arc, time::Duration};
@@ -53,6 +54,7 @@ use tokio::{
     task::JoinHandle,
     time::{Instant, timeout as after},
 };
+pub use verbatim::ExtentSource;
 
 use crate::Store;
 

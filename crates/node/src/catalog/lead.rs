@@ -26,6 +26,8 @@ use super::{
 /// The longest that a store may take to confirm a publish's extents. It may have to read all of its share of the model,
 /// and one that is dead or whose disk is stuck fails much sooner.
 const CONFIRM_DEADLINE: Duration = Duration::from_secs(30 * 60);
+/// The longest that it may take to archive an extent, beside others and on a thin link. It gives up on a silent bucket itself.
+const UPLOAD_DEADLINE: Duration = Duration::from_secs(30 * 60);
 
 pub(super) async fn run(
     environment: Environment,
@@ -111,6 +113,13 @@ impl<'a> Term<'a> {
                 let failed = |response| expect!(response, DataResponse::Unsound(extents) => extents);
                 self.ask(store, request, CONFIRM_DEADLINE, move |it| {
                     Event::ReadBack(ticket, it.and_then(failed))
+                })
+            }
+            Action::Archive { ticket, store, order } => {
+                let request = DataRequest::Archive { store: store.id, order };
+                let uploaded = |response| expect!(response, DataResponse::Uploaded(uploaded) => uploaded);
+                self.ask(store, request, UPLOAD_DEADLINE, move |it| {
+                    Event::Uploaded(ticket, it.and_then(uploaded))
                 })
             }
             Action::Repair { ticket, store, order } => {

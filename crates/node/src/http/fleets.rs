@@ -76,6 +76,6 @@ pub(super) fn register(registry: &mut Registry, fleets: &[Fleet]) {
 }
 
 /// A user's text as a label's value. The encoder writes values as they are, so a quote would end one.
-fn label(text: &str) -> String {
+pub(super) fn label(text: &str) -> String {
     text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }

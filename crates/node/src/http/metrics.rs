@@ -95,6 +95,7 @@ fn register_cluster(registry: &mut Registry, status: &ClusterStatus) {
     let waited_ms = status.unsaved.iter().map(|version| version.waited_ms).max();
     let lost = ConstCounter::new(status.lost_count);
     registry.register("lost_versions", "Versions that were committed and couldn't be saved", lost);
+    super::archives::register(registry, &status.archives);
     let awaited = status.groups.iter().map(|group| group.waiting_for.len() as u64).sum();
     register_gauges(
         registry,

@@ -1,6 +1,7 @@
 //! The node's web server: health and readiness for anyone, and metrics and a status page for a status token.
 
 mod access;
+mod archives;
 mod charts;
 mod fleets;
 mod listener;

@@ -53,6 +53,12 @@ pub enum Command {
     Release(Vec<HoldId>),
     /// Ends those of the holds that are still only leases.
     Yield(Vec<HoldId>),
+    /// Notes that a version's manifest is in the archive, and how many bytes the version has added there.
+    Archived { manifest: crate::message::ManifestName, bytes: u64 },
+    /// Gives up on archiving a version.
+    SkipArchiving { model: String, version: u64, reason: String },
+    /// Deletes the versions that only archives keep.
+    YieldArchives,
     /// Notes that a store is stopping cleanly, until it is registered again.
     AnnounceRestart(NodeId),
     /// Replaces one holder of an extent with a store that has made a copy, which may be the same store. Either way that
@@ -106,7 +112,13 @@ pub enum Change {
     /// Deletes a parked commit, with its pins.
     Discard { model: String, publish: PublishId },
     /// Sets the settings that are given.
-    Configure { model: String, retain: Option<u32>, durability: Option<Durability>, copies: Option<u32> },
+    Configure {
+        model: String,
+        retain: Option<u32>,
+        durability: Option<Durability>,
+        copies: Option<u32>,
+        archive: Option<super::ArchiveChange>,
+    },
     /// Starts or stops moving a store's extents away.
     Drain { node: NodeId, draining: bool },
     /// Forgets a store that holds nothing.
@@ -117,6 +129,8 @@ pub enum Change {
     MovePin { model: String, version: u64, name: String },
     /// Starts a drain, unless that would leave too few hosts for the copies that some model asks for.
     DrainSpare(NodeId),
+    /// Makes a saved version due to be archived.
+    Archive { model: String, version: u64 },
     /// Ends a model's writer groups, and so aborts their open publishes.
     Fence { model: String },
 }

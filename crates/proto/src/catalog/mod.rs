@@ -4,6 +4,7 @@
 //! Raft keeps commands in its log and the catalog in its snapshots. Both are stored as these types' tagged
 //! fields, so the rules of [`reshard_base::wire`] apply to them. `stored` reads the formats of earlier releases.
 
+mod archive;
 mod command;
 mod copies;
 mod force;
@@ -21,6 +22,7 @@ mod stored;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub use archive::{Archive, ArchiveChange};
 use bytes::Bytes;
 pub use command::{Change, Command, Commit, NewGroup, Outcome};
 pub use holds::Hold;
@@ -153,6 +155,11 @@ impl Catalog {
                 let wish = Hold { model, version: 0, by_node, tenure, credential };
                 return self.hold(id, &selector, wish).map(Outcome::Version);
             }
+            Command::Archived { manifest, bytes } => self.note_archived(&manifest, bytes),
+            Command::SkipArchiving { model, version, reason } => {
+                self.skip_archiving(&model, version, &reason)?
+            }
+            Command::YieldArchives => self.yield_archives(),
             Command::NoteLoss => self.numbering.note_loss(),
             Command::Release(ids) => self.release(&ids),
             Command::Move { extent, from, to } => self.move_copy(extent, from, to)?,
@@ -467,12 +474,13 @@ impl Catalog {
                     self.end_group(group, Error::conflict(format!("model {model:?} was removed")));
                 }
             }
-            Change::Configure { model: name, retain, durability, copies } => {
+            Change::Configure { model: name, retain, durability, copies, archive } => {
                 check_name("model", &name)?;
                 if retain == Some(0) {
                     return Err(Error::invalid("retain is at least 1"));
                 }
                 let copies = copies.map(|count| self.check_copies(&name, count)).transpose()?;
+                archive.map(|change| self.configure_archive(&name, change)).transpose()?;
                 if retain.is_some() || durability.is_some() || copies.is_some() {
                     self.models
                         .entry(name.clone())
@@ -490,6 +498,9 @@ impl Catalog {
                 for group in self.open_groups(&model) {
                     self.end_group(group, Error::conflict("`reshard fence` has fenced this writer group"));
                 }
+            }
+            Change::Archive { model, version } => {
+                self.edit(&model, |it| it.archive_now(version).map(|()| None))?
             }
             Change::DrainSpare(node) => self.drain_spare(node)?,
             Change::RemoveNode(node) => {
@@ -521,6 +532,8 @@ impl Catalog {
 
     /// Deletes those of the model's `doubtful` versions that nothing keeps.
     fn collect(&mut self, name: &str, doubtful: impl IntoIterator<Item = u64>) {
+        let skipped = self.models.get_mut(name).map(Model::bound_archive).unwrap_or_default();
+        let doubtful = doubtful.into_iter().chain(skipped);
         for version in self.models.get_mut(name).map(|model| model.take_unkept(doubtful)).unwrap_or_default()
         {
             let publish = version.info.publish;

@@ -47,6 +47,9 @@ pub struct Model {
     pub removed: bool,
     #[serde(default)]
     pub(super) saving: Saving,
+    /// Where its versions are archived.
+    #[serde(default)]
+    pub archive: Option<super::Archive>,
 }
 
 impl Model {
@@ -60,6 +63,7 @@ impl Model {
             group: None,
             removed: false,
             saving: Saving::default(),
+            archive: None,
         }
     }
 
@@ -114,17 +118,26 @@ impl Model {
             settings: self.settings,
             versions: self.visible().map(|version| self.info_without_meta(version)).collect(),
             parked,
+            archive: self.archive.as_ref().map(|archive| archive.settings.clone()),
         }
     }
 
-    pub(super) fn info(&self, version: &Version) -> VersionInfo {
+    pub(crate) fn info(&self, version: &Version) -> VersionInfo {
         VersionInfo { meta: version.info.meta.clone(), ..self.info_without_meta(version) }
     }
 
     /// It doesn't copy the `meta` to drop it, which would make a listing copy the whole catalog.
     fn info_without_meta(&self, Version { info, .. }: &Version) -> VersionInfo {
         let pins = self.pins.on(info.number).cloned().collect();
-        VersionInfo { meta: None, run: info.run.clone(), pins, lost_count: self.lost_count(), ..**info }
+        let archive = self.archive.as_ref().and_then(|archive| archive.state(info.number));
+        VersionInfo {
+            meta: None,
+            run: info.run.clone(),
+            pins,
+            archive,
+            lost_count: self.lost_count(),
+            ..**info
+        }
     }
 
     pub(super) fn no_version(&self, number: u64) -> Error {
@@ -159,7 +172,10 @@ impl Model {
             self.check_pin_is_free(number, pin)?;
         }
         match (commit.state, commit.options.pin) {
-            (VersionState::Saved, pin) => _ = pin.map(|pin| self.set_pin(number, pin)),
+            (VersionState::Saved, pin) => {
+                self.archive_in_turn(number);
+                pin.map(|pin| self.set_pin(number, pin));
+            }
             (_, pin) => self.saving.begin(number, pin),
         }
         let info = VersionInfo {
@@ -177,6 +193,7 @@ impl Model {
             reverted_to: None,
             state: commit.state,
             lost_count: 0,
+            archive: None,
         };
         self.versions.insert(
             number,
@@ -211,6 +228,7 @@ impl Model {
             number,
             Version { info: info.into(), extents: old.extents.clone(), holds: 0, removed: false },
         );
+        self.archive_in_turn(number);
         self.latest = number;
         Ok(())
     }
@@ -279,10 +297,11 @@ impl Model {
         doomed.iter().try_for_each(|number| self.check_unpinned(*number))?;
         for number in &doomed {
             self.lose(*number, "it was removed");
+            self.skip_archiving(*number, "it was removed");
             self.versions.get_mut(number).expect("just listed").removed = true;
         }
         if only.is_none() {
-            (self.removed, self.settings) = (true, Settings::default());
+            (self.removed, self.settings, self.archive) = (true, Settings::default(), None);
         }
         Ok(only.map_or(doomed, |number| self.with_those_beneath(number).collect()))
     }
@@ -299,7 +318,7 @@ impl Model {
         Err(Error::conflict(format!("version {number} of model {:?} {obstacle}", self.name)))
     }
 
-    /// Whether retention or a pin keeps a version, so that it would stay without its holds.
+    /// Whether retention or a pin keeps a version, so that it would stay without its holds and its archive.
     pub fn keeps(&self, number: u64) -> bool {
         let is_retained = number >= self.oldest_retained() && !self.versions[&number].removed;
         is_retained || self.is_needed_for_saving(number) || self.pins.on(number).next().is_some()
@@ -325,6 +344,7 @@ impl Model {
             let version = self.versions.get(&number)?;
             let is_unkept = (version.removed || number < oldest_retained)
                 && !self.is_needed_for_saving(number)
+                && !self.is_kept_for_archive(number)
                 && version.holds == 0
                 && self.pins.on(number).next().is_none();
             is_unkept.then(|| self.versions.remove(&number))?
@@ -347,7 +367,7 @@ impl Model {
     /// Returns the version that had the pin. No version that is saved later takes it back.
     fn set_pin(&mut self, number: u64, pin: String) -> Option<u64> {
         self.saving.cancel_pin(&pin, u64::MAX);
-        self.pins.insert(pin, number)
+        self.insert_pin(pin, number)
     }
 
     fn no_pin(&self, pin: &str) -> Error {

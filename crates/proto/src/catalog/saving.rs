@@ -148,6 +148,7 @@ impl Model {
         let pin = self.saving.unsaved.remove(&number)?;
         Arc::make_mut(&mut self.versions.get_mut(&number).expect("an unsaved version stays").info).state =
             state;
+        (state == VersionState::Saved).then(|| self.archive_in_turn(number));
         let saved = &mut self.saving.saved;
         saved.extend((state == VersionState::Saved).then_some(number));
         saved.drain(..saved.len().saturating_sub(OUTCOMES_KEPT));
@@ -215,7 +216,7 @@ impl Catalog {
         self.edit_unsaved(publish, |model, number| {
             let pin = model.settle(number, VersionState::Saved)??;
             model.saving.cancel_pin(&pin, number);
-            model.pins.insert(pin, number)
+            model.insert_pin(pin, number)
         });
     }
 
@@ -234,7 +235,7 @@ impl Catalog {
             && let Some(Some(pin)) = model.settle(number, VersionState::Saved)
             && model.pins.get(&pin).is_none()
         {
-            model.pins.insert(pin, number);
+            model.insert_pin(pin, number);
         }
     }
 

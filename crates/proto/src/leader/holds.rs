@@ -178,6 +178,10 @@ impl Holds {
             self.freeing_until = step.now + FREED_WITHIN;
             step.propose(Pending::Nothing, Command::Yield(yielding));
         }
+        if step.catalog.models.values().any(|model| model.kept_only_for_archive().next().is_some()) {
+            self.freeing_until = step.now + FREED_WITHIN;
+            step.propose(Pending::Nothing, Command::YieldArchives);
+        }
         // Saving a version lets the one before it go.
         let is_overfull = |it: &crate::catalog::Model| it.unsaved().len() >= it.settings.retain as usize;
         if step.catalog.models.values().any(is_overfull) {

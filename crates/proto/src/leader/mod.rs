@@ -9,6 +9,7 @@
 
 mod absences;
 mod aligning;
+mod archiving;
 mod census;
 mod confirming;
 mod draining;
@@ -43,7 +44,7 @@ use crate::{
     Durability, ExtentId, HoldId, Holders, Peer, PublishId, Time,
     catalog::{self, Catalog, Command, NewGroup, Outcome},
     limits::{check_name, check_pin},
-    message::{CatalogRequest, CatalogResponse, Occasion, UnsavedPart},
+    message::{ArchiveOrder, CatalogRequest, CatalogResponse, Occasion, UnsavedPart, Uploaded},
     placement::Racks,
     salvage::RepairOrder,
 };
@@ -86,6 +87,8 @@ pub enum Event {
     Unproven(Ticket),
     /// A store has read extents back, and these have failed.
     ReadBack(Ticket, Result<Vec<ExtentId>>),
+    /// A store has uploaded a part of a version, or hasn't.
+    Uploaded(Ticket, Result<Uploaded>),
 }
 
 /// Something for the caller to do.
@@ -111,6 +114,8 @@ pub enum Action {
     },
     /// Have exactly this store read its parts of unsaved versions back, then send [`Event::ReadBack`].
     ReadBack { ticket: Ticket, store: Peer, parts: Vec<UnsavedPart> },
+    /// Have exactly this store upload a part of a version, then send [`Event::Uploaded`].
+    Archive { ticket: Ticket, store: Peer, order: Box<ArchiveOrder> },
     /// Have exactly this store check or make its copy of the extent, then send [`Event::Answered`].
     Repair { ticket: Ticket, store: Peer, order: RepairOrder },
 }
@@ -143,6 +148,7 @@ enum Pending {
     Confirm(PublishId, NodeId),
     Commit(PublishId),
     ReadBack(String, NodeId),
+    Archive(String, NodeId),
     Revert(Call, NodeId),
     Repair(ExtentId),
     Move(ExtentId),
@@ -209,6 +215,7 @@ struct State {
     presence: presence::Presence,
     publishes: publishing::Publishes,
     saves: saving::Saves,
+    archiving: archiving::Archiving,
     reverts: reverting::Reverts,
     drains: draining::Drains,
     watchers: watchers::Watchers,
@@ -232,6 +239,7 @@ impl Leader {
             presence: Default::default(),
             publishes: Default::default(),
             saves: Default::default(),
+            archiving: Default::default(),
             reverts: Default::default(),
             drains: Default::default(),
             watchers: watchers::Watchers::new(term),
@@ -275,6 +283,7 @@ impl Leader {
             | Event::Sealed(ticket, _)
             | Event::Unproven(ticket)
             | Event::ReadBack(ticket, _)
+            | Event::Uploaded(ticket, _)
             | Event::Answered(ticket, _) => {
                 if let Some(pending) = step.outbox.pending.remove(&ticket) {
                     self.state.finish(step, pending, event);
@@ -404,6 +413,7 @@ impl State {
             Layout(_)
             | Awaited { .. }
             | AwaitSaved(_)
+            | Archiving { .. }
             | Latest { .. }
             | Versions { .. }
             | NextNumber { .. }
@@ -466,6 +476,13 @@ impl State {
                 CatalogResponse::Numbers(ranks.into_iter().flatten().map(u64::from).collect())
             }
             Latest { model } => CatalogResponse::Numbers(catalog.latest(model).into_iter().collect()),
+            Archiving { model, version } => {
+                let archive = catalog.model(model)?.archive()?;
+                CatalogResponse::Archive(
+                    self.archiving.status_of(step, model, archive).into(),
+                    archive.state(*version),
+                )
+            }
             ChangesMade => CatalogResponse::Numbers(vec![catalog.changes_made()]),
             NextNumber { model } => CatalogResponse::Numbers(vec![catalog.next_number(model)]),
             Versions { model } => {
@@ -535,6 +552,10 @@ impl State {
             (Pending::ReadBack(model, store), Event::ReadBack(ticket, failed)) => {
                 self.saves.answered(step, (&self.nodes, &self.repair), (&model, store), ticket, failed)
             }
+            (Pending::Archive(model, store), Event::Uploaded(ticket, result)) => {
+                self.archiving.answered(step, (&model, store), ticket, result);
+                self.archiving.advance(step, &self.nodes, &self.repair);
+            }
             (Pending::Commit(publish), _) => {
                 if let Some(asked) = self.publishes.confirming_since(publish) {
                     self.nodes.note_commit(step, publish, asked);
@@ -600,6 +621,7 @@ impl State {
         let catalog = step.catalog;
         self.repair.tick(step, &self.nodes, |publish| self.saves.urge(catalog, publish));
         self.rollouts.tick(step);
+        self.archiving.advance(step, &self.nodes, &self.repair);
         self.reverts.settle(step, &self.nodes, &self.repair);
         self.drains.settle(step, &self.nodes);
         self.surplus.tick(step, &self.nodes, &self.publishes);

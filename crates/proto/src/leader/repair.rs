@@ -134,18 +134,21 @@ impl Repair {
         self.waiting.values().filter(|waiting| now > counts_from(waiting) + REPAIR_OVERDUE_AFTER).count()
     }
 
-    /// Whether nothing that the running stores have can make up the extent.
+    /// Whether nothing that the running stores or an archive have can make up the extent.
     pub fn is_beyond_repair(&self, step: &Step, nodes: &Nodes, extent: ExtentId) -> bool {
         let Some(placed) = placement(step, extent) else { return true };
         let sources = nodes.sources(step, extent, placed.holders);
         nodes.have_all_reported(step, extent, placed.holders)
-            && (sources.is_empty() || self.has_failed(extent, &sources))
+            && (sources.is_empty() && !step.catalog.is_archived(extent.publish)
+                || self.has_failed(extent, &sources))
     }
 
-    /// Whether a holder has damaged files of the extent that repair has yet to try. They may well give every byte.
+    /// Whether a holder has damaged files of the extent that repair has yet to try, or an archive has the extent.
     pub fn may_mend(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: Holders) -> bool {
         let sources = nodes.sources(step, extent, holders);
-        sources.iter().any(|source| holders.contains(&source.store)) && !self.has_failed(extent, &sources)
+        (sources.iter().any(|source| holders.contains(&source.store))
+            || step.catalog.is_archived(extent.publish))
+            && !self.has_failed(extent, &sources)
     }
 
     /// Whether the store's present process has failed to copy too often for chance.
@@ -384,7 +387,9 @@ impl Repair {
                 .or_else(emptiest),
         }?;
         let just_failed = |loss: &Loss| loss.sources == sources && step.now < loss.when + REST_AFTER_LOSS;
-        if sources.is_empty() || self.losses.get(&extent).is_some_and(just_failed) {
+        if sources.is_empty() && !catalog.is_archived(extent.publish)
+            || self.losses.get(&extent).is_some_and(just_failed)
+        {
             return None;
         }
         let insists = need < Need::Draining && best_rank > 0;
@@ -466,6 +471,7 @@ pub(super) fn order_copy(
         sources: sources.iter().map(|source| catalog.address(source.store)).collect(),
         wanted_for: since.map_or(Duration::MAX, |since| step.now.saturating_sub(since)),
         insists,
+        archived: catalog.archived_source(id).map(Box::new),
     };
     let store = Peer { id: to, address: catalog.address(to) };
     step.start(pending, |ticket| Action::Repair { ticket, store, order });

@@ -160,6 +160,7 @@ impl State {
             feature_level: catalog.feature_level(),
             numbers_above: catalog.numbers_above(),
             parked: copies.parked(catalog, scope),
+            archives: self.archiving.status(step, scope),
             holds: self.holds.status(step),
             groups: self.groups(catalog).map(|(_, group)| group).collect(),
             revoked: catalog.revoked.iter().copied().collect(),

@@ -46,6 +46,8 @@ pub enum CatalogRequest {
     Receipt(Receipt),
     /// Waits until a version is saved, and is then answered with `Done`.
     AwaitSaved(SaveQuery),
+    /// Answered with `Archive`: how the model's archive is doing, and how far this version has come.
+    Archiving { model: String, version: u64 },
     /// Which ranks of a launch the others are waiting for. Answered with `Numbers`.
     Awaited { model: String, launch: LaunchId },
     /// Resolves a version and takes a lease on it, in one step. Answered with `Resolved`. Asking again with the
@@ -209,6 +211,7 @@ pub enum CatalogResponse {
     Layout(Bytes),
     Numbers(Vec<u64>),
     Lost(bool),
+    Archive(Box<crate::ArchiveStatus>, Option<crate::ArchiveState>),
     Models(Vec<ModelSummary>),
     Names(Vec<String>),
     Status(ClusterStatus),

@@ -70,6 +70,8 @@ pub enum DataRequest {
     /// answered and part of the extent is in none, and `Conflict` that a source which may have it didn't answer.
     /// Any other error is this store's own.
     Repair { store: NodeId, order: RepairOrder },
+    /// Has this store upload a part of a version to its archive. Answered with `Uploaded`.
+    Archive { store: NodeId, order: Box<super::ArchiveOrder> },
     /// Answered with `Ancestry`: what the store has of this state and of those before it, newest first.
     Ancestry(State),
     /// Answered with `Done`, then the delta, from any file that has it right.
@@ -137,6 +139,7 @@ pub enum DataResponse {
     Done,
     Unproven,
     Unsound(Vec<ExtentId>),
+    Uploaded(super::Uploaded),
     Stats(NodeStats),
     Layout(Bytes),
     Answer(Bytes),

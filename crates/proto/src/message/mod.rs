@@ -1,6 +1,7 @@
 //! What travels between processes. Every exchange is one request and one `Result` of a response, and
 //! every request is safe to send twice.
 
+mod archive;
 mod catalog;
 mod census;
 mod data;
@@ -14,6 +15,7 @@ mod roster;
 mod saving;
 mod subject;
 
+pub use archive::*;
 pub use catalog::*;
 pub use census::*;
 pub use data::*;

@@ -49,7 +49,7 @@ impl ClusterStatus {
             problems.push(format!(
                 "{count} of {all} extents are only on stores that have yet to report, or whose disks fail or hang, \
                  or in folders that a store can't list, \
-                 or in damaged files that repair has yet to try"
+                 or in damaged files or an archive that repair has yet to try"
             ));
         }
         if self.repairs_overdue > 0 {

@@ -2,6 +2,7 @@
 //!
 //! None of them is stored. Messages carry them, so a change here follows the rules of [`reshard_base::wire`].
 
+mod archive;
 mod health;
 mod narrowing;
 mod readers;
@@ -10,6 +11,7 @@ mod timeline;
 mod upgrade;
 mod version;
 
+pub use archive::*;
 pub use readers::*;
 pub use report::*;
 pub use timeline::*;

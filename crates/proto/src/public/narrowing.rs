@@ -35,6 +35,7 @@ impl ClusterStatus {
             numbers_above: _,
             feature_level: _,
             parked: _,
+            archives: _,
             holds,
             groups,
             revoked,

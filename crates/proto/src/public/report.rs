@@ -19,6 +19,9 @@ pub struct ModelSummary {
     /// The commits that a forced majority has parked, likewise. Their numbers are 0, and `publish` names them.
     #[serde(default)]
     pub parked: Vec<VersionInfo>,
+    /// Where it is archived.
+    #[serde(default)]
+    pub archive: Option<crate::ArchiveSettings>,
 }
 
 /// A commit that a forced majority has parked.
@@ -95,6 +98,9 @@ pub struct ClusterStatus {
     /// The commits that wait for an operator to promote or discard them.
     #[serde(default)]
     pub parked: Vec<ParkedStatus>,
+    /// The models that have an archive.
+    #[serde(default)]
+    pub archives: Vec<crate::ArchiveStatus>,
     /// Held versions.
     pub holds: Vec<HoldStatus>,
     /// Writer groups that are opening or open.

@@ -177,6 +177,9 @@ pub struct VersionInfo {
     /// How many versions its model had lost when this was asked. A reader that sees it grow no longer trusts its base.
     #[serde(default)]
     pub lost_count: u64,
+    /// How far its archiving has come, if it was ever due.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<crate::ArchiveState>,
 }
 
 /// How safe a version is.

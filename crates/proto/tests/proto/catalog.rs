@@ -70,6 +70,7 @@ impl Subject {
             retain: Some(count),
             durability: None,
             copies: None,
+            archive: None,
         })
     }
 

@@ -116,7 +116,16 @@ fn a_force_drops_removals_in_doubt_and_applies_pins_and_revocations() {
         change(4, Change::Unpin { model: MODEL.into(), name: "new".into() }),
         change(5, Change::Remove { model: MODEL.into(), version: Some(2) }),
         Command::Revert { request: 6.into(), model: MODEL.into(), version: 1, time_ms: 9 },
-        change(7, Change::Configure { model: MODEL.into(), retain: Some(1), durability: None, copies: None }),
+        change(
+            7,
+            Change::Configure {
+                model: MODEL.into(),
+                retain: Some(1),
+                durability: None,
+                copies: None,
+                archive: None,
+            },
+        ),
         Command::Revoke { credential: 7, warrant: "signed".into() },
     ];
     catalog.force(forced_after(0), in_doubt);

@@ -44,6 +44,7 @@ fn history() -> Vec<Command> {
             retain: Some(9),
             durability: Some(Durability::Memory),
             copies: None,
+            archive: None,
         },
         Change::Pin { model: model(), version: 42, name: "second".into() },
         Change::Unpin { model: model(), name: "second".into() },

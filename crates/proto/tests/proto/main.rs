@@ -2,6 +2,7 @@
 
 mod ageing;
 mod announcements;
+mod archives;
 mod catalog;
 mod chains;
 mod commits;

@@ -23,7 +23,13 @@ fn change(rig: &mut Rig, change: Change) -> Result<CatalogResponse> {
 pub fn set_copies(rig: &mut Rig, copies: u32) -> Result<CatalogResponse> {
     change(
         rig,
-        Change::Configure { model: MODEL.into(), retain: None, durability: None, copies: Some(copies) },
+        Change::Configure {
+            model: MODEL.into(),
+            retain: None,
+            durability: None,
+            copies: Some(copies),
+            archive: None,
+        },
     )
 }
 

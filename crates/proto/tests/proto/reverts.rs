@@ -161,8 +161,13 @@ fn a_version_beyond_repair_is_refused_unless_its_holders_turn_out_to_have_it() {
 #[test]
 fn a_version_in_memory_is_refused_once_the_model_asks_for_the_disk() {
     let mut rig = Rig::with_group(1);
-    let configure =
-        |it| Change::Configure { model: MODEL.into(), retain: None, durability: Some(it), copies: None };
+    let configure = |it| Change::Configure {
+        model: MODEL.into(),
+        retain: None,
+        durability: Some(it),
+        copies: None,
+        archive: None,
+    };
     change(&mut rig, 1, configure(Durability::Memory));
     let CatalogRequest::Receipt(mut receipt) = closing(FIRST, 0, [1, 2], Default::default()) else {
         unreachable!()

@@ -9,7 +9,9 @@ use reshard_proto::{
     catalog::{Catalog, Command},
     launch::LaunchId,
     leader::{Action, Call, Clock, Event, Leader, Ticket},
-    message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Occasion, Opening, Receipt},
+    message::{
+        ArchiveOrder, CatalogRequest, CatalogResponse, Closing, Heartbeat, Occasion, Opening, Receipt,
+    },
 };
 
 pub const MODEL: &str = "m";
@@ -110,6 +112,8 @@ pub struct Rig {
     pub asked: Vec<(u64, Ticket)>,
     /// The passes of reading that they haven't answered, each with its store and its number of versions.
     pub passes: Vec<(u64, Ticket, usize)>,
+    /// The uploads that they haven't answered.
+    pub uploads: Vec<(u64, Ticket, ArchiveOrder)>,
     pub last_occasion: Option<Occasion>,
     pub leader: Leader,
     now: Time,
@@ -130,6 +134,7 @@ impl Rig {
             proposals,
             asked,
             passes,
+            uploads: Vec::new(),
             last_occasion,
             leader,
             now,
@@ -160,6 +165,7 @@ impl Rig {
         self.proposals.iter_mut().for_each(|(ticket, _)| *ticket = None);
         self.asked.clear();
         self.passes.clear();
+        self.uploads.clear();
     }
 
     pub fn handle(&mut self, event: Event) {
@@ -172,6 +178,7 @@ impl Rig {
                 Action::ReadBack { ticket, store, parts } => {
                     self.passes.push((store.id.0, ticket, parts.len()))
                 }
+                Action::Archive { ticket, store, order } => self.uploads.push((store.id.0, ticket, *order)),
                 Action::Repair { ticket, store, .. } => self.asked.push((store.id.0, ticket)),
                 Action::Confirm { ticket, store, occasion, .. } => {
                     self.last_occasion = Some(occasion);

@@ -10,6 +10,7 @@ use reshard_base::{Error, ErrorKind, Result, timing::SOURCE_ANSWERS_WITHIN};
 use reshard_proto::{
     Durability,
     chain::{Ancestor, Condition, Link, State},
+    message::ArchivedExtent,
     salvage::RepairOrder,
 };
 use reshard_session::Session;
@@ -120,7 +121,7 @@ impl Repairer {
             check: since.map_or(Check::Unchecked, Check::Since),
             insists: order.insists,
         };
-        let sources = Sources::new(session, &self.copying, &order.sources, Purpose::Repair);
+        let sources = || Sources::new(session, &self.copying, &order.sources, Purpose::Repair);
         let work = async {
             // A holder whose own put has come late has nothing left to do, and a version's saving waits for its word.
             let chain = self.chains.index.lock().chain(state).filter(|_| goal.check == Check::Unchecked);
@@ -128,7 +129,12 @@ impl Repairer {
                 self.chains.traffic.give_way().await;
             }
             let _turn = self.copying.turn(order.id).await;
-            Ok(self.obtain(goal, sources).await)
+            Ok(match (self.obtain(goal, sources()).await, &order.archived) {
+                (Err(fault), Some(archived)) => {
+                    Box::pin(self.fall_back(goal, fault, archived, sources())).await
+                }
+                (result, _) => result,
+            })
         };
         let chain = self.chains.unless_disk(|disk| disk.hangs, work).await?.map_err(|fault| match fault {
             // The leader takes these two kinds for news of the sources.
@@ -140,6 +146,29 @@ impl Repairer {
         self.chains.index.lock().list(order.id);
         self.compactor.note_repair(&chain);
         self.chains.check_fit()
+    }
+
+    /// Takes the goal from the archive, or else a state that the sources' deltas may lead on from.
+    async fn fall_back(
+        self: &Arc<Self>,
+        goal: Goal,
+        fault: Fault,
+        archived: &ArchivedExtent,
+        sources: Sources<'_>,
+    ) -> Result<Chain, Fault> {
+        let _anchor = self.chains.index.lock().anchor(archived.state.id);
+        if matches!(fault, Fault::Failed(_)) || self.settled(goal, archived.state).await?.is_some() {
+            return Err(fault);
+        }
+        match (self.copy_archived(archived, goal.durability).await, fault) {
+            (Ok(()), _) => self.obtain(goal, sources).await,
+            // A store that didn't answer may still have what the archive lacks.
+            (Err(Fault::Absent(_)), silence @ Fault::Unreachable(_)) => Err(silence),
+            (Err(fault), _) => {
+                tracing::warn!(?fault, "{} can't be taken from the archive", archived.state.id);
+                Err(fault)
+            }
+        }
     }
 
     /// Takes a state's chain from the first of its holders that can give it, or else the end of the chain from the

@@ -39,9 +39,9 @@ const MAX_SCRAP_FILES: u32 = 4096;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Mending {
     /// No store may have it sound.
-    is_pieced: bool,
+    pub is_pieced: bool,
     /// No other store will take it.
-    insists: bool,
+    pub insists: bool,
 }
 
 impl Repairer {

@@ -1,5 +1,6 @@
 //! Copying chains from other stores: for repair, and for a new holder that is offered a delta.
 
+mod archived;
 mod climb;
 mod copying;
 mod mend;
@@ -11,6 +12,7 @@ use std::sync::{
 };
 
 use crate::{
+    archiver::Archiver,
     cache::Cache,
     chains::{Chains, Part},
     compactor::Compactor,
@@ -23,6 +25,7 @@ pub struct Repairer {
     cache: Arc<Cache>,
     compactor: Arc<Compactor>,
     verifier: Arc<Verifier>,
+    archiver: Arc<Archiver>,
     copying: copying::Copying,
     repaired_bytes: AtomicU64,
 }
@@ -39,9 +42,10 @@ impl Repairer {
         cache: Arc<Cache>,
         compactor: Arc<Compactor>,
         verifier: Arc<Verifier>,
+        archiver: Arc<Archiver>,
     ) -> Arc<Self> {
         let (copying, repaired_bytes) = Default::default();
-        Arc::new(Self { chains, cache, compactor, verifier, copying, repaired_bytes })
+        Arc::new(Self { chains, cache, compactor, verifier, archiver, copying, repaired_bytes })
     }
 
     pub(crate) fn repaired_bytes(&self) -> u64 {

@@ -83,8 +83,13 @@ fn unsave() {
 fn expect(verdict: Option<(Promise, &str)>, act: fn(Scene)) {
     let story = async move || {
         crate::start(true);
-        let retention =
-            Change::Configure { model: MODEL.into(), retain: Some(2), durability: None, copies: None };
+        let retention = Change::Configure {
+            model: MODEL.into(),
+            retain: Some(2),
+            durability: None,
+            copies: None,
+            archive: None,
+        };
         operator::change(&Process::new(0).session(None), retention).await.unwrap();
         launch_succeeds(Launch::sparse(MODEL, 1, NEWEST)).await;
         sleep_ms(2000..2001).await;

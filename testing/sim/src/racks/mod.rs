@@ -67,8 +67,13 @@ fn any_rack() -> String {
 }
 
 async fn set_copies(session: &Session, model: &str, copies: u32) {
-    let change =
-        Change::Configure { model: model.into(), retain: None, durability: None, copies: Some(copies) };
+    let change = Change::Configure {
+        model: model.into(),
+        retain: None,
+        durability: None,
+        copies: Some(copies),
+        archive: None,
+    };
     _ = operator::change(session, change).await;
 }
 

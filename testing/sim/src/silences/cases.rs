@@ -45,8 +45,13 @@ pub enum Case {
 impl Case {
     pub(crate) async fn play(self) {
         let session = Process::new(0).session(None);
-        let retention =
-            Change::Configure { model: MODEL.into(), retain: Some(1), durability: None, copies: None };
+        let retention = Change::Configure {
+            model: MODEL.into(),
+            retain: Some(1),
+            durability: None,
+            copies: None,
+            archive: None,
+        };
         _ = operator::change(&session, retention).await;
         match self {
             Self::NodeDies => node_dies(&session, false).await,
@@ -123,6 +128,7 @@ async fn released(session: &Session) {
         retain: Some(count),
         durability: None,
         copies: None,
+        archive: None,
     };
     _ = operator::change(session, retain(2)).await;
     let mut sleepers = Vec::new();
@@ -156,6 +162,7 @@ async fn released_below_a_chain(session: &Session) {
         retain: Some(count),
         durability: None,
         copies: None,
+        archive: None,
     };
     _ = operator::change(session, retain(2)).await;
     launch_succeeds(Launch::sparse(MODEL, 1, 2)).await;

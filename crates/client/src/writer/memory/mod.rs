@@ -89,4 +89,7 @@ pub trait WholeBytes: Send + Sync {
     ///
     /// The bytes matter only until the extent is compared again, since their publish has its outcome by then.
     fn fetch(&self) -> BoxFuture<'_, Result<Arc<Pages>>>;
+
+    /// Says that the extent has its copies. It is fetched again only if a store loses one before the commit.
+    fn release(&self) {}
 }

@@ -1,0 +1,26 @@
+//! The stored form of an archive of versions in object storage: see `docs/reference/formats.md`.
+//!
+//! Each object is named by a hash of what it holds, so none is ever replaced with other bytes, and sending one twice does
+//! no harm. A version is in the archive once its [`Manifest`] is, and that is written last.
+
+#![forbid(unsafe_code)]
+
+mod archived;
+mod extent;
+mod listing;
+mod manifest;
+mod names;
+
+pub use archived::{Archived, Contents};
+pub use extent::Header;
+pub use listing::{Archive, Choice};
+pub use manifest::Manifest;
+use reshard_base::{Error, ErrorCode};
+
+/// The number of the format that this release writes.
+const FORMAT: u8 = 1;
+
+/// The error for an object that is wrong, or missing though a manifest needs it. Asking again won't help.
+fn damaged(flaw: &str) -> Error {
+    Error::lost(format!("the archive is damaged: {flaw}")).with_code(ErrorCode::DamagedArchive)
+}

@@ -1,0 +1,114 @@
+//! Finding the versions in an archive, and the one that a user means.
+
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_objects::{Bucket, Variables};
+use reshard_proto::message::ManifestName;
+
+use crate::{
+    Archived,
+    names::{Key, manifests_folder},
+};
+
+/// How many series are looked at at a time.
+const SERIES_AT_ONCE: usize = 16;
+
+/// Which of a model's archived versions is meant.
+#[derive(Clone, Debug)]
+pub enum Choice {
+    /// The highest number of the series that began last.
+    Newest,
+    /// The only one with this number.
+    Number(u64),
+    /// The one with this id.
+    Id(String),
+}
+
+/// A prefix in a bucket, which any number of models and clusters may archive to.
+#[derive(Clone)]
+pub struct Archive {
+    bucket: Bucket,
+}
+
+impl Archive {
+    /// Takes the endpoint and the credentials from this process's environment. It sends nothing yet.
+    pub fn open(url: &str) -> Result<Self> {
+        Ok(Self { bucket: Bucket::open(&url.parse()?)? })
+    }
+
+    /// The same for a store, which awaits `turn` before each slice of an upload. It gives up on a request soon, since the
+    /// leader then reports the failure and tries again.
+    pub fn open_paced(
+        url: &str,
+        turn: impl Fn() -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let variables = Variables::of_process().or("AWS_MAX_ATTEMPTS", "3");
+        Ok(Self { bucket: Bucket::open_with(&url.parse()?, &variables)?.paced(turn) })
+    }
+
+    /// The place of a version that the catalog has named.
+    pub fn version(&self, name: &ManifestName) -> Archived {
+        Archived { bucket: self.bucket.clone(), key: Key::of(name) }
+    }
+
+    /// The versions of one model or of all, by model, series and number.
+    pub async fn list(&self, model: Option<&str>) -> Result<Vec<Archived>> {
+        // A bucket that is missing must not pass for an archive that is empty.
+        let objects = self.bucket.list(&manifests_folder(model)).await.map_err(|error| match error.kind {
+            ErrorKind::NotFound => Error::invalid(error.message),
+            _ => error,
+        })?;
+        let mut keys = Vec::from_iter(objects.iter().filter_map(|object| Key::parse(&object.key)));
+        keys.sort();
+        Ok(keys.into_iter().map(|key| Archived { bucket: self.bucket.clone(), key }).collect())
+    }
+
+    /// The version that `choice` means. It gives `NotFound` only if the archive has none such, and `Conflict` if several fit.
+    pub async fn find(&self, model: &str, choice: &Choice) -> Result<Archived> {
+        let mut found = self.list(Some(model)).await?;
+        let what = match choice {
+            Choice::Newest => {
+                found = newest(&found).await?;
+                "newest version".into()
+            }
+            Choice::Number(number) => {
+                found.retain(|it| it.key.number == *number);
+                format!("version {number}")
+            }
+            Choice::Id(id) => {
+                found.retain(|it| it.key.id.to_string() == *id);
+                format!("version with the id {id:?}")
+            }
+        };
+        let (url, name) =
+            (self.bucket.location(), |it: &Archived| format!("{} (version {})", it.key.id, it.key.number));
+        match found.len() {
+            0 => Err(Error::not_found(format!(
+                "{url} has no {what} of model {model:?}; `reshard archive ls {url}` lists what it has"
+            ))),
+            1 => Ok(found.remove(0)),
+            count => Err(Error::conflict(format!(
+                "{count} series in {url} each have a {what} of model {model:?}; choose one with --id: {}",
+                Vec::from_iter(found.iter().map(name)).join(", ")
+            ))),
+        }
+    }
+}
+
+/// The last version of the series that began last, and of any other that was still growing then.
+async fn newest(versions: &[Archived]) -> Result<Vec<Archived>> {
+    let span = async |series: &[Archived]| {
+        let (first, last) = (&series[0], &series[series.len() - 1]);
+        let (began, ended) = futures::try_join!(first.manifest(), last.manifest())?;
+        let times = [began.archived_ms, ended.archived_ms];
+        Ok::<_, Error>((times[0].min(times[1]), times[0].max(times[1]), last.clone()))
+    };
+    let all_series = stream::iter(versions.chunk_by(|a, b| a.key.series == b.key.series));
+    let spans: Vec<_> = all_series.map(span).buffered(SERIES_AT_ONCE).try_collect().await?;
+    let last_beginning = spans.iter().map(|(began, ..)| *began).max();
+    Ok(spans
+        .into_iter()
+        .filter(|(_, ended, _)| Some(*ended) >= last_beginning)
+        .map(|(.., last)| last)
+        .collect())
+}

@@ -1,0 +1,127 @@
+//! The small object that makes a version part of an archive.
+
+use reshard_base::{Error, ErrorCode, Hash, Result, checksum};
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::{FORMAT, damaged};
+
+/// An archived version. The fields are stored under these names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Its model.
+    pub model: String,
+    /// Its number.
+    pub version: u64,
+    /// Tells it from any other version with that number.
+    #[serde(with = "hexadecimal")]
+    pub id: Hash,
+    /// The training step that its writers gave.
+    pub step: Option<i64>,
+    /// The text of the JSON that they gave.
+    pub meta: Option<String>,
+    /// The launch that published it.
+    pub run: String,
+    /// The pins that it had when it was archived.
+    pub pins: Vec<String>,
+    /// Its size.
+    pub bytes: u64,
+    /// When it was committed, in Unix milliseconds.
+    pub time_ms: u64,
+    /// When it was archived.
+    pub archived_ms: u64,
+    /// The object that has its layout.
+    #[serde(with = "hexadecimal")]
+    pub layout: Hash,
+    /// The object that lists its extents' objects.
+    #[serde(with = "hexadecimal")]
+    pub extents: Hash,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<'a> {
+    format: u32,
+    /// Of the text of `manifest`.
+    checksum: &'a str,
+    #[serde(borrow)]
+    manifest: &'a RawValue,
+}
+
+/// All that a later format is sure to have.
+#[derive(Deserialize)]
+struct Numbered {
+    format: u32,
+}
+
+fn checksum_of(manifest: &RawValue) -> String {
+    format!("{:016x}", checksum(manifest.get().as_bytes()))
+}
+
+impl Manifest {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let manifest = &to_raw_value(self).expect("it is plain data");
+        let envelope = Envelope { format: FORMAT.into(), checksum: &checksum_of(manifest), manifest };
+        serde_json::to_vec(&envelope).expect("it is plain data")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        let malformed = |error| damaged(&format!("a manifest can't be read: {error}"));
+        let Numbered { format } = serde_json::from_slice(bytes).map_err(malformed)?;
+        if format != u32::from(FORMAT) {
+            let message = format!("the manifest has format {format}, which needs a later release of reshard");
+            return Err(Error::invalid(message).with_code(ErrorCode::UnknownMessage));
+        }
+        let Envelope { checksum, manifest, .. } = serde_json::from_slice(bytes).map_err(malformed)?;
+        if checksum != checksum_of(manifest) {
+            return Err(damaged("a manifest doesn't match its checksum"));
+        }
+        serde_json::from_str(manifest.get()).map_err(malformed)
+    }
+}
+
+mod hexadecimal {
+    use reshard_base::Hash;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(hash: &Hash, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(hash)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Hash, D::Error> {
+        let number =
+            u128::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(D::Error::custom)?;
+        Ok(Hash(number.to_be_bytes()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_with_any_bit_flipped_is_refused() {
+        let (id, step, run, pins, bytes, time_ms, archived_ms, layout, extents) = Default::default();
+        let (model, meta) = ("m".into(), Some(r#"{"loss": 1.50}"#.into()));
+        let manifest = Manifest {
+            model,
+            version: 3,
+            id,
+            step,
+            meta,
+            run,
+            pins,
+            bytes,
+            time_ms,
+            archived_ms,
+            layout,
+            extents,
+        };
+        let bytes = manifest.encode();
+        assert_eq!(Manifest::decode(&bytes), Ok(manifest));
+        for bit in 0..8 * bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(Manifest::decode(&flipped).is_err(), "bit {bit}");
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The keys of an archive's objects, below its prefix.
+
+use reshard_base::Hash;
+use reshard_proto::message::ManifestName;
+
+/// The longest model name that is its own folder's name.
+const MAX_PLAIN_BYTES: usize = 128;
+
+/// A model's name may be any text, and a key may not.
+fn model_folder(model: &str) -> String {
+    let is_plain = model.len() <= MAX_PLAIN_BYTES
+        && model.starts_with(|it: char| it.is_ascii_alphanumeric())
+        && model.chars().all(|it| it.is_ascii_alphanumeric() || ".-_".contains(it));
+    if is_plain { model.to_owned() } else { format!("_{}", Hash::of(model.as_bytes())) }
+}
+
+/// The folder of one model's manifests, or of all.
+pub(crate) fn manifests_folder(model: Option<&str>) -> String {
+    model.map_or("versions".into(), |model| format!("versions/{}", model_folder(model)))
+}
+
+/// All that a manifest's key says.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key {
+    model_folder: String,
+    pub series: u64,
+    pub number: u64,
+    pub id: Hash,
+}
+
+impl Key {
+    pub fn of(name: &ManifestName) -> Self {
+        Self {
+            model_folder: model_folder(&name.model),
+            series: name.series,
+            number: name.number,
+            id: name.id,
+        }
+    }
+
+    /// It is `None` for any object that is no manifest.
+    pub fn parse(key: &str) -> Option<Self> {
+        let [_, model_folder, series, file] = Vec::from_iter(key.split('/')).try_into().ok()?;
+        let (number, id) = file.strip_suffix(".json")?.split_once('-')?;
+        let parsed = Self {
+            model_folder: model_folder.to_owned(),
+            series: u64::from_str_radix(series, 16).ok()?,
+            number: number.parse().ok()?,
+            id: Hash(u128::from_str_radix(id, 16).ok()?.to_be_bytes()),
+        };
+        (parsed.manifest() == key).then_some(parsed)
+    }
+
+    pub fn manifest(&self) -> String {
+        let Self { model_folder, series, number, id } = self;
+        format!("versions/{model_folder}/{series:016x}/{number:020}-{id}.json")
+    }
+
+    /// The key of an object in the same series.
+    pub fn object(&self, name: Hash) -> String {
+        format!("objects/{}/{:016x}/{name}", self.model_folder, self.series)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn every_model_name_gets_one_folder_of_its_own() {
+        let hashed = model_folder("a/b");
+        let models = ["a", "a/b", "..", "é", &hashed, &"x".repeat(512)];
+        let keys =
+            models.map(|it| Key { model_folder: model_folder(it), series: 1, number: 2, id: Hash::of(&[]) });
+        assert!(
+            keys.iter()
+                .all(|key| Key::parse(&key.manifest()).as_ref() == Some(key) && key.manifest().len() < 256)
+        );
+        assert_eq!(BTreeSet::from(keys).len(), models.len());
+    }
+}

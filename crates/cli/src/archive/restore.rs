@@ -1,0 +1,74 @@
+//! `reshard archive restore`. The command reads the bucket with its caller's credentials, and never with the stores'.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use reshard_archive::{Archive, Choice, Contents};
+use reshard_base::{Context, Result};
+use reshard_client::{ExtentSource, PublishOptions};
+use serde_json::json;
+
+use crate::{client::Client, output, runtime, safetensors::preflight};
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The model
+    model: String,
+    /// The archive
+    #[arg(value_name = "s3://BUCKET/PREFIX")]
+    archive: String,
+    /// The archived version's number [default: the newest]
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+    /// Its id, as `reshard archive ls` shows it, if several versions have that number
+    #[arg(long, conflicts_with = "version")]
+    id: Option<String>,
+    /// Publish it as a version of this other model
+    #[arg(long = "as", value_name = "MODEL")]
+    target: Option<String>,
+    /// Pin the version under this name, in the same commit
+    #[arg(long, value_name = "NAME")]
+    pin: Option<String>,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn restore(
+    RestoreArgs { model, archive, version, id, target, pin, client }: RestoreArgs,
+) -> Result<()> {
+    let choice = id.map(Choice::Id).or(version.map(Choice::Number)).unwrap_or(Choice::Newest);
+    let archived = Archive::open(&archive)?.find(&model, &choice).await?;
+    let manifest = archived.manifest().await?;
+    let Contents { layout, objects } = archived.contents(&manifest).await?;
+
+    let (store, model, old) = (client.connect().await?, target.unwrap_or(model), manifest.version);
+    // Numbers only grow, so the version keeps its own only if the model hasn't passed it.
+    let version = (old >= store.next_number(&model, client.timeout()).await?).then_some(old);
+    let options = PublishOptions { version, meta: manifest.meta, step: manifest.step, pin, move_pin: false };
+    preflight::check_cluster(&store, &model, layout.bytes(), &options, client.timeout()).await?;
+
+    let source: ExtentSource = Arc::new(move |index| {
+        let (archived, object) = (archived.clone(), objects[index as usize]);
+        runtime::spawn(async move { archived.extent(object).await }).boxed()
+    });
+    let bar = output::progress("restoring", layout.bytes(), output::IN_BYTES);
+    let progress = |bytes| bar.inc(bytes);
+    let version = store
+        .publish_extents((&model, &manifest.run), (&layout, source), options, progress, client.bulk_timeout())
+        .await;
+    bar.finish_and_clear();
+    // If the version is saved, a signal must not make anybody restore it again.
+    version.is_ok().then(runtime::finish_despite_signals);
+    store.close(client.timeout()).await;
+    let version = version.context(|| format!("cannot restore version {old}"))?;
+
+    let json = json!({
+        "model": model, "version": version, "archived_version": old, "step": manifest.step, "bytes": layout.bytes(),
+    });
+    client.format.announce(json, || {
+        format!(
+            "Restored archived version {old} ({}) as version {version} of {model:?}.",
+            output::size(layout.bytes())
+        )
+    })
+}

@@ -1,0 +1,213 @@
+//! Archives on a real S3 server.
+
+use std::{
+    fs,
+    path::Path,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use reshard_client::{ErrorKind::*, *};
+use reshard_kit::{Fault, S3Server};
+use reshard_objects::Bucket;
+use safetensors::Dtype;
+use serde_json::{Value, json};
+
+use crate::{
+    chain_files::*,
+    common::{
+        Home, Ran, WAIT, assert_error, assert_mentions,
+        tensors::{Model, check_fetch, cut, random_model},
+    },
+    rig::*,
+};
+
+const URL: &str = "s3://test/run 1";
+
+async fn archiving(roles: &[reshard_kit::Roles], every: u32, node_args: &[&str]) -> Rig {
+    let rig = Rig::launch(roles, node_args).await;
+    run(
+        &rig,
+        &["configure", MODEL, "--retain", "1", "--archive", URL, "--archive-every", &every.to_string()],
+    )
+    .ok();
+    rig
+}
+
+fn run(rig: &Rig, args: &[&str]) -> Ran {
+    let (home, cloud) = (Home::new(), std::env::vars().filter(|(name, _)| name.starts_with("AWS_")));
+    let limit = (!args.starts_with(&["archive", "ls"])).then(|| format!("--timeout={}", WAIT.as_secs()));
+    Ran::of(home.command(args).args(limit).envs(cloud).env("RESHARD_URL", rig.url().unwrap().reveal()))
+}
+
+fn restore(rig: &Rig, args: &[&str]) -> Ran {
+    run(rig, &[&["archive", "restore", MODEL, URL, "--json"], args].concat())
+}
+
+/// One field of each archived version.
+fn listed(rig: &Rig, field: &str) -> Vec<Value> {
+    let all = run(rig, &["archive", "ls", URL, "--json"]).json();
+    all.as_array().unwrap().iter().map(|version| version[field].clone()).collect()
+}
+
+fn bucket() -> Bucket {
+    Bucket::open(&URL.parse().unwrap()).unwrap()
+}
+
+async fn wait(rig: &Rig, version: u64) -> ArchiveStatus {
+    rig.store.wait_archived(MODEL, Some(version), WAIT).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_nth_version_costs_its_change_and_a_new_cluster_goes_on_from_any() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let rig = archiving(&[BOTH, STORE], 20, &[]).await;
+    restore(&rig, &[]).fails(NotFound, &["no newest version"]);
+    run(&rig, &["archive", "restore", MODEL, "s3://absent"]).fails(InvalidArgument, &["s3://absent"]);
+    let mut trainer = Trainer::launch(&rig, 0).await;
+    trainer.run_to(1).await;
+    run(&rig, &["archive", "wait", MODEL, "1"]).fails(Conflict, &["isn't due"]);
+    run(&rig, &["archive", "push", MODEL]).ok();
+    // The stores compact every 32 deltas.
+    trainer.run_to(41).await;
+    rig.store.pin(MODEL, 41, "last", WAIT).await.unwrap();
+    let uploaded =
+        run(&rig, &["archive", "wait", MODEL, "--json"]).json()["uploaded_bytes"].as_u64().unwrap();
+    assert!((BYTES..BYTES + 40 * 2 * BYTES / 300).contains(&uploaded), "{uploaded}");
+    assert_mentions(&run(&rig, &["ls", MODEL]).ok(), &["saved, archived"]);
+    assert_mentions(&run(&rig, &["status"]).ok(), &["up to version 41, 4 in all"]);
+    drop((trainer, rig));
+
+    let rig = archiving(&[BOTH, STORE], 0, &[]).await;
+    assert_eq!(listed(&rig, "version"), [1, 20, 40, 41]);
+    assert_eq!(restore(&rig, &["--version", "40"]).json()["version"], 40);
+    Trainer::launch(&rig, 40).await.run_to(41).await;
+    check(&rig, [41]).await;
+    let next = rig.store.info(MODEL, Selector::Latest, WAIT).await.unwrap();
+    assert!(next.manifest.extents.iter().all(|extent| extent.is_delta));
+    // Numbers only grow.
+    assert_eq!(restore(&rig, &["--version", "20"]).json()["version"], 42);
+    rig.check(42, &model(20)).await;
+    assert_eq!(restore(&rig, &["--as", "copy"]).json()["version"], 41);
+    check_fetch(&rig.store, "copy", Selector::Latest, &cut(&model(41), &[])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clusters_that_share_a_prefix_keep_their_versions_apart() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let (first, second) = tokio::join!(archiving(&[BOTH, STORE], 1, &[]), archiving(&[BOTH, STORE], 1, &[]));
+    let archive = async |rig: &Rig, seed| wait(rig, rig.publish(&weights(seed)).await.unwrap()).await;
+    let gives = async |args: &[&str], seed| {
+        restore(&first, &[args, &["--as", "copy"]].concat()).ok();
+        check_fetch(&first.store, "copy", Selector::Latest, &cut(&weights(seed), &[])).await;
+    };
+    for (rig, seed) in [(&first, 0), (&first, 1), (&second, 2)] {
+        archive(rig, seed).await;
+    }
+    gives(&[], 2).await;
+    gives(&["--version", "2"], 1).await;
+    let ids = listed(&first, "id");
+    let ids = [0, 2].map(|place| ids[place].as_str().unwrap());
+    restore(&first, &["--version", "1"]).fails(Conflict, &ids);
+    gives(&["--id", ids[0]], 0).await;
+    archive(&first, 3).await;
+    restore(&first, &[]).fails(Conflict, &["--id", "(version 3)", "(version 1)"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_outlasts_a_faulty_bucket_a_dead_store_and_a_new_leader() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let (rig, model) = (archiving(&[BOTH; 3], 1, &[]).await, sized(1, 5 * MIB));
+    s3.set_faults(|request| if request.method == "PUT" { Fault::Damage } else { Fault::None });
+    rig.publish(&model).await.unwrap();
+    until("the damage is reported", async || rig.status().await.archives[0].trouble.is_some()).await;
+    assert_error(rig.store.wait_archived(MODEL, None, Duration::from_millis(200)).await, Timeout, &[]);
+    assert!(listed(&rig, "version").is_empty());
+    rig.kill(rig.leader().await);
+    let puts = AtomicUsize::new(0);
+    s3.set_faults(move |request| match (request.method == "PUT").then(|| puts.fetch_add(1, Relaxed)) {
+        Some(0) => Fault::CutAfter(100_000),
+        Some(1) => Fault::Status(503),
+        Some(2) => Fault::LoseAnswer,
+        Some(3) => Fault::Throttle(2_000_000),
+        _ => Fault::None,
+    });
+    wait(&rig, 1).await;
+    assert_eq!(restore(&rig, &[]).json()["version"], 2);
+    rig.check(2, &model).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_bucket_does_not_stop_a_trainer_whose_stores_are_full() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let rig = archiving(&[BOTH, STORE], 1, &["--disk", "8MiB"]).await;
+    s3.set_faults(|_| Fault::Status(403));
+    for seed in 1..=4 {
+        rig.publish(&sized(seed, 2 * MIB)).await.unwrap();
+    }
+    run(&rig, &["archive", "wait", MODEL, "1"]).fails(Conflict, &["skipped", "needed its room"]);
+    s3.heal();
+    wait(&rig, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_takes_a_base_that_every_store_has_lost_from_the_archive() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let rig = archiving(&[VOTER, STORE, STORE], 2, &[]).await;
+    Trainer::launch(&rig, 0).await.run_to(5).await;
+    wait(&rig, 4).await;
+    STORES.into_iter().for_each(|host| rig.kill(host));
+    let lost = STORES.into_iter().flat_map(|host| files(&rig, host)).filter(|file| file.version() <= 4);
+    lost.for_each(|file| fs::remove_file(file.path).unwrap());
+    STORES.into_iter().for_each(|host| rig.start(host).unwrap());
+    // Version 5 isn't archived, but its deltas rest on one that is.
+    check(&rig, [5, 4]).await;
+    STORES.into_iter().for_each(|host| rig.wipe(host).unwrap());
+    STORES.into_iter().for_each(|host| rig.start(host).unwrap());
+    check(&rig, [4]).await;
+}
+
+/// The three versions of the golden archive, which two ranks wrote. Each but the first is a delta in one rank's half.
+fn golden(version: u64) -> Model {
+    let mut model = random_model(0, &[("w", Dtype::BF16, &[8, 64]), (".files/config.json", Dtype::U8, &[2])]);
+    model.get_mut(".files/config.json").unwrap().bytes = b"{}".into();
+    let bytes = &mut model.get_mut("w").unwrap().bytes;
+    (0..)
+        .zip(bytes)
+        .for_each(|(place, byte): (u64, _)| *byte = (place % 251) as u8 + u8::from(place < version));
+    model
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_1_is_restored_and_no_damaged_object_gives_a_version() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let (rig, bucket) = (Rig::launch(&[BOTH, STORE], &[]).await, bucket());
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scenarios/archive-format-1");
+    let mut objects = Vec::new();
+    for path in glob::glob(&format!("{}/*/*/*/*", folder.display())).unwrap().flatten() {
+        let (key, bytes) =
+            (path.strip_prefix(&folder).unwrap().display().to_string(), fs::read(&path).unwrap());
+        bucket.put(&key, bytes.clone()).await.unwrap();
+        objects.push((key, bytes));
+    }
+    // Only the last version is in it, with its layout, its list, two bases and two deltas.
+    assert_eq!(objects.len(), 7);
+    for (key, bytes) in objects {
+        let flipped = |at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
+        for damaged in [flipped(13), flipped(bytes.len() - 1), bytes[..bytes.len() - 1].to_vec()] {
+            bucket.put(&key, damaged).await.unwrap();
+            restore(&rig, &[]).fails(Lost, &["the archive is damaged", &key]);
+        }
+        if key.starts_with("objects") {
+            bucket.delete(&key).await.unwrap();
+            restore(&rig, &[]).fails(Lost, &["the archive is damaged", &key]);
+        }
+        bucket.put(&key, bytes).await.unwrap();
+    }
+    assert_eq!(rig.latest().await, None);
+    restore(&rig, &["--pin", "start"]).ok();
+    rig.check(3, &golden(3)).await;
+    let shown = run(&rig, &["show", MODEL, "start", "--json"]).json();
+    let fields = ["step", "meta", "run", "files", "world_size"].map(|field| &shown[field]);
+    assert_eq!(json!(fields), json!([30, { "loss": 1.5 }, "golden", ["config.json"], 2]));
+}

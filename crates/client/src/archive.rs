@@ -1,0 +1,129 @@
+//! Setting a model's archive, and waiting for it.
+
+use std::time::Duration;
+
+use reshard_base::{Error, ErrorCode, ErrorKind, Result};
+use reshard_proto::{
+    ArchiveSettings, ArchiveState, ArchiveStatus, Durability, Selector, Settings,
+    catalog::{ArchiveChange, Change},
+    message::{CatalogRequest, CatalogResponse},
+};
+use reshard_session::expect;
+
+use crate::{FOREVER, Store};
+
+const POLL_EVERY: Duration = Duration::from_millis(50);
+
+/// What to change of a model's archive. The default changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveOptions {
+    /// See [`ArchiveSettings::url`].
+    pub url: Option<String>,
+    /// See [`ArchiveSettings::every`].
+    pub every: Option<u32>,
+    /// Archive nothing more. What is in the bucket stays.
+    pub stop: bool,
+}
+
+impl ArchiveOptions {
+    fn into_change(self, series: u64) -> Result<Option<ArchiveChange>> {
+        // A URL with a secret in it must not reach the log.
+        self.url.as_deref().map(ArchiveSettings::parse_url).transpose()?;
+        match self {
+            Self { url: None, every: None, stop } => Ok(stop.then_some(ArchiveChange::Stop)),
+            Self { url, every, stop: false } => Ok(Some(ArchiveChange::Set { url, series, every })),
+            Self { stop: true, .. } => Err(Error::invalid("an archive can't be both stopped and set")),
+        }
+    }
+}
+
+impl Store {
+    /// [`Self::configure`], which also changes and returns the model's archive. A change to that needs an administrator's
+    /// credential for all models, since the stores write to the bucket with their own.
+    pub async fn configure_with_archive(
+        &self,
+        model: &str,
+        (retain, durability, copies): (Option<u32>, Option<Durability>, Option<u32>),
+        archive: ArchiveOptions,
+        timeout: Duration,
+    ) -> Result<(Settings, Option<ArchiveSettings>)> {
+        let archive = archive.into_change(self.session().environment.random_u64())?;
+        let change = Change::Configure { model: model.to_owned(), retain, durability, copies, archive };
+        let settings = expect!(self.change(change, timeout).await?, CatalogResponse::Settings(it) => it)?;
+        let what = || "asking the catalog, which has made the change".into();
+        match self.session().within(timeout, what, self.archiving(model, 0)).await {
+            Err(error) if error.kind == ErrorKind::InvalidArgument => Ok((settings, None)),
+            answer => Ok((settings, Some(answer?.0.settings))),
+        }
+    }
+
+    /// Archives a version whether or not it is due, and returns its number once that is done.
+    pub async fn archive(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
+        let work = async {
+            let version = self.info(model, selector, FOREVER).await?.version.number;
+            self.wait_saved(model, version, FOREVER).await?;
+            self.change(Change::Archive { model: model.to_owned(), version }, FOREVER).await?;
+            self.archived(model, version).await.map(|()| version)
+        };
+        self.session().within(timeout, || format!("archiving a version of model {model:?}"), work).await
+    }
+
+    /// Waits until a version is archived, or with `None`, all that are due among the versions committed so far.
+    ///
+    /// It gives `Conflict`, with the code `not_archived`, for a version that was skipped or isn't due.
+    pub async fn wait_archived(
+        &self,
+        model: &str,
+        version: Option<u64>,
+        timeout: Duration,
+    ) -> Result<ArchiveStatus> {
+        let work = async {
+            let versions = match version {
+                Some(version) => vec![version],
+                None => self.due_once_saved(model).await?,
+            };
+            for version in versions {
+                self.archived(model, version).await?;
+            }
+            Ok(self.archiving(model, 0).await?.0)
+        };
+        self.session().within(timeout, || format!("waiting for the archive of model {model:?}"), work).await
+    }
+
+    async fn due_once_saved(&self, model: &str) -> Result<Vec<u64>> {
+        let mut due = Vec::new();
+        for unsaved in self.status(FOREVER).await?.unsaved.iter().filter(|it| it.model == model) {
+            self.wait_saved(model, unsaved.version, FOREVER).await?;
+            due.extend(self.archiving(model, unsaved.version).await?.1.map(|_| unsaved.version));
+        }
+        Ok([self.archiving(model, 0).await?.0.waiting, due].concat())
+    }
+
+    async fn archived(&self, model: &str, version: u64) -> Result<()> {
+        if self.archiving(model, version).await?.1.is_none() {
+            // It may become due in the entry that saves it.
+            self.wait_saved(model, version, FOREVER).await?;
+        }
+        let why = loop {
+            let (status, state) = self.archiving(model, version).await?;
+            match (state, status.skipped.iter().rfind(|skipped| skipped.version == version)) {
+                (Some(ArchiveState::Archived), _) => return Ok(()),
+                (Some(ArchiveState::Waiting), _) => {}
+                (_, Some(skipped)) => break format!("was skipped, since {}", skipped.reason),
+                (_, None) => {
+                    break "isn't due; `reshard archive push` or `store.archive` archives it anyway".into();
+                }
+            }
+            status.trouble.inspect(|trouble| self.session().note(&Error::unavailable(trouble)));
+            tokio::time::sleep(POLL_EVERY).await;
+        };
+        let message = format!("version {version} of model {model:?} isn't archived: it {why}");
+        Err(Error::conflict(message).with_code(ErrorCode::NotArchived))
+    }
+
+    async fn archiving(&self, model: &str, version: u64) -> Result<(ArchiveStatus, Option<ArchiveState>)> {
+        let response =
+            self.session().call(&CatalogRequest::Archiving { model: model.to_owned(), version }).await?;
+        expect!(response, CatalogResponse::Archive(status, state) => (*status, state))
+    }
+}

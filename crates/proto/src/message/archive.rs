@@ -1,0 +1,60 @@
+//! What the leader asks of stores for a model's archive.
+
+use reshard_base::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{VersionInfo, chain::State};
+
+/// Names one version's manifest in an archive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestName {
+    /// The archive.
+    pub url: String,
+    /// The model.
+    pub model: String,
+    /// Drawn when the model was given this URL, so that no other cluster or model writes to the same folder.
+    pub series: u64,
+    /// The version's number.
+    pub number: u64,
+    /// The hash of the series, the number and the contents, so that other bytes never have the same name.
+    pub id: Hash,
+}
+
+/// One extent of a version that is both in the archive and in the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedExtent {
+    /// Its version in the archive.
+    pub manifest: ManifestName,
+    /// Its bytes on the stores.
+    pub state: State,
+}
+
+/// Has a store upload one part of a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveOrder {
+    /// The version.
+    pub manifest: ManifestName,
+    /// Its layout.
+    pub layout: Hash,
+    /// The part.
+    pub part: ArchivePart,
+}
+
+/// A part of a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum ArchivePart {
+    /// An extent, as a delta from `base` if the store has that too.
+    Extent { state: State, base: Option<ArchivedExtent> },
+    /// The manifest, with the object that each extent has become.
+    Manifest { info: VersionInfo, objects: Vec<Hash> },
+}
+
+/// What the bucket has acknowledged for an [`ArchiveOrder`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uploaded {
+    /// The name of the object that has the part.
+    pub object: Hash,
+    /// How much was sent.
+    pub bytes: u64,
+}

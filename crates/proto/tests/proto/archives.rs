@@ -1,0 +1,282 @@
+//! Which versions are archived, what retention keeps for that, and how the leader has them uploaded.
+
+use reshard_base::{Error, ErrorKind::*, Hash, Result, Scope};
+use reshard_proto::{
+    ArchiveStatus, ExtentId, PublishId, PublishOptions,
+    catalog::{ArchiveChange, Change, Command, Outcome},
+    leader::Event,
+    message::{ArchiveOrder, ArchivePart, CatalogRequest, CatalogResponse, Uploaded},
+};
+
+use crate::{
+    rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat},
+    upkeep::report,
+};
+
+const URL: &str = "s3://bucket/prefix";
+
+fn configure(url: &str, every: u32, series: u64) -> Change {
+    change(ArchiveChange::Set { url: Some(url.into()), series, every: Some(every) })
+}
+
+fn change(archive: ArchiveChange) -> Change {
+    Change::Configure {
+        model: MODEL.into(),
+        retain: Some(1),
+        durability: None,
+        copies: None,
+        archive: Some(archive),
+    }
+}
+
+fn beats(stores: &[u64]) -> Vec<CatalogRequest> {
+    stores.iter().map(|store| heartbeat(*store, *store, None)).collect()
+}
+
+fn pinned(name: &str) -> PublishOptions {
+    PublishOptions { pin: Some(name.into()), move_pin: true, ..Default::default() }
+}
+
+impl Rig {
+    /// Each rank has one extent, on stores 1 and 2. Only the newest version is retained.
+    fn archiving(every: u32, world_size: u32) -> Self {
+        let mut rig = Self::with_group(world_size);
+        rig.make(configure(URL, every, 1)).unwrap();
+        rig.pass(1, &beats(&[1, 2]));
+        rig
+    }
+
+    fn make(&mut self, change: Change) -> Result<Outcome> {
+        self.catalog.apply(Command::Change { request: self.catalog.changes_made().into(), change })
+    }
+
+    fn close_next(&mut self, options: PublishOptions) -> PublishId {
+        let group = &self.catalog.groups[&1];
+        let (publish, ranks) =
+            (PublishId { sequence: group.committed, ..FIRST }, group.sealed.extent_count());
+        (0..ranks).for_each(|rank| _ = self.send(closing(publish, rank, [1, 2], options.clone())));
+        publish
+    }
+
+    fn save_next(&mut self, count: u64, options: PublishOptions) {
+        for _ in 0..count {
+            self.close_next(options.clone());
+            self.confirm_all();
+            self.tick(1);
+        }
+    }
+
+    /// Each store that uploads, with its version, and its extent unless that is the manifest.
+    fn uploading(&self) -> Vec<(u64, u64, Option<u32>)> {
+        self.uploads
+            .iter()
+            .map(|(store, _, order)| (*store, order.manifest.number, index_of(order)))
+            .collect()
+    }
+
+    /// Answers the oldest order. An extent's object is named after its index.
+    fn end_upload(&mut self, result: Result<()>) -> ArchiveOrder {
+        let (_, ticket, order) = self.uploads.remove(0);
+        let uploaded = Uploaded { object: Hash([index_of(&order).unwrap_or(0) as u8; 16]), bytes: 10 };
+        self.handle(Event::Uploaded(ticket, result.map(|()| uploaded)));
+        self.tick(1);
+        order
+    }
+
+    fn upload_all(&mut self) -> Vec<ArchiveOrder> {
+        std::iter::from_fn(|| (!self.uploads.is_empty()).then(|| self.end_upload(Ok(())))).collect()
+    }
+
+    fn existing(&self) -> Vec<u64> {
+        self.catalog.models[MODEL].versions.keys().copied().collect()
+    }
+
+    fn archive(&mut self) -> ArchiveStatus {
+        self.status().archives.remove(0)
+    }
+
+    fn skipped(&mut self, words: &str) -> Vec<u64> {
+        self.archive().skipped.iter().filter(|it| it.reason.contains(words)).map(|it| it.version).collect()
+    }
+}
+
+fn index_of(order: &ArchiveOrder) -> Option<u32> {
+    match order.part {
+        ArchivePart::Extent { state, .. } => Some(state.id.index),
+        ArchivePart::Manifest { .. } => None,
+    }
+}
+
+#[test]
+fn each_extent_goes_up_once_and_the_manifest_last() {
+    let mut rig = Rig::archiving(1, 3);
+    rig.save_next(1, Default::default());
+    assert_eq!(rig.uploading(), [(1, 1, Some(0)), (1, 1, Some(2)), (2, 1, Some(1))]);
+    (0..2).for_each(|_| _ = rig.end_upload(Ok(())));
+    assert_eq!(rig.uploading(), [(2, 1, Some(1))]);
+    rig.end_upload(Ok(()));
+    assert_eq!((rig.uploading(), rig.archive().newest), (vec![(1, 1, None)], None));
+    let ArchivePart::Manifest { objects, .. } = rig.end_upload(Ok(())).part else { panic!("no manifest") };
+    assert_eq!(objects, [0, 1, 2].map(|index| Hash([index; 16])));
+    let ArchiveStatus { newest, waiting, uploaded_bytes, .. } = rig.archive();
+    assert_eq!((newest, waiting, uploaded_bytes, rig.uploading()), (Some(1), vec![], 40, vec![]));
+}
+
+#[test]
+fn pinned_and_nth_versions_stay_until_archived_and_the_last_stays_as_the_base() {
+    let mut rig = Rig::archiving(3, 1);
+    rig.save_next(3, Default::default());
+    rig.save_next(1, pinned("best"));
+    rig.make(Change::Unpin { model: MODEL.into(), name: "best".into() }).unwrap();
+    rig.save_next(4, Default::default());
+    assert_eq!((rig.existing(), rig.archive().waiting), (vec![3, 4, 6, 8], vec![3, 4, 6]));
+    let steps = rig.upload_all().into_iter().filter_map(|order| match order.part {
+        ArchivePart::Extent { base, .. } => Some((base.map(|it| it.manifest.number), order.manifest.number)),
+        ArchivePart::Manifest { .. } => None,
+    });
+    assert_eq!(Vec::from_iter(steps), [(None, 3), (Some(3), 4), (Some(4), 6)]);
+    rig.save_next(1, Default::default());
+    assert_eq!(rig.existing(), [6, 9]);
+    rig.make(change(ArchiveChange::Stop)).unwrap();
+    assert_eq!(rig.existing(), [9]);
+}
+
+#[test]
+fn only_a_saved_version_is_archived() {
+    for (every, options) in [(1, Default::default()), (0, pinned("best"))] {
+        let mut rig = Rig::archiving(every, 1);
+        let publish = rig.close_next(options);
+        std::mem::take(&mut rig.asked).into_iter().for_each(|(_, it)| rig.handle(Event::Unproven(it)));
+        assert_refused(
+            rig.make(Change::Archive { model: MODEL.into(), version: 1 }),
+            Conflict,
+            "isn't saved",
+        );
+        rig.tick(1);
+        assert_eq!(rig.uploading(), []);
+        rig.catalog.apply(Command::Save(vec![publish])).unwrap();
+        rig.tick(1);
+        assert_eq!(rig.uploading(), [(1, 1, Some(0))]);
+    }
+}
+
+#[test]
+fn a_dead_bucket_keeps_eight_versions_and_none_from_a_publish_that_needs_room() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, Default::default());
+    rig.upload_all();
+    rig.save_next(2, Default::default());
+    rig.save_next(1, pinned("best"));
+    rig.save_next(10, Default::default());
+    assert_eq!(rig.existing(), [1, 2, 4, 7, 8, 9, 10, 11, 12, 13, 14]);
+    assert_eq!((rig.skipped("too far behind"), rig.uploading()), (vec![3, 5, 6], vec![(1, 2, Some(0))]));
+    assert_eq!(rig.ask(CatalogRequest::MakeRoom { group: 1 }), Ok(CatalogResponse::RoomMayCome(true)));
+    assert_eq!((rig.existing(), rig.skipped("needed its room").len()), (vec![4, 14], 8));
+    rig.upload_all();
+    let ArchiveStatus { newest, archived_count, skipped_count, .. } = rig.archive();
+    assert_eq!((newest, archived_count, skipped_count), (Some(14), 3, 11));
+}
+
+#[test]
+fn a_failed_upload_is_reported_and_tried_on_each_holder_in_turn_ever_more_slowly() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, Default::default());
+    let mut tried = Vec::new();
+    for _ in 0..30 {
+        if let [(store, 1, Some(0))] = rig.uploading()[..] {
+            tried.push(store);
+            rig.end_upload(Err(Error::denied("no such key")));
+        }
+        rig.pass(1, &beats(&[1, 2]));
+    }
+    let ArchiveStatus { trouble, newest, waited_ms, .. } = rig.archive();
+    assert_eq!((tried, newest, waited_ms / 1000), (vec![1, 2, 1, 2, 1, 2], None, 30));
+    assert_eq!(trouble.unwrap(), "store store2:7400: no such key");
+    rig.pass(16, &beats(&[1, 2]));
+    rig.upload_all();
+    assert_eq!((rig.archive().newest, rig.archive().trouble), (Some(1), None));
+}
+
+#[test]
+fn a_new_leader_goes_on_with_the_stores_that_run_and_counts_a_version_once() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, Default::default());
+    rig.stalled = true;
+    rig.upload_all();
+    rig.change_leader();
+    rig.pass(1, &beats(&[2]));
+    assert_eq!(rig.uploading(), [(2, 1, Some(0))]);
+    rig.upload_all();
+    rig.resume();
+    assert_eq!((rig.archive().newest, rig.archive().archived_count), (Some(1), 1));
+}
+
+#[test]
+fn nothing_that_went_to_one_series_counts_for_the_next() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, pinned("best"));
+    rig.upload_all();
+    rig.save_next(1, Default::default());
+    rig.make(configure("s3://bucket/prefix/", 1, 2)).unwrap();
+    assert_eq!(rig.archive().waiting, [2]);
+    rig.stalled = true;
+    rig.upload_all();
+    rig.make(configure("s3://other", 1, 3)).unwrap();
+    rig.resume();
+    assert_eq!(rig.archive().waiting, [1, 2]);
+    rig.tick(1);
+    let names = rig.upload_all().into_iter().map(|it| (it.manifest.series, it.manifest.number));
+    assert_eq!(Vec::from_iter(names), [(3, 1), (3, 1), (3, 2), (3, 2)]);
+}
+
+#[test]
+fn removing_a_version_skips_it_and_removing_the_model_ends_its_archive() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(3, Default::default());
+    rig.make(Change::Remove { model: MODEL.into(), version: Some(1) }).unwrap();
+    assert_eq!((rig.existing(), rig.skipped("removed")), (vec![2, 3], vec![1]));
+    rig.make(Change::Remove { model: MODEL.into(), version: None }).unwrap();
+    assert_eq!((rig.upload_all().len(), rig.existing(), rig.status().archives), (1, vec![], vec![]));
+}
+
+#[test]
+fn a_version_that_cannot_be_read_does_not_hold_up_the_archive() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, Default::default());
+    let beats = [1, 2, 3].map(|store| report(store, false));
+    rig.pass(3, &beats);
+    rig.end_upload(Err(Error::not_found("it has no such extent")));
+    rig.pass(1, &beats);
+    assert_eq!(rig.skipped("beyond repair"), [1]);
+}
+
+#[test]
+fn an_archived_version_with_no_copy_is_lost_only_once_the_archive_has_failed_too() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, Default::default());
+    rig.upload_all();
+    let beats = [1, 2, 3].map(|store| report(store, false));
+    for (failure, is_lost) in [(Error::conflict("no answer"), false), (Error::not_found("damaged"), true)] {
+        rig.pass(5, &beats);
+        assert_eq!(rig.asked_stores(), [1]);
+        rig.answer(1, Err(failure));
+        let answer = rig.ask(CatalogRequest::IsLost(ExtentId { publish: FIRST, index: 0 }));
+        assert_eq!(
+            (answer, rig.status().unreadable.len()),
+            (Ok(CatalogResponse::Lost(is_lost)), is_lost.into())
+        );
+    }
+}
+
+#[test]
+fn a_url_has_no_secret_and_only_its_own_team_sees_it() {
+    let mut rig = Rig::archiving(1, 1);
+    for url in
+        ["", "bucket", "s3://", "s3://key:secret@bucket", "s3://b/p?secret=1", "s3://b//p", "s3://b/../p"]
+    {
+        assert_refused(rig.make(configure(url, 1, 2)), InvalidArgument, "s3://BUCKET/PREFIX");
+    }
+    assert_eq!(rig.archive().settings.url, URL);
+    rig.scope = Scope::of(["other/*"]).unwrap();
+    assert_eq!(rig.status().archives, []);
+}
