@@ -206,6 +206,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [measurements-of-0.3](measurements-of-0.3.md) | Release 0.3 | It predates owners and dense deltas. |
 | [measurements-of-0.4](measurements-of-0.4.md) | Release 0.4 beside the earlier ones, without reading back | |
 | [sparse-deadline](sparse-deadline.md) | The last second of a sparse sync, and lost packets | |
+| [tests-on-a-stalling-disk](tests-on-a-stalling-disk.md) | Two tests failed by chance, and only a disk that stalls often showed why. | |
 | [syncs-on-one-machine](syncs-on-one-machine.md) | Each kind of fault at default settings, and the gain over a commit that read chains back | |
 | [syncs-on-twelve-machines](syncs-on-twelve-machines.md) | Saving, stand-ins and relaunches with the real job's bytes on each host | |
 | [near-the-roofline](near-the-roofline.md) | A sync uses the cores that a fast host has, and deltas are announced as they come. | |
