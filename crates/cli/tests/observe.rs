@@ -46,6 +46,40 @@ fn wait_for_sync(cluster: &Cluster, model: &str, reported: impl Fn(&[Value]) -> 
     sync()
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_named_site_shows_in_the_status_the_page_and_the_metrics() {
+    let (mut cluster, address, token) = start();
+    let shown = |cluster: &Cluster| {
+        [
+            cluster.run(&["status"]).ok(),
+            get(&address, "/", &bearer(&token)).1,
+            get(&address, "/metrics", &bearer(&token)).1,
+        ]
+    };
+    let marks = ["AT SITE", "<h2>Sites</h2>", "reshard_cluster_site_"];
+    sync(&cluster).await;
+    assert!(shown(&cluster).iter().zip(marks).all(|(text, mark)| !text.contains(mark)));
+    assert!(cluster.json(&["status"]).get("sites").is_none());
+
+    cluster.nodes[2].kill();
+    cluster.nodes[2].command.extend(["--site".into(), "<far\"".into()]);
+    let _far = cluster.restart_node(2);
+    eventually("it is back", || cluster.run(&["status"]).stdout.contains("<far"));
+    let store = cluster.connect(&cluster.url, Some(2)).await.unwrap();
+    check_fetch(&store, NAME, Selector::Latest, &cut(&small_model(1), &[])).await;
+    let sites = || cluster.json(&["status"])["sites"].take();
+    eventually("the host reports", || sites()[0]["version"] == 1);
+    publish(&cluster.store().await, NAME, &small_model(2)).await.unwrap();
+    assert_eq!(sites()[0]["behind"], 1);
+    let [status, page, scrape] = shown(&cluster);
+    assert_mentions(&status, &[marks[0]]);
+    assert_mentions(&page, &[marks[1], "<td>&lt;far&quot;</td>"]);
+    assert_eq!(
+        metric(&scrape, &format!(r#"reshard_cluster_site_versions_behind{{site="<far\"",{MODEL_LABEL}}}"#)),
+        1.0
+    );
+}
+
 #[test]
 fn every_node_shows_its_version() {
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -120,6 +120,9 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let scrub_overdue = node.store.as_ref().is_some_and(|store| store.verifier.is_scrub_overdue());
     let standing = node.store.as_ref().map(|store| store.standing()).unwrap_or_default();
     let (unready, stagings) = (node.is_in_transit(), node.stager.waits.news());
+    // The leader ignores a count from before the commit, so each staging brings its count again.
+    let crossed =
+        node.session.counters.crossed.lock().news(|it| stagings.iter().any(|(publish, ..)| *publish == it));
     let on_trial = node.folder.clone().filter(|folder| folder.is_on_trial());
     let Release { version, feature_levels } = Release::own();
     let heartbeat = Heartbeat {
@@ -146,6 +149,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             disk_trouble: disk_trouble(node).map(Box::new),
             whole_reads: node.stager.whole_reads(),
             stagings: stagings.clone(),
+            crossed: crossed.clone(),
         },
     };
     let response = node.session.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
@@ -160,6 +164,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     }
     *node.pulse.answered.lock() = Some(Instant::now());
     node.stager.waits.told(&stagings);
+    node.session.counters.crossed.lock().told(&crossed);
     sent.inventory = generation.or(sent.inventory).filter(|_| !guidance.send_inventory);
     sent.silences = guidance.silences;
     if !guidance.rosters.is_empty() {

@@ -122,6 +122,7 @@ impl Needs {
             disk_trouble: _,
             whole_reads,
             stagings: _,
+            crossed: _,
         } = condition;
         if *store || inventory.is_some() || from_store {
             return needs(Role::Node, [Subject::Cluster]);

@@ -8,6 +8,7 @@ mod allowance;
 mod answers;
 mod catalog;
 mod claims;
+mod crossed;
 mod envelope;
 mod environment;
 mod lease;
@@ -28,6 +29,7 @@ use std::{
 
 use bytes::Bytes;
 pub use catalog::{call_voter, patience_for};
+pub use crossed::Crossed;
 pub use envelope::{CatalogCall, CatalogReply, Errand, Signed};
 pub use environment::{Environment, Globals, Process};
 pub use lease::Claim;
@@ -81,6 +83,8 @@ pub struct PullCounters {
     pub cancelled: AtomicU64,
     /// Bytes that it took uncut, as their owner.
     pub owned: AtomicU64,
+    /// What came from other sites.
+    pub crossed: Mutex<Crossed>,
 }
 
 /// One process's way to a cluster.

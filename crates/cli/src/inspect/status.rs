@@ -53,6 +53,7 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     args.client.format.print(json, || {
         let mut parts = vec![summary(&status, health, &problems), nodes_table(&status)];
         parts.extend(status.nodes.iter().any(|node| !node.place.is_unnamed()).then(|| places_table(&status)));
+        parts.extend((!status.sites.is_empty()).then(|| sites_table(&status)));
         parts.extend((!status.groups.is_empty()).then(|| groups_table(&status)));
         parts.extend((!status.holds.is_empty()).then(|| holds_table(&status)));
         parts.extend((!status.direct_reads.is_empty()).then(|| direct_table(&status)));
@@ -168,6 +169,23 @@ fn places_table(status: &ClusterStatus) -> String {
         .into_iter()
         .map(|(place, hosts)| [output::list(&place.site), output::list(&place.rack), output::list(hosts)]);
     output::headed(["SITE", "RACK", "HOSTS"], rows)
+}
+
+fn sites_table(status: &ClusterStatus) -> String {
+    let seconds = |ms: u64| format!("{:.1} s", ms as f64 / 1e3);
+    let rows = status.sites.iter().map(|site| {
+        [
+            site.site.clone(),
+            site.model.clone(),
+            output::list(site.version.map(|it| it.to_string())),
+            site.behind.to_string(),
+            seconds(site.lag_ms),
+            site.hosts.to_string(),
+            seconds(site.slowest_wait_ms),
+            output::size(site.crossed_bytes),
+        ]
+    });
+    output::headed(["AT SITE", "MODEL", "VERSION", "BEHIND", "LAG", "HOSTS", "SLOWEST WAIT", "CROSSED"], rows)
 }
 
 fn groups_table(status: &ClusterStatus) -> String {

@@ -26,6 +26,7 @@ pub(super) async fn render(node: &Node) -> String {
     registry.register("build", "The release of reshard that this node runs", build);
     let is_ready = super::readiness::is_ready(node).await;
     register_node(&mut registry, &node.stats(), is_ready);
+    super::sites::register_node(&mut registry, node);
     let waits = node.stager.waits.seconds.clone();
     registry.register(
         "stage_wait_seconds",
@@ -92,6 +93,7 @@ fn register_node(registry: &mut Registry, stats: &NodeStats, ready: bool) {
 }
 
 fn register_cluster(registry: &mut Registry, status: &ClusterStatus) {
+    super::sites::register_cluster(registry, &status.sites);
     let waited_ms = status.unsaved.iter().map(|version| version.waited_ms).max();
     let lost = ConstCounter::new(status.lost_count);
     registry.register("lost_versions", "Versions that were committed and couldn't be saved", lost);

@@ -8,6 +8,7 @@ mod listener;
 mod metrics;
 mod page;
 mod readiness;
+mod sites;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 

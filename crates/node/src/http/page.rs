@@ -38,6 +38,7 @@ pub(super) fn render(host: &str, Overview { status, models, fleets, syncs, chose
     let body = html! {
         @for problem in status.problems() { p.problem { (problem) } }
         (summary(status, fleets))
+        (super::sites::section(&status.sites))
         (fleets::section(fleets))
         section #timeline { h2 { "Last syncs" } (timeline(syncs, explained)) }
         @if let Some(sync) = explained.filter(|sync| sync.host_count > 0) {
@@ -222,7 +223,7 @@ fn nodes_table(status: &ClusterStatus) -> Markup {
     } }
 }
 
-fn headings(names: &[&str]) -> Markup {
+pub(super) fn headings(names: &[&str]) -> Markup {
     html! { tr { @for name in names { th { (name) } } } }
 }
 
@@ -234,7 +235,7 @@ pub(super) fn size(bytes: u64) -> String {
     ByteSize(bytes).display().iec().to_string()
 }
 
-fn seconds(ms: u64) -> String {
+pub(super) fn seconds(ms: u64) -> String {
     format!("{:.2} s", ms as f64 / 1000.0)
 }
 

@@ -10,6 +10,7 @@
 mod absences;
 mod aligning;
 mod archiving;
+mod arrivals;
 mod census;
 mod confirming;
 mod draining;
@@ -223,6 +224,7 @@ struct State {
     repair: repair::Repair,
     surplus: surplus::Surplus,
     timeline: timeline::Timeline,
+    arrivals: arrivals::Arrivals,
     fleets: fleet::Fleets,
     rollouts: rollouts::Rollouts,
     /// The catalog's size, and when it is measured next.
@@ -247,6 +249,7 @@ impl Leader {
             repair: Default::default(),
             surplus: Default::default(),
             timeline: Default::default(),
+            arrivals: Default::default(),
             fleets: fleet::Fleets::new(term, now),
             rollouts: rollouts::Rollouts::new(now),
             catalog_bytes: (0, now),
@@ -381,6 +384,7 @@ impl State {
                 check_name("host", &heartbeat.host)?;
                 check_name("node address", &heartbeat.peer.address)?;
                 self.timeline.note_heartbeat(step, &heartbeat, &scope);
+                self.arrivals.note_heartbeat(step, &heartbeat, &scope);
                 let (node, is_stopping) =
                     (heartbeat.peer.id, heartbeat.store && heartbeat.standing.is_stopping);
                 let mut guidance = self.nodes.heartbeat(step, heartbeat)?;
@@ -610,6 +614,7 @@ impl State {
         self.nodes.tick(step);
         self.censuses.tick(step, &self.nodes);
         self.timeline.tick(step);
+        self.arrivals.tick(step);
         self.openings.tick(step, &self.nodes);
         self.presence.tick(step, &self.nodes, &self.publishes, &self.repair.levelling);
         self.watchers.answer(step, &self.publishes);

@@ -140,6 +140,7 @@ impl State {
         ClusterStatus {
             voters: Vec::new(),
             direct_reads: Vec::new(),
+            sites: self.arrivals.status(step),
             nodes: nodes.collect(),
             extents: copies.counts.iter().sum::<u64>() + copies.unreported,
             extents_with_one_copy: copies.counts[1],

@@ -40,6 +40,7 @@ impl ClusterStatus {
             groups,
             revoked,
             direct_reads,
+            sites,
         } = self;
         let votes = |id| voters.iter().any(|voter| voter.id == id);
         nodes.retain(|node| node.store || votes(node.id) || scope.brand(node.id) == node.id);
@@ -49,6 +50,7 @@ impl ClusterStatus {
         holds.retain(|hold| scope.has(&hold.model));
         groups.retain(|group| scope.has(&group.model));
         revoked.clear();
+        sites.retain(|site| scope.has(&site.model));
         direct_reads.retain(|reads| scope.has(&reads.model));
     }
 }

@@ -109,6 +109,30 @@ pub struct ClusterStatus {
     pub revoked: Vec<u64>,
     /// The clients that have lately read without a node.
     pub direct_reads: Vec<DirectReads>,
+    /// How far each model has got at each named site.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<SiteStatus>,
+}
+
+/// The newest version of one model that has arrived at one site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteStatus {
+    /// The site.
+    pub site: String,
+    /// The model.
+    pub model: String,
+    /// The newest version that a host there has staged. Absent while the first is on its way.
+    pub version: Option<u64>,
+    /// By how much the model's newest number exceeds that.
+    pub behind: u64,
+    /// For how long the site has lacked a newer version.
+    pub lag_ms: u64,
+    /// How many of its hosts have staged the version.
+    pub hosts: u64,
+    /// The longest that readers there waited for it.
+    pub slowest_wait_ms: u64,
+    /// What its hosts took from other sites for it.
+    pub crossed_bytes: u64,
 }
 
 /// One host's reads of one model that went straight to the stores.

@@ -134,6 +134,9 @@ pub struct Condition {
     pub whole_reads: Vec<WholeRead>,
     /// The stagings that the leader doesn't know the end of, each with the milliseconds since readers asked.
     pub stagings: Vec<(PublishId, u64, StagingReport)>,
+    /// The bytes that it has taken from other sites for each publish, unless the leader knows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub crossed: Vec<(PublishId, u64)>,
 }
 
 /// One host's part in a [`SyncReport`].

@@ -129,6 +129,7 @@ impl<S: Sink> Request<S> {
                 session.environment.note_coded(bytes);
                 bytes = connection.frame_bytes().received - before;
             }
+            self.is_far.then(|| session.counters.crossed.lock().add(goal.publish, bytes));
             (span.parcels, span.bytes) = (span.parcels + 1, span.bytes + bytes);
             if let Some(tally) = tally {
                 let weight = u64::from(weights[*parcel as usize]);

@@ -65,3 +65,40 @@ fn a_hosts_link_is_shared_by_its_connections() {
         assert!(times.as_ref().is_ok_and(|times| times[0] > bound), "{times:?} against {bound:?}");
     });
 }
+
+#[test]
+fn status_shows_each_sites_lag_and_what_has_crossed() {
+    run_fleet(one_far_host(), 0, async |fleet| {
+        let sites = async || {
+            sleep(Fleet::TRAINING_STEP).await;
+            <[_; 2]>::try_from(fleet.admin.status(TIMEOUT).await.unwrap().sites).unwrap()
+        };
+        fleet.join(0..2).await;
+        for share in [1.0, 0.1] {
+            fleet.sync(share, 0..2).await;
+            let ([far, home], crossed) = (sites().await, fleet.take_traffic().site_in[0].data);
+            assert!((crossed * 9 / 10..=crossed).contains(&far.crossed_bytes), "{far:?} against {crossed}");
+            assert_eq!(
+                (&*far.site, far.version, far.behind, far.lag_ms),
+                ("far", Some(fleet.newest()), 0, 0)
+            );
+            assert_eq!((&*home.site, home.hosts, home.crossed_bytes), ("home", 1, 0));
+        }
+        fleet.cut_off(0);
+        fleet.sync(0.1, [0]).await;
+        let began = now();
+        // Retention deletes the first of these.
+        for _ in 0..6 {
+            fleet.sync(0.1, [0]).await;
+        }
+        let [far, home] = sites().await;
+        assert_eq!((far.version, far.behind, home.behind), (Some(2), 7, 0));
+        assert!(
+            Duration::from_millis(far.lag_ms).abs_diff(now() - began) < Duration::from_secs(1),
+            "{far:?}"
+        );
+        fleet.heal();
+        fleet.read([1], Selector::Latest).await;
+        assert_eq!(sites().await.map(|site| (site.behind, site.lag_ms)), [(0, 0); 2]);
+    });
+}
