@@ -16,7 +16,7 @@ pub fn local_only(command: Command) -> Command {
         .mut_subcommands(local_only)
 }
 
-fn local(path: PathBuf) -> Result<PathBuf, &'static str> {
+pub fn local(path: PathBuf) -> Result<PathBuf, &'static str> {
     // One slash counts too, since Python's `pathlib` and other tools fold the two into one.
     match path.to_string_lossy().split_once(":/") {
         Some((scheme, _)) if !scheme.contains('/') => {

@@ -9,14 +9,18 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Context, Result};
+use reshard_base::{Context, Error, Result};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    runtime::Handle,
+    signal::unix::{SignalKind, signal},
+};
 
 use crate::INTERRUPTED;
 
 /// How long unfinished tasks get to drop what they own, such as half-written files.
 const SHUTDOWN_TIME: Duration = Duration::from_secs(10);
+const STOP_POLL: Duration = Duration::from_millis(50);
 
 /// The signal's handler sets this itself. Tokio tells of a signal later, and not while the command blocks.
 static IS_STOPPED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
@@ -35,13 +39,43 @@ pub fn run(command: impl Future<Output = Result<()>>) -> Result<u8> {
     block_on(async {
         let stop = stop_signal()?;
         note_stop_signals()?;
-        tokio::pin!(command);
-        tokio::select! {
-            outcome = &mut command => return outcome.map(|()| 0),
-            () = stop => {}
+        let outcome = until_stopped(command, stop).await;
+        if tokio::time::timeout(SHUTDOWN_TIME, reshard_objects::wait_for_aborts()).await.is_err() {
+            tracing::warn!(
+                "the bucket keeps the parts of an unfinished upload, until a lifecycle rule removes them"
+            );
         }
-        if MUST_FINISH.load(SeqCst) { command.await.map(|()| 0) } else { Ok(INTERRUPTED) }
+        outcome
     })
+}
+
+async fn until_stopped(command: impl Future<Output = Result<()>>, stop: impl Future) -> Result<u8> {
+    tokio::pin!(command);
+    tokio::select! {
+        outcome = &mut command => match outcome {
+            Err(_) if must_stop() => Ok(INTERRUPTED),
+            outcome => outcome.map(|()| 0),
+        },
+        _ = stop => if MUST_FINISH.load(SeqCst) { command.await.map(|()| 0) } else { Ok(INTERRUPTED) },
+    }
+}
+
+fn must_stop() -> bool {
+    is_stopped() && !MUST_FINISH.load(SeqCst)
+}
+
+/// Blocks any thread of a command until a future ends, or a signal ends the command.
+pub fn wait_for<T>(runtime: &Handle, future: impl Future<Output = Result<T>>) -> Result<T> {
+    let unless_stopped = async {
+        tokio::pin!(future);
+        while !must_stop() {
+            if let Ok(outcome) = tokio::time::timeout(STOP_POLL, &mut future).await {
+                return outcome;
+            }
+        }
+        Err(Error::unavailable("the command was interrupted"))
+    };
+    tokio::task::block_in_place(|| runtime.block_on(unless_stopped))
 }
 
 /// Has [`is_stopped`] tell of SIGINT and SIGTERM from now on.

@@ -23,10 +23,10 @@ fn with_a_version() -> Cluster {
 fn a_url_is_never_taken_for_a_local_path() {
     let cluster = with_a_version();
     let commands: [&[&str]; 6] = [
-        &["export", "m", "s3://bucket/ckpt"],
+        &["export", "m", "hf://team/model"],
         &["export", "m", "s3:/bucket/ckpt"],
         &["export", "m", "gs://bucket/model.safetensors"],
-        &["import", "m", "hf://team/model"],
+        &["import", "m", "hf:/team/model"],
         &["init", "--dir", "s3://bucket/cluster", "--voters", "127.0.0.1:1"],
         &["credential", "issue", "reader", "--out", "s3://bucket/reader.url"],
     ];

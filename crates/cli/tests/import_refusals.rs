@@ -113,6 +113,22 @@ async fn an_import_that_the_stores_have_no_room_for_fences_nobody() {
     let commit = writer.publish(&sources(&pieces), PublishOptions::default(), WAIT).await.unwrap();
     assert_eq!(commit.wait(WAIT).await.unwrap(), 1);
 
+    // While the stores refuse a tensor of 200 GB, little of it is read.
+    let bytes = 200_000_000_000u64;
+    let header = format!(r#"{{"a":{{"dtype":"U8","shape":[{bytes}],"data_offsets":[0,{bytes}]}}}}"#);
+    let (head, path) =
+        ([&header.len().to_le_bytes(), header.as_bytes()].concat(), cluster.home.path("huge.safetensors"));
+    fs::write(&path, &head).unwrap();
+    fs::File::options().write(true).open(&path).unwrap().set_len(head.len() as u64 + bytes).unwrap();
+    let mut import = cluster.home.command(&["import", "huge", "huge.safetensors", "--timeout", "90"]);
+    let mut import = common::Process::start(import.env("RESHARD_URL", &cluster.url));
+    common::eventually("the import ends", || {
+        let peak = reshard_kit::proc_bytes(format!("/proc/{}/status", import.0.id()), "VmHWM:");
+        assert!(peak < Some(2_000_000_000), "{peak:?}");
+        import.0.try_wait().unwrap().is_some()
+    });
+    assert_eq!(import.0.wait().unwrap().code(), Some(8));
+
     cluster.json(&["configure", "m", "--durability", "memory"]);
     assert_eq!(cluster.json(&["import", "m", "in.safetensors"])["version"], 2);
 }

@@ -1,6 +1,7 @@
 //! `reshard import` and `reshard export`, checked against the reference library.
 
 mod common;
+mod remote;
 
 use std::{collections::HashMap, fs, os::unix::fs::symlink, path::Path};
 

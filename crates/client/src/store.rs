@@ -190,19 +190,7 @@ impl Store {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Writer<Memory>> {
-        Writer::open(self, model, shards, options, false, make_memory, timeout).await
-    }
-
-    /// [`Self::writer`] for a group that leaves the model's open writers alone unless it commits, as an import's does.
-    #[doc(hidden)]
-    pub async fn standby_writer(
-        &self,
-        model: &str,
-        shards: Vec<Shard>,
-        options: WriterOptions,
-        timeout: Duration,
-    ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, true, HostMemory::new, timeout).await
+        Writer::open(self, model, shards, options, make_memory, timeout).await
     }
 
     /// Opens a reader. The model needn't exist yet: the shards are checked against each version's layout.

@@ -8,7 +8,7 @@ use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use md5::{Digest, Md5};
 use object_store::{
-    ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
     aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
@@ -16,7 +16,7 @@ use object_store::{
 use reshard_base::{Context, Error, ErrorKind, Result};
 
 use crate::{
-    Location, Payload, Upload, Variables, ranges,
+    Location, Payload, RANGE_BYTES, Upload, Variables, read_ahead,
     retry::{failure, root_cause},
     settings::{HOW_TO_GIVE_CREDENTIALS, Settings},
     transport::Pace,
@@ -104,10 +104,12 @@ impl Bucket {
     /// These bytes of an object, in order, from parallel requests. It is a conflict if the object has changed.
     pub fn read(&self, object: &Object, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
         let shared = Arc::new((self.clone(), object.clone()));
-        ranges::in_parallel(range, move |range| {
+        let end = range.end;
+        let read = move |start: u64| {
             let shared = shared.clone();
-            async move { Ok(shared.0.read_once(&shared.1, range).await?.into()) }
-        })
+            async move { Ok(shared.0.read_once(&shared.1, start..end.min(start + RANGE_BYTES)).await?.into()) }
+        };
+        Box::pin(read_ahead(range.step_by(RANGE_BYTES as usize).map(read)))
     }
 
     /// Like [`Self::read`], in one request.
@@ -174,28 +176,46 @@ impl Bucket {
 
     /// Writes or replaces an object in one request, which suits up to some tens of MiB.
     pub async fn put(&self, key: &str, bytes: impl Into<Payload>) -> Result<()> {
-        self.put_as(key, &bytes.into(), &PutMode::Overwrite).await
+        self.put_as(key, &bytes.into(), &PutMode::Overwrite).await.map(drop)
     }
 
     /// Like [`Self::put`], but it is a conflict if an object with other bytes is there.
     pub async fn create(&self, key: &str, bytes: impl Into<Payload>) -> Result<()> {
+        self.replace(key, None, bytes).await.map(drop)
+    }
+
+    /// Like [`Self::put`], but it is a conflict unless the key still has `old`, or has these bytes already.
+    pub async fn replace(
+        &self,
+        key: &str,
+        old: Option<&Object>,
+        bytes: impl Into<Payload>,
+    ) -> Result<Object> {
+        let (mode, lost) = match old {
+            None => (PutMode::Create, "exists already"),
+            Some(old) => {
+                (PutMode::Update(UpdateVersion { e_tag: old.tag.clone(), version: None }), "has changed")
+            }
+        };
         let bytes = bytes.into();
-        match self.put_as(key, &bytes, &PutMode::Create).await {
+        match self.put_as(key, &bytes, &mode).await {
             // It may be this call's own, from an attempt whose answer was lost.
             Err(error) if error.kind == ErrorKind::Conflict => {
-                match self.get(key).await? == Bytes::from(bytes) {
-                    true => Ok(()),
-                    false => Err(Error::conflict(format!("{} exists already", self.location.join(key)))),
-                }
+                let (object, found) = self.fetch(key, GetOptions::default()).await?;
+                let is_own = Bytes::from(found) == Bytes::from(bytes);
+                is_own
+                    .then_some(object)
+                    .ok_or_else(|| Error::conflict(format!("{} {lost}", self.location.join(key))))
             }
             written => written,
         }
     }
 
-    async fn put_as(&self, key: &str, bytes: &Payload, mode: &PutMode) -> Result<()> {
+    async fn put_as(&self, key: &str, bytes: &Payload, mode: &PutMode) -> Result<Object> {
         let store = &self.store_for(bytes).await?;
         let put = |path| async move { store.put_opts(&path, bytes.clone(), mode.clone().into()).await };
-        self.request("write", key, put).await.map(drop)
+        let tag = self.request("write", key, put).await?.e_tag.map(quoted);
+        Ok(Object { key: key.to_owned(), size: bytes.content_length() as u64, tag })
     }
 
     /// Begins an object of any size. It may grow to `expected_bytes` or to 160 GB, whichever is more.
@@ -242,8 +262,11 @@ impl Bucket {
     }
 
     fn object(&self, meta: ObjectMeta) -> Object {
-        // Some servers quote a tag in a header, and not in a listing.
-        let tag = meta.e_tag.map(|tag| if tag.ends_with('"') { tag } else { format!("\"{tag}\"") });
-        Object { key: self.location.key_of(&meta.location), size: meta.size, tag }
+        Object { key: self.location.key_of(&meta.location), size: meta.size, tag: meta.e_tag.map(quoted) }
     }
+}
+
+/// Some servers quote a tag in a header, and not in a listing.
+fn quoted(tag: String) -> String {
+    if tag.ends_with('"') { tag } else { format!("\"{tag}\"") }
 }

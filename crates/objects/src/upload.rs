@@ -104,13 +104,19 @@ impl Upload {
         Ok(())
     }
 
-    async fn send_pending(&mut self) -> Result<()> {
-        let places = (self.pending_bytes as u64).div_ceil(MIN_PART_BYTES).min(PARTS_IN_FLIGHT);
-        let room = ROOM.acquire_many(places as u32).await.map_err(failure)?;
+    /// Fails if a part has, without waiting for any.
+    pub fn check(&mut self) -> Result<()> {
         while let Some(sent) = self.sending.try_join_next() {
             let (index, receipt) = sent.map_err(failure)??;
             self.receipts[index] = Some(receipt);
         }
+        Ok(())
+    }
+
+    async fn send_pending(&mut self) -> Result<()> {
+        let places = (self.pending_bytes as u64).div_ceil(MIN_PART_BYTES).min(PARTS_IN_FLIGHT);
+        let room = ROOM.acquire_many(places as u32).await.map_err(failure)?;
+        self.check()?;
         let bytes: Payload = mem::take(&mut self.pending).into_iter().collect();
         let (target, index) = (self.target.clone(), self.receipts.len());
         self.pending_bytes = 0;

@@ -95,6 +95,12 @@ impl SnapshotPlan {
         self.bytes
     }
 
+    /// The index of each shard that the rank owns, with where its bytes are in the snapshot, in the snapshot's order.
+    pub fn places(&self) -> impl Iterator<Item = (usize, std::ops::Range<u64>)> {
+        let shard = |it: &update::Stretch| self.bundles[it.bundle as usize].members[it.member as usize].shard;
+        self.stretches.iter().map(move |stretch| (shard(stretch) as usize, stretch.bytes.clone()))
+    }
+
     /// Copies the boxes that this rank owns to the start of `snapshot`. On an error it writes nothing.
     pub fn run(&self, sources: &Sources<'_>, snapshot: &mut [u8]) -> Result<()> {
         if (snapshot.len() as u64) < self.bytes {

@@ -46,7 +46,7 @@ use reshard_base::{Context, Error, Result};
 use reshard_client::{ClusterStatus, NodeStats, Store, Url};
 use reshard_net::{Address, Role};
 use rustix::process::Signal;
-pub use s3::S3Server;
+pub use s3::{S3Server, has_own_network};
 pub use scratch::Scratch;
 pub use scratch::{default_parent, is_in_memory};
 pub use signals::Signals;

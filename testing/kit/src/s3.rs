@@ -39,22 +39,20 @@ pub struct S3Server {
 impl S3Server {
     /// The first line of a test: `let Some(s3) = S3Server::for_this_test() else { return };`.
     ///
-    /// It runs the calling test again, in a process whose network has loopback alone, and whose `AWS_*` variables
-    /// lead to the server. That run gets the server. This one gets `None` once that one has passed.
+    /// Only the run that [`has_own_network`] gets the server. Its `AWS_*` variables lead there.
     pub fn for_this_test() -> Option<Self> {
-        if env::var_os(INNER_RUN).is_some() {
-            return Some(Self::start().unwrap_or_else(|error| panic!("{error}")));
-        }
         let paths = env::var_os("PATH").unwrap_or_default();
         if !env::split_paths(&paths).any(|folder| folder.join("weed").is_file()) {
             skip("SeaweedFS's `weed` is not on PATH; scripts/conda-tools installs it");
             return None;
         }
-        match Namespace::with_loopback() {
-            Ok(namespace) => run_again_in(&namespace).unwrap_or_else(|error| panic!("{error}")),
-            Err(error) => skip(error),
-        }
-        None
+        has_own_network().then(|| Self::start().unwrap_or_else(|error| panic!("{error}")))
+    }
+
+    /// The variables that lead to the server, for a command whose environment is cleared. Other tests get none.
+    pub fn variables() -> impl Iterator<Item = (String, String)> {
+        let all = env::var_os(INNER_RUN).into_iter().flat_map(|_| env::vars());
+        all.filter(|(name, _)| name.starts_with("AWS_"))
     }
 
     fn start() -> Result<Self> {
@@ -112,6 +110,19 @@ fn ask(method: &str, target: &str, body: &str) -> Result<Option<String>> {
     curl.args(["--data", body]).arg(format!("http://{SERVER}/test{target}"));
     let output = curl.output().context(|| "cannot run curl")?;
     Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned()))
+}
+
+/// Runs the calling test again, in a process whose network has loopback alone. That run gets `true`, and this one gets
+/// `false` once that one has passed.
+pub fn has_own_network() -> bool {
+    if env::var_os(INNER_RUN).is_some() {
+        return true;
+    }
+    match Namespace::with_loopback() {
+        Ok(namespace) => run_again_in(&namespace).unwrap_or_else(|error| panic!("{error}")),
+        Err(error) => skip(error),
+    }
+    false
 }
 
 fn run_again_in(namespace: &Namespace) -> Result<()> {

@@ -16,7 +16,7 @@ use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_net::Url;
 
 /// Far above any URL, settings file or index, and it stops a wrong path from filling memory.
-const MAX_TEXT_BYTES: u64 = 256 << 20;
+pub const MAX_TEXT_BYTES: u64 = 256 << 20;
 
 /// The mode of a file that only its owner may read.
 pub const PRIVATE: u32 = 0o600;
@@ -50,15 +50,23 @@ pub fn create_private_dir(dir: &Path) -> Result<()> {
         .map_err(|error| path_error("create", dir, error))
 }
 
-/// Reads UTF-8, or the encoding that the file's byte-order mark names.
-pub fn read_text(path: &Path) -> Result<String> {
+/// A whole file. One of more than `limit` bytes gives `None`.
+pub fn read(path: &Path, limit: u64) -> Result<Option<Vec<u8>>> {
     let mut bytes = Vec::new();
     fs::File::open(path)
-        .and_then(|file| file.take(MAX_TEXT_BYTES + 1).read_to_end(&mut bytes))
+        .and_then(|file| file.take(limit + 1).read_to_end(&mut bytes))
         .map_err(|error| path_error("read", path, error))?;
-    if bytes.len() as u64 > MAX_TEXT_BYTES {
-        return Err(Error::invalid(format!("{path:?} is longer than {MAX_TEXT_BYTES} bytes")));
-    }
+    Ok(Some(bytes).filter(|bytes| bytes.len() as u64 <= limit))
+}
+
+pub fn read_text(path: &Path) -> Result<String> {
+    decode_text(path, read(path, MAX_TEXT_BYTES)?)
+}
+
+/// Takes what [`read`] gave as UTF-8, or in the encoding that its byte-order mark names.
+pub fn decode_text(path: &Path, bytes: Option<Vec<u8>>) -> Result<String> {
+    let bytes =
+        bytes.ok_or_else(|| Error::invalid(format!("{path:?} is longer than {MAX_TEXT_BYTES} bytes")))?;
     let (text, encoding, malformed) = encoding_rs::UTF_8.decode(&bytes);
     if malformed {
         return Err(Error::invalid(format!("cannot read {path:?}: it is not {} text", encoding.name())));

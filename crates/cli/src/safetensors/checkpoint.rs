@@ -13,11 +13,12 @@ use super::{
     index::Index,
     part::Part,
     source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, Source, WHOLE_FILE},
+    volume::Volume,
 };
 
 /// One or more safetensors files, and the one that counts for each tensor.
 pub struct Checkpoint {
-    parts: Vec<Part>,
+    pub parts: Vec<Part>,
     /// Each tensor's place in `parts`.
     homes: BTreeMap<String, usize>,
     /// The other files of the folder, if a folder was named.
@@ -26,23 +27,31 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Opens a file, an index, or a folder of either.
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(volume: &Volume, path: &Path) -> Result<Self> {
         reshard_net::raise_file_limit();
-        let source = Source::find(path)?;
+        let opened = Self::open_files(volume, path);
+        volume.check_answered().and(opened)
+    }
+
+    fn open_files(volume: &Volume, path: &Path) -> Result<Self> {
+        let is_folder = volume.has_folder(path);
+        let source = Source::find(volume, path)?;
         let opened = match &source {
-            Source::Files(paths) => Self::from_files(paths),
-            Source::Indexed(index) => Self::from_index(index),
+            Source::Files(paths) => Self::from_files(volume, paths),
+            Source::Indexed(index) => Self::from_index(volume, index),
         };
         // An export removes the weights before it changes a small file. So the small files that are read between
         // the opening of the weights and the check below belong to those weights.
-        let (extras, left_out) = if path.is_dir() { Extras::in_folder(path)? } else { Default::default() };
+        let (extras, left_out) =
+            if is_folder { Extras::in_folder(volume, path)? } else { Default::default() };
         // One file alone is always whole.
-        let has_several_files = path.is_dir() || source.has_several_files();
+        let has_several_files = is_folder || source.has_several_files();
+        volume.refresh();
         let is_unchanged = || {
-            Source::find(path).is_ok_and(|now| now == source)
-                && opened.iter().flat_map(|checkpoint| &checkpoint.parts).all(Part::is_in_place)
+            Source::find(volume, path).is_ok_and(|now| now == source)
+                && opened.iter().flat_map(|checkpoint| &checkpoint.parts).all(|part| part.file.is_in_place())
         };
-        if (has_several_files && !is_unchanged()) || !extras.config_is_in(path) {
+        if (has_several_files && !is_unchanged()) || !extras.config_is_in(volume, path) {
             return Err(Error::conflict(format!("{path:?} changed while it was opened; import it again")));
         }
         let mut checkpoint = opened?;
@@ -62,12 +71,12 @@ impl Checkpoint {
         if let Some(reason) = left_out.first() {
             tracing::warn!("leaving out a file: {reason} (files like it: {})", left_out.len());
         }
-        warn_of_unused_index(path, &source);
+        warn_of_unused_index(volume, path, &source);
         Ok(checkpoint)
     }
 
-    fn from_files(paths: &[PathBuf]) -> Result<Self> {
-        let parts = paths.iter().cloned().map(Part::open).collect::<Result<Vec<_>>>()?;
+    fn from_files(volume: &Volume, paths: &[PathBuf]) -> Result<Self> {
+        let parts = Part::open_all(volume, paths)?;
         let mut homes = BTreeMap::new();
         for (place, name) in names(&parts) {
             if let Some(earlier) = homes.insert(name.clone(), place) {
@@ -82,7 +91,7 @@ impl Checkpoint {
 
     /// transformers uses an index only as a list of files. It takes every tensor in them, listed or not, and
     /// of two with one name it takes the one in the file whose name sorts last.
-    fn from_index(index: &Index) -> Result<Self> {
+    fn from_index(volume: &Volume, index: &Index) -> Result<Self> {
         let path = &index.path;
         if index.is_unfinished() {
             return Err(Error::invalid(format!(
@@ -91,13 +100,13 @@ impl Checkpoint {
             )));
         }
         let listed = || index.weight_map.iter().map(|(name, file)| (name, index.locate(file)));
-        if let Some((name, file)) = listed().find(|(_, file)| !file.exists()) {
+        if let Some((name, file)) = listed().find(|(_, file)| !volume.has(file)) {
             return Err(Error::invalid(format!(
                 "{path:?} puts tensor {name:?} in {file:?}, which is missing"
             )));
         }
-        let parts = index.files().into_iter().map(|file| Part::open(index.locate(&file)));
-        let parts = parts.collect::<Result<Vec<_>>>()?;
+        let parts =
+            Part::open_all(volume, &Vec::from_iter(index.files().iter().map(|file| index.locate(file))))?;
         let mut homes = BTreeMap::new();
         for (place, name) in names(&parts) {
             homes.insert(name.clone(), place);
@@ -123,22 +132,12 @@ impl Checkpoint {
         Ok(Self { parts, homes, extras: Extras::default() })
     }
 
-    /// Every tensor with its file, in the order of the files.
-    pub fn tensors(&self) -> impl Iterator<Item = (&Part, &Entry)> {
+    /// Every tensor with the place of its file, in the order of the files.
+    pub fn tensors(&self) -> impl Iterator<Item = (usize, &Entry)> {
         self.parts.iter().enumerate().flat_map(move |(place, part)| {
             let entries = part.header.entries.iter().filter(move |entry| self.homes[&entry.name] == place);
-            entries.map(move |entry| (part, entry))
+            entries.map(move |entry| (place, entry))
         })
-    }
-
-    /// Fails if a file has been written since it was opened. `read` has the bytes of [`Self::tensors`].
-    pub fn check_unchanged<'a>(&'a self, mut read: impl Iterator<Item = &'a [u8]>) -> Result<()> {
-        for (place, part) in self.parts.iter().enumerate() {
-            let entries = part.header.entries.iter().filter(|entry| self.homes[&entry.name] == place);
-            let tensors: Vec<_> = entries.zip(&mut read).collect();
-            part.check_unchanged(tensors.into_iter())?;
-        }
-        Ok(())
     }
 
     /// Each file's metadata.
@@ -160,10 +159,10 @@ fn names(parts: &[Part]) -> impl Iterator<Item = (usize, &String)> {
 }
 
 /// Saving a model in one form leaves the other form's files behind, and either may be the newer.
-fn warn_of_unused_index(folder: &Path, source: &Source) {
+fn warn_of_unused_index(volume: &Volume, folder: &Path, source: &Source) {
     let (whole, index) = (folder.join(WHOLE_FILE), folder.join(INDEX_FILE));
     let names_others = |index: Index| index.files().iter().any(|file| file != WHOLE_FILE);
-    if *source == Source::Files(vec![whole.clone()]) && Index::read(&index).is_ok_and(names_others) {
+    if *source == Source::Files(vec![whole.clone()]) && Index::read(volume, &index).is_ok_and(names_others) {
         tracing::warn!("taking {whole:?}, as transformers does; to import the files of {index:?}, name that");
     }
 }

@@ -2,44 +2,30 @@
 
 use std::{
     cmp::Reverse,
-    fs,
-    num::NonZeroU64,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
+    sync::Arc,
 };
 
 use bytesize::ByteSize;
-use futures::future::try_join_all;
-use indicatif::ProgressBar;
-use reshard_base::{Context, Error, Result};
-use reshard_client::{Destinations, Held, Layout, Selector};
-use reshard_memory::Memory;
-use rustix::fs::{Advice, fadvise};
+use reshard_base::{Error, Result};
+use reshard_client::{Layout, Selector};
 use serde_json::json;
 
 use super::{
-    batches::{Batch, batches},
     extras::{Extras, file_in, holds_weights},
     header::{Entry, Header},
     meta::Kept,
     replace::Replacement,
     source::ADAPTER_CONFIG_FILE,
     target,
+    volume::{Named, Staged, Volume},
+    weights::Weights,
 };
 use crate::{
     client::{Client, parse_selector},
-    files::{self, Draft, ORDINARY, path_error},
+    files::{self, Draft},
     output, runtime,
 };
-
-/// Together these bound the memory of an export, whatever the size of the model or of a tensor.
-const BATCH_BYTES: u64 = 16 << 20;
-const BATCHES_IN_FLIGHT: usize = 6;
 
 const DEFAULT_SHARD_SIZE: ByteSize = ByteSize::gb(5);
 
@@ -47,8 +33,9 @@ const DEFAULT_SHARD_SIZE: ByteSize = ByteSize::gb(5);
 pub struct ExportArgs {
     /// The model to export
     model: String,
-    /// A name that ends in .safetensors for one file; any other for a folder with an index
-    path: PathBuf,
+    /// A path or s3://BUCKET/PREFIX. A name that ends in .safetensors gets one file, and any other a folder with an index
+    #[arg(value_parser = Named::parser(&["s3://"]))]
+    path: Named,
     /// A version's number or a pin's name [default: the latest]
     #[arg(long, value_name = "N", value_parser = parse_selector)]
     version: Option<Selector>,
@@ -66,8 +53,9 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     if args.no_weights {
         return export_small_files(args).await;
     }
-    let path = &args.path;
-    let one_file = target::is_one_file(path)?;
+    let (volume, path) = &args.path.open().await?;
+    let one_file = target::is_one_file(volume, path)?;
+    volume.check_answered()?;
     if one_file && args.shard_size.is_some() {
         return Err(Error::invalid(format!("--shard-size needs a folder, and {path:?} names one file")));
     }
@@ -85,15 +73,15 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     let headers = lay_out(held.layout(), held.version().meta.as_deref(), file_bytes);
     let tensors: usize = headers.iter().map(|header| header.entries.len()).sum();
     let bytes = headers.iter().map(Header::data_bytes).sum();
-    let export =
-        Export { held: held.clone(), timeout, bar: output::progress("exporting", bytes, output::IN_BYTES) };
+    let weights =
+        Weights { held: held.clone(), timeout, bar: output::progress("exporting", bytes, output::IN_BYTES) };
     let written = if one_file {
-        export.to_file(path, &headers[0]).await
+        to_file(&weights, volume, path, &headers[0]).await
     } else {
-        export.to_folder(path, &headers).await
+        to_folder(&weights, volume, path, &headers).await
     };
     // The catalog must hear of the release before the process ends, or the hold lasts until its lease does.
-    drop((export, held));
+    drop((weights, held));
     store.close(args.client.timeout()).await;
 
     let files: Vec<_> = written?.iter().map(|file| file.to_string_lossy().into_owned()).collect();
@@ -106,12 +94,14 @@ pub async fn export(args: ExportArgs) -> Result<()> {
 
 /// A replica may start before its trainer, so this waits for the model's first version, or for the pin.
 async fn export_small_files(ExportArgs { model, path, version, client, .. }: ExportArgs) -> Result<()> {
-    let is_weights = |entry: fs::DirEntry| holds_weights(&entry.file_name().to_string_lossy());
-    if target::is_one_file(&path)? || fs::read_dir(&path).into_iter().flatten().flatten().any(is_weights) {
+    let (volume, path) = path.open().await?;
+    let has_weights = || volume.visible(&path).unwrap_or_default().iter().any(|name| holds_weights(name));
+    if target::is_one_file(&volume, &path)? || has_weights() {
         return Err(Error::invalid(format!(
             "--no-weights needs a folder without weights, and {path:?} is none"
         )));
     }
+    volume.check_answered()?;
     let selector = match version {
         None => Selector::After(0),
         Some(Selector::Pin(pin)) => Selector::Changed(pin, 0),
@@ -129,11 +119,10 @@ async fn export_small_files(ExportArgs { model, path, version, client, .. }: Exp
             "version {version} of model {model:?} has no small files; give them to its Publisher as files="
         )));
     }
-    fs::create_dir_all(&path).map_err(|error| path_error("create", &path, error))?;
-    Draft::remove_abandoned(&path);
-    let drafts = extras.drafts(&path)?;
+    volume.prepare(&path)?;
+    let drafts = extras.drafts(&volume, &path)?;
     runtime::last_chance_to_stop().await;
-    Draft::commit(drafts)?;
+    volume.place_and_sync(drafts)?;
     let json = json!({ "model": model, "version": version, "tensors": 0, "bytes": 0, "files": files });
     client.format.announce(json, || {
         format!("Exported {} files of version {version} of {model:?} to {path:?}.", files.len())
@@ -178,81 +167,29 @@ fn lay_out(layout: &Layout, meta: Option<&str>, file_bytes: Option<u64>) -> Vec<
     headers
 }
 
-#[derive(Clone)]
-struct Export {
-    held: Arc<Held>,
-    timeout: Duration,
-    bar: ProgressBar,
-}
-
-/// The reads that fill some files, which the workers take in turn.
-struct Work {
-    /// Each file, with the length of its header.
-    files: Vec<(Draft, u64)>,
-    /// Each batch, with the index of its file.
-    batches: Vec<(usize, Batch)>,
-    next: AtomicUsize,
-}
-
-impl Export {
-    async fn to_file(&self, path: &Path, header: &Header) -> Result<Vec<PathBuf>> {
+async fn to_file(weights: &Weights, volume: &Volume, path: &Path, header: &Header) -> Result<Vec<PathBuf>> {
+    if let Volume::Local = volume {
         Draft::remove_abandoned(files::parent(path));
-        let drafts = self.write([(path, header)]).await?;
-        drafts.iter().try_for_each(Draft::sync)?;
-        runtime::last_chance_to_stop().await;
-        Draft::commit(drafts)?;
-        Ok(vec![path.to_owned()])
     }
+    let drafts = weights.stage(volume, &[(path, header)]).await?;
+    drafts.iter().try_for_each(Staged::sync)?;
+    runtime::last_chance_to_stop().await;
+    volume.place_and_sync(drafts)?;
+    Ok(vec![path.to_owned()])
+}
 
-    async fn to_folder(&self, folder: &Path, headers: &[Header]) -> Result<Vec<PathBuf>> {
-        let extras = Extras::in_version(&self.held, self.timeout).await?;
-        let replacement = Replacement::plan(folder, headers.len(), extras)?;
-        fs::create_dir_all(folder).map_err(|error| path_error("create", folder, error))?;
-        reshard_net::raise_file_limit();
-        Draft::remove_abandoned(folder);
-        let paths = replacement.paths();
-        let drafts = self.write(paths.iter().map(PathBuf::as_path).zip(headers)).await?;
-        replacement.commit(drafts, headers, self.timeout).await
-    }
-
-    async fn write(&self, files: impl IntoIterator<Item = (&Path, &Header)>) -> Result<Vec<Draft>> {
-        let mut work = Work { files: Vec::new(), batches: Vec::new(), next: AtomicUsize::new(0) };
-        for (file, (path, header)) in files.into_iter().enumerate() {
-            let head = header.encode()?;
-            work.files.push((Draft::with_bytes(path, ORDINARY, &head)?, head.len() as u64));
-            work.batches.extend(batches(&header.entries, BATCH_BYTES).into_iter().map(|batch| (file, batch)));
-        }
-        let work = Arc::new(work);
-        let workers = work.batches.len().min(BATCHES_IN_FLIGHT);
-        try_join_all((0..workers).map(|_| runtime::spawn(self.clone().fill(work.clone())))).await?;
-        self.bar.set_message("syncing");
-        let work = Arc::into_inner(work).expect("the workers have ended");
-        Ok(work.files.into_iter().map(|(draft, _)| draft).collect())
-    }
-
-    async fn fill(self, work: Arc<Work>) -> Result<()> {
-        let mut memory = Memory::private(BATCH_BYTES as usize)?;
-        while let Some((file, batch)) = work.batches.get(work.next.fetch_add(1, Ordering::Relaxed)) {
-            let buffer = &mut memory[..batch.bytes as usize];
-            let mut rest = &mut *buffer;
-            let arrays: Vec<&mut [u8]> = (batch.shards.iter())
-                .map(|shard| rest.split_off_mut(..shard.bytes() as usize).expect("a batch is its shards"))
-                .collect();
-            self.held.read(&batch.shards, &mut Destinations::contiguous(arrays), self.timeout).await?;
-
-            let (draft, data_start) = &work.files[*file];
-            let offset = data_start + batch.offset;
-            tokio::task::block_in_place(|| {
-                draft
-                    .file()
-                    .write_all_at(buffer, offset)
-                    .context(|| format!("cannot write {:?}", draft.path()))?;
-                // This starts the disk now rather than at the final sync.
-                let _ = fadvise(draft.file(), offset, NonZeroU64::new(batch.bytes), Advice::DontNeed);
-                Ok::<(), Error>(())
-            })?;
-            self.bar.inc(batch.bytes);
-        }
-        Ok(())
-    }
+async fn to_folder(
+    weights: &Weights,
+    volume: &Volume,
+    folder: &Path,
+    headers: &[Header],
+) -> Result<Vec<PathBuf>> {
+    let extras = Extras::in_version(&weights.held, weights.timeout).await?;
+    let replacement = Replacement::plan(volume, folder, headers.len(), extras)?;
+    volume.prepare(folder)?;
+    reshard_net::raise_file_limit();
+    let paths = replacement.paths();
+    let drafts =
+        weights.stage(volume, &Vec::from_iter(paths.iter().map(PathBuf::as_path).zip(headers))).await?;
+    replacement.commit(drafts, headers, weights.timeout).await
 }

@@ -2,19 +2,18 @@
 //!
 //! In a version each is a tensor of bytes, so it is committed with the weights and needs no format of its own.
 
-use std::{collections::BTreeMap, fs, path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
+use bytes::Bytes;
 use reshard_base::{Error, Result};
 use reshard_client::{DType, Destinations, Held, Shard};
 
 use super::{
     meta,
-    source::{ADAPTER_CONFIG_FILE, CONFIG_FILE, FILE_SUFFIX, WEIGHTS_KEY, is_index, visible},
+    source::{ADAPTER_CONFIG_FILE, CONFIG_FILE, FILE_SUFFIX, WEIGHTS_KEY, is_index},
+    volume::{Found, Staged, Volume},
 };
-use crate::{
-    files::{self, Draft, ORDINARY, path_error},
-    output,
-};
+use crate::{files, output};
 
 /// A tensor whose name starts with this is a file. The Python package knows it too.
 const PREFIX: &str = ".files/";
@@ -65,19 +64,19 @@ pub fn file_in(tensor: &str) -> Option<&str> {
 
 /// Each file's contents, by its path in the folder.
 #[derive(Default)]
-pub struct Extras(BTreeMap<String, Vec<u8>>);
+pub struct Extras(BTreeMap<String, Bytes>);
 
 impl Extras {
     /// Reads the files of a folder, and of the folders directly in it that have no weights. It also returns why
     /// each file that should have come was left out.
-    pub fn in_folder(folder: &Path) -> Result<(Self, Vec<String>)> {
+    pub fn in_folder(volume: &Volume, folder: &Path) -> Result<(Self, Vec<String>)> {
         let (mut names, mut inner) = (Vec::new(), Vec::new());
-        for name in visible(folder)? {
-            if !folder.join(&name).is_dir() {
+        for name in volume.visible(folder)? {
+            if !volume.has_folder(&folder.join(&name)) {
                 names.push(name);
                 continue;
             }
-            let found = visible(&folder.join(&name)).unwrap_or_default();
+            let found = volume.visible(&folder.join(&name)).unwrap_or_default();
             if !found.iter().any(|file| holds_weights(file)) {
                 inner.extend(found.iter().map(|file| format!("{name}/{file}")));
             }
@@ -88,10 +87,10 @@ impl Extras {
         for name in names.into_iter().chain(inner).filter(|name| !holds_weights(name)) {
             let path = folder.join(&name);
             let room = if extras.0.len() < MAX_FILES { MAX_TOTAL_BYTES - total } else { 0 };
-            match read_if_small(&path, room.min(MAX_FILE_BYTES)) {
+            match read_if_small(volume, &path, room.min(MAX_FILE_BYTES)) {
                 Ok(Some(bytes)) if !is_pickle(&bytes) => {
                     total += bytes.len() as u64;
-                    extras.0.insert(name, bytes);
+                    extras.0.insert(name, bytes.into());
                 }
                 Ok(_) => {}
                 Err(error) => left_out.push(error.message),
@@ -102,7 +101,7 @@ impl Extras {
 
     /// Reads the files of a version, as they must be for an exported folder to load.
     pub async fn in_version(held: &Held, timeout: Duration) -> Result<Self> {
-        let mut extras = Self::default();
+        let (mut files, mut shards) = (Vec::new(), Vec::new());
         for tensor in held.layout().tensors() {
             let Some(name) = file_in(tensor.name) else { continue };
             let is_ours = name.ends_with(FILE_SUFFIX) || is_index(name);
@@ -114,23 +113,23 @@ impl Extras {
                     tensor.name
                 )));
             };
-            extras.0.insert(name.to_owned(), vec![0; length as usize]);
+            files.push((name.to_owned(), vec![0; length as usize]));
+            shards.push(Shard::whole(tensor.name, DType::U8, tensor.shape));
         }
-        let shards: Vec<Shard> = extras.tensors().map(|(shard, _)| shard).collect();
         if !shards.is_empty() {
-            let arrays: Vec<&mut [u8]> = extras.0.values_mut().map(Vec::as_mut_slice).collect();
+            let arrays = files.iter_mut().map(|(_, bytes)| bytes.as_mut_slice());
             held.read(&shards, &mut Destinations::contiguous(arrays), timeout).await?;
         }
-        if let Some(config) = extras.0.get_mut(CONFIG_FILE) {
+        if let Some((_, config)) = files.iter_mut().find(|(name, _)| name == CONFIG_FILE) {
             forget_weights_file(config);
         }
-        Ok(extras)
+        Ok(Self(files.into_iter().map(|(name, bytes)| (name, bytes.into())).collect()))
     }
 
     /// Each file as a tensor, with its bytes.
-    pub fn tensors(&self) -> impl Iterator<Item = (Shard, &[u8])> {
+    pub fn tensors(&self) -> impl Iterator<Item = (Shard, &Bytes)> {
         self.0.iter().map(|(name, bytes)| {
-            (Shard::whole(format!("{PREFIX}{name}"), DType::U8, &[bytes.len() as u64]), bytes.as_slice())
+            (Shard::whole(format!("{PREFIX}{name}"), DType::U8, &[bytes.len() as u64]), bytes)
         })
     }
 
@@ -152,34 +151,33 @@ impl Extras {
     }
 
     /// Synced drafts of all the files, for this folder.
-    pub fn drafts(&self, folder: &Path) -> Result<Vec<Draft>> {
-        let draft = |(name, bytes): (&String, &Vec<u8>)| {
+    pub fn drafts(&self, volume: &Volume, folder: &Path) -> Result<Vec<Staged>> {
+        let draft = |(name, bytes): (&String, &Bytes)| {
             let path = folder.join(name);
             let parent = files::parent(&path);
             if parent != folder {
-                fs::create_dir_all(parent).map_err(|error| path_error("create", parent, error))?;
-                Draft::remove_abandoned(parent);
+                volume.prepare(parent)?;
             }
-            let draft = Draft::with_bytes(&path, ORDINARY, bytes)?;
+            let draft = volume.stage(&path, bytes)?;
             draft.sync().map(|()| draft)
         };
         self.0.iter().map(draft).collect()
     }
 
     /// Whether the folder has all these files already, with the same contents.
-    pub fn are_in(&self, folder: &Path) -> bool {
-        self.names().all(|name| self.is_in(folder, name))
+    pub fn are_in(&self, volume: &Volume, folder: &Path) -> bool {
+        self.names().all(|name| self.is_in(volume, folder, name))
     }
 
     /// The same for only the files that say what the weights are. Others, such as logs, may well be growing.
-    pub fn config_is_in(&self, folder: &Path) -> bool {
-        [CONFIG_FILE, ADAPTER_CONFIG_FILE].iter().all(|name| self.is_in(folder, name))
+    pub fn config_is_in(&self, volume: &Volume, folder: &Path) -> bool {
+        [CONFIG_FILE, ADAPTER_CONFIG_FILE].iter().all(|name| self.is_in(volume, folder, name))
     }
 
-    fn is_in(&self, folder: &Path, name: &str) -> bool {
+    fn is_in(&self, volume: &Volume, folder: &Path, name: &str) -> bool {
         self.0.get(name).is_none_or(|bytes| {
-            read_if_small(&folder.join(name), bytes.len() as u64)
-                .is_ok_and(|found| found.as_ref() == Some(bytes))
+            read_if_small(volume, &folder.join(name), bytes.len() as u64)
+                .is_ok_and(|found| found.as_deref() == Some(bytes))
         })
     }
 }
@@ -200,23 +198,18 @@ fn is_pickle(bytes: &[u8]) -> bool {
 }
 
 /// It gives `None` for a folder, a pipe or anything else that is no regular file.
-fn read_if_small(path: &Path, limit: u64) -> Result<Option<Vec<u8>>> {
-    let cannot_read = |error| path_error("read", path, error);
-    let found = fs::metadata(path).map_err(cannot_read)?;
-    if !found.is_file() {
-        return Ok(None);
-    }
+fn read_if_small(volume: &Volume, path: &Path, limit: u64) -> Result<Option<Vec<u8>>> {
+    let Found::File { bytes } = volume.find(path)? else { return Ok(None) };
     let too_large = || {
         let (each, all) = (output::size(MAX_FILE_BYTES), output::size(MAX_TOTAL_BYTES));
         Error::invalid(format!(
             "{path:?} is beyond the limits of {each} a file, {all} in all and {MAX_FILES} files"
         ))
     };
-    if found.len() > limit {
+    if bytes > limit {
         return Err(too_large());
     }
-    let bytes = fs::read(path).map_err(cannot_read)?;
-    if bytes.len() as u64 > limit { Err(too_large()) } else { Ok(Some(bytes)) }
+    volume.read(path, limit)?.map(Some).ok_or_else(too_large)
 }
 
 /// A config may name the file that its weights were in, and an export puts them in others.

@@ -1,18 +1,18 @@
 //! `reshard import`: publishes a checkpoint as one version.
 
-use std::{path::PathBuf, sync::Arc};
+use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use indicatif::ProgressBar;
 use reshard_base::{Context, Result};
-use reshard_client::{PublishOptions, Sources, Store, WriterOptions};
+use reshard_client::{ExtentSource, PublishOptions, Store, WriterOptions};
 use serde_json::json;
 
 use super::{
     checkpoint::Checkpoint,
-    extras::Extras,
     meta::{self, Meta},
-    preflight,
-    share::{Share, share_out},
+    preflight, share,
+    volume::{Named, Volume},
 };
 use crate::{client::Client, output, runtime};
 
@@ -20,8 +20,9 @@ use crate::{client::Client, output, runtime};
 pub struct ImportArgs {
     /// The model that gets a new version
     model: String,
-    /// A safetensors file, an index, or a folder of them
-    path: PathBuf,
+    /// A safetensors file, an index, or a folder of them: a path, s3://BUCKET/PREFIX or hf://ORG/REPO[@REVISION][/FOLDER]
+    #[arg(value_parser = Named::parser(&["s3://", "hf://"]))]
+    path: Named,
     /// The version's number, higher than any before [default: the next]
     #[arg(long, value_name = "N")]
     version: Option<u64>,
@@ -36,29 +37,20 @@ pub struct ImportArgs {
 }
 
 pub async fn import(args: ImportArgs) -> Result<()> {
-    let checkpoint = Arc::new(Checkpoint::open(&args.path)?);
+    let (volume, path) = args.path.open().await?;
+    let checkpoint = Checkpoint::open(&volume, &path)?;
     let meta = meta::for_import(args.meta.unwrap_or_default(), &checkpoint.metadata(), checkpoint.homes());
     let options = PublishOptions { version: args.version, meta, pin: args.pin, ..Default::default() };
-    let sizes: Vec<u64> = checkpoint.tensors().map(|(_, entry)| entry.bytes()).collect();
-    let (tensors, bytes) = (sizes.len(), sizes.iter().sum());
-    let places = share_out(&sizes);
-    let largest_share = places.iter().map(|places| sizes[places.clone()].iter().sum()).max().unwrap_or(0);
+    let tensors = checkpoint.tensors().count();
+    let bytes = checkpoint.tensors().map(|(_, entry)| entry.bytes()).sum();
 
-    let (store, timeout) = (args.client.connect_to_publish().await?, args.client.timeout());
-    let check_cluster = || preflight::check_cluster(&store, &args.model, bytes, &options, timeout);
-    let bar = output::progress("reading", bytes, output::IN_BYTES);
+    let store = args.client.connect_to_publish().await?;
+    let bar = output::progress("importing", bytes, output::IN_BYTES);
     let version = async {
-        preflight::check_memory(bytes, largest_share)?;
-        check_cluster().await?;
-        let read = |places| runtime::spawn(Share::read(checkpoint.clone(), places, bar.clone()));
-        let shares = try_join_all(places.into_iter().map(read)).await?;
-        checkpoint.check_unchanged(shares.iter().flat_map(Share::arrays))?;
-        // Reading may have taken minutes, in which a running trainer went on taking numbers.
-        check_cluster().await?;
-        bar.set_message("saving");
-        publish(&store, &args.model, (shares, &checkpoint.extras), &options, &args.client).await
+        preflight::check_cluster(&store, &args.model, bytes, &options, args.client.timeout()).await?;
+        publish(&store, &args.model, (&volume, &checkpoint), options, &bar, &args.client).await
     };
-    let version = version.await.context(|| format!("cannot import {:?}", args.path));
+    let version = version.await.context(|| format!("cannot import {path:?}"));
     bar.finish_and_clear();
     let version = version?;
 
@@ -67,57 +59,75 @@ pub async fn import(args: ImportArgs) -> Result<()> {
     if !files.is_empty() {
         json["files"] = json!(files);
     }
+    let commit = if let Volume::Remote(remote) = &volume { remote.commit() } else { None };
+    if let Some(commit) = commit {
+        json["commit"] = json!(commit);
+    }
+    let of_commit = commit.map(|commit| format!(" of commit {commit}")).unwrap_or_default();
     let and_files = if files.is_empty() { String::new() } else { format!(" It has the files {files:?}.") };
     args.client.format.announce(json, || {
         format!(
-            "Imported {tensors} tensors ({}) as version {version} of {:?}.{and_files}",
+            "Imported {tensors} tensors ({}){of_commit} as version {version} of {:?}.{and_files}",
             output::size(bytes),
             args.model
         )
     })
 }
 
-/// Publishes each share as a rank. The first also has the small files. The model's trainer goes on until the commit.
+/// Sends each extent as soon as it is read. The model's trainer goes on until the commit.
 async fn publish(
     store: &Store,
     model: &str,
-    (shares, extras): (Vec<Share>, &Extras),
-    options: &PublishOptions,
+    (volume, checkpoint): (&Volume, &Checkpoint),
+    options: PublishOptions,
+    bar: &ProgressBar,
     client: &Client,
 ) -> Result<u64> {
-    let extras_of = |rank: u32| extras.tensors().filter(move |_| rank == 0);
-    let group = WriterOptions {
-        world_size: shares.len() as u32,
-        launch: Some(store.launch()),
-        ..WriterOptions::default()
-    };
-    let open = |(rank, share): (u32, &Share)| {
-        let shards = share.shards.iter().cloned().chain(extras_of(rank).map(|(shard, _)| shard)).collect();
-        let options = WriterOptions { rank, ..group.clone() };
-        store.standby_writer(model, shards, options, client.timeout())
-    };
-    let mut writers = try_join_all((0..).zip(&shares).map(open)).await?;
-    let saving = async {
-        let mut commits = Vec::new();
-        // The ranks take turns, since each share is freed once its writer has a copy.
-        for ((rank, share), writer) in (0..).zip(shares).zip(&mut writers) {
-            let arrays = share.arrays().chain(extras_of(rank).map(|(_, array)| array)).collect::<Vec<_>>();
-            // The group has a launch of its own, and publishes only this once.
-            writer.vouch();
-            commits.push(
-                writer.publish(&Sources::contiguous(arrays), options.clone(), client.bulk_timeout()).await?,
-            );
+    let (layout, sweeper) = share::lay_out(checkpoint)?;
+    let sweeper = Arc::new(sweeper);
+    // Nothing commits before the stream has ended, and so before this check has passed.
+    let change =
+        stream::once(check_unchanged(volume, checkpoint)).filter_map(async |check| check.err().map(Err));
+    let extents = sweeper.clone().read(0..layout.extent_count()).chain(change);
+    let again: ExtentSource = Arc::new(move |index| {
+        let mut one = sweeper.clone().read(index..index + 1).boxed();
+        async move { Ok(one.try_next().await?.expect("an extent is never empty").1) }.boxed()
+    });
+    bar.set_length(layout.bytes());
+    let progress = |bytes| {
+        bar.inc(bytes);
+        if bar.position() == layout.bytes() {
+            bar.set_message("saving");
         }
-        try_join_all(commits.iter().map(|commit| commit.wait(client.bulk_timeout()))).await
     };
-    let versions = match saving.await {
-        Ok(versions) => versions,
-        Err(error) => return Err(preflight::explain(store, model, &group.run, error).await),
-    };
-    // The version is saved, so neither a signal nor a failure may now make anybody import it again.
-    runtime::finish_despite_signals();
-    if let Err(error) = try_join_all(writers.into_iter().map(|writer| writer.close(client.timeout()))).await {
-        tracing::warn!("cannot close the writer: {error}");
+    let run = WriterOptions::default().run;
+    let saving = store.publish_stream(
+        (model, &run),
+        (&layout, extents, again),
+        options,
+        progress,
+        client.bulk_timeout(),
+    );
+    match saving.await {
+        Ok(version) => {
+            // The version is saved, so no signal may now make anybody import it again.
+            runtime::finish_despite_signals();
+            store.close(client.timeout()).await;
+            Ok(version)
+        }
+        Err(error) => {
+            let error = preflight::explain(store, model, &run, error).await;
+            // The stores free what was sent as soon as the catalog hears of the end.
+            store.close(client.timeout()).await;
+            Err(error)
+        }
     }
-    Ok(versions[0])
+}
+
+/// Fails if a file has been written since it was opened.
+async fn check_unchanged(volume: &Volume, checkpoint: &Checkpoint) -> Result<()> {
+    volume.refresh();
+    let files = checkpoint.parts.iter().map(|part| part.file.clone());
+    let checks = files.map(|file| tokio::task::spawn_blocking(move || file.check_unchanged()));
+    try_join_all(checks).await.expect("a check doesn't panic").into_iter().collect()
 }

@@ -9,7 +9,10 @@ use reshard_base::{Error, Result};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::header::{Header, Unique};
+use super::{
+    header::{Header, Unique},
+    volume::Volume,
+};
 use crate::files;
 
 /// The only file in the index of an unfinished export. It never exists, so loaders fail and name it.
@@ -27,14 +30,14 @@ pub struct Index {
 
 impl Index {
     /// Reads an index. The files that it names must be beside it or below.
-    pub fn read(path: &Path) -> Result<Self> {
+    pub fn read(volume: &Volume, path: &Path) -> Result<Self> {
         #[derive(Deserialize)]
         struct Fields {
             weight_map: Unique<String>,
             reshard_unfinished: Option<BTreeSet<String>>,
         }
         let Fields { weight_map: Unique(weight_map), reshard_unfinished } =
-            serde_json::from_str(&files::read_text(path)?)
+            serde_json::from_str(&volume.read_text(path)?)
                 .map_err(|error| Error::invalid(format!("{path:?} is not a safetensors index: {error}")))?;
         if let Some((name, file)) = weight_map.iter().find(|(_, file)| !stays_inside(file)) {
             return Err(Error::invalid(format!(
@@ -72,8 +75,11 @@ pub fn encode(names: &[String], headers: &[Header]) -> String {
     format!("{:#}\n", json!({ "metadata": { "total_size": total_size }, "weight_map": weight_map }))
 }
 
-/// The text of an index that nothing can load, and that tells the next export which files to remove.
+/// The text of an index that nothing can load, and that tells the next export which files to remove. No two
+/// are equal, so a bucket can tell whose it has.
 pub fn encode_unfinished(files: &BTreeSet<String>) -> String {
-    let index = json!({ "metadata": {}, "weight_map": { "*": NEVER_WRITTEN }, "reshard_unfinished": files });
+    let metadata = json!({ "export": format!("{:016x}", fastrand::u64(..)) });
+    let index =
+        json!({ "metadata": metadata, "weight_map": { "*": NEVER_WRITTEN }, "reshard_unfinished": files });
     format!("{index:#}\n")
 }

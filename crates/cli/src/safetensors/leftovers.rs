@@ -10,8 +10,8 @@ use reshard_base::{Error, Result};
 use super::{
     extras::{Extras, is_plain},
     source::{ADAPTER_CONFIG_FILE, CONFIG_FILE},
+    volume::{Staged, Volume},
 };
-use crate::files::{self, Draft, ORDINARY};
 
 const LIST_FILE: &str = ".exported-files.json";
 
@@ -19,14 +19,14 @@ pub struct Leftovers {
     /// The files that must go.
     pub stale: BTreeSet<String>,
     /// The new list, unless it is as before.
-    pub list: Option<Draft>,
+    pub list: Option<Staged>,
 }
 
 impl Leftovers {
     /// A version that brings no tokenizer keeps the folder's, and likewise for the config and the processor.
-    pub fn find(folder: &Path, extras: &Extras) -> Result<Self> {
+    pub fn find(volume: &Volume, folder: &Path, extras: &Extras) -> Result<Self> {
         let path = folder.join(LIST_FILE);
-        let text = if path.exists() { files::read_text(&path)? } else { "[]".into() };
+        let text = if volume.has(&path) { volume.read_text(&path)? } else { "[]".into() };
         let listed: BTreeSet<String> = serde_json::from_str(&text)
             .map_err(|error| Error::invalid(format!("{path:?} is damaged ({error}); remove it")))?;
         let is_superseded =
@@ -35,8 +35,8 @@ impl Leftovers {
             listed.iter().filter(|name| is_plain(name)).cloned().partition(is_superseded);
         kept.extend(extras.names().map(String::from));
         let text = serde_json::to_vec(&kept).expect("names have an encoding");
-        let list = (kept != listed).then(|| Draft::with_bytes(&path, ORDINARY, &text)).transpose()?;
-        list.iter().try_for_each(Draft::sync)?;
+        let list = (kept != listed).then(|| volume.stage(&path, &text)).transpose()?;
+        list.iter().try_for_each(Staged::sync)?;
         Ok(Self { stale, list })
     }
 }

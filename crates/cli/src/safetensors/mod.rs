@@ -14,7 +14,10 @@ pub mod preflight;
 mod replace;
 mod share;
 mod source;
+mod sweep;
 mod target;
+mod volume;
+mod weights;
 
 pub use export::{ExportArgs, export};
 pub use extras::file_in;

@@ -10,7 +10,6 @@ use std::{
 
 use reshard_base::{Error, ErrorKind, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
-use reshard_memory::{Memory, memory_limit};
 use reshard_net::Role;
 use reshard_proto::{ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
 use reshard_proto::{GroupPhase, GroupStatus, list_ranks};
@@ -24,21 +23,6 @@ const PUBLISH_ENDS_WITHIN: Duration = Duration::from_secs(10);
 /// How long an error waits for the names of the open publishes.
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-
-/// Fails unless this process can have a model of `bytes` in memory, and one share of it twice.
-pub fn check_memory(bytes: u64, largest_share: u64) -> Result<()> {
-    let (needed, memory) = (bytes.saturating_add(largest_share), memory_limit());
-    if needed > memory {
-        return Err(Error::full(format!(
-            "an import of the model's {} takes {} of memory, and this process may use {}",
-            output::size(bytes),
-            output::size(needed),
-            output::size(memory)
-        )));
-    }
-    // This only reserves addresses, which a limit such as `ulimit -v` may refuse.
-    Memory::private(needed as usize).map(drop)
-}
 
 /// Fails if a version of so many bytes, with these options, can't be committed now.
 pub async fn check_cluster(

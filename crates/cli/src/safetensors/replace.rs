@@ -13,10 +13,12 @@
 //!
 //! An adapter has no index, so it takes only steps 2 to 4.
 //! The folder is synced between the steps, so that they reach the disk in this order.
+//!
+//! In a bucket the drafts are multipart uploads that aren't completed yet. There is no lock, so steps 1 and 5 are
+//! conditional writes, which fail if another export has written the index since this one began.
 
 use std::{
     collections::BTreeSet,
-    fs, io,
     path::{Path, PathBuf},
     thread,
     time::Duration,
@@ -31,13 +33,11 @@ use super::{
     leftovers::Leftovers,
     source::{
         ADAPTER_CONFIG_FILE, ADAPTER_FILE, ADAPTER_PICKLE_FILE, CONFIG_FILE, FILE_SUFFIX, INDEX_FILE,
-        WHOLE_FILE, configured_weights, has_own_loader, visible,
+        WHOLE_FILE, configured_weights, has_own_loader,
     },
+    volume::{Staged, Volume},
 };
-use crate::{
-    files::{self, Draft, ExportLock, ORDINARY, sync_folder},
-    runtime,
-};
+use crate::runtime;
 
 /// How long a folder has no weights after its config has changed. A loader that has just read the old config then
 /// fails, where it would otherwise go on with the new weights.
@@ -45,6 +45,7 @@ const PAUSE_FOR_LOADERS: Duration = Duration::from_millis(200);
 
 /// The files that an export is to put in a folder.
 pub struct Replacement<'a> {
+    volume: &'a Volume,
     folder: &'a Path,
     /// The new files of weights.
     names: Vec<String>,
@@ -53,12 +54,27 @@ pub struct Replacement<'a> {
 
 impl<'a> Replacement<'a> {
     /// Names the files, and checks that loaders will take them.
-    pub fn plan(folder: &'a Path, count: usize, extras: Extras) -> Result<Self> {
+    pub fn plan(volume: &'a Volume, folder: &'a Path, count: usize, extras: Extras) -> Result<Self> {
         let whole = if extras.are_an_adapters() { ADAPTER_FILE } else { WHOLE_FILE };
         let names = if count == 1 { vec![whole.into()] } else { shard_names("model", count) };
-        let replacement = Self { folder, names, extras };
-        replacement.old_files()?;
+        let mut replacement = Self { volume, folder, names, extras };
+        if let Volume::Remote(remote) = volume {
+            remote.watch(&folder.join(INDEX_FILE))?;
+            // An upload can't change its name later.
+            replacement.avoid_old_names();
+        }
+        let old = replacement.old_files();
+        volume.check_answered().and(old)?;
         Ok(replacement)
+    }
+
+    /// Only a folder's first checkpoint is sure to have names that no loader has seen. It tells whether any changed.
+    fn avoid_old_names(&mut self) -> bool {
+        let must = self.names.len() > 1 && self.volume.has(&self.folder.join(INDEX_FILE));
+        if must {
+            self.names = shard_names(&format!("model-{:012x}", fastrand::u64(..1 << 48)), self.names.len());
+        }
+        must
     }
 
     /// The new files: the weights, their index, and the others.
@@ -72,7 +88,7 @@ impl<'a> Replacement<'a> {
     fn old_files(&self) -> Result<BTreeSet<String>> {
         let old = if self.extras.are_an_adapters() { self.old_adapter()? } else { self.old_model()? };
         let mut replaced = self.paths().into_iter().chain(old.iter().map(|name| self.folder.join(name)));
-        match replaced.find(|path| path.symlink_metadata().is_ok_and(|found| found.is_dir())) {
+        match replaced.find(|path| self.volume.is_taken_by_a_folder(path)) {
             Some(path) => Err(Error::invalid(format!("{path:?} is a folder, so it can't be replaced"))),
             None => Ok(old),
         }
@@ -80,14 +96,14 @@ impl<'a> Replacement<'a> {
 
     fn old_adapter(&self) -> Result<BTreeSet<String>> {
         let pickle = self.folder.join(ADAPTER_PICKLE_FILE);
-        if pickle.exists() {
+        if self.volume.has(&pickle) {
             return Err(Error::invalid(format!(
                 "PEFT could take {pickle:?} in place of the exported adapter; remove it, or choose another folder"
             )));
         }
         // Exporting here would change what the folder's model loads as, and replace its small files.
         if let Some(model) =
-            [WHOLE_FILE, INDEX_FILE].iter().map(|name| self.folder.join(name)).find(|it| it.exists())
+            [WHOLE_FILE, INDEX_FILE].iter().map(|name| self.folder.join(name)).find(|it| self.volume.has(it))
         {
             return Err(Error::invalid(format!(
                 "the version is an adapter, which transformers would load on top of {model:?}; choose another folder"
@@ -100,12 +116,13 @@ impl<'a> Replacement<'a> {
         let (folder, paths) = (self.folder, self.paths());
         let whole = folder.join(WHOLE_FILE);
         // Asked both before and after the index is read, since another export may be adding or removing it.
-        let has_whole = whole.exists();
-        let indexed = Index::read(&folder.join(INDEX_FILE)).map(|index| index.files()).unwrap_or_default();
+        let has_whole = self.volume.has(&whole);
+        let indexed =
+            Index::read(self.volume, &folder.join(INDEX_FILE)).map(|index| index.files()).unwrap_or_default();
         let old: BTreeSet<String> = (indexed.iter().map(|name| name.trim_start_matches("./").to_owned()))
             .filter(|name| name.ends_with(FILE_SUFFIX) && !name.contains('/'))
             .collect();
-        if has_whole && !paths.contains(&whole) && !old.contains(WHOLE_FILE) && whole.exists() {
+        if has_whole && !paths.contains(&whole) && !old.contains(WHOLE_FILE) && self.volume.has(&whole) {
             return Err(Error::invalid(format!(
                 "loaders would take {whole:?} in place of the exported files; remove it, or choose another folder"
             )));
@@ -113,7 +130,8 @@ impl<'a> Replacement<'a> {
         // A single shard is among the paths too, but it is only a part of the model.
         let is_exported =
             |path: &PathBuf| paths.contains(path) && (*path == whole || path.ends_with(INDEX_FILE));
-        let configured = if self.extras.has(CONFIG_FILE) { None } else { configured_weights(folder)? };
+        let configured =
+            if self.extras.has(CONFIG_FILE) { None } else { configured_weights(self.volume, folder)? };
         if let Some(named) = configured.filter(|named| !is_exported(named)) {
             return Err(Error::invalid(format!(
                 "{:?} tells transformers to take {named:?} in place of the exported files; remove its \
@@ -121,7 +139,9 @@ impl<'a> Replacement<'a> {
                 folder.join(CONFIG_FILE)
             )));
         }
-        if let Some(name) = visible(folder).unwrap_or_default().iter().find(|name| has_own_loader(name)) {
+        if let Some(name) =
+            self.volume.visible(folder).unwrap_or_default().iter().find(|name| has_own_loader(name))
+        {
             return Err(Error::invalid(format!(
                 "loaders would take {:?} in place of the exported files; remove it, name the {FILE_SUFFIX} file \
                  to write, or choose another folder",
@@ -129,7 +149,7 @@ impl<'a> Replacement<'a> {
             )));
         }
         let adapter = folder.join(ADAPTER_CONFIG_FILE);
-        if adapter.exists() {
+        if self.volume.has(&adapter) {
             return Err(Error::invalid(format!(
                 "{adapter:?} tells transformers to load the folder's adapter; name the {FILE_SUFFIX} file to \
                  write, or choose another folder"
@@ -141,78 +161,68 @@ impl<'a> Replacement<'a> {
     /// Puts the drafts with these headers in place, with their index and the small files. It returns all paths.
     pub async fn commit(
         mut self,
-        mut weights: Vec<Draft>,
+        mut weights: Vec<Staged>,
         headers: &[Header],
         timeout: Duration,
     ) -> Result<Vec<PathBuf>> {
         let mut index = self.index_draft(&index::encode(&self.names, headers))?;
-        weights.iter().chain(&index).try_for_each(Draft::sync)?;
-        let mut extras = self.extras.drafts(self.folder)?;
-        let _lock = ExportLock::take(self.folder, timeout).await?;
+        weights.iter().chain(&index).try_for_each(Staged::sync)?;
+        let mut extras = self.extras.drafts(self.volume, self.folder)?;
+        let _lock = self.volume.lock(self.folder, timeout).await?;
+        self.volume.refresh();
         let old = self.old_files()?;
-        // Only a folder's first checkpoint is sure to have names that no loader has seen.
-        if self.names.len() > 1 && self.folder.join(INDEX_FILE).exists() {
-            self.names = shard_names(&format!("model-{:012x}", fastrand::u64(..1 << 48)), self.names.len());
-            weights.iter_mut().zip(&self.names).for_each(|(draft, name)| draft.set_name(name));
+        if matches!(self.volume, Volume::Local) && self.avoid_old_names() {
+            for (staged, name) in weights.iter_mut().zip(&self.names) {
+                if let Staged::File(draft) = staged {
+                    draft.set_name(name);
+                }
+            }
             index = self.index_draft(&index::encode(&self.names, headers))?;
         }
         let mut doomed: BTreeSet<String> = old.iter().chain(&self.names).cloned().collect();
         let unfinished = self.index_draft(&index::encode_unfinished(&doomed))?;
-        index.iter().chain(&unfinished).try_for_each(Draft::sync)?;
+        index.iter().chain(&unfinished).try_for_each(Staged::sync)?;
         // A folder that fails to sync should do so while it still has its old checkpoint.
-        sync_folder(self.folder)?;
-        let Leftovers { stale, list } = Leftovers::find(self.folder, &self.extras)?;
-        let small_files_change = !stale.is_empty() || !self.extras.are_in(self.folder);
+        self.volume.sync_folder(self.folder)?;
+        let Leftovers { stale, list } = Leftovers::find(self.volume, self.folder, &self.extras)?;
+        let small_files_change = !stale.is_empty() || !self.extras.are_in(self.volume, self.folder);
         if !small_files_change {
             extras.clear();
         }
-        let had_weights = doomed.iter().any(|name| self.folder.join(name).exists());
+        let had_weights = doomed.iter().any(|name| self.volume.has(&self.folder.join(name)));
         // One whole file replaces another in a single rename, so such a folder loads throughout.
         if let ([whole], false) = (&self.names[..], small_files_change) {
             doomed.remove(whole);
         }
         let pause = if had_weights && small_files_change { PAUSE_FOR_LOADERS } else { Duration::ZERO };
         runtime::last_chance_to_stop().await;
-        unfinished.into_iter().try_for_each(Draft::place)?;
+        self.volume.place(unfinished)?;
         let extras = list.into_iter().chain(extras).collect();
         self.swap([&doomed, &stale], pause, [extras, weights, Vec::from_iter(index)])
             .context(|| format!("{:?} may not load until an export to it succeeds", self.folder))?;
         Ok(self.paths())
     }
 
-    fn index_draft(&self, text: &str) -> Result<Option<Draft>> {
-        let draft = || Draft::with_bytes(&self.folder.join(INDEX_FILE), ORDINARY, text.as_bytes());
+    fn index_draft(&self, text: &str) -> Result<Option<Staged>> {
+        let draft = || self.volume.stage(&self.folder.join(INDEX_FILE), text.as_bytes());
         (!self.extras.are_an_adapters()).then(draft).transpose()
     }
 
-    fn swap(&self, doomed: [&BTreeSet<String>; 2], pause: Duration, steps: [Vec<Draft>; 3]) -> Result<()> {
-        sync_folder(self.folder)?;
+    fn swap(&self, doomed: [&BTreeSet<String>; 2], pause: Duration, steps: [Vec<Staged>; 3]) -> Result<()> {
+        self.volume.sync_folder(self.folder)?;
         for names in doomed.into_iter().filter(|names| !names.is_empty()) {
-            for path in names.iter().map(|name| self.folder.join(name)) {
-                match fs::remove_file(&path) {
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    removed => removed.context(|| format!("cannot remove {path:?}"))?,
-                }
-            }
-            sync_folder(self.folder)?;
+            self.volume.remove(names.iter().map(|name| self.folder.join(name)))?;
+            self.volume.sync_folder(self.folder)?;
         }
         let [extras, weights, index] = steps;
-        place_together(extras)?;
+        self.volume.place_and_sync(extras)?;
         thread::sleep(pause);
-        place_together(weights)?;
-        place_together(index)
+        self.volume.place_and_sync(weights)?;
+        self.volume.place_and_sync(index)
     }
 }
 
 /// Names in Hugging Face's pattern, which `save_pretrained` knows for old shards.
 fn shard_names(stem: &str, count: usize) -> Vec<String> {
     (1..=count).map(|number| format!("{stem}-{number:05}-of-{count:05}{FILE_SUFFIX}")).collect()
-}
-
-/// Gives the drafts their names, and syncs the folders that they are in.
-fn place_together(drafts: Vec<Draft>) -> Result<()> {
-    let folders: BTreeSet<PathBuf> =
-        drafts.iter().map(|draft| files::parent(draft.path()).to_owned()).collect();
-    drafts.into_iter().try_for_each(Draft::place)?;
-    folders.iter().try_for_each(|folder| sync_folder(folder))
 }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     path::{Path, PathBuf},
 };
 
@@ -12,8 +11,8 @@ use serde::Deserialize;
 use super::{
     extras::holds_weights,
     index::{Index, stays_inside},
+    volume::Volume,
 };
-use crate::files::{self, path_error};
 
 pub const FILE_SUFFIX: &str = ".safetensors";
 /// transformers takes this file if a folder has it, and the index only otherwise.
@@ -45,11 +44,11 @@ pub enum Source {
 
 impl Source {
     /// Takes a file, an index or a folder.
-    pub fn find(path: &Path) -> Result<Self> {
-        if path.is_dir() {
-            Self::in_folder(path)
+    pub fn find(volume: &Volume, path: &Path) -> Result<Self> {
+        if volume.has_folder(path) {
+            Self::in_folder(volume, path)
         } else if path.extension().is_some_and(|extension| extension == "json") {
-            Index::read(path).map(Self::Indexed)
+            Index::read(volume, path).map(Self::Indexed)
         } else {
             Ok(Self::Files(vec![path.to_owned()]))
         }
@@ -60,10 +59,10 @@ impl Source {
         !matches!(self, Self::Files(paths) if paths.len() == 1)
     }
 
-    fn in_folder(folder: &Path) -> Result<Self> {
+    fn in_folder(volume: &Volume, folder: &Path) -> Result<Self> {
         let first_of =
-            |names: &[&str]| names.iter().map(|name| folder.join(name)).find(|path| path.is_file());
-        let model = match configured_weights(folder)? {
+            |names: &[&str]| names.iter().map(|name| folder.join(name)).find(|path| volume.has_file(path));
+        let model = match configured_weights(volume, folder)? {
             Some(path) => Some(path),
             None => first_of(&[WHOLE_FILE, INDEX_FILE]).or_else(|| first_of(&PICKLE_FILES)),
         };
@@ -77,28 +76,28 @@ impl Source {
             (Some(path), _) | (None, Some(path)) => {
                 let name = path.file_name().unwrap_or_default().to_string_lossy();
                 if !name.ends_with(FILE_SUFFIX) && !is_index(&name) {
-                    let others = list(folder)?;
+                    let others = list(volume, folder)?;
                     return Err(Error::invalid(format!(
                         "transformers would load {path:?}, which is not safetensors; convert it, or name a \
                          safetensors file (the folder has {others:?})"
                     )));
                 }
-                if path.is_dir() {
+                if volume.has_folder(&path) {
                     return Err(Error::invalid(format!("{path:?} is not a regular file")));
                 }
-                Self::find(&path)
+                Self::find(volume, &path)
             }
-            (None, None) => Self::only_checkpoint(folder),
+            (None, None) => Self::only_checkpoint(volume, folder),
         }
     }
 
     /// transformers has no default for this folder, so it must hold just one checkpoint.
-    fn only_checkpoint(folder: &Path) -> Result<Self> {
+    fn only_checkpoint(volume: &Volume, folder: &Path) -> Result<Self> {
         let (indexes, mut names): (BTreeSet<_>, BTreeSet<_>) =
-            list(folder)?.into_iter().partition(|name| is_index(name));
+            list(volume, folder)?.into_iter().partition(|name| is_index(name));
         let mut checkpoints = Vec::new();
         for name in indexes {
-            let index = Index::read(&folder.join(&name))?;
+            let index = Index::read(volume, &folder.join(&name))?;
             let indexed: BTreeSet<PathBuf> = index.files().iter().map(|file| index.locate(file)).collect();
             names.retain(|name| !indexed.contains(&folder.join(name)));
             checkpoints.push((name, Self::Indexed(index)));
@@ -131,16 +130,16 @@ impl Source {
 }
 
 /// The file that a folder's config tells transformers to load, if it names one.
-pub fn configured_weights(folder: &Path) -> Result<Option<PathBuf>> {
+pub fn configured_weights(volume: &Volume, folder: &Path) -> Result<Option<PathBuf>> {
     #[derive(Deserialize)]
     struct Config {
         transformers_weights: Option<String>,
     }
     let path = folder.join(CONFIG_FILE);
-    if !path.is_file() {
+    if !volume.has_file(&path) {
         return Ok(None);
     }
-    let text = files::read_text(&path)?;
+    let text = volume.read_text(&path)?;
     // Many configs aren't strict JSON, since Python writes `Infinity`, and few have this key.
     if !text.contains(&format!("{WEIGHTS_KEY:?}")) {
         return Ok(None);
@@ -171,16 +170,11 @@ pub fn has_own_loader(name: &str) -> bool {
 }
 
 /// The names of a folder's safetensors files and indexes, apart from hidden ones.
-fn list(folder: &Path) -> Result<BTreeSet<String>> {
-    Ok(visible(folder)?.into_iter().filter(|name| name.ends_with(FILE_SUFFIX) || is_index(name)).collect())
-}
-
-/// The names in a folder that are text and not hidden.
-pub fn visible(folder: &Path) -> Result<BTreeSet<String>> {
-    let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    Ok((entries.map_err(|error| path_error("list", folder, error))?.iter())
-        .filter_map(|entry| entry.file_name().into_string().ok())
-        .filter(|name| !name.starts_with('.'))
+fn list(volume: &Volume, folder: &Path) -> Result<BTreeSet<String>> {
+    Ok(volume
+        .visible(folder)?
+        .into_iter()
+        .filter(|name| name.ends_with(FILE_SUFFIX) || is_index(name))
         .collect())
 }
 

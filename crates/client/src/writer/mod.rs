@@ -114,7 +114,6 @@ impl<Memory: WriterMemory> Writer<Memory> {
         model: &str,
         shards: Vec<Shard>,
         options: WriterOptions,
-        is_standby: bool,
         make_memory: impl FnOnce(RankLayout) -> Made,
         timeout: Duration,
     ) -> Result<Self> {
@@ -139,7 +138,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
             Some((rank, jobs)) => (rank, jobs, None),
             None => {
                 let what = format!("opening a writer of model {model:?}");
-                let join = Rank::join(store, model, &options, is_standby, seat, (declaration, declared));
+                let join = Rank::join(store, model, &options, false, seat, (declaration, declared));
                 let rank = Arc::new(launch.within(timeout, &what, join).await?);
                 // From here on the session tells the other ranks if this one fails.
                 let (jobs, receiver) = mpsc::channel(1);

@@ -124,8 +124,7 @@ impl Rank {
             place,
             local: node.map(|(stats, socket)| (stats.id, socket)),
             layout,
-            // An import's ranks take turns, so most would store an origin before they had compared anything.
-            in_other_layout: in_other_layout.filter(|_| !is_standby),
+            in_other_layout,
             turn,
             hosts,
             spread: u32::from(checksum(model.as_bytes()) as u16),

@@ -1,18 +1,18 @@
-//! Publishing a version that is already cut into extents, as an archive has it. This process is all of its ranks.
+//! Publishing a version that is already cut into extents, as an import or an archive has it. This process is all of its ranks.
 //!
 //! The version keeps its layout, so its trainer can return and send deltas. Only a few extents are in memory at a time.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     future::{BoxFuture, try_join, try_join_all},
     stream,
 };
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
 use reshard_memory::Memory;
-use reshard_plan::{Checksums, Declaration, Layout};
+use reshard_plan::{Checksums, Declaration, Layout, ReplicaSums};
 use reshard_proto::{Footprint, PublishOptions, limits::check_name};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{Error, FOREVER, Store};
 
-/// How many extents are being read or stored at a time.
+/// How many extents are being read at a time, and how many are being stored.
 const EXTENTS_AT_ONCE: usize = 12;
 
 /// Gives the bytes of the extent with an index. It may be asked for one again.
@@ -68,6 +68,7 @@ impl Feed {
         place: WriterOptions,
         layout: &Layout,
         options: PublishOptions,
+        replicas: oneshot::Receiver<ReplicaSums>,
     ) -> Result<Self> {
         let own = Place::new(store.session(), model, place.rank, place.world_size);
         let seat = Seat::new(store.session(), own, place.launch.expect("the caller has drawn one"));
@@ -77,9 +78,7 @@ impl Feed {
         rank.host.clear();
         let (rank, (jobs, inbox)) = (Arc::new(rank), mpsc::channel(1));
         store.session().spawn_goodbye(session::run(rank.clone(), inbox));
-        let ((ready, extents), (finished, replicas)) = (mpsc::unbounded_channel(), oneshot::channel());
-        // Its ranks' replicas were compared when it was first published.
-        _ = finished.send(Default::default());
+        let (ready, extents) = mpsc::unbounded_channel();
         let (outcome, receiver) = watch::channel(None);
         let unbegun = Unbegun { rank: rank.clone(), outcome, is_begun: false };
         let number = rank.progress.lock().begin_publish();
@@ -94,8 +93,8 @@ impl Feed {
     }
 
     /// Returns the extent's length once it is stored, or the publish has failed.
-    async fn pass(&self, index: u32, source: &ExtentSource) -> Result<u64> {
-        let (memory, Rank { layout, session, .. }) = (source(index).await?, &*self.rank);
+    async fn pass(&self, index: u32, memory: Memory, source: &ExtentSource) -> Result<u64> {
+        let Rank { layout, session, .. } = &*self.rank;
         let len = layout.extent(index).len;
         if memory.len() as u64 != len {
             return Err(Error::invalid(format!("extent {index} has another length than its layout gives")));
@@ -105,7 +104,9 @@ impl Feed {
         let pages = Mutex::new(Some((Pages::new(memory), holding)));
         let whole = Box::new(Passing { index, source: source.clone(), pages });
         let footprint = Footprint { elements: layout.lanes(index).count() as u64, ..Footprint::default() };
-        let packed = Packed { index, whole, sums, difference: Difference::Whole, footprint };
+        // The stores make the deltas. A rank would have to keep its own until the commit, which has no bound.
+        let difference = if session.delta { Difference::Unknown } else { Difference::Whole };
+        let packed = Packed { index, whole, sums, difference, footprint };
         // A rank that has failed stops listening, and its commit says why.
         _ = self.extents.send(packed);
         _ = released.await;
@@ -124,24 +125,40 @@ impl Store {
         progress: impl Fn(u64),
         timeout: Duration,
     ) -> Result<u64> {
+        let read = |index| source(index).map(move |memory| Ok((index, memory?)));
+        let extents = stream::iter(0..layout.extent_count()).map(read).buffer_unordered(EXTENTS_AT_ONCE);
+        self.publish_stream((model, run), (layout, extents, source.clone()), options, progress, timeout).await
+    }
+
+    /// Like [`Self::publish_extents`], with a stream that gives each extent once, in any order. Nothing commits unless
+    /// the stream ends without an error. The source is asked only for an extent that a store has lost meanwhile.
+    pub async fn publish_stream(
+        &self,
+        (model, run): (&str, &str),
+        (layout, extents, source): (&Layout, impl Stream<Item = Result<(u32, Memory)>>, ExtentSource),
+        options: PublishOptions,
+        progress: impl Fn(u64),
+        timeout: Duration,
+    ) -> Result<u64> {
         check_name("model", model).and_then(|()| options.check())?;
         let (world_size, launch) = (layout.world_size(), Some(self.launch()));
-        let open = |rank| {
+        let (finished, replicas): (Vec<_>, Vec<_>) = (0..world_size).map(|_| oneshot::channel()).unzip();
+        let open = |(rank, replicas)| {
             let place = WriterOptions { rank, world_size, launch, run: run.to_owned(), aliases: Vec::new() };
-            Feed::open((self, model), place, layout, options.clone())
+            Feed::open((self, model), place, layout, options.clone(), replicas)
         };
         let what = || format!("opening a writer of model {model:?}");
-        let feeds = self.session().within(timeout, what, try_join_all((0..world_size).map(open))).await?;
-        let pass = async |index| {
-            let feed = &feeds[layout.extent(index).rank as usize];
-            feed.pass(index, &source).await.map(&progress).inspect_err(|error| feed.rank.fail(error))
+        let feeds = self.session().within(timeout, what, try_join_all((0..).zip(replicas).map(open))).await?;
+        let pass = async |(index, memory)| {
+            feeds[layout.extent(index).rank as usize].pass(index, memory, &source).await.map(&progress)
         };
-        let passing =
-            stream::iter(0..layout.extent_count()).map(Ok).try_for_each_concurrent(EXTENTS_AT_ONCE, pass);
         // The end of the group reaches every rank.
         let commit = &feeds[0].commit;
         let saving = async {
-            passing.await?;
+            let passed = extents.try_for_each_concurrent(EXTENTS_AT_ONCE, pass).await;
+            passed.inspect_err(|error| feeds.iter().for_each(|feed| feed.rank.fail(error)))?;
+            // Any replicas were compared when the version was first published.
+            finished.into_iter().for_each(|rank| _ = rank.send(ReplicaSums::default()));
             commit.wait(timeout).await
         };
         Ok(try_join(saving, commit.wait(FOREVER)).await?.0)

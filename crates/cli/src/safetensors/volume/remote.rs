@@ -1,0 +1,195 @@
+//! A bucket, or a commit on the Hub, seen as folders of files.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_objects::{Bucket, Hub, HubLocation, Location, Object, Payload, Upload, Variables};
+use tokio::runtime::Handle;
+
+use super::{Found, Staged, Volume};
+use crate::{runtime, safetensors::source::FILE_SUFFIX};
+
+const REQUESTS_AT_ONCE: usize = 16;
+
+/// What a folder holds, by name. An entry with no object is a folder.
+type Listing = BTreeMap<String, Option<Object>>;
+
+enum Server {
+    Bucket(Bucket),
+    Hub(Box<Hub>),
+}
+
+pub struct Remote {
+    server: Server,
+    /// The URL of the bucket or the repository, with which every path starts.
+    root: PathBuf,
+    /// The key that the user gave. Nothing above it is asked for, since the user may have no right to that.
+    named: String,
+    /// Each folder as it was first seen, so that all decisions rest on one state.
+    listings: Mutex<BTreeMap<String, Arc<Listing>>>,
+    /// The keys that are written only if they still have these objects.
+    watched: Mutex<BTreeMap<String, Option<Object>>>,
+    /// After a request has failed, all others do.
+    failure: OnceLock<Error>,
+    runtime: Handle,
+}
+
+impl Remote {
+    pub(super) fn in_bucket(location: &Location) -> Result<(Volume, PathBuf)> {
+        let server = Server::Bucket(Bucket::open(&location.root())?);
+        Ok((Self::volume(server, location.root(), location.prefix()), location.to_string().into()))
+    }
+
+    pub(super) async fn on_hub(location: &HubLocation) -> Result<(Volume, PathBuf)> {
+        let server = Server::Hub(Hub::open(location, &Variables::of_process()).await?.into());
+        Ok((Self::volume(server, location.root(), &location.path), location.to_string().into()))
+    }
+
+    fn volume(server: Server, root: impl ToString, named: &str) -> Volume {
+        let (root, named, runtime) = (root.to_string().into(), named.to_owned(), Handle::current());
+        let (listings, watched, failure) = Default::default();
+        Volume::Remote(Arc::new(Self { server, root, named, listings, watched, failure, runtime }))
+    }
+
+    /// The Hub's commit that all files come from.
+    pub fn commit(&self) -> Option<&str> {
+        if let Server::Hub(hub) = &self.server { Some(hub.commit()) } else { None }
+    }
+
+    pub(super) fn check_answered(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub(super) fn wait<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check_answered()?;
+        runtime::wait_for(&self.runtime, request).inspect_err(|error| _ = self.failure.set(error.clone()))
+    }
+
+    pub(super) fn refresh(&self) {
+        self.listings.lock().clear();
+    }
+
+    fn key(&self, path: &Path) -> String {
+        let below = path.strip_prefix(&self.root).expect("every path is made from the volume's own");
+        Vec::from_iter(below.iter().map(|part| part.to_string_lossy())).join("/")
+    }
+
+    fn listing(&self, folder: &str) -> Result<Arc<Listing>> {
+        let mut listings = self.listings.lock();
+        if !listings.contains_key(folder) {
+            let (objects, folders) = match &self.server {
+                Server::Bucket(bucket) => self.wait(bucket.children(folder)),
+                Server::Hub(hub) => self.wait(hub.children(folder)),
+            }?;
+            let folders = folders.iter().map(|key| (split(key).1.to_owned(), None));
+            let objects = objects.into_iter().map(|object| (split(&object.key).1.to_owned(), Some(object)));
+            listings.insert(folder.to_owned(), Arc::new(folders.chain(objects).collect()));
+        }
+        Ok(listings[folder].clone())
+    }
+
+    /// The key that the user gave is a file if it ends like a checkpoint's or an index's, and otherwise a folder.
+    pub(super) fn entry(&self, key: &str) -> Result<Option<Object>> {
+        let (folder, name) = split(key);
+        let entry = match (key == self.named, &self.server) {
+            (true, _) if !key.ends_with(FILE_SUFFIX) && !key.ends_with(".json") => Some(None),
+            (true, Server::Bucket(bucket)) => self.wait(bucket.head(key))?.map(Some),
+            _ => self.listing(folder)?.get(name).cloned(),
+        };
+        entry.ok_or_else(|| Error::not_found(format!("there is no {:?}", self.path(key))))
+    }
+
+    pub(super) fn path(&self, key: &str) -> PathBuf {
+        self.root.join(key)
+    }
+
+    pub(super) fn find(&self, path: &Path) -> Result<Found> {
+        Ok(self.entry(&self.key(path))?.map_or(Found::Folder, |object| Found::File { bytes: object.size }))
+    }
+
+    pub(super) fn object(&self, path: &Path) -> Result<Object> {
+        self.entry(&self.key(path))?.ok_or_else(|| Error::invalid(format!("{path:?} is a folder")))
+    }
+
+    pub(super) fn names(&self, folder: &Path) -> Result<Vec<String>> {
+        Ok(self.listing(&self.key(folder))?.keys().cloned().collect())
+    }
+
+    /// It is a conflict if the object has changed.
+    pub(super) async fn read(&self, object: &Object, range: Range<u64>) -> Result<Payload> {
+        match &self.server {
+            Server::Bucket(bucket) => bucket.read_once(object, range).await,
+            Server::Hub(hub) => hub.read_once(object, range).await,
+        }
+    }
+
+    pub(super) fn read_whole(&self, path: &Path, limit: u64) -> Result<Option<Vec<u8>>> {
+        let object = self.object(path)?;
+        let read = || Ok(Bytes::from(self.wait(self.read(&object, 0..object.size))?).into());
+        (object.size <= limit).then(read).transpose()
+    }
+
+    fn bucket(&self) -> &Bucket {
+        let Server::Bucket(bucket) = &self.server else { unreachable!("the Hub is opened only to read") };
+        bucket
+    }
+
+    /// Has each later write of this small file fail if anybody else has written it since now.
+    pub fn watch(&self, path: &Path) -> Result<()> {
+        let object = self.object(path).ok();
+        self.watched.lock().insert(self.key(path), object);
+        self.check_answered()
+    }
+
+    pub fn upload(&self, path: &Path, bytes: u64) -> Upload {
+        self.bucket().upload(&self.key(path), bytes)
+    }
+
+    pub(super) fn place(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
+        self.for_each(staged, async |staged| match staged {
+            Staged::Small(path, bytes) => self.put(&path, bytes).await,
+            Staged::Large(upload) => upload.finish().await,
+            Staged::File(_) => unreachable!("a volume places only its own files"),
+        })
+    }
+
+    async fn put(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
+        let key = self.key(path);
+        let old = self.watched.lock().get(&key).cloned();
+        let Some(old) = old else { return self.bucket().put(&key, bytes).await };
+        let new =
+            self.bucket().replace(&key, old.as_ref(), bytes).await.map_err(|error| match error.kind {
+                ErrorKind::Conflict => Error::conflict(format!(
+                    "something else has written {path:?} during this export; export again"
+                )),
+                _ => error,
+            })?;
+        self.watched.lock().insert(key, Some(new));
+        Ok(())
+    }
+
+    pub(super) fn remove(&self, paths: impl Iterator<Item = PathBuf>) -> Result<()> {
+        self.for_each(paths, async |path| self.bucket().delete(&self.key(&path)).await)
+    }
+
+    fn for_each<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        request: impl AsyncFn(T) -> Result<()>,
+    ) -> Result<()> {
+        self.wait(stream::iter(items).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, |item| request(item)))
+    }
+}
+
+/// A key's folder and its name.
+fn split(key: &str) -> (&str, &str) {
+    key.rsplit_once('/').unwrap_or(("", key))
+}

@@ -1,0 +1,230 @@
+//! Against a real S3 server.
+
+use std::{
+    process::Command,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+};
+
+use reshard_client::{ErrorKind::*, PublishOptions, WriterOptions};
+use reshard_kit::{Fault, Request, S3Server};
+use reshard_objects::Bucket;
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{add_source, contents, files_in};
+use crate::common::{
+    Cluster, Home, Process, Ran, WAIT, eventually,
+    tensors::{cut, load, random_model, save, shards, small_model, sources},
+};
+
+const OUT: &str = "s3://test/runs/out";
+const SHARDED: [&str; 2] = ["--shard-size", "50kB"];
+
+/// A command that gives up at the first failed request.
+fn impatient(cluster: &Cluster, args: &[&str]) -> Command {
+    let mut command = cluster.home.command(args);
+    command.args(["--json", "--timeout", "90"]).env("RESHARD_URL", &cluster.url).env("AWS_MAX_ATTEMPTS", "1");
+    command
+}
+
+fn export(cluster: &Cluster, version: u64, options: &[&str]) -> Command {
+    impatient(cluster, &[&["export", "source", OUT, "--version", &version.to_string()], options].concat())
+}
+
+/// The version of "source" that the prefix holds, if it can be imported. A mixture fails the test.
+fn version_in_bucket(cluster: &Cluster) -> Option<u64> {
+    let ran = Ran::of(&mut impatient(cluster, &["import", "back", OUT]));
+    if ran.code != Some(0) {
+        ran.fails(InvalidArgument, &["export that is still running or was interrupted"]);
+        return None;
+    }
+    let found = contents(cluster, "back", &ran.json()["version"]);
+    Some((1..=2).find(|version| contents(cluster, "source", version) == found).expect("it is one version"))
+}
+
+/// Starts a command, and returns once the first request that `is_meant` waits. Setting the result lets that go on.
+fn start_until(
+    s3: &S3Server,
+    mut command: Command,
+    is_meant: fn(&Request) -> bool,
+) -> (Process, Arc<OnceLock<Fault>>) {
+    let (is_held, fate) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::new()));
+    let shared = (is_held.clone(), fate.clone());
+    s3.set_faults(move |request| match is_meant(request) && !shared.0.swap(true, SeqCst) {
+        true => *shared.1.wait(),
+        false => Fault::None,
+    });
+    let process = Process::start(&mut command);
+    eventually("the request comes", || is_held.load(SeqCst));
+    (process, fate)
+}
+
+fn resume((mut process, fate): (Process, Arc<OnceLock<Fault>>)) -> Option<i32> {
+    fate.set(Fault::None).unwrap();
+    process.0.wait().unwrap().code()
+}
+
+fn is_a_part(request: &Request) -> bool {
+    request.target.contains("partNumber")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefix_gets_and_gives_the_same_files_as_a_folder() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let (cluster, bucket) = (Cluster::start(), Bucket::open(&OUT.parse().unwrap()).unwrap());
+    for (version, large_bytes, options) in [(1, 17 << 20, &SHARDED[..]), (2, 9, &[])] {
+        add_source(&cluster, version, large_bytes);
+        cluster.json(&[&["export", "source", "local"], options].concat());
+        let exported = cluster.json(&[&["export", "source", &format!("{OUT}/")], options].concat());
+        assert!(exported["files"].as_array().unwrap().contains(&json!(format!("{OUT}/config.json"))));
+        let mut objects = Vec::new();
+        for object in bucket.list("").await.unwrap() {
+            objects
+                .push((object.key.clone(), reshard_base::checksum(&bucket.get(&object.key).await.unwrap())));
+        }
+        assert_eq!(objects, Vec::from_iter(files_in(&cluster.home.path("local"))));
+        assert_eq!(version_in_bucket(&cluster), Some(version));
+    }
+
+    cluster.json(&["export", "source", "s3://test/one.safetensors"]);
+    for url in ["s3://test", "s3://test/one.safetensors", &format!("{OUT}/model.safetensors.index.json")] {
+        cluster.json(&["import", "m", url]);
+        cluster.json(&["export", "m", "m.safetensors"]);
+        assert_eq!(
+            load(&cluster.home.path("m.safetensors")),
+            load(&cluster.home.path("source-2/model.safetensors"))
+        );
+    }
+    cluster.json(&["export", "source", &format!("{OUT}/small"), "--no-weights"]);
+    assert_eq!(bucket.list("small").await.unwrap().len(), 5);
+
+    bucket.put("stray/model.safetensors", "not a checkpoint").await.unwrap();
+    let stray = format!("{OUT}/stray");
+    let refusals: [(&[&str], _, &str); 6] = [
+        (&["import", "m", "s3://test/run"], InvalidArgument, "has no .safetensors file"),
+        (&["import", "m", "s3://test/none.safetensors"], NotFound, "s3://test/none.safetensors"),
+        (&["import", "m", "s3://absent/run"], NotFound, "NoSuchBucket"),
+        (&["import", "m", &stray], InvalidArgument, "damaged"),
+        (&["export", "m", &stray, "--shard-size", "1kB"], InvalidArgument, "loaders would take"),
+        (&["export", "source", OUT, "--no-weights"], InvalidArgument, "without weights"),
+    ];
+    for (args, kind, word) in refusals {
+        cluster.run(args).fails(kind, &[word]);
+    }
+    // A listing that fails is never taken for an empty one.
+    s3.set_faults(
+        |request| if request.target.contains("list-type") { Fault::Status(403) } else { Fault::None },
+    );
+    for (verb, url) in [("import", OUT), ("export", &stray), ("export", "s3://test/one.safetensors")] {
+        cluster.run(&[verb, "m", url]).fails(Denied, &["cannot list"]);
+    }
+}
+
+#[test]
+fn an_export_that_is_cut_off_at_any_write_leaves_one_version_or_none() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    for options in [&SHARDED[..], &[]] {
+        let mut seen = Vec::new();
+        for allowed in 0.. {
+            // This also cleans up after the export that was cut off.
+            if seen.last() != Some(&Some(1)) {
+                Ran::of(&mut export(&cluster, 1, options)).ok();
+            }
+            let writes = AtomicUsize::new(0);
+            s3.set_faults(move |request| {
+                match request.method == "GET" || writes.fetch_add(1, SeqCst) < allowed {
+                    true => Fault::None,
+                    false => Fault::Status(503),
+                }
+            });
+            let ran = Ran::of(&mut export(&cluster, 2, options));
+            s3.heal();
+            seen.push(version_in_bucket(&cluster));
+            if ran.code == Some(0) {
+                break;
+            }
+            assert_eq!(ran.code, Some(5), "{ran:?}");
+        }
+        seen.dedup();
+        assert_eq!(seen, [Some(1), None, Some(2)], "{options:?}");
+    }
+}
+
+#[test]
+fn an_export_that_is_stopped_or_overtaken_changes_nothing() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    // The first time the prefix is empty, so both exports choose the same names.
+    for (slow, fast) in [(1, 2), (2, 1)] {
+        let overtaken = start_until(&s3, export(&cluster, slow, &SHARDED), is_a_part);
+        Ran::of(&mut export(&cluster, fast, &SHARDED)).ok();
+        assert_eq!(resume(overtaken), Some(4));
+        assert_eq!((version_in_bucket(&cluster), s3.open_uploads()), (Some(fast), 0));
+    }
+    for (signal, code) in [(Signal::INT, Some(130)), (Signal::KILL, None)] {
+        let before = s3.requests().len();
+        s3.set_faults(|request| if is_a_part(request) { Fault::Throttle(1) } else { Fault::None });
+        let mut export = Process::start(&mut export(&cluster, 2, &SHARDED));
+        eventually("a part is sent", || s3.requests()[before..].iter().any(is_a_part));
+        assert_eq!(export.stop(signal).code(), code);
+        assert_eq!((version_in_bucket(&cluster), s3.open_uploads() == 0), (Some(1), code.is_some()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_fails_if_an_object_changes_and_fences_nobody() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let (cluster, bucket) = (Cluster::start(), Bucket::open(&OUT.parse().unwrap()).unwrap());
+    let pieces = cut(&small_model(1), &[]);
+    let mut trainer =
+        cluster.store().await.writer("m", shards(&pieces), WriterOptions::default(), WAIT).await.unwrap();
+    let put = async |name: &str, seed, bytes| {
+        let path = cluster.home.path("next.safetensors");
+        save(&random_model(seed, &[(name, super::U8, &[bytes])]), &path, None);
+        bucket.put(&format!("{name}.safetensors"), std::fs::read(path).unwrap()).await.unwrap();
+    };
+    // The import has read all of "a" by then, since that has only a header.
+    for (version, (name, bytes)) in (1..).zip([("a", 1), ("b", 9 << 20)]) {
+        put("a", 1, 0).await;
+        put("b", 1, 9 << 20).await;
+        let import = start_until(&s3, impatient(&cluster, &["import", "m", OUT]), |it| reads_from(it, 8));
+        put(name, 2, bytes).await;
+        assert_eq!(resume(import), Some(4), "{name}");
+        let commit = trainer.publish(&sources(&pieces), PublishOptions::default(), WAIT).await.unwrap();
+        assert_eq!(commit.wait(WAIT).await.unwrap(), version);
+    }
+}
+
+fn reads_from(request: &Request, mebibytes: u64) -> bool {
+    request.header("range").is_some_and(|range| range.starts_with(&format!("bytes={}-", mebibytes << 20)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_reads_again_what_a_store_has_lost() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start_in(&Home::new(), &["--nodes", "3"]);
+    let (model, path) =
+        (random_model(1, &[("a", super::U8, &[33 << 20])]), cluster.home.path("m.safetensors"));
+    save(&model, &path, None);
+    let bucket = Bucket::open(&OUT.parse().unwrap()).unwrap();
+    bucket.put("model.safetensors", std::fs::read(&path).unwrap()).await.unwrap();
+    let mut import = impatient(&cluster, &["import", "m", OUT]);
+    import.env_remove("AWS_MAX_ATTEMPTS");
+    let import = start_until(&s3, import, |it| reads_from(it, 32));
+    let holders = || cluster.nodes.iter().filter(|node| crate::common::extent_files(&node.dir).count() > 0);
+    eventually("the first extent is stored", || holders().count() >= 2);
+    let lost = holders().next_back().unwrap();
+    lost.kill();
+    eventually("the store is missed", || {
+        crate::common::member(&cluster.json(&["status"]), &lost.address)["alive"] == false
+    });
+    assert_eq!(resume(import), Some(0));
+    cluster.json(&["export", "m", "back.safetensors"]);
+    assert_eq!(load(&cluster.home.path("back.safetensors")).0, model);
+}
