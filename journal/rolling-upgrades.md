@@ -52,7 +52,7 @@ The leader now waits for each voter's first heartbeat. "New" means that the log 
 | A variable that any build obeys | Users could raise a cluster to a level that doesn't exist, for good. |
 | **A cargo feature that compiles a pretended release in, and a variable that chooses it** | Chosen. Tests and `cargo build --workspace` have the feature, and the wheel is checked for its absence. |
 
-The weakness is that the "old" program has the new types, and only acts as if it didn't. `RESHARD_TEST_OLD_PROGRAM` gives the test's old nodes a build without the feature. REALOLD
+The weakness is that the "old" program has the new types, and only acts as if it didn't. `RESHARD_TEST_OLD_PROGRAM` gives the test's old nodes a build without the feature. The test passed once that way.
 The pretended release changes no file of a store, and nothing in shared memory. Chaos and the simulation don't mix levels: the choice holds for a whole process, and the simulation is one process.
 
 ## What a roll costs
@@ -68,3 +68,6 @@ A whole version took 12 to 14 s. Each run had eight syncs in each phase, and 336
 
 The goal was twice the undisturbed time, and one election. The stagers' worst sync missed it once, at 2.1 times. That is the first sync without them, when every reader goes to the stores by itself.
 The leader changed twice in each run, because it was restarted first. No rule can avoid that, since its successor has yet to restart. So the guide begins with another voter.
+
+The guide's steps were then run on five local nodes, without ssh or systemd, from a build without the feature to the pretended release. The leader changed once, and `--finish` took 6 s.
+A voter was then killed and started with the old build. It exited, and no file in its folder had changed.
