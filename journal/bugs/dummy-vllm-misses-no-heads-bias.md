@@ -19,7 +19,7 @@ It is also missed if the head would get it from a load.
 
 ## Test
 
-`test_a_dummy_head_needs_its_checkpoints_bias_from_the_start` in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_dummy_head_needs_its_checkpoints_bias_from_the_start` in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Transposing in the trainer would have made versions differ from `save_pretrained
 
 ## Test
 
-`test_the_experts_of_qwen3_vl_are_loaded_either_way_round` and `test_experts_of_qwen3_vl_that_fit_neither_way_are_refused`, in `python/tests/stacks/test_vllm_engine.py`. Both include square experts, and compare with a cold start from files in the published layout. They replace an expected failure that asked for a fix in the trainer.
+`test_the_experts_of_qwen3_vl_are_loaded_either_way_round` and `test_experts_of_qwen3_vl_that_fit_neither_way_are_refused`, in `python/tests/stacks/test_vllm_tensors.py`. Both include square experts, and compare with a cold start from files in the published layout. They replace an expected failure that asked for a fix in the trainer.
 
 That expected failure had 96 inner units, and the fix's tests dropped that size for 64, 128 and 256. At 96 they would have failed: on two ranks, a cold start on CPUs pads each rank's 48 units to 64, and an update didn't. That was [a bug of its own](cpu-experts-answer-wrongly-after-update.md), which dropping the size hid. Its test has 96 units.
 

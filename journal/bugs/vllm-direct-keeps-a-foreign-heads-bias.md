@@ -21,7 +21,7 @@ In both modes, a bias that a version brings is on trial until a load has succeed
 
 ## Test
 
-`test_a_heads_bias_from_one_version_is_not_served_with_the_next` and `test_a_heads_bias_that_was_never_served_is_not_missed`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_heads_bias_from_one_version_is_not_served_with_the_next` and `test_a_heads_bias_that_was_never_served_is_not_missed`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

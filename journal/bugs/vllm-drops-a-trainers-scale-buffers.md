@@ -21,7 +21,7 @@ Nothing but its name tells whether a buffer beside a plain weight changes what t
 
 ## Test
 
-`test_a_buffer_that_decodes_a_weight_is_not_left_out`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_buffer_that_decodes_a_weight_is_not_left_out`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ If the version has that bias and the head lacks it, the head gets one of zeros b
 
 ## Test
 
-`test_a_layerwise_update_gives_a_dummy_head_its_bias` in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_layerwise_update_gives_a_dummy_head_its_bias` in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Once a head has been given a bias, a version without one is refused. The same go
 
 ## Test
 
-`test_a_heads_bias_from_one_version_is_not_served_with_the_next`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_heads_bias_from_one_version_is_not_served_with_the_next`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

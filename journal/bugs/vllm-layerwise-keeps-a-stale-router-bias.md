@@ -20,7 +20,7 @@ asks that for every bias. The trainer now also [sends the checkpoint's names](vl
 
 ## Test
 
-`test_a_layerwise_update_whose_router_bias_the_loader_passes_over_raises`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_layerwise_update_whose_router_bias_the_loader_passes_over_raises`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

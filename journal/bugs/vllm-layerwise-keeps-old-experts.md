@@ -23,7 +23,7 @@ A tester of the fix (a model) then got in [a version with only a layer's bias](v
 
 ## Test
 
-`test_a_layerwise_update_that_vllm_would_lose_in_part_raises`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_layerwise_update_that_vllm_would_lose_in_part_raises`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ another layer.
 
 ## Test
 
-`test_a_tied_head_with_a_bias_equals_a_cold_start`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_tied_head_with_a_bias_equals_a_cold_start`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -30,7 +30,7 @@ trainers have other names for experts, so it would refuse good versions. Countin
 
 ## Test
 
-`test_a_layerwise_update_needs_a_parameter_that_vllm_renames`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_layerwise_update_needs_a_parameter_that_vllm_renames`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

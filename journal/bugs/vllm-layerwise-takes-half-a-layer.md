@@ -18,7 +18,7 @@ A layer's weight is always needed, and so is each kind of parameter that the che
 
 ## Test
 
-`test_a_layerwise_update_that_has_only_a_layers_bias_raises`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_layerwise_update_that_has_only_a_layers_bias_raises`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

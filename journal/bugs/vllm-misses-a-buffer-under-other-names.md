@@ -29,7 +29,7 @@ vLLM's own mapping of names is inside many of its loaders, where it can't be ask
 
 ## Test
 
-`test_a_version_without_a_buffer_is_refused_under_other_names` in `python/tests/stacks/test_vllm_engine.py`, and `test_vllm_prefixes.py` beside it.
+`test_a_version_without_a_buffer_is_refused_under_other_names` in `python/tests/stacks/test_vllm_tensors.py`, and `test_vllm_prefixes.py` beside it.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Trying the module's names first would leave a layerwise server unready. A list o
 
 ## Test
 
-`test_a_model_is_sent_under_its_checkpoints_names`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_model_is_sent_under_its_checkpoints_names`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ A `ModuleSource` is stored without its wrappers, as a module is. `store_as` stil
 
 ## Test
 
-`test_a_module_source_with_activation_checkpointing_is_sent_without_its_wrappers`, in `python/tests/stacks/test_vllm_engine.py`. It failed before for
+`test_a_module_source_with_activation_checkpointing_is_sent_without_its_wrappers`, in `python/tests/stacks/test_vllm_tensors.py`. It failed before for
 Mixtral and for Llama. The expected failure that it replaces looked only at the names; this one has vLLM load them.
 
 ## Cost

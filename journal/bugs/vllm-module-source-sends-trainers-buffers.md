@@ -27,7 +27,7 @@ renames, when the checkpoint's files aren't on the host.
 
 ## Test
 
-`test_a_buffer_of_the_trainers_own_is_no_obstacle` and `test_a_buffer_that_only_the_loader_knows_is_loaded` in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_buffer_of_the_trainers_own_is_no_obstacle` and `test_a_buffer_that_only_the_loader_knows_is_loaded` in `python/tests/stacks/test_vllm_tensors.py`.
 The first used to publish with a bare `Publisher`. It now uses the trainer's engine, as the case that showed the bug did.
 `test_a_buffer_in_which_the_ranks_differ_is_the_first_ranks` in `test_vllm_server.py` uses two ranks and a real server.
 

@@ -21,7 +21,7 @@ update, such an engine has whatever vLLM left in the head.
 
 ## Test
 
-`test_a_head_that_vllms_model_never_ties_takes_the_embedding`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_head_that_vllms_model_never_ties_takes_the_embedding`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

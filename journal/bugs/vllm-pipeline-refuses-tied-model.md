@@ -21,7 +21,7 @@ an update.
 
 ## Test
 
-`test_a_head_that_vllm_has_left_untied_takes_a_tied_versions_embedding`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_head_that_vllm_has_left_untied_takes_a_tied_versions_embedding`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

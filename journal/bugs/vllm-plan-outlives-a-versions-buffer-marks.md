@@ -19,7 +19,7 @@ If a version's marks differ from the last one's, the worker works out again whic
 
 ## Test
 
-`test_each_version_says_for_itself_which_tensors_are_buffers`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_each_version_says_for_itself_which_tensors_are_buffers`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ That is restored too. And a head that has a bias keeps it, so that loaders write
 
 ## Test
 
-`test_a_heads_bias_is_left_alone_by_planning_and_loaded_by_each_update`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_heads_bias_is_left_alone_by_planning_and_loaded_by_each_update`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -23,7 +23,7 @@ parameter now counts as written.
 
 ## Test
 
-`test_a_version_needs_no_constant_that_only_older_checkpoints_store` in `python/tests/stacks/test_vllm_engine.py`. It shows the second refusal under vLLM 0.34.
+`test_a_version_needs_no_constant_that_only_older_checkpoints_store` in `python/tests/stacks/test_vllm_tensors.py`. It shows the second refusal under vLLM 0.34.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The model is asked too: a head that is only a second name of a parameter is tied
 
 ## Test
 
-`test_a_head_is_compared_although_the_checkpoint_stores_it_too`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_head_is_compared_although_the_checkpoint_stores_it_too`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

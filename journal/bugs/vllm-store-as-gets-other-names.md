@@ -25,7 +25,7 @@ Keeping the module's names whenever `store_as` is a function would have vLLM ref
 
 ## Test
 
-`test_store_as_is_given_the_modules_names` and `test_a_config_that_cannot_be_saved_is_no_obstacle`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_store_as_is_given_the_modules_names` and `test_a_config_that_cannot_be_saved_is_no_obstacle`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ As with shapes, only the checkpoint's names tell what is needed. Other names too
 ## Test
 
 `test_a_version_without_a_buffer_is_refused` and `test_a_module_source_gives_the_buffers_that_a_checkpoint_has`,
-in `python/tests/stacks/test_vllm_engine.py`.
+in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -24,7 +24,7 @@ without its checkpoint's files trusts its first version.
 
 ## Test
 
-`test_a_version_without_a_layers_bias_or_scale_is_refused`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_version_without_a_layers_bias_or_scale_is_refused`, in `python/tests/stacks/test_vllm_tensors.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The ranks tell each other their buffers in the vote that begins each send. If an
 
 ## Test
 
-`test_a_buffer_that_becomes_a_parameter_between_two_sends_loses_its_mark` in `python/tests/stacks/test_vllm_engine.py`, and
+`test_a_buffer_that_becomes_a_parameter_between_two_sends_loses_its_mark` in `python/tests/stacks/test_vllm_tensors.py`, and
 `test_a_parameter_that_becomes_a_buffer_between_two_sends_is_marked` in `test_vllm_server.py`.
 
 ## Cost
