@@ -14,7 +14,7 @@ An archive must cost about the change, as a sync does. It must also never cost t
 | Download the last archived extent, and compare with that | The cluster keeps nothing more. But each archived step reads the whole model from the bucket. |
 | **Keep the last archived version, and compare with that** | Chosen. It is one delta for any N, whatever compaction has done, and also across a revert or a relaunch. It costs up to one more version on the disks, and two local rebuilds of each extent. |
 
-If the base is the version just before, and the store has read the writer's delta back, that delta goes up as it is. An extent that hasn't changed costs one small read and no upload.
+If the base is the version just before, and the store has read the writer's delta back, that delta goes up as it is. An extent that hasn't changed costs two small reads and no upload.
 
 A chain ends at 128 deltas, or when its deltas add up to the extent's length. The second bound keeps a restore under twice the model, and the bases under the deltas' own cost. I first meant to take the stores' 32.
 With deltas of 1.5% that would spend 3% of the model a step on bases, and so triple the cost. Each header lists its ancestors, since following 128 parents one by one would take 128 round trips for each extent.
@@ -26,6 +26,8 @@ So a name is the hash of the object's header, which has its ancestors. A retry, 
 
 Clusters and removed models are kept apart by a random *series*, drawn when the URL is set. A lock object that claims the prefix was the rival. But jobs that follow each other must share a prefix, and a job that is killed never releases its claim.
 The price is one new base for each job.
+
+At first "the newest" meant the highest number of the series that began last. But switching an archive off and on begins a series with only the old pinned versions, and a restore would then have gone back in silence. It now means the last commit, and overlapping series are refused.
 
 ## A dead bucket
 

@@ -109,8 +109,17 @@ impl Archived {
         self.blame(name, bytes.ok_or_else(|| damaged("an object doesn't match its name")))
     }
 
-    /// Reads the header of an extent's object.
-    pub async fn header(&self, name: Hash) -> Result<Header> {
+    /// Reads the header of an object that a new one is to rest on. It also looks for the chain's base, which is the first
+    /// object that a bucket's rule of expiry would take.
+    pub async fn footing(&self, name: Hash) -> Result<Header> {
+        let header = self.header(name).await?;
+        if let Some(base) = header.ancestors().next() {
+            self.header(base).await?;
+        }
+        Ok(header)
+    }
+
+    async fn header(&self, name: Hash) -> Result<Header> {
         let start = needed(self.bucket.get_start(&self.key.object(name), MAX_HEADER_BYTES).await)?;
         self.blame(name, Header::split(name, &start).map(|(header, _)| header))
     }

@@ -16,7 +16,7 @@ const SERIES_AT_ONCE: usize = 16;
 /// Which of a model's archived versions is meant.
 #[derive(Clone, Debug)]
 pub enum Choice {
-    /// The highest number of the series that began last.
+    /// The one that was committed last.
     Newest,
     /// The only one with this number.
     Number(u64),
@@ -95,20 +95,27 @@ impl Archive {
     }
 }
 
-/// The last version of the series that began last, and of any other that was still growing then.
+/// The highest version of a series, and when the series grew.
+struct Span {
+    last: Archived,
+    committed_ms: u64,
+    began_ms: u64,
+    ended_ms: u64,
+}
+
+impl Span {
+    async fn of(series: &[Archived]) -> Result<Self> {
+        let last = series[series.len() - 1].clone();
+        let (lowest, highest) = futures::try_join!(series[0].manifest(), last.manifest())?;
+        let (one, other) = (lowest.archived_ms, highest.archived_ms);
+        Ok(Self { last, committed_ms: highest.time_ms, began_ms: one.min(other), ended_ms: one.max(other) })
+    }
+}
+
+/// The version that was committed last, and the highest of each other series that has grown since that version's began.
 async fn newest(versions: &[Archived]) -> Result<Vec<Archived>> {
-    let span = async |series: &[Archived]| {
-        let (first, last) = (&series[0], &series[series.len() - 1]);
-        let (began, ended) = futures::try_join!(first.manifest(), last.manifest())?;
-        let times = [began.archived_ms, ended.archived_ms];
-        Ok::<_, Error>((times[0].min(times[1]), times[0].max(times[1]), last.clone()))
-    };
     let all_series = stream::iter(versions.chunk_by(|a, b| a.key.series == b.key.series));
-    let spans: Vec<_> = all_series.map(span).buffered(SERIES_AT_ONCE).try_collect().await?;
-    let last_beginning = spans.iter().map(|(began, ..)| *began).max();
-    Ok(spans
-        .into_iter()
-        .filter(|(_, ended, _)| Some(*ended) >= last_beginning)
-        .map(|(.., last)| last)
-        .collect())
+    let spans: Vec<_> = all_series.map(Span::of).buffered(SERIES_AT_ONCE).try_collect().await?;
+    let began_ms = spans.iter().max_by_key(|span| span.committed_ms).map(|span| span.began_ms);
+    Ok(spans.into_iter().filter(|span| Some(span.ended_ms) >= began_ms).map(|span| span.last).collect())
 }

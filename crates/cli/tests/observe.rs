@@ -185,9 +185,13 @@ async fn the_page_and_the_metrics_say_who_has_what_with_names_as_text() {
         listings.push(listing);
     }
 
+    // No version is due, so no store reaches for the bucket.
+    cluster.run(&["configure", NAME, "--archive", "s3://bucket"]).ok();
     let behind = r#"reader="<b>\\\"} 1\nreshard_forged 1",host="up-2",state="behind""#;
     let series = [
         format!("reshard_cluster_newest_version{{{MODEL_LABEL}}} 2\n"),
+        format!("reshard_cluster_archive_waiting_seconds{{{MODEL_LABEL}}} 0\n"),
+        format!("reshard_cluster_archive_skipped_versions_total{{{MODEL_LABEL}}} 0\n"),
         format!("reshard_cluster_commit_age_seconds{{{MODEL_LABEL}}} "),
         format!("reshard_cluster_readers{{{MODEL_LABEL},state=\"behind\"}} 1\n"),
         format!("reshard_cluster_readers{{{MODEL_LABEL},state=\"current\"}} 1\n"),

@@ -59,6 +59,7 @@ impl Store {
 
     /// Archives a version whether or not it is due, and returns its number once that is done.
     pub async fn archive(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
+        self.check_role(reshard_net::Role::Writer)?;
         let work = async {
             let version = self.info(model, selector, FOREVER).await?.version.number;
             self.wait_saved(model, version, FOREVER).await?;

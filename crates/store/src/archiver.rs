@@ -124,7 +124,7 @@ impl Archiver {
         let Some(base) = base else { return Ok(None) };
         let Ok(copy) = self.chains.find_readable(base.state.id, base.state.digest) else { return Ok(None) };
         let version = self.open(&base.manifest).await?;
-        match async { version.header(self.object_of(&version, &base).await?).await }.await {
+        match async { version.footing(self.object_of(&version, &base).await?).await }.await {
             Ok(header) => Ok(header.gives(&copy.seal).then_some(Base { copy, header })),
             Err(error) if error.kind == ErrorKind::Lost => Ok(None),
             Err(error) => Err(error),

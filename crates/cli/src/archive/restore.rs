@@ -42,6 +42,7 @@ pub async fn restore(
     let Contents { layout, objects } = archived.contents(&manifest).await?;
 
     let (store, model, old) = (client.connect().await?, target.unwrap_or(model), manifest.version);
+    store.check_role(reshard_net::Role::Writer)?;
     // Numbers only grow, so the version keeps its own only if the model hasn't passed it.
     let version = (old >= store.next_number(&model, client.timeout()).await?).then_some(old);
     let options = PublishOptions { version, meta: manifest.meta, step: manifest.step, pin, move_pin: false };

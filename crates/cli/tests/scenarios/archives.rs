@@ -35,9 +35,9 @@ async fn archiving(roles: &[reshard_kit::Roles], every: u32, node_args: &[&str])
 }
 
 fn run(rig: &Rig, args: &[&str]) -> Ran {
-    let (home, cloud) = (Home::new(), std::env::vars().filter(|(name, _)| name.starts_with("AWS_")));
+    let home = Home::new();
     let limit = (!args.starts_with(&["archive", "ls"])).then(|| format!("--timeout={}", WAIT.as_secs()));
-    Ran::of(home.command(args).args(limit).envs(cloud).env("RESHARD_URL", rig.url().unwrap().reveal()))
+    Ran::of(home.command(args).args(limit).env("RESHARD_URL", rig.url().unwrap().reveal()))
 }
 
 fn restore(rig: &Rig, args: &[&str]) -> Ran {
@@ -110,8 +110,12 @@ async fn clusters_that_share_a_prefix_keep_their_versions_apart() {
     let ids = [0, 2].map(|place| ids[place].as_str().unwrap());
     restore(&first, &["--version", "1"]).fails(Conflict, &ids);
     gives(&["--id", ids[0]], 0).await;
-    archive(&first, 3).await;
-    restore(&first, &[]).fails(Conflict, &["--id", "(version 3)", "(version 1)"]);
+    // An old version doesn't become the newest by being archived again.
+    first.store.pin(MODEL, 2, "old", WAIT).await.unwrap();
+    run(&first, &["configure", MODEL, "--no-archive"]).ok();
+    run(&first, &["configure", MODEL, "--archive", URL]).ok();
+    wait(&first, 2).await;
+    restore(&first, &[]).fails(Conflict, &["--id", "(version 2)", "(version 1)"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -165,6 +169,22 @@ async fn repair_takes_a_base_that_every_store_has_lost_from_the_archive() {
     STORES.into_iter().for_each(|host| rig.wipe(host).unwrap());
     STORES.into_iter().for_each(|host| rig.start(host).unwrap());
     check(&rig, [4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_delta_goes_on_a_base_that_the_bucket_has_expired() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let rig = archiving(&[BOTH, STORE], 1, &[]).await;
+    let mut trainer = Trainer::launch(&rig, 0).await;
+    trainer.run_to(2).await;
+    wait(&rig, 2).await;
+    let base =
+        bucket().list("objects").await.unwrap().into_iter().find(|object| object.size > BYTES).unwrap();
+    bucket().delete(&base.key).await.unwrap();
+    trainer.run_to(3).await;
+    wait(&rig, 3).await;
+    assert_eq!(restore(&rig, &[]).json()["version"], 4);
+    rig.check(4, &model(3)).await;
 }
 
 /// The three versions of the golden archive, which two ranks wrote. Each but the first is a delta in one rank's half.

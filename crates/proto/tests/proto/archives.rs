@@ -269,6 +269,16 @@ fn an_archived_version_with_no_copy_is_lost_only_once_the_archive_has_failed_too
 }
 
 #[test]
+fn repair_of_a_later_version_is_offered_the_archived_one_that_it_may_rest_on() {
+    let mut rig = Rig::archiving(2, 1);
+    rig.save_next(3, Default::default());
+    rig.upload_all();
+    let [second, third] = [1, 2].map(|sequence| ExtentId::from((FIRST.group, sequence, 0)));
+    let offered = rig.catalog.archived_source(third).map(|it| (it.manifest.number, it.state.id));
+    assert_eq!((offered, rig.catalog.is_archived(third.publish)), (Some((2, second)), false));
+}
+
+#[test]
 fn a_url_has_no_secret_and_only_its_own_team_sees_it() {
     let mut rig = Rig::archiving(1, 1);
     for url in
