@@ -71,7 +71,7 @@ async def _own_routes(scope, receive, send):
 class ToyServer(ToyEngine, serving.Followed):
     """`client` is the address that it takes every request to come from."""
 
-    def __init__(self, store: reshard.Store, optional: bool = False) -> None:
+    def __init__(self, store: reshard.Store, optional: bool = False, address=("127.0.0.1", 0)) -> None:
         ToyEngine.__init__(self, store)
         serving.Followed.__init__(self, _own_routes, optional)
         self.client, self._loop, outer = "127.0.0.1", asyncio.new_event_loop(), self
@@ -86,7 +86,7 @@ class ToyServer(ToyEngine, serving.Followed):
 
             do_GET = do_POST
 
-        self._listener = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self._listener = http.server.ThreadingHTTPServer(address, Handler)
         self.url = f"http://127.0.0.1:{self._listener.server_port}"
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
         threading.Thread(target=self._listener.serve_forever, args=[0.05], daemon=True).start()

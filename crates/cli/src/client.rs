@@ -66,7 +66,7 @@ impl Client {
     }
 }
 
-fn parse_seconds(text: &str) -> Result<Duration> {
+pub fn parse_seconds(text: &str) -> Result<Duration> {
     let seconds = text.parse::<f64>().ok().filter(|seconds| *seconds > 0.0);
     let seconds = seconds.ok_or_else(|| Error::invalid("expected a number of seconds above 0"))?;
     Ok(Duration::try_from_secs_f64(seconds).unwrap_or(reshard_client::FOREVER))

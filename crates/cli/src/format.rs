@@ -60,6 +60,7 @@ pub async fn format(args: FormatArgs) -> Result<()> {
         source,
         voter_id,
         lose_data: args.lose_data,
+        founds: false,
         last_holders: holders.iter().filter(|it| may_be_replaced(it)).map(|holder| holder.id).collect(),
     };
 

@@ -107,18 +107,25 @@ pub fn write_url_files(dir: &Path, admin: &Url) -> Result<()> {
     Ok(())
 }
 
-fn check_voters(voters: &[String]) -> Result<()> {
+pub fn check_voters(voters: &[String]) -> Result<()> {
     let (count, most) = (voters.len(), reshard_node::MAX_VOTERS);
     if count > most {
         return Err(Error::invalid(format!("a cluster has at most {most} voters, not {count}")));
     }
-    for (index, voter) in voters.iter().enumerate() {
-        Url::check_address(voter).context(|| format!("voter {voter:?}"))?;
-        if voter.starts_with("0.0.0.0:") || voter.starts_with("[::]:") || voter.ends_with(":0") {
-            return Err(Error::invalid(format!("voter {voter:?} is not an address that others can reach")));
+    check_addresses("voter", voters)
+}
+
+/// Checks that others can reach each address, and that no two are the same.
+pub fn check_addresses(what: &str, addresses: &[String]) -> Result<()> {
+    for (index, address) in addresses.iter().enumerate() {
+        Url::check_address(address).context(|| format!("{what} {address:?}"))?;
+        if address.starts_with("0.0.0.0:") || address.starts_with("[::]:") || address.ends_with(":0") {
+            return Err(Error::invalid(format!(
+                "{what} {address:?} is not an address that others can reach"
+            )));
         }
-        if voters[..index].contains(voter) {
-            return Err(Error::invalid(format!("voter {voter:?} is listed twice")));
+        if addresses[..index].contains(address) {
+            return Err(Error::invalid(format!("{what} {address:?} is listed twice")));
         }
     }
     Ok(())

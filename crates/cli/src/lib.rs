@@ -8,6 +8,8 @@ mod follow;
 mod format;
 mod init;
 mod inspect;
+mod job;
+mod kubernetes;
 mod logs;
 mod manage;
 mod members;
@@ -45,6 +47,12 @@ enum Command {
     Retire(format::RetireArgs),
     /// Run one node
     Node(Box<node::NodeArgs>),
+    /// Run a cluster inside one batch job
+    #[command(subcommand)]
+    Job(job::JobCommand),
+    /// The steps that the Helm chart runs in pods
+    #[command(subcommand)]
+    Kubernetes(kubernetes::KubernetesCommand),
     /// List the models, or one model's versions
     Ls(inspect::LsArgs),
     /// Explain a version: its layout, where its bytes are, and its slowest hosts
@@ -144,6 +152,8 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Format(args) => runtime::run(format::format(args)),
         Command::Retire(args) => format::retire(args).map(|()| 0),
         Command::Node(args) => node::node(*args, &[program, words].concat()).map(|()| 0),
+        Command::Job(command) => job::job(command, &program),
+        Command::Kubernetes(command) => runtime::run(kubernetes::kubernetes(command)),
         Command::ForceMajority(args) => members::force_majority(args).map(|()| 0),
         Command::Restore(args) => restore::restore(args).map(|()| 0),
         Command::Plan(args) => reshard_bench::plan(args).map(|()| 0),

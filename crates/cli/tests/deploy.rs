@@ -159,3 +159,44 @@ async fn a_lost_majority_is_forced_back() {
     assert_eq!(floor / 1_000_000_000_000, 1);
     assert_eq!(publish(&store, "m", &small_model(2)).await.unwrap(), floor + 1);
 }
+
+#[test]
+fn a_jobs_node_refuses_bad_input_and_leaves_no_folder() {
+    let home = Home::new();
+    fs::create_dir(home.path("job")).unwrap();
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken = taken.local_addr().unwrap().to_string();
+    let (two, secret) = (format!("{taken},127.0.0.1:1"), "s".repeat(32));
+    for (hosts, index, secret, kind, cause) in [
+        (&two, "0", "short", InvalidArgument, "RESHARD_JOB_SECRET"),
+        (&taken, "0", &secret, InvalidArgument, "reshard up"),
+        (&format!("{taken},{taken}"), "0", &secret, InvalidArgument, "listed twice"),
+        (&two, "2", &secret, InvalidArgument, "--index"),
+        (&two, "0", &secret, Conflict, &taken),
+    ] {
+        let mut command = home.command(&["job", "node", "--dir", "job", "--hosts", hosts, "--index", index]);
+        Ran::of(command.env("RESHARD_JOB_SECRET", secret).env("RESHARD_LISTEN", &taken))
+            .fails(kind, &[cause]);
+        assert_eq!(fs::read_dir(home.path("job")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn a_node_makes_its_socket_again_when_a_cleaner_has_deleted_it() {
+    let home = Home::new();
+    let [a] = free_addresses();
+    home.run(&["init", "--dir", "a", "--voters", &a, "--json"]).json();
+    let flags =
+        ["node", "--dir", "a", "--voter", "--listen", &a, "--socket", "tmp/a.sock", "--socket-mode", "660"];
+    let _node = Process::start(&mut home.command(&flags));
+    let socket = home.path("tmp/a.sock");
+    let is_open = || {
+        let is_shared = fs::metadata(&socket).is_ok_and(|it| it.permissions().mode() & 0o777 == 0o660);
+        is_shared && std::os::unix::net::UnixStream::connect(&socket).is_ok()
+    };
+    // A node that loses the folder in the middle of its start exits with that cause.
+    eventually("the node serves", || home.run(&["status", "--url-file", "a/admin.url"]).code == Some(0));
+    assert!(is_open());
+    fs::rename(home.path("tmp"), home.path("trash")).unwrap();
+    eventually("the socket is back", is_open);
+}

@@ -19,14 +19,15 @@ mod reserve;
 mod revoked;
 mod seen;
 mod server;
+mod socket;
 mod summed;
 mod voter_failure;
 mod waiting;
 
 use std::{
     ffi::OsString,
-    fs::{self, Permissions},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -49,13 +50,15 @@ use reshard_session::Session;
 use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
 use server::Lanes;
+use socket::LocalSocket;
+pub use socket::spare_socket;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
     sync::oneshot,
     task::JoinSet,
 };
-pub use waiting::format_at;
+pub use waiting::{Reached, format_at};
 
 /// The most threads that move bytes by default. More than this don't fit through one link.
 const MAX_DEFAULT_THREADS: usize = 32;
@@ -187,17 +190,17 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         _ = interrupt.recv() => return Ok(Ending::Stopped),
     };
     let dir = folder.path();
-    let Started { node, folder, voter, listeners } =
+    let Started { node, folder, voter, tcp, unix } =
         Node::start(config, host, address, folder, endpoint, tcp, &lanes).await?;
     let (stop_saving, saving_stopped) = oneshot::channel::<()>();
     let saving = tokio::spawn(seen::keep(dir.clone(), node.session.sighting(), saving_stopped));
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, site = node.place.site.as_deref(), rack = node.place.rack.as_deref(), "the node has started");
     let folder_lost = folder.lost(node.catalog.is_some());
     let mut accepting = JoinSet::new();
-    for listener in listeners {
-        accepting
-            .spawn_on(server::accept(node.clone(), voter.clone(), listener, lanes.clone()), &lanes.catalog);
-    }
+    let (own, own_voter, own_lanes) = (node.clone(), voter.clone(), lanes.clone());
+    let accept = move |listener| server::accept(own.clone(), own_voter.clone(), listener, own_lanes.clone());
+    accepting.spawn_on(accept(tcp), &lanes.catalog);
+    accepting.spawn_on(unix.serve(node.session.endpoint.clone(), accept), &lanes.catalog);
     if let Some(web) = web {
         let subject = http::Subject::Node(node.clone());
         accepting.spawn(async move { web.run(subject).await });
@@ -301,7 +304,8 @@ struct Started {
     node: Arc<Node>,
     folder: Arc<Folder>,
     voter: Option<Arc<CurrentVoter>>,
-    listeners: [Listener; 2],
+    tcp: Listener,
+    unix: LocalSocket,
 }
 
 impl Node {
@@ -314,11 +318,8 @@ impl Node {
         tcp: Listener,
         lanes: &Lanes,
     ) -> Result<Started> {
-        let (socket, unix) = listen_locally(&endpoint, &config, &folder).await?;
-        if let Some(mode) = config.socket_mode {
-            fs::set_permissions(&socket, Permissions::from_mode(mode))
-                .context(|| format!("cannot share {socket:?}"))?;
-        }
+        let unix = LocalSocket::open(&endpoint, &config, folder.id).await?;
+        let socket = unix.path.clone();
         let mut has_voter = false;
         if config.voter {
             let seen = seen::load(&folder.path()).voters;
@@ -378,7 +379,7 @@ impl Node {
         };
         let (node, lead) = parts.assemble(Some(folder.clone()), pulse);
         lanes.catalog.spawn(lead);
-        Ok(Started { node, folder, voter, listeners: [tcp, unix] })
+        Ok(Started { node, folder, voter, tcp, unix })
     }
 
     /// Whether it is stopping, or has a voter that doesn't count yet.
@@ -446,28 +447,6 @@ fn voter_config(folder: &Folder, peer: &Peer, session: &Arc<Session>, pulse: Arc
 async fn start_voter(config: VoterConfig, lanes: &Lanes) -> Result<Arc<CurrentVoter>> {
     let voter = lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")?;
     Ok(Arc::new(CurrentVoter::new(voter)))
-}
-
-/// A second node of the cluster on one machine leaves the default socket to the first.
-async fn listen_locally(
-    endpoint: &Endpoint,
-    config: &NodeConfig,
-    folder: &Folder,
-) -> Result<(PathBuf, Listener)> {
-    let listen = async |path: PathBuf| {
-        let listener = endpoint.listen(&Address::Unix(path.clone())).await;
-        listener.map(|listener| (path, listener)).context(|| "can't listen for this host's clients")
-    };
-    if let Some(path) = &config.socket {
-        return listen(path.clone()).await;
-    }
-    match listen(reshard_net::default_socket(&config.url)?).await {
-        Ok(listening) => Ok(listening),
-        Err(error) => {
-            tracing::warn!("{error}; clients find this node only through $RESHARD_SOCKET");
-            listen(reshard_net::runtime_dir()?.join(format!("node-{}.sock", folder.id))).await
-        }
-    }
 }
 
 /// The address that was listened on, with the machine's name in place of "every address".

@@ -25,8 +25,22 @@ const PATIENCE: Duration = Duration::from_secs(15);
 
 /// Has the node at `address` format its folder. One that runs already changes nothing but what `lose_data` allows.
 pub async fn format_at(endpoint: &Endpoint, address: &str, order: &Order) -> Result<Formatted> {
-    let mut connection = endpoint.connect(&Address::Tcp(address.into()), Lane::Operator, PATIENCE).await?;
-    connection.call::<_, Result<Formatted>>(order).await?
+    Reached::at(endpoint, address).await?.format(order).await
+}
+
+/// One process of a node. An order to it never reaches a later one, which may have another disk.
+pub struct Reached(Connection);
+
+impl Reached {
+    /// Connects to the node at `address`, which may be waiting.
+    pub async fn at(endpoint: &Endpoint, address: &str) -> Result<Self> {
+        endpoint.connect(&Address::Tcp(address.into()), Lane::Operator, PATIENCE).await.map(Self)
+    }
+
+    /// See [`format_at`].
+    pub async fn format(mut self, order: &Order) -> Result<Formatted> {
+        self.0.call::<_, Result<Formatted>>(order).await?
+    }
 }
 
 /// Answers one order on the operators' lane.

@@ -20,6 +20,7 @@ use reshard_proto::ClusterStatus;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+pub use self::process::child_node;
 use self::{announcement::Announcement, folder::Folder, process::Node, seats::Seats};
 use crate::{
     init::url_file,

@@ -1,7 +1,7 @@
 //! The process of one node of a local cluster.
 
 use std::{
-    ffi::OsString,
+    ffi::{OsStr, OsString},
     fs::{File, OpenOptions},
     io::{self, Read, Seek, SeekFrom},
     os::unix::fs::OpenOptionsExt,
@@ -103,10 +103,15 @@ impl Node {
 }
 
 fn spawn(words: &[String], log: File) -> io::Result<Child> {
+    child_node(words).stdout(log.try_clone()?).stderr(log).env_remove("RESHARD_HTTP").spawn()
+}
+
+/// The command of one of several nodes. It dies with the thread that starts it.
+pub fn child_node(words: &[impl AsRef<OsStr>]) -> Command {
     let mut command = Command::new(&words[0]);
-    command.args(&words[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+    command.args(&words[1..]).stdin(Stdio::null()).kill_on_drop(true);
     // Budgets and log settings are inherited, but these would give every node the same identity.
-    for name in ["RESHARD_ADVERTISE", "RESHARD_CONFIG", "RESHARD_HTTP", "RESHARD_VOTER", "RESHARD_SCRATCH"] {
+    for name in ["RESHARD_ADVERTISE", "RESHARD_CONFIG", "RESHARD_VOTER", "RESHARD_SCRATCH"] {
         command.env_remove(name);
     }
     let parent = getpid();
@@ -116,5 +121,5 @@ fn spawn(words: &[String], log: File) -> io::Result<Child> {
     };
     // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
     unsafe { command.pre_exec(die_with_parent) };
-    command.spawn()
+    command
 }

@@ -40,6 +40,9 @@ pub struct Order {
     pub lose_data: bool,
     /// The stores with last copies, of which it may replace one.
     pub last_holders: Vec<NodeId>,
+    /// Whether its voter founds the cluster. A folder that has a label stays as it is.
+    #[serde(default)]
+    pub founds: bool,
 }
 
 /// What came of an [`Order`].
@@ -325,6 +328,9 @@ pub fn format(dir: &Path, cluster: u64, order: &Order) -> Result<Formatted> {
     let mut stopped = Stopped::open(dir)?;
     stopped.check_cluster(cluster)?;
     stopped.adopt(cluster)?;
+    if order.founds && stopped.folder.label().is_none() {
+        reshard_raft::found(&Part::Catalog.place(dir))?;
+    }
     match order.source {
         Source::Moved => stopped.finish_move(),
         Source::New | Source::Restored => stopped.format(cluster, order),

@@ -1,0 +1,1 @@
+"""The chart and the jobs of `deploy/`, under their real schedulers."""
