@@ -39,11 +39,12 @@ The price of the rule is that a store that is added later waits for `format`. Th
 | Who owns the socket's folder | Stores and stagers run as root with no capabilities. | The kubelet makes a `hostPath` root's, so another user needs a root init container anyway. |
 | A job's key | It follows from a secret in the job's environment. | URL files need a shared file system, and outlive a killed job. A flag of `reshard node` that formats a fresh folder could be pointed at a lasting cluster. |
 | Who deletes a job's folders | A parent on each host, which also restarts the node. It kills the node, since a clean stop would save what is about to go. | A last `srun rm` can't start in a cancelled job, and Ray gives a killed actor no last call. |
+| What a job archives | Every saved version, and the last before it ends. Both recipes call the same two commands. | Only the last, on a signal before the time limit: a cancelled or preempted job gets no such warning, and an archived step costs only its change. |
 | How that parent learns of Ray's end | Its standard input closes. It runs outside the actor's children and process group. | A signal at the actor's death would race with Ray's own SIGKILL. |
 
 ## What running it showed
 
-The test runs Kubernetes's own API server, controllers and scheduler, with 200 lines in place of the kubelet. That checks the RBAC rules, the order of an update and the disruption budgets, which no schema does.
+The test runs Kubernetes's own API server, controllers and scheduler, with about 200 lines in place of the kubelet. That checks the RBAC rules, the order of an update and the disruption budgets, which no schema does.
 
 - **A voter with a new address was ready before its leader could reach it again.** Each one followed the leader within 10 ms of starting, lost it 1.5 s later, and had it back after 3 to 3.5 s. The cause wasn't traced; the rig cuts the old address off in silence, so a call to it can only time out. Meanwhile the update had taken the next voter.
   A DNS cache would stretch that to its 30 s. So voters and stores begin their readiness probes only after `dnsCacheSeconds`. `minReadySeconds` would not bind the disruption budgets.

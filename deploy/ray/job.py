@@ -1,9 +1,11 @@
 """A Ray job that brings its own cluster. A trainer publishes each step, and workers take it.
 
-    ray job submit --working-dir deploy/ray -- python job.py
+    ray job submit --working-dir deploy/ray -- python job.py [s3://BUCKET/PREFIX]
 
-docs/operations/jobs.md is the guide.
+With an archive, each job goes on from the last one's weights. docs/operations/jobs.md is the guide.
 """
+
+import sys
 
 import numpy as np
 import ray
@@ -18,7 +20,11 @@ MODEL, SIZE, WORKERS, STEPS = "policy", 1 << 20, 2, 3
 class Trainer:
     def __init__(self, url: str) -> None:
         self.weights = np.zeros(SIZE, np.float32)
-        self.writer = reshard.connect(url).writer(MODEL, [reshard.Shard("w", self.weights)])
+        store, shards = reshard.connect(url), [reshard.Shard("w", self.weights)]
+        if store.latest(MODEL):
+            with store.reader(MODEL, shards) as reader:
+                reader.fetch()
+        self.writer = store.writer(MODEL, shards)
 
     def step(self) -> int:
         self.weights[::50] += 1
@@ -38,7 +44,8 @@ class Worker:
 
 if __name__ == "__main__":
     ray.init()
-    with reshard.ray.cluster() as url:
+    lasting = {"archive": sys.argv[1], "models": [MODEL]} if sys.argv[1:] else {}
+    with reshard.ray.cluster(**lasting) as url:
         trainer, workers = Trainer.remote(url), [Worker.remote(url) for _ in range(WORKERS)]
         for _ in range(STEPS):
             version = ray.get(trainer.step.remote())

@@ -4,6 +4,7 @@
 #   sbatch --nodes=8 --gres=gpu:8 cluster.sbatch ./train-and-serve.sh
 #
 # The command runs once, on the first host, with the admin's $RESHARD_URL. It starts its own steps with srun.
+# With $RESHARD_JOB_ARCHIVE and $RESHARD_JOB_MODELS, those models last from one job to the next.
 #SBATCH --exclusive
 #SBATCH --mem=0
 #SBATCH --no-kill
@@ -28,4 +29,9 @@ RESHARD_URL=$(reshard job url)
 export RESHARD_URL
 unset RESHARD_JOB_SECRET
 
-"$@"
+[[ -z ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]] || reshard job resume
+# The last versions of a command that has failed are archived too.
+status=0
+"$@" || status=$?
+reshard job finish
+exit "$status"

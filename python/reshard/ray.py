@@ -12,12 +12,15 @@ from typing import Any
 
 import ray
 
-from ._errors import InvalidArgument, Unavailable
+from ._errors import Conflict, Denied, Error, Full, InvalidArgument, Lost, NotFound, Timeout, Unavailable
 
 __all__ = ["cluster"]
 
 _JOB = [sys.executable, "-P", "-m", "reshard", "job"]
 _LOOK_EVERY_S = 0.5
+_BY_EXIT_CODE = dict(
+    enumerate([InvalidArgument, NotFound, Conflict, Unavailable, Timeout, Denied, Full, Lost], 2)
+)
 
 
 class _Host:
@@ -53,19 +56,29 @@ class _Host:
 
 @contextlib.contextmanager
 def cluster(
-    nodes: Sequence[str] | None = None, *, environment: Mapping[str, str] | None = None, timeout: float = 300
+    nodes: Sequence[str] | None = None,
+    *,
+    archive: str | None = None,
+    models: Sequence[str] = (),
+    environment: Mapping[str, str] | None = None,
+    timeout: float = 300,
 ) -> Iterator[str]:
     """Run a reshard node on each Ray node, and give the admin's URL once all are ready.
 
     The cluster and its versions are deleted when the block ends, or the calling process does.
+    The block's end first waits until the last version of each model with an archive is there.
 
     Args:
         nodes: The ids of two or more Ray nodes, voters first. The default is all live ones that have CPUs.
+        archive: An `s3://` URL. `models` start from their newest versions there, and later ones go there.
+        models: The models that must outlast the cluster.
         environment: Variables for the nodes, such as `RESHARD_JOB_DIR` or an archive's `AWS_*`.
         timeout: Seconds to wait for the start, and again for the deletion.
     """
     if not ray.is_initialized():
         raise InvalidArgument("call `ray.init` before `reshard.ray.cluster`")
+    if isinstance(models, str) or bool(archive) != bool(models) or any("," in model for model in models):
+        raise InvalidArgument("give `archive` together with `models`, a list of names without commas")
     if nodes is None:
         nodes = [it["NodeID"] for it in ray.nodes() if it["Alive"] and it["Resources"].get("CPU")]
     if isinstance(nodes, str) or len(nodes) < 2 or len(set(nodes)) < len(nodes):
@@ -79,11 +92,25 @@ def cluster(
         job = {"RESHARD_JOB_HOSTS": ",".join(addresses), "RESHARD_JOB_SECRET": secrets.token_hex()}
         settings = {**(environment or {}), **job}
         ray.get([host.start.remote(index, settings) for index, host in enumerate(hosts)], timeout=timeout)
-        yield _wait_for_url(hosts, job, timeout)
+        url = _wait_for_url(hosts, job, timeout)
+        own = {**os.environ, **(environment or {}), "RESHARD_URL": url}
+        if archive:
+            _run(["resume", f"--archive={archive}", f"--models={','.join(models)}"], own)
+        try:
+            yield url
+        finally:
+            _run(["finish"], own)
     finally:
         ray.wait([host.stop.remote() for host in hosts], num_returns=len(hosts), timeout=timeout)
         for host in hosts:
             ray.kill(host)
+
+
+def _run(arguments: Sequence[str], environment: Mapping[str, str]) -> None:
+    ran = subprocess.run([*_JOB, *arguments], env=environment, stderr=subprocess.PIPE, text=True)
+    if ran.returncode:
+        raise _BY_EXIT_CODE.get(ran.returncode, Error)(ran.stderr.strip())
+    sys.stderr.write(ran.stderr)
 
 
 def _wait_for_url(hosts: Sequence[Any], job: Mapping[str, str], timeout: float) -> str:
@@ -99,5 +126,5 @@ def _wait_for_url(hosts: Sequence[Any], job: Mapping[str, str], timeout: float) 
         finally:
             waiting.kill()
     if waiting.returncode:
-        raise Unavailable(complaint.strip())
+        raise _BY_EXIT_CODE.get(waiting.returncode, Error)(complaint.strip())
     return url.strip()

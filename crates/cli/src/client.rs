@@ -11,7 +11,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 const DEFAULT_BULK_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// The flags of every client command.
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 #[command(next_help_heading = "Client options")]
 pub struct Client {
     /// The cluster's URL; other users can see flags [default: $RESHARD_URL, else your running `reshard up`]

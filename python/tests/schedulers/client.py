@@ -6,7 +6,7 @@ import numpy as np
 
 import reshard
 
-MODEL, SIZE, WAIT_S = "policy", 1 << 16, 200
+MODEL, SIZE, WAIT_S = "steps", 1 << 16, 200
 
 
 def weights_at(step):

@@ -5,7 +5,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from . import client
+from . import client, s3
 from .network import GATEWAY, ROOT, Network, isolated, needs, processes, run, until
 
 HOSTS = ["host0", "host1", "host2"]
@@ -62,14 +62,17 @@ class Slurm:
         return files + processes("reshard")
 
 
-@needs("slurmctld", "slurmd", "sbatch", "munged")
+@needs("slurmctld", "slurmd", "sbatch", "munged", "weed")
 @isolated
 def test_a_job_brings_a_cluster_that_outlives_a_crash_and_leaves_nothing():
     slurm = Slurm()
+    s3.start(GATEWAY)
+    s3.make_bucket()
+    os.environ.update(RESHARD_JOB_ARCHIVE=s3.ARCHIVE, RESHARD_JOB_MODELS=f"{client.MODEL},never-published")
     script = f"""srun -N1 -n1 {CLIENT} publish 1; touch published; until [[ -e killed ]]; do sleep 0.1; done
         srun -N1 -n1 {CLIENT} publish 2; srun {CLIENT} check 1 2
         until reshard status --check; do sleep 0.2; done; exit 3"""
-    job = slurm.submit("cluster.sbatch", script)
+    job = slurm.submit("cluster.sbatch", script, RESHARD_JOB_ARCHIVE_EVERY="0")
     until("the job has published", Path("published").exists)
     assert all(list(host.root.glob("var/tmp/*/extents")) for host in slurm.hosts)
     (founder,) = processes("node", "host0:7400")
@@ -78,10 +81,11 @@ def test_a_job_brings_a_cluster_that_outlives_a_crash_and_leaves_nothing():
     Path("killed").touch()
     status, output = slurm.finish(job)
     assert (status, output.count("has version")) == (3, 6)
+    assert s3.versions(client.MODEL) == [2]
     assert not slurm.leftovers()
 
-    job = slurm.submit("cluster.sbatch", f"{CLIENT} publish 1; touch again; sleep infinity")
-    until("the next job has published", Path("again").exists)
+    job = slurm.submit("cluster.sbatch", f"{CLIENT} check 2; {CLIENT} publish 3; sleep infinity")
+    until("the next job has archived a version", lambda: s3.versions(client.MODEL) == [2, 3])
     run("scancel", job)
     slurm.finish(job)
     assert not slurm.leftovers()

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 import ray
 from ray.cluster_utils import Cluster
-from schedulers import client
+from schedulers import client, s3
 from schedulers.network import ROOT, isolated, needs, processes, until
 
 import reshard
@@ -28,9 +28,10 @@ def leftovers():
     return [*Path("folders").iterdir(), *Path("/run/sockets").iterdir(), *processes("reshard")]
 
 
-@needs()
+@needs("weed")
 @isolated
 def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
+    s3.start("127.0.0.1")
     Path("folders").mkdir()
     os.environ.update(RESHARD_JOB_DIR=os.path.abspath("folders"), RAY_TMPDIR="/run")
     size = {"num_cpus": 1, "object_store_memory": 10**8, "node_ip_address": "127.0.0.1"}
@@ -39,6 +40,8 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
     machines.wait_for_nodes(timeout=client.WAIT_S)
     os.environ["RAY_ADDRESS"] = machines.address
 
+    s3.make_bucket()
+    sys.argv[1:] = [s3.ARCHIVE]
     example = runpy.run_path(str(ROOT / "deploy/ray/job.py"), run_name="__main__")
     assert example["version"] == example["STEPS"]
     assert not leftovers()
@@ -59,8 +62,11 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
 
     # This process would end with the Ray node that it has joined.
     others.sort(key=lambda it: it.node_id == ray.get_runtime_context().get_node_id())
-    with reshard.ray.cluster([it.node_id for it in [*others, machines.head_node]]) as url:
+    nodes = [it.node_id for it in [*others, machines.head_node]]
+    with reshard.ray.cluster(nodes, archive=s3.ARCHIVE, models=[example["MODEL"], client.MODEL]) as url:
         with reshard.connect(url) as store:
+            weights = store.get(example["MODEL"], "w", version=3)
+            assert (weights[::50] == 3).all() and weights.sum() == weights[::50].sum()
             client.publish(store, 1)
             machines.remove_node(others[0], allow_graceful=False)
             until("the founder's node is gone", lambda: len(list(Path("folders").iterdir())) == 2)
@@ -69,3 +75,4 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
             client.check(store, 2)
         assert leftovers()
     assert not leftovers()
+    assert s3.versions(client.MODEL) == [1, 2]

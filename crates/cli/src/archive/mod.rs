@@ -8,6 +8,7 @@ use reshard_client::{ArchiveOptions, Selector};
 use reshard_proto::ArchiveStatus;
 use serde_json::json;
 
+pub use self::restore::restore_newest;
 use crate::{
     client::{Client, VersionArg},
     manage, output,

@@ -33,6 +33,11 @@ pub struct RestoreArgs {
     client: Client,
 }
 
+pub async fn restore_newest(model: &str, archive: &str, client: &Client) -> Result<()> {
+    let (model, archive, client) = (model.into(), archive.into(), client.clone());
+    restore(RestoreArgs { model, archive, version: None, id: None, target: None, pin: None, client }).await
+}
+
 pub async fn restore(
     RestoreArgs { model, archive, version, id, target, pin, client }: RestoreArgs,
 ) -> Result<()> {

@@ -1,8 +1,9 @@
 //! `reshard job`: a cluster that lasts as long as one batch job, on hosts that share only their environment.
 //!
-//! The cluster's key follows from the job's secret. So these commands can't be pointed at a lasting cluster, whose disks
+//! The cluster's key follows from the job's secret. So `job node` can't be pointed at a lasting cluster, whose disks
 //! only an operator may format.
 
+mod lasting;
 mod node;
 
 use std::{env, ffi::OsString, time::Duration};
@@ -12,7 +13,11 @@ use reshard_client::{ConnectOptions, Store};
 use reshard_net::Url;
 use tokio::time::{Instant, sleep};
 
-use crate::{client::parse_seconds, init::check_addresses, output, runtime};
+use crate::{
+    client::{Client, parse_seconds},
+    init::check_addresses,
+    output, runtime,
+};
 
 const SECRET_VARIABLE: &str = "RESHARD_JOB_SECRET";
 const MIN_SECRET_BYTES: usize = 32;
@@ -31,6 +36,10 @@ pub enum JobCommand {
         #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "300")]
         timeout: Duration,
     },
+    /// Restore each model's newest archived version, if there is one, and archive the model from now on
+    Resume(lasting::ResumeArgs),
+    /// Archive the last version of each model that has an archive, and wait for all that are due
+    Finish(Client),
 }
 
 #[derive(clap::Args)]
@@ -72,6 +81,8 @@ pub fn job(command: JobCommand, program: &[OsString]) -> Result<u8> {
     match command {
         JobCommand::Node(args) => runtime::block_on(node::node(args, program)).map(|()| 0),
         JobCommand::Url { job, timeout } => runtime::run(print_url(&job, timeout)),
+        JobCommand::Resume(args) => runtime::run(lasting::resume(args)),
+        JobCommand::Finish(client) => runtime::run(lasting::finish(client)),
     }
 }
 
