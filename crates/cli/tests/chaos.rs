@@ -93,6 +93,16 @@ fn a_drill_under_load_keeps_every_promise() {
 }
 
 #[test]
+fn the_loss_of_a_rack_with_voters_loses_nothing() {
+    let (home, _turn) = (Home::new(), ONE_RUN_AT_A_TIME.lock());
+    let report = home
+        .run(&["chaos", "--seed", "1", "--seconds", "1", "--racks", "--faults", "wipe-rack", "--json"])
+        .json();
+    assert_checked(&report, &["versions", "reads", "versions_on_disk"]);
+    assert!(report["faults"]["wipe-rack"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn records_from_several_machines_are_judged_together() {
     let (home, cluster) = (Home::new(), Cluster::start());
     // The part that ends first has trainers that the other's readers wait for.

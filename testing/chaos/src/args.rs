@@ -24,6 +24,9 @@ pub struct ChaosArgs {
     /// How many nodes vote
     #[arg(long, default_value = "5", value_parser = voter_counts())]
     pub(crate) voters: usize,
+    /// Put the stores in three racks, which also fail as a whole, and keep three copies of one model
+    #[arg(long)]
+    pub(crate) racks: bool,
     /// Use only these kinds of fault [default: all that this machine can do]
     #[arg(long, value_delimiter = ',', value_name = "KIND,...")]
     pub(crate) faults: Vec<FaultKind>,

@@ -87,6 +87,8 @@ pub enum Event {
         loose: Vec<Loose>,
         chains: Chains,
     },
+    /// The model has three copies throughout the run.
+    ThreeCopies(Model),
     /// A process ended by itself, or panicked.
     Crash(String),
     /// Something didn't move on after every fault was undone.
@@ -249,6 +251,9 @@ pub enum FaultKind {
     HalfCpu,
     Trickle,
     PauseTransfer,
+    KillRack,
+    PauseRack,
+    CutRack,
     // The kinds from here on are drills.
     BrokenLink,
     CutHolders,
@@ -261,9 +266,15 @@ pub enum FaultKind {
     OldBackupCut,
     ForceMajority,
     LoseUpFolder,
+    WipeRack,
 }
 
 impl FaultKind {
+    /// Whether it strikes a whole rack.
+    pub fn needs_racks(self) -> bool {
+        matches!(self, Self::KillRack | Self::PauseRack | Self::CutRack | Self::WipeRack)
+    }
+
     /// Whether this is a drill: a series of steps that starts on a healthy cluster, and overlaps no other fault.
     pub fn is_drill(self) -> bool {
         self >= Self::BrokenLink

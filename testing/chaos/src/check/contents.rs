@@ -91,9 +91,9 @@ fn may_be(history: &History, edition: Edition, id: Publish) -> bool {
     ids.contains(&id) || (ids.is_empty() && !launch.any(|(_, other)| other.ids.contains(&id)))
 }
 
-/// Every version that had to exist during a survey is found by its contents: in two whole chains once it is acknowledged,
+/// Every version that had to exist during a survey is found by its contents: in the `wanted` whole chains once it is acknowledged,
 /// and before that in files that would outlive any one node.
-pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
+pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey], wanted: usize) {
     let (history, model) = (keeping.history, keeping.history.model);
     let mut tallies = BTreeMap::new();
     for survey in surveys {
@@ -114,10 +114,16 @@ pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
             let stored_from = if version.is_revert { Some(version.began) } else { stored_from };
             judge.report.checked.versions_on_disk += 1;
             let is_saved = history.acknowledged(number).is_some_and(|at| history.before(at, survey.from));
-            let accepts = if is_saved { Survey::accepts } else { Survey::accepts_unsaved };
+            let accepts = |copies| {
+                if is_saved {
+                    survey.accepts(copies, stored_from, wanted)
+                } else {
+                    survey.accepts_unsaved(copies, stored_from)
+                }
+            };
             judge.report.reached.unsaved_on_disk +=
                 u64::from(!is_saved && history.unsaved.contains_key(&number));
-            if !found.iter().any(|copies| accepts(survey, copies, stored_from)) {
+            if !found.iter().any(|copies| accepts(copies)) {
                 let (model, name) = (model.name(), survey.name);
                 let (whole, new) = found.iter().map(|it| (it.intact, it.new)).max().unwrap_or_default();
                 let state = if is_saved { "saved" } else { "committed" };

@@ -64,6 +64,7 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
             Event::Misadvice(what) => judge.violation(Rule::Errors, entry.from, what.clone()),
             Event::Call(..)
             | Event::Harm
+            | Event::ThreeCopies(_)
             | Event::Compacting
             | Event::Relaying
             | Event::Transferring
@@ -88,7 +89,9 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
         kept::check(&mut judge, &keeping);
         deleted::check(&mut judge, &history);
         contents::check_reads(&mut judge, &history);
-        contents::check_copies(&mut judge, &keeping, &surveys);
+        let has_three =
+            entries.iter().any(|entry| matches!(entry.event, Event::ThreeCopies(of) if of == model));
+        contents::check_copies(&mut judge, &keeping, &surveys, 2 + usize::from(has_three));
     }
     judge.report.unreached = judge.report.reached.missed();
     if judge.report.checked.reads == 0 {

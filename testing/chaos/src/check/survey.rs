@@ -92,10 +92,10 @@ pub fn surveys(entries: &[Entry]) -> Vec<Survey<'_>> {
 
 impl Survey<'_> {
     /// Whether these copies are enough for a saved version whose first bytes were stored at this time.
-    pub fn accepts(&self, copies: &Copies, stored_from: Option<Time>) -> bool {
+    pub fn accepts(&self, copies: &Copies, stored_from: Option<Time>, wanted: usize) -> bool {
         match self.harmed {
-            Some(at) if Some(at) >= stored_from => copies.intact >= 1,
-            _ => copies.intact >= 2,
+            Some(at) if Some(at) >= stored_from => copies.intact >= wanted - 1,
+            _ => copies.intact >= wanted,
         }
     }
 

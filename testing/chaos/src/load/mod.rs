@@ -32,7 +32,7 @@ pub use promoter::MOVING_PIN;
 pub use recovering::Manner;
 use reshard_base::Result;
 use reshard_client::{ConnectOptions, Reader, Selector, Shard, Store, VersionInfo};
-use reshard_proto::sizing;
+use reshard_proto::{Copies, sizing};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -285,18 +285,12 @@ pub async fn configure(store: Store) -> Result<()> {
 
 /// The `--disk` that the operations guide gives for the models, in their layouts with the most ranks. A pin counts as
 /// one more retained version, and any step may be dense.
-pub fn planned_disk_bytes() -> u64 {
+pub fn planned_disk_bytes(copies: Copies) -> u64 {
     let of_model = |model: Model| {
         let model_bytes = model.shards(&model.whole()).iter().map(Shard::bytes).sum();
         let retain = model.spec().retain + visitors::PINS_KEPT as u32 + u32::from(model == cast::PROMOTED);
-        sizing::Job {
-            model_bytes,
-            extents: crew::MAX_RANKS,
-            changed_share: 1.0,
-            retain,
-            copies: Default::default(),
-        }
-        .disk_bytes(STORES)
+        sizing::Job { model_bytes, extents: crew::MAX_RANKS, changed_share: 1.0, retain, copies }
+            .disk_bytes(STORES)
     };
     Model::ALL.into_iter().map(of_model).sum()
 }

@@ -42,6 +42,7 @@ impl Run<'_> {
             Wipe | RollBack | FlipExtents | FillDisk | PowerCut | SlowDisk | HangDisk => {
                 random.usize(..STORES)
             }
+            KillRack | PauseRack | CutRack => random.usize(..STORES),
             Partition | OneWay | Noise | HalfCpu => random.usize(..HOSTS),
             Trickle if random.bool() => random.usize(STAGERS),
             _ => random.usize(..BARE_HOST),
@@ -52,7 +53,7 @@ impl Run<'_> {
         );
         let leader = (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten();
         let quarters_in_window = match kind {
-            Kill | Pause | PowerCut | PowerCutAll => 2,
+            Kill | Pause | PowerCut | PowerCutAll | KillRack | PauseRack | CutRack => 2,
             KillWriter => 3,
             Wipe | FlipExtents => 4,
             _ => 0,

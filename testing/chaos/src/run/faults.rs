@@ -59,6 +59,9 @@ impl Run<'_> {
             Kill => cluster.kill(host),
             Stop => self.stop(host)?,
             Pause => cluster.pause(host),
+            KillRack => self.bed.rack_of(host).into_iter().for_each(|host| cluster.kill(host)),
+            PauseRack => self.bed.rack_of(host).into_iter().for_each(|host| cluster.pause(host)),
+            CutRack => self.bed.cut_off(&self.bed.rack_of(host))?,
             Wipe | RollBack | FlipExtents | FlipLog => self.damage(kind, host, &mut random)?,
             FillDisk => _ = self.full.insert(host),
             PowerCut => self.cut_power(&[host])?,
@@ -100,6 +103,8 @@ impl Run<'_> {
         match kind {
             Kill | Stop | Wipe | RollBack | FlipLog | PowerCut => cluster.start(host)?,
             Pause => cluster.resume(host),
+            KillRack => self.bed.rack_of(host).into_iter().try_for_each(|host| cluster.start(host))?,
+            PauseRack => self.bed.rack_of(host).into_iter().for_each(|host| cluster.resume(host)),
             // A restart empties its memory, so reads meet the damage.
             FlipExtents => cluster.restart(host)?,
             FillDisk => {
@@ -109,7 +114,7 @@ impl Run<'_> {
                 cluster.start(host)?;
             }
             PowerCutAll => (0..BARE_HOST).try_for_each(|host| cluster.start(host))?,
-            Partition | OneWay | CutLink => cluster.fabric()?.heal()?,
+            Partition | OneWay | CutLink | CutRack => cluster.fabric()?.heal()?,
             Noise => set_noise(cluster.fabric()?, host, false)?,
             Trickle => cluster.fabric()?.limit(host, None)?,
             SlowDisk | HangDisk => cluster.pace_disk(host, DiskPace::Full)?,

@@ -56,13 +56,16 @@ fn may_lose_log(kind: FaultKind) -> bool {
 }
 
 fn restarts(kind: FaultKind) -> bool {
-    matches!(kind, Kill | Stop | FillDisk | PowerCut | PowerCutAll)
+    matches!(kind, Kill | KillRack | Stop | FillDisk | PowerCut | PowerCutAll)
 }
 
 impl Planner {
     pub fn new(seed: u64, wanted: &[FaultKind], bed: &Testbed) -> Result<Self> {
         let mut kinds = if wanted.is_empty() { FaultKind::value_variants() } else { wanted }.to_vec();
-        kinds.retain(|kind| !bed.skipped.contains_key(kind));
+        kinds.retain(|kind| !bed.skipped.contains_key(kind) && (bed.has_racks || !kind.needs_racks()));
+        if let Some(kind) = wanted.iter().find(|kind| kind.needs_racks() && !bed.has_racks) {
+            return Err(Error::invalid(format!("the fault {kind} needs --racks")));
+        }
         if let Some((kind, why)) = wanted.iter().find_map(|kind| bed.skipped.get_key_value(kind)) {
             return Err(Error::invalid(format!("this machine can't do the fault {kind}: {why}")));
         }

@@ -1,6 +1,7 @@
 //! What must happen once faults are undone: repair, progress, and at the end the return of memory and disk.
 
 use std::{
+    collections::BTreeSet,
     fs,
     time::{Duration, Instant},
 };
@@ -118,7 +119,7 @@ impl Run<'_> {
         }
     }
 
-    /// Both holders of each extent really have it. The catalog can't know of damage that no scrub has found yet.
+    /// All holders of each extent really have it, in different racks. The catalog can't know of damage that no scrub has found yet.
     pub(super) fn check_copies(&mut self) -> Result<()> {
         self.check_holders(Self::survey)
     }
@@ -141,6 +142,13 @@ impl Run<'_> {
                     let index = extent.index;
                     return Err(Error::timeout(format!(
                         "{holder} lacks extent {index} of publish {publish:?}"
+                    )));
+                }
+                let hosts = extent.sources.iter().filter_map(|it| self.bed.host_at(&it.address));
+                if BTreeSet::from_iter(hosts.map(|host| self.bed.rack_of(host))).len() < extent.sources.len()
+                {
+                    return Err(Error::timeout(format!(
+                        "publish {publish:?} has two copies in one rack: {extent:?}"
                     )));
                 }
             }

@@ -7,6 +7,7 @@ use std::{
 use futures::{FutureExt, future::select_all};
 use reshard_base::Result;
 use reshard_kit::{Brake, Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles};
+use reshard_proto::Copies;
 use tokio::{
     runtime::Runtime,
     time::{sleep, timeout},
@@ -20,9 +21,14 @@ use super::{
 use crate::{
     extents::{self, Holdings, Tallies},
     load::{self, BARE_HOST, HOSTS, SPILLING_HOST, STORES, TEND_EVERY},
+    models::Model,
     record::FaultKind::{self, *},
 };
 
+/// With `--racks`, the stores are dealt to this many, and so are the voters among them.
+const RACKS: usize = 3;
+/// The model that has three copies then.
+pub const TRIPLED: Model = Model::Policy;
 const READY_WITHIN: Duration = Duration::from_secs(90);
 /// Long enough for an election. Without a quorum there is no leader to find.
 const FIND_LEADER_WITHIN: Duration = Duration::from_secs(3);
@@ -45,6 +51,7 @@ pub struct Testbed {
     pub braked_hosts: Vec<usize>,
     /// How many nodes vote, except during a drill.
     pub voters: usize,
+    pub has_racks: bool,
     pub skipped: BTreeMap<FaultKind, String>,
     tallies: RefCell<Tallies>,
 }
@@ -55,7 +62,7 @@ pub fn host_name(host: usize) -> String {
 
 impl Testbed {
     /// Starts the cluster inside `folder`, which the caller removes.
-    pub fn launch(program: &[OsString], voters: usize, folder: &Path) -> Result<Self> {
+    pub fn launch(program: &[OsString], voters: usize, has_racks: bool, folder: &Path) -> Result<Self> {
         let mut skipped = BTreeMap::new();
         let mut allows = |kinds: &[FaultKind], trial: Result<()>| {
             let skip = |error: reshard_base::Error| {
@@ -71,8 +78,10 @@ impl Testbed {
         allows(&[Trickle], fabric.as_ref().map_err(Clone::clone).and_then(|fabric| fabric.limit(0, None)));
         let has_brakes = allows(&[SlowDisk, HangDisk], Brake::new().map(drop));
         let braked_hosts = Vec::from_iter((0..STORES).filter(|_| has_brakes));
-        let namespaces =
-            allows(&[Partition, OneWay, CutLink, BrokenLink, CutHolders, OldBackupCut], fabric.map(drop));
+        let namespaces = allows(
+            &[Partition, OneWay, CutLink, CutRack, BrokenLink, CutHolders, OldBackupCut],
+            fabric.map(drop),
+        );
         let wrapper = clock::wrapper(folder);
         allows(&[ClockJump], wrapper.clone().map(drop));
 
@@ -81,13 +90,19 @@ impl Testbed {
             HostSpec { name: host_name(host), node: (host != BARE_HOST).then_some(roles) }
         };
         let cramp = ["sh", "-c", CRAMP, &host_name(SPILLING_HOST)].map(OsString::from);
-        let disk_bytes = load::planned_disk_bytes().to_string();
+        // That size also outlasts the loss of two stores.
+        let disk_bytes =
+            load::planned_disk_bytes(if has_racks { Copies::THREE } else { Copies::TWO }).to_string();
         let cluster = Cluster::new(ClusterSpec {
             program: [&cramp[..], &wrapper.unwrap_or_default(), program].concat(),
             hosts: (0..HOSTS).map(host).collect(),
             network: if namespaces { Network::Namespaces { link_mbit: None } } else { Network::Loopback },
             parent: Some(folder.to_owned()),
             keep: true,
+            racks: (0..STORES)
+                .filter(|_| has_racks)
+                .map(|host| (host, format!("rack{}", host % RACKS)))
+                .collect(),
             braked_hosts: braked_hosts.clone(),
             // Little enough memory that stores also read from their disks.
             node_args: ["--threads", "2", "--store-memory", "48MiB", "--disk", &disk_bytes]
@@ -103,9 +118,25 @@ impl Testbed {
         runtime.block_on(async {
             cluster.start_all(cluster.init().await?)?;
             cluster.wait_ready(READY_WITHIN).await?;
+            if has_racks {
+                cluster
+                    .admin(|store| async move {
+                        store.configure(TRIPLED.name(), None, None, Some(3), READY_WITHIN).await
+                    })
+                    .await?;
+            }
             cluster.admin(load::configure).await
         })?;
-        Ok(Self { cluster, runtime, disks, braked_hosts, voters, skipped, tallies: RefCell::default() })
+        Ok(Self {
+            cluster,
+            runtime,
+            disks,
+            braked_hosts,
+            voters,
+            has_racks,
+            skipped,
+            tallies: RefCell::default(),
+        })
     }
 
     /// Runs `call` with an administrator's client.
@@ -146,6 +177,13 @@ impl Testbed {
     /// Drops all packets between these hosts and the rest.
     pub fn cut_off(&self, side: &[usize]) -> Result<()> {
         self.separate(side, &Vec::from_iter((0..HOSTS).filter(|host| !side.contains(host))))
+    }
+
+    /// The stores in the same rack as this one.
+    pub fn rack_of(&self, store: usize) -> Vec<usize> {
+        (0..STORES)
+            .filter(|other| *other == store || self.has_racks && other % RACKS == store % RACKS)
+            .collect()
     }
 
     pub fn host_at(&self, address: &str) -> Option<usize> {

@@ -62,3 +62,12 @@ fn a_follower_gets_a_version_that_the_pin_named_during_its_call() {
     assert_eq!(moved().call(350, Call::Moving(2)).followed(450, 2).broken(), []);
     assert_eq!(moved().forced(390, 420).followed(450, 2).broken(), []);
 }
+
+#[test]
+fn a_model_with_three_copies_may_lack_one_only_after_a_harm() {
+    let three = || Record::good().event(1, Event::ThreeCopies(MODEL)).latest(500, 2);
+    assert_eq!(three().survey(400, edition(1, 1), &[ALL, ALL, ALL]).broken(), []);
+    assert_eq!(three().survey(400, edition(1, 1), &[ALL, ALL]).broken(), [Rule::Copies]);
+    assert_eq!(three().event(250, Event::Harm).survey(400, edition(1, 1), &[ALL, ALL]).broken(), []);
+    assert_eq!(three().event(250, Event::Harm).survey(400, edition(1, 1), &[ALL]).broken(), [Rule::Copies]);
+}

@@ -52,6 +52,7 @@ impl Run<'_> {
             CutHolders => self.cut_holders(),
             FlipBoth => self.flip_both_copies(random),
             ReadOnlyLog => self.protect_logs(random),
+            WipeRack => self.wipe_rack(random),
             Drain => self.drain_and_undo(random),
             ReplaceVoter => self.replace_voter(random),
             Regrow => self.regrow(random),

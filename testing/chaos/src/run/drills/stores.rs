@@ -5,6 +5,7 @@ use reshard_base::Error;
 
 use super::{Run, Step};
 use crate::{
+    load::STORES,
     record::Event,
     run::{recovery::describe_versions, testbed::host_name},
 };
@@ -35,6 +36,19 @@ impl Run<'_> {
             self.bed.disks[host].set_log_immutable(false)?;
         }
         hosts.iter().try_for_each(|host| cluster.start(*host))?;
+        Ok(format!("hosts {hosts:?}"))
+    }
+
+    /// Destroys the disks of a whole rack, and has the clients go on without it before it comes back empty.
+    pub(super) fn wipe_rack(&mut self, random: &mut Rng) -> Step<String> {
+        let (bed, hosts) = (self.bed, self.bed.rack_of(random.usize(..STORES)));
+        self.harm(|_| {
+            hosts.iter().for_each(|host| bed.cluster.kill(*host));
+            hosts.iter().try_for_each(|host| bed.disks[*host].wipe())
+        })?;
+        self.survey()?;
+        self.require_progress("without one rack")?;
+        hosts.iter().try_for_each(|host| bed.cluster.start(*host))?;
         Ok(format!("hosts {hosts:?}"))
     }
 
