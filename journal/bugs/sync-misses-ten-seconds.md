@@ -62,3 +62,5 @@ make readers wait while stores copy or receive their whole share. In each case a
 A relaunched trainer now [fills its snapshot](../filling-the-snapshot.md). Two relaunches still need about 16 s at the real size if they publish at once: one in [a new layout](../origins.md), and one on hosts whose stores lack its chains.
 
 [On twelve machines](../syncs-on-twelve-machines.md), a killed store and a paused leader now stay well under 10 s. A relaunch during repair still took up to 11.8 s.
+
+That relaunch read the chains that repair had moved over the link. It now [uses the bases on its own host](../returning-stores.md).

@@ -75,6 +75,14 @@ def test_a_reader_follows_a_change_of_layout(store, model):
     assert store.info(model, 1).layout != store.info(model, 2).layout
 
 
+def test_the_number_of_copies_is_a_setting(store, model):
+    assert store.configure(model, retain=2).copies == 2
+    assert repr(store.configure(model, copies=3)).startswith("Settings(retain=2, durability='disk', copies=3")
+    with pytest.raises(reshard.InvalidArgument, match="copies is 2 or 3, not 1"):
+        store.configure(model, retain=9, copies=1)
+    assert store.configure(model, copies=2) == (2, "disk")
+
+
 def test_versions_pins_holds_and_retention(store, model):
     assert (store.latest(model), store.versions(model)) == (None, [])
     assert store.configure(model, retain=1, durability="memory") == (1, "memory")

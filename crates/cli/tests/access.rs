@@ -121,6 +121,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
             order: reshard_proto::salvage::RepairOrder {
                 archived: None,
                 insists: false,
+                lacks_only_deltas: false,
                 id,
                 digest: extent.digest,
                 durability,

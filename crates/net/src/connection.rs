@@ -143,6 +143,14 @@ impl Connection {
         self.stream.socket.own_port()
     }
 
+    /// Lets the peer send only about so many bytes ahead of what is read. That lasts, so the connection leaves its pool.
+    pub fn limit_window(&mut self, bytes: usize) {
+        if let Side::Client { pool } = &mut self.side {
+            *pool = Default::default();
+        }
+        self.stream.socket.limit_window(bytes);
+    }
+
     /// The bytes that fill one packet, if this is TCP.
     pub fn packet_bytes(&self) -> Option<usize> {
         self.stream.socket.packet_bytes()

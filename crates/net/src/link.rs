@@ -92,6 +92,9 @@ pub trait Link: Send + Sync {
         None
     }
 
+    /// Lets the peer send only about so many bytes ahead of what is read.
+    fn limit_window(&self, _bytes: usize) {}
+
     /// Writes what fits of `head`, which leaves together with the next bytes.
     fn try_write_ahead(&self, head: &[u8]) -> io::Result<usize> {
         self.try_write(&[IoSlice::new(head)], None)

@@ -269,6 +269,10 @@ impl Link for Socket {
         SocketAddr::try_from(net::getsockname(&self.fd).ok()?).ok().map(|own| own.port())
     }
 
+    fn limit_window(&self, bytes: usize) {
+        _ = sockopt::set_socket_recv_buffer_size(&self.fd, bytes);
+    }
+
     fn packet_bytes(&self) -> Option<usize> {
         let (mut bytes, mut len): (c_int, _) = (0, size_of::<c_int>() as libc::socklen_t);
         let (fd, value) = (self.fd.as_raw_fd(), (&raw mut bytes).cast());

@@ -74,6 +74,11 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
                 .put(&node.session, connection, Offer { turn, insists, seal, durability }, base)
                 .await
         }
+        CatchUp { store: id, state, holders } => {
+            let caught_up = store(node, Some(id))?.repairer.catch_up(&node.session, state, &holders);
+            working(connection, Box::pin(caught_up)).await?;
+            reply(connection, DataResponse::Done, &[]).await
+        }
         Confirm { store: id, publish, extents, durability, occasion } => {
             let confirmed = store(node, Some(id))?.verifier.confirm(publish, &extents, durability, occasion);
             let is_proven = working(connection, Box::pin(confirmed)).await?;

@@ -156,6 +156,7 @@ impl Needs {
                 let base = base.as_ref().map(|descent| descent.base.publish);
                 needs(Writer, base.into_iter().chain([seal.id.publish]).map(|it| Subject::Group(it.group)))
             }
+            CatchUp { state, .. } => needs(Writer, [Subject::Group(state.id.publish.group)]),
             Confirm { .. } | ReadBack { .. } | Witness | Repair { .. } | Survey { .. } | Ancestry(_) => {
                 needs(Node, [Subject::Cluster])
             }

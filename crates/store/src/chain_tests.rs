@@ -374,7 +374,16 @@ async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
         .repairer
         .repair(
             &session(),
-            &RepairOrder { id, digest, durability, sources, wanted_for, insists: false, archived: None },
+            &RepairOrder {
+                id,
+                digest,
+                durability,
+                sources,
+                wanted_for,
+                insists: false,
+                lacks_only_deltas: false,
+                archived: None,
+            },
         )
         .await
         .unwrap();

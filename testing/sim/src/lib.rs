@@ -44,7 +44,7 @@ mod world;
 use std::{collections::BTreeMap, panic::resume_unwind, thread, time::Duration};
 
 pub use absences::Absence;
-pub use fleet::{Fleet, Host, Plan, Traffic};
+pub use fleet::{Fleet, Host, Outage, Plan, Traffic};
 pub use flips::Flips;
 pub use geography::{Carried, Site};
 pub use judge::{Promise, Violation};

@@ -2,7 +2,7 @@
 
 use std::env;
 
-use reshard_sim::{Absence, RackStory, run_absence, run_rack_story};
+use reshard_sim::{Absence, Outage, RackStory, run_absence, run_rack_story};
 
 /// Each seed has another number of stores, and other delays.
 fn play(story: Absence) {
@@ -96,4 +96,19 @@ fn existing_versions_gain_and_lose_a_third_copy_under_a_trainer() {
 #[test]
 fn chains_are_at_another_site_only_while_the_writers_has_too_few_stores() {
     play_in_racks(RackStory::SiteIsShortOfStores);
+}
+
+#[test]
+fn a_relaunch_after_an_outage_fills_from_the_hosts_own_bases() {
+    Outage::ThenARelaunch.play(0);
+}
+
+#[test]
+fn a_store_regains_its_chains_after_an_outage_for_the_deltas_that_it_lacks() {
+    Outage::ThenSyncs.play(0);
+}
+
+#[test]
+fn no_sync_waits_for_a_drain_to_copy_chains() {
+    Outage::Drain.play(0);
 }

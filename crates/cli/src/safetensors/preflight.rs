@@ -16,8 +16,6 @@ use reshard_proto::{GroupPhase, GroupStatus, list_ranks};
 
 use crate::output;
 
-/// Every extent is stored on this many hosts.
-const COPIES: usize = 2;
 /// How long an import that lacks room waits for the trainer's open publish to end, before it takes that for stuck.
 const PUBLISH_ENDS_WITHIN: Duration = Duration::from_secs(10);
 /// How long an error waits for the names of the open publishes.
@@ -45,13 +43,15 @@ pub async fn check_cluster(
 /// Fails if the import would take the room of the model's open writers. It waits for a publish that is under way.
 async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<()> {
     let start = Instant::now();
+    let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
+    let settings = found.map(|found| found.settings).unwrap_or_default();
+    let copies = settings.copies.count();
     loop {
-        let status = wait_for_stores(store, timeout).await?;
+        let status = wait_for_stores(store, copies, timeout).await?;
         // With no trainer to harm, the stores may as well decide for themselves.
         let has_trainer = status.groups.iter().any(|group| group.model == model);
-        let (true, Err(lack)) = (has_trainer, check_room(&status, bytes)) else { return Ok(()) };
-        let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
-        if found.is_some_and(|found| found.settings.durability != Durability::Disk) {
+        let (true, Err(lack)) = (has_trainer, check_room(&status, bytes, copies)) else { return Ok(()) };
+        if settings.durability != Durability::Disk {
             return Ok(());
         }
         let open = Vec::from_iter(open_publishes(&status, model));
@@ -98,16 +98,16 @@ fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
 }
 
 /// A host takes at most one copy. A store whose room is unknown is taken to have enough.
-fn check_room(status: &ClusterStatus, bytes: u64) -> Result<()> {
+fn check_room(status: &ClusterStatus, bytes: u64, copies: usize) -> Result<()> {
     let mut by_host = BTreeMap::<_, u64>::new();
     for store in usable_stores(status) {
         let room = by_host.entry(&store.host).or_default();
         *room = room.saturating_add(store.room_bytes.unwrap_or(bytes)).min(bytes);
     }
-    let (room, needed) = (by_host.values().sum::<u64>(), bytes * COPIES as u64);
+    let (room, needed) = (by_host.values().sum::<u64>(), bytes * copies as u64);
     if room < needed {
         return Err(Error::full(format!(
-            "{COPIES} copies on different hosts take {}, and the stores have room for {} of that; make room first, \
+            "{copies} copies on different hosts take {}, and the stores have room for {} of that; make room first, \
              since the import would take it from the model's open writers",
             output::size(needed),
             output::size(room)
@@ -116,17 +116,17 @@ fn check_room(status: &ClusterStatus, bytes: u64) -> Result<()> {
     Ok(())
 }
 
-async fn wait_for_stores(store: &Store, timeout: Duration) -> Result<ClusterStatus> {
+async fn wait_for_stores(store: &Store, copies: usize, timeout: Duration) -> Result<ClusterStatus> {
     let start = Instant::now();
     loop {
         let status = store.status(timeout).await?;
         let hosts = usable_stores(&status).map(|node| &node.host).collect::<BTreeSet<_>>().len();
-        if hosts >= COPIES {
+        if hosts >= copies {
             return Ok(status);
         }
         if start.elapsed() > timeout.min(STORES_UNREACHABLE_FOR) {
             return Err(Error::unavailable(format!(
-                "a version needs stores on {COPIES} hosts, and the cluster has them on {hosts}; see `reshard status`"
+                "a version needs stores on {copies} hosts, and the cluster has them on {hosts}; see `reshard status`"
             )));
         }
         tokio::time::sleep(RETRY_AFTER).await;

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, fs};
 
-use reshard_client::Durability;
+use reshard_client::{Durability, Selector};
 
 use crate::{
     common::{WAIT, tensors},
@@ -100,4 +100,17 @@ async fn repair_goes_on_while_a_store_is_never_idle() {
         never = load() => match never {},
         () = until("every copy is back", is_repaired) => {}
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_gains_a_third_copy_and_then_outlasts_both_of_its_first_holders() {
+    let (rig, [first, second, _]) = with_one_extent().await;
+    rig.store.configure(MODEL, None, None, Some(3), WAIT).await.unwrap();
+    let has_three = async || {
+        let info = rig.store.info(MODEL, Selector::Number(1), WAIT).await.unwrap();
+        info.manifest.extents[0].holders.len() == 3
+    };
+    until("repair has added a holder", has_three).await;
+    [first, second].into_iter().for_each(|host| rig.kill(host));
+    rig.check(1, &weights(1)).await;
 }

@@ -91,9 +91,13 @@ fn from_node(request: &DataRequest) -> Gets {
     match request {
         Stats | Voters | Keep(_) | Stage { .. } | Ping | Release => Gets::Answer,
         Layout(_) | Answer(_) => Gets::Absence,
-        Put { .. } | Confirm { .. } | Repair { .. } | Ancestry(_) | ReadDelta(_) | ReadScraps { .. } => {
-            Gets::Refusal
-        }
+        Put { .. }
+        | CatchUp { .. }
+        | Confirm { .. }
+        | Repair { .. }
+        | Ancestry(_)
+        | ReadDelta(_)
+        | ReadScraps { .. } => Gets::Refusal,
         Witness
         | ReadBack { .. }
         | Archive { .. }
@@ -268,6 +272,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         wanted_for: Default::default(),
         insists: false,
         archived: None,
+        lacks_only_deltas: false,
     };
     let manifest =
         message::ManifestName { url: String::new(), model: OTHER.into(), series: 1, number: 1, id: digest };
@@ -280,6 +285,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         Voters,
         put(seal(), None),
         put(Seal::of(ExtentId { publish: own, index: 0 }, b"x"), Some(descent)),
+        CatchUp { store, state, holders: vec![] },
         ReadBack { store, parts: vec![] },
         Confirm { store, publish, extents: vec![], durability, occasion: message::Occasion::Revert },
         Witness,

@@ -139,8 +139,23 @@ impl Outlook {
     /// than the model asks for, or share a rack: repair mends that without holding up a sync.
     pub fn holders_of_chain(&self, index: u32, parent: &Parent, sender: &Sender) -> Option<Vec<StoreEntry>> {
         let holders = self.next_holders(index, parent, sender);
-        let entries: Vec<_> =
-            holders.iter().map(|id| self.stores.get(*id).cloned()).collect::<Option<_>>()?;
+        // A holder that is being drained isn't listed. It counts as away, and repair moves its chains.
+        let draining = |id| {
+            let peer = parent
+                .holders
+                .iter()
+                .find(|holder| holder.id == id && !self.pace.is_unconfirmed(id))?
+                .clone();
+            Some(StoreEntry {
+                peer,
+                host: id.to_string(),
+                place: Default::default(),
+                alive: false,
+                process: 0,
+            })
+        };
+        let entry = |id| self.stores.get(id).cloned().or_else(|| draining(id));
+        let entries: Vec<_> = holders.into_iter().map(entry).collect::<Option<_>>()?;
         let hosts = BTreeSet::from_iter(entries.iter().map(|store| &store.host)).len();
         (hosts == entries.len() && !self.needs_chains).then_some(entries)
     }

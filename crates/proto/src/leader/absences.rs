@@ -4,7 +4,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use reshard_base::{NodeId, timing::GAP_FILLED_WITHIN};
+use reshard_base::{
+    NodeId,
+    timing::{GAP_FILLED_WITHIN, HOLDER_LATE_AT_LEAST},
+};
 
 use super::{Step, nodes::Nodes, repair::placement};
 use crate::{ExtentId, PublishId, Time, catalog::Catalog};
@@ -35,9 +38,17 @@ pub(super) enum Remedy {
 }
 
 #[derive(Debug, Default)]
+struct Gap {
+    /// Until then the writer's own put may well arrive, and a fill would fetch the delta a second time.
+    fresh_until: Time,
+    /// When the holder was first due to fill it.
+    due_since: Option<Time>,
+}
+
+#[derive(Debug, Default)]
 pub(super) struct Absences {
-    /// The extents that have a stand-in, and when each one's holder was first due to fill its gap.
-    open: BTreeMap<ExtentId, Option<Time>>,
+    /// The extents that have a stand-in.
+    open: BTreeMap<ExtentId, Gap>,
     next_review: Time,
 }
 
@@ -49,7 +60,8 @@ impl Absences {
     pub fn note_commit(&mut self, step: &Step, publish: PublishId) {
         let extents = step.catalog.version_of(publish).into_iter().flat_map(|it| (0..).zip(&*it.extents));
         for (index, _) in extents.filter(|(_, placed)| placed.stand_in.is_some()) {
-            self.note(ExtentId { publish, index });
+            self.open.entry(ExtentId { publish, index }).or_default().fresh_until =
+                step.now + HOLDER_LATE_AT_LEAST;
         }
     }
 
@@ -67,7 +79,7 @@ impl Absences {
     ) -> Vec<(Remedy, ExtentId, NodeId)> {
         self.next_review = step.now + REVIEW_EVERY;
         let (mut remedies, mut urges) = (Vec::new(), BTreeMap::new());
-        self.open.retain(|&extent, due_since| {
+        self.open.retain(|&extent, Gap { fresh_until, due_since }| {
             let Some(stand_in) = placement(step, extent).and_then(|placed| placed.stand_in) else {
                 return false;
             };
@@ -84,7 +96,7 @@ impl Absences {
                 let is_overdue = due_since.is_some_and(|since| step.now > since + GAP_FILLED_WITHIN);
                 if is_overdue || is_pressed && (!answers || nodes.has_disk_trouble(holder)) {
                     remedies.push((Remedy::Replace, extent, holder));
-                } else if answers {
+                } else if answers && step.now >= *fresh_until {
                     due_since.get_or_insert(step.now);
                     remedies.push((Remedy::Fill, extent, holder));
                 }

@@ -6,6 +6,9 @@
 //! This module only decides. Repair copies the chain's versions in the background, and the writer is then told to
 //! continue the chain on the new store. It has to be told, since it may be a version or more ahead of any copy.
 
+mod candidate;
+mod evictions;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -14,10 +17,15 @@ use std::{
 
 use reshard_base::{Hash, NodeId};
 
-use super::{Step, nodes::Nodes, predecessor::VERSIONS_SEARCHED};
+use self::{
+    candidate::{Candidate, Pass},
+    evictions::Evictions,
+};
+use super::{Step, nodes::Nodes};
 use crate::{
     ExtentId, Holders, PublishId, Time,
     catalog::{Catalog, Model, NewGroup, Version},
+    message::Guidance,
     placement::Shift,
 };
 
@@ -74,6 +82,7 @@ struct Series {
     newest_since: Time,
     /// By the extent's index.
     plans: BTreeMap<u32, Plan>,
+    evictions: Evictions,
 }
 
 /// A store that writers have passed by.
@@ -121,7 +130,7 @@ impl Levelling {
     pub fn scan(&mut self, step: &Step, nodes: &Nodes) -> Vec<(ExtentId, NodeId)> {
         self.rests
             .retain(|id, rest| nodes.heard.get(id).is_some_and(|it| it.standing.process == rest.process));
-        self.follow_models(step);
+        self.follow_models(step, nodes);
         for store in self.review(step) {
             self.rest(step, nodes, store);
         }
@@ -157,23 +166,52 @@ impl Levelling {
     /// Takes over the shift by which repair has replaced or added a holder. Until the writer is told, it goes on naming the
     /// old holders in every version.
     pub fn adopt(&mut self, step: &Step, extent: ExtentId, shift: Shift) {
-        let (model, version) =
-            (step.catalog.model_of(extent.publish), step.catalog.version_of(extent.publish));
-        let series = model.and_then(|model| self.series.get_mut(model));
-        if let Some(series) =
-            series.filter(|series| version.is_some_and(|it| it.info.layout == series.layout))
+        if let Some(series) = self.series_of(step.catalog, extent)
             && series.plans.get(&extent.index).is_none_or(|plan| plan.shift != shift)
         {
             series.plans.insert(extent.index, Plan { is_adopted: true, ..Plan::new(shift, 0) });
         }
     }
 
+    /// Notes that repair has taken an extent from a store that was away.
+    pub fn note_eviction(&mut self, catalog: &Catalog, extent: ExtentId, shift: Shift) {
+        if let Some(series) = self.series_of(catalog, extent) {
+            series.evictions.note(extent.publish, extent.index, shift);
+        }
+    }
+
+    /// If the extent's chain is going back to a store that was away, since when that has been there.
+    pub fn returns_since(&self, catalog: &Catalog, extent: ExtentId) -> Option<Time> {
+        let series = self.series.get(catalog.model_of(extent.publish)?)?;
+        series.evictions.undone_by(extent.index, series.plans.get(&extent.index)?.shift)
+    }
+
+    /// Keeps a store from freeing the chains that it is about to get back, unless it needs the room.
+    pub fn spare_returning(&self, step: &Step, nodes: &Nodes, store: NodeId, guidance: &mut Guidance) {
+        let is_needed = |publish: PublishId| {
+            let series =
+                step.catalog.groups.get(&publish.group).and_then(|it| self.series.get(&it.sealed.model));
+            series.is_some_and(|it| it.evictions.may_need(store, publish))
+                && !nodes.is_short_of_room(step, store)
+        };
+        guidance.free.retain(|publish| !is_needed(*publish));
+        guidance.surplus.extents.retain(|extent| !is_needed(extent.publish));
+    }
+
+    fn series_of(&mut self, catalog: &Catalog, extent: ExtentId) -> Option<&mut Series> {
+        let layout = catalog.version_of(extent.publish)?.info.layout;
+        self.series.get_mut(catalog.model_of(extent.publish)?).filter(|series| series.layout == layout)
+    }
+
     /// Notes that a store has made its copy of one of a chain's versions.
     pub fn note_copy(&mut self, step: &Step, extent: ExtentId, store: NodeId) {
-        let Some((model, number)) = step.catalog.name_of(extent.publish) else { return };
-        let plan = self.series.get_mut(model).and_then(|series| series.plans.get_mut(&extent.index));
+        // A quick writer's retention may have deleted the version meanwhile. The store has the chain all the same.
+        let (catalog, publish) = (step.catalog, extent.publish);
+        let model =
+            catalog.model_of(publish).or_else(|| Some(&catalog.groups.get(&publish.group)?.sealed.model));
+        let plan = model.and_then(|model| self.series.get_mut(model)?.plans.get_mut(&extent.index));
         if let Some(plan) = plan.filter(|plan| plan.shift.to == store) {
-            plan.moved.get_or_insert((*number, step.now));
+            plan.moved = plan.moved.or(catalog.name_of(publish).map(|(_, number)| (*number, step.now)));
             plan.told.get_or_insert(step.now);
         }
     }
@@ -199,17 +237,24 @@ impl Levelling {
         begun.map(|(index, plan)| (*index, plan.shift)).collect()
     }
 
-    fn follow_models(&mut self, step: &Step) {
+    fn follow_models(&mut self, step: &Step, nodes: &Nodes) {
         self.homes.retain(|name, _| step.catalog.models.get(name).is_some_and(|model| !model.removed));
         let mut before = std::mem::take(&mut self.series);
         for (name, model) in &step.catalog.models {
             let Some(version) = model.visible().next_back() else { continue };
             let (layout, newest) = (version.info.layout, version.info.number);
-            let fresh = Series { layout, newest, newest_since: step.now, plans: BTreeMap::new() };
+            let fresh = Series {
+                layout,
+                newest,
+                newest_since: step.now,
+                plans: BTreeMap::new(),
+                evictions: Evictions::default(),
+            };
             let mut series = before.remove(name).filter(|series| series.layout == layout).unwrap_or(fresh);
             if series.newest != newest {
                 (series.newest, series.newest_since) = (newest, step.now);
             }
+            series.evictions.review(step, nodes, version);
             self.series.insert(name.clone(), series);
         }
     }
@@ -294,10 +339,11 @@ impl Levelling {
         let tolerance = mean / LEVEL_WITHIN_ONE_IN;
         let is_level = loads().max().unwrap_or(0) <= loads().min().unwrap_or(0) + tolerance;
         let has_sites = BTreeSet::from_iter(step.catalog.stores.values().map(|it| &it.place.site)).len() > 1;
-        let passes = [Pass::Back, Pass::Home, Pass::AcrossTheMean(mean), Pass::Any];
-        for pass in
-            has_sites.then_some(Pass::Site).into_iter().chain(passes.into_iter().filter(|_| !is_level))
-        {
+        let is_any_back = self.series.values().any(|series| series.evictions.is_any_back());
+        let by_load =
+            [Pass::Back, Pass::Home, Pass::AcrossTheMean(mean), Pass::Any].map(|pass| (pass, !is_level));
+        let passes = [(Pass::Return, is_any_back), (Pass::Site, has_sites)].into_iter().chain(by_load);
+        for (pass, _) in passes.filter(|(_, is_due)| *is_due) {
             for (name, series) in &mut self.series {
                 let model = &step.catalog.models[name];
                 let version = &model.versions[&series.newest];
@@ -308,8 +354,16 @@ impl Levelling {
                     }
                     let home = self.homes.get(name).and_then(|homes| homes.get(&index));
                     let (home, site) = home.map_or((None, None), |home| (home.store, home.site.as_ref()));
-                    let chain =
-                        Candidate { catalog: step.catalog, model, version, index, home, site, tolerance };
+                    let chain = Candidate {
+                        catalog: step.catalog,
+                        model,
+                        version,
+                        index,
+                        home,
+                        site,
+                        evictions: &series.evictions,
+                        tolerance,
+                    };
                     let Some(shift) = chain.best_shift(scales, pass) else { continue };
                     scales.entry(shift.from).and_modify(|from| from.load_bytes -= weight(version));
                     let cost_bytes = chain.cost_bytes(shift);
@@ -318,101 +372,6 @@ impl Levelling {
                 }
             }
         }
-    }
-}
-
-/// Which shifts are looked for. The earlier passes keep the later from moving more than they must.
-#[derive(Clone, Copy, PartialEq)]
-enum Pass {
-    /// From another site to the writer's, whatever the loads.
-    Site,
-    /// To a store that has an older version of the chain, and so needs only the deltas since.
-    Back,
-    /// To the store on the writer's host.
-    Home,
-    /// From a store above this mean load.
-    AcrossTheMean(u64),
-    Any,
-}
-
-/// A chain that may be moved.
-struct Candidate<'a> {
-    catalog: &'a Catalog,
-    model: &'a Model,
-    version: &'a Version,
-    index: u32,
-    home: Option<NodeId>,
-    site: Option<&'a Arc<str>>,
-    tolerance: u64,
-}
-
-impl Candidate<'_> {
-    /// From its fullest holder to the emptiest store that can take it, if that makes the two more level.
-    fn best_shift(&self, scales: &BTreeMap<NodeId, Scale>, pass: Pass) -> Option<Shift> {
-        let (holders, weight) = (self.version.extents[self.index as usize].holders, weight(self.version));
-        // A chain with a holder that is down is left to its writer and to repair.
-        let loads = holders.iter().map(|id| Some((scales.get(id)?.load_bytes, *id)));
-        let mut loads: Vec<_> = loads.collect::<Option<_>>()?;
-        loads.sort_unstable();
-        // A chain leaves its writer's host only if that store is in trouble, since it would double the host's sending.
-        let may_give =
-            |(_, from): &(u64, NodeId)| self.home != Some(*from) || scales[from].room_bytes.is_none();
-        loads.into_iter().rev().filter(may_give).find_map(|(load_bytes, from)| {
-            let fit = |store| self.catalog.fit(store, from, holders.without(from));
-            let is_wanted = |to: NodeId| match pass {
-                Pass::Site => self.is_at_the_writers_site(to) && !self.is_at_the_writers_site(from),
-                _ if fit(to) > fit(from) => false,
-                Pass::Back => self.was_on(to),
-                Pass::Home => self.home == Some(to),
-                Pass::AcrossTheMean(mean) => load_bytes > mean,
-                Pass::Any => true,
-            };
-            let takers = scales.iter().filter(|(to, scale)| {
-                (pass == Pass::Site || load_bytes > scale.load_bytes + weight.max(self.tolerance))
-                    && is_wanted(**to)
-                    && can_shift(self.catalog, holders, Shift { from, to: **to })
-                    && scale.room_bytes.is_some_and(|room| self.fits(Shift { from, to: **to }, room))
-            });
-            takers
-                .min_by_key(|(to, scale)| (fit(**to), scale.load_bytes))
-                .map(|(to, _)| Shift { from, to: *to })
-        })
-    }
-
-    fn is_at_the_writers_site(&self, store: NodeId) -> bool {
-        self.site.is_some() && self.catalog.stores[&store].place.site.as_ref() == self.site
-    }
-
-    fn cost_bytes(&self, shift: Shift) -> u64 {
-        self.costs(shift).sum()
-    }
-
-    /// It stops at the first version that doesn't fit, so a store that is full costs no walk over thousands of pins.
-    fn fits(&self, shift: Shift, room_bytes: u64) -> bool {
-        self.costs(shift).try_fold(room_bytes, u64::checked_sub).is_some()
-    }
-
-    /// What each of the versions that the shift moves takes on the new store. The oldest brings a base, unless the store
-    /// has an older version of the chain.
-    fn costs(&self, Shift { from, to }: Shift) -> impl Iterator<Item = u64> {
-        let (index, was_there) = (self.index as usize, self.was_on(to));
-        let related = self.model.versions.values().filter(|it| it.info.layout == self.version.info.layout);
-        let moved = related.filter(move |it| {
-            it.extents[index].holders.contains(&from) && !it.extents[index].holders.contains(&to)
-        });
-        moved.enumerate().map(move |(place, version)| match version.extents[index].is_delta {
-            true if was_there => 0,
-            true if place > 0 => {
-                version.info.footprint.map_or(0, |it| it.stored_bytes) / version.extents.len() as u64
-            }
-            _ => weight(version),
-        })
-    }
-
-    fn was_on(&self, store: NodeId) -> bool {
-        let recent = self.model.versions.values().rev().take(VERSIONS_SEARCHED);
-        let mut related = recent.filter(|older| older.info.layout == self.version.info.layout);
-        related.any(|older| older.extents[self.index as usize].holders.contains(&store))
     }
 }
 

@@ -390,6 +390,7 @@ impl State {
                 let mut guidance = self.nodes.heartbeat(step, heartbeat)?;
                 guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
                 guidance.census = self.censuses.question_for(node);
+                self.repair.levelling.spare_returning(step, &self.nodes, node, &mut guidance);
                 let response = CatalogResponse::Guidance(guidance);
                 match is_stopping {
                     // The store may be this leader's own, which goes on stopping as soon as it has its answer.

@@ -1,6 +1,6 @@
 //! Turning receipts into one commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Error, NodeId, Result};
 use reshard_plan::{Layout, ReplicaSums};
@@ -122,7 +122,10 @@ impl OpenPublish {
         if !ReplicaSums::agree(self.closings.values().map(|closing| closing.replica_balance)) {
             return self.blame_replicas(step, id, group);
         }
-        let misplaced = self.extents.values().find_map(|placed| misplaced_holder(catalog, placed));
+        let newest = catalog.models[&group.model].visible().next_back().filter(|_| self.has_stand_ins());
+        let before =
+            BTreeSet::from_iter(newest.iter().flat_map(|it| it.extents.iter()).flat_map(|it| it.holders));
+        let misplaced = self.extents.values().find_map(|placed| misplaced_holder(catalog, placed, &before));
         if misplaced.is_some()
             || self.needs_chains(catalog, group)
             || self.needs_holders(step, group)
@@ -389,8 +392,8 @@ fn check_numbers_left(catalog: &Catalog, model: &str) -> Result<()> {
 
 /// A holder whose copy must be stored elsewhere before the commit. `drain` may already have said that a draining one
 /// can be removed, since an extent shows only with its receipt. The catalog can't refuse that one itself, because old
-/// logs have such commits.
-fn misplaced_holder(catalog: &Catalog, placed: &Placed) -> Option<NodeId> {
+/// logs have such commits. But one that still holds some of the version `before` isn't drained yet, and may stay as an absent holder.
+fn misplaced_holder(catalog: &Catalog, placed: &Placed, before: &BTreeSet<NodeId>) -> Option<NodeId> {
     let is_closed = |id: &NodeId| catalog.stores.get(id).is_none_or(|store| store.draining);
     let shares_a_host = || {
         catalog
@@ -399,7 +402,12 @@ fn misplaced_holder(catalog: &Catalog, placed: &Placed) -> Option<NodeId> {
             .map(|[_, second]| second)
     };
     let stands_alone = placed.stand_in.map(|it| it.store).filter(|_| placed.takers().len() < 2);
-    placed.stores().find(is_closed).or_else(shares_a_host).or(stands_alone)
+    placed
+        .stores()
+        .filter(|id| !(placed.is_absent(*id) && before.contains(id)))
+        .find(is_closed)
+        .or_else(shares_a_host)
+        .or(stands_alone)
 }
 
 /// The answer for a publish that isn't open.

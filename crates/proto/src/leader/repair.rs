@@ -4,6 +4,7 @@
 //!
 //! The versions of an extent share a chain of files. So they go to one store, one at a time, and the newest first.
 
+mod order;
 mod strikes;
 
 use std::{
@@ -14,9 +15,10 @@ use std::{
 
 use reshard_base::{ErrorKind, NodeId, Result, timing::REPAIR_OVERDUE_AFTER};
 
-use self::strikes::Strikes;
+pub(super) use self::order::order_copy;
+use self::{order::Haste, strikes::Strikes};
 use super::{
-    Action, Pending, Step,
+    Pending, Step,
     absences::{Absences, Remedy, Urge},
     levelling::Levelling,
     nodes::{Has, Nodes, Source},
@@ -24,16 +26,17 @@ use super::{
     thinning,
 };
 use crate::{
-    ExtentId, Holders, Peer, Placed, PublishId, Time,
+    ExtentId, Holders, Placed, PublishId, Time,
     catalog::{Change, Command, RequestId},
     placement::{Fit, Racks, Shift},
-    salvage::RepairOrder,
 };
 
 /// How often manifests are compared with the stores' inventories.
 const SCAN_EVERY: Duration = Duration::from_secs(1);
 /// The most copies that one store makes at a time.
 const COPIES_PER_STORE: usize = 2;
+/// So many jobs that fetch only deltas count as one copy. They mostly wait for round trips.
+const DELTA_JOBS_PER_COPY: usize = 8;
 /// How long a store, or an extent, rests after a copy has failed.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(3);
 /// How long the same damaged files are left alone after they have failed to make up their extent.
@@ -48,8 +51,13 @@ struct Job {
     sources: Vec<Source>,
     need: Need,
     began: Time,
-    /// See [`RepairOrder::insists`].
-    insists: bool,
+    haste: Haste,
+}
+
+impl Job {
+    fn weight(&self) -> usize {
+        if self.haste.lacks_only_deltas { 1 } else { DELTA_JOBS_PER_COPY }
+    }
 }
 
 /// Why a holder's copy must be made again. The most urgent reason comes first.
@@ -307,12 +315,13 @@ impl Repair {
 
     fn start_copies(&mut self, step: &mut Step, nodes: &Nodes) {
         let catalog = step.catalog;
-        let busy = |id: &NodeId| self.running.values().filter(|job| job.to == *id).count();
+        let busy = |id: &NodeId| self.running.values().filter(|job| job.to == *id).map(Job::weight).sum();
         let usable = catalog.stores.iter().filter(|(id, store)| {
             !store.draining && nodes.is_storing(step, **id) && !self.resting_stores.contains_key(id)
         });
-        let mut room: BTreeMap<NodeId, usize> =
-            usable.map(|(id, _)| (*id, COPIES_PER_STORE - busy(id))).collect();
+        let mut room: BTreeMap<NodeId, usize> = usable
+            .map(|(id, _)| (*id, (COPIES_PER_STORE * DELTA_JOBS_PER_COPY).saturating_sub(busy(id))))
+            .collect();
         let mut busy_chains: BTreeSet<_> =
             self.running.keys().filter_map(|extent| Chain::of(catalog, *extent)).collect();
         let mut wanted = std::mem::take(&mut self.wanted);
@@ -328,12 +337,15 @@ impl Repair {
             // The chain's older versions wait too while its store has no room.
             busy_chains.insert(chain);
             let Some(free) = room.get_mut(&job.to).filter(|free| **free > 0) else { return true };
-            *free -= 1;
+            *free = free.saturating_sub(job.weight());
             *self.load.entry(job.to).or_default() += 1;
-            let since = self.waiting.get(&extent).map_or(step.now, |(since, _)| *since);
+            let returns_since =
+                self.levelling.returns_since(catalog, extent).filter(|_| need == Need::Levelling);
+            let since =
+                self.waiting.get(&extent).map(|(since, _)| *since).or(returns_since).unwrap_or(step.now);
             // Saving reads the chain back once the gap is filled.
             let since = (need != Need::Gap).then_some(since);
-            order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources, since, job.insists);
+            order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources, since, job.haste);
             self.running.insert(extent, job);
             false
         });
@@ -393,7 +405,9 @@ impl Repair {
             return None;
         }
         let insists = need < Need::Draining && best_rank > 0;
-        Some(Job { from, to, sources, need, began: step.now, insists })
+        let lacks_only_deltas = need == Need::Gap
+            || need == Need::Levelling && self.levelling.returns_since(catalog, extent).is_some();
+        Some(Job { from, to, sources, need, began: step.now, haste: Haste { insists, lacks_only_deltas } })
     }
 
     pub fn copied(&mut self, step: &mut Step, nodes: &mut Nodes, extent: ExtentId, result: Result<()>) {
@@ -413,9 +427,13 @@ impl Repair {
                     Need::TooFew => (Shift { from: to, to }, Command::AddHolder { extent, store: to }),
                     _ => (Shift { from, to }, Command::Move { extent, from, to }),
                 };
-                let is_misplaced = is_the_writers && matches!(need, Need::TooFew | Need::SameRack);
+                let is_misplaced =
+                    is_the_writers && matches!(need, Need::TooFew | Need::Draining | Need::SameRack);
                 if is_misplaced || was_absent && from != to {
                     self.levelling.adopt(step, extent, shift);
+                }
+                if from != to && matches!(need, Need::Absent | Need::Lost) {
+                    self.levelling.note_eviction(step.catalog, extent, shift);
                 }
                 if was_absent || from != to {
                     nodes.note_copy(step, extent, to, began);
@@ -449,30 +467,4 @@ impl Repair {
 /// Where the manifest puts an extent, if its version exists.
 pub(super) fn placement(step: &Step, extent: ExtentId) -> Option<Placed> {
     step.catalog.placed(extent)
-}
-
-/// Has `to` make sure of its copy of an extent of a version that exists. It reads back the files that it hasn't
-/// written or read back `since` the need arose, or else since it started.
-pub(super) fn order_copy(
-    step: &mut Step,
-    pending: Pending,
-    to: NodeId,
-    id: ExtentId,
-    sources: &[Source],
-    since: Option<Time>,
-    insists: bool,
-) {
-    let catalog = step.catalog;
-    let version = catalog.version_of(id.publish).expect("the caller has looked it up");
-    let order = RepairOrder {
-        id,
-        digest: version.extents[id.index as usize].digest,
-        durability: version.info.durability,
-        sources: sources.iter().map(|source| catalog.address(source.store)).collect(),
-        wanted_for: since.map_or(Duration::MAX, |since| step.now.saturating_sub(since)),
-        insists,
-        archived: catalog.archived_source(id).map(Box::new),
-    };
-    let store = Peer { id: to, address: catalog.address(to) };
-    step.start(pending, |ticket| Action::Repair { ticket, store, order });
 }

@@ -113,7 +113,15 @@ impl Surplus {
             // A check falls due one grace after its copy was seen to be surplus, and later if it is repeated.
             let since = self.due.get(&extent).map_or(step.now, |due| due.saturating_sub(GRACE));
             for holder in holders {
-                order_copy(step, Pending::Check(extent), holder, extent, &sources, Some(since), false);
+                order_copy(
+                    step,
+                    Pending::Check(extent),
+                    holder,
+                    extent,
+                    &sources,
+                    Some(since),
+                    Default::default(),
+                );
             }
         }
     }

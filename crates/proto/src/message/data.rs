@@ -53,6 +53,9 @@ pub enum DataRequest {
     /// `turn` counts the extents of the writer's host, and orders those that wait. A store whose disk is slow refuses,
     /// unless the writer `insists` because it has tried every store.
     Put { store: NodeId, turn: u32, insists: bool, seal: Seal, durability: Durability, base: Option<Descent> },
+    /// Has this store fetch the deltas that lead to `state` from the stores at these addresses. Answered with `Done`, or
+    /// with `NotFound` if it has nothing for them to rest on.
+    CatchUp { store: NodeId, state: State, holders: Vec<String> },
     /// Answered with `Done` if the node is this store and has all these extents, checked as the `occasion` asks.
     /// `Unproven` says the same, but that a `ReadBack` must come before they are saved.
     Confirm {

@@ -46,6 +46,8 @@ struct Goal {
     check: Check,
     /// Whether no other store will take it, so that it need only leave room for one publish.
     insists: bool,
+    /// Whether it is worth fetching a base for.
+    wants_base: bool,
 }
 
 /// A state that this store can't rebuild, and what is known of it.
@@ -120,12 +122,11 @@ impl Repairer {
             durability: self.chains.at_least(order.durability),
             check: since.map_or(Check::Unchecked, Check::Since),
             insists: order.insists,
+            wants_base: true,
         };
         let sources = || Sources::new(session, &self.copying, &order.sources, Purpose::Repair);
         let work = async {
-            // A holder whose own put has come late has nothing left to do, and a version's saving waits for its word.
-            let chain = self.chains.index.lock().chain(state).filter(|_| goal.check == Check::Unchecked);
-            if !chain.is_some_and(|chain| chain.is_settled(goal.durability)) {
+            if !order.lacks_only_deltas {
                 self.chains.traffic.give_way().await;
             }
             let _turn = self.copying.turn(order.id).await;
@@ -182,8 +183,42 @@ impl Repairer {
         (holders, stand_ins): (&[String], &[String]),
         offer: &Offer,
     ) -> Result<Chain, Fault> {
-        let goal =
-            Goal { state, durability: offer.durability, check: Check::Unchecked, insists: offer.insists };
+        let goal = Goal {
+            state,
+            durability: offer.durability,
+            check: Check::Unchecked,
+            insists: offer.insists,
+            wants_base: true,
+        };
+        self.take_from(session, goal, (holders, stand_ins)).await
+    }
+
+    /// Brings a chain that is here in part up to `state`, so that a writer on this host needn't read it over the link.
+    pub async fn catch_up(
+        self: &Arc<Self>,
+        session: &Session,
+        state: State,
+        holders: &[String],
+    ) -> Result<()> {
+        self.chains.check_fit()?;
+        let _anchor = self.chains.index.lock().anchor(state.id);
+        let goal = Goal {
+            state,
+            durability: self.chains.at_least(Durability::Memory),
+            check: Check::Unchecked,
+            insists: false,
+            wants_base: false,
+        };
+        let work = async { Ok(self.take_from(session, goal, (holders, &[])).await.map(drop)?) };
+        self.chains.unless_disk(|disk| disk.is_slow, work).await
+    }
+
+    async fn take_from(
+        self: &Arc<Self>,
+        session: &Session,
+        goal @ Goal { state, .. }: Goal,
+        (holders, stand_ins): (&[String], &[String]),
+    ) -> Result<Chain, Fault> {
         let turn = timeout(SOURCE_ANSWERS_WITHIN, self.copying.turn(state.id)).await;
         let _turn = turn.map_err(|_| self.chains.absent(state.id))?;
         let stand_ins = stand_ins.chunks(MAX_HOLDERS_ASKED).take(1);
@@ -215,6 +250,9 @@ impl Repairer {
                 break;
             }
             let ladder = self.ladder(goal, ancestries, &mut sources).await?;
+            if ladder.ground.is_none() && !goal.wants_base {
+                return Err(self.chains.absent(goal.state.id));
+            }
             match self.climb(goal, ladder, &mut sources).await {
                 Err(fault @ (Fault::Absent(_) | Fault::Damaged(_) | Fault::Unreachable(_))) => {
                     result = Some(fault)

@@ -13,6 +13,11 @@ const TAKEN_OVER_AT_ONCE: usize = 4;
 /// How long a source that has failed is asked last by repair, and not at all by hand-overs.
 const SHUN_FOR: Duration = Duration::from_secs(10);
 
+/// Below this rate, what TCP has in flight would hold up a sync, even though repair stops reading at once.
+const THIN_BYTES_PER_S: f64 = 20e6;
+/// The window of a copy on such a link. See `journal/giving-way.md`.
+const THIN_WINDOW_BYTES: usize = 128 << 10;
+
 #[derive(Default)]
 pub(super) struct Copying {
     /// By the source's address.
@@ -21,6 +26,8 @@ pub(super) struct Copying {
     turns: Gates<(u64, u32)>,
     /// When each source last failed.
     failures: Mutex<BTreeMap<String, Instant>>,
+    /// The bytes a second at which the last whole extent came.
+    last_rate: Mutex<f64>,
 }
 
 impl Copying {
@@ -33,6 +40,20 @@ impl Copying {
     pub async fn permit_to_take_from(&self, source: &str) -> Option<OwnedSemaphorePermit> {
         let permit = self.takeovers.enter(source.to_owned(), TAKEN_OVER_AT_ONCE).await;
         (!self.is_shunned(source)).then_some(permit)
+    }
+
+    pub fn note_rate(&self, bytes: usize, took: Duration) {
+        // A short extent may all have arrived before the first read.
+        if bytes >= 8 * THIN_WINDOW_BYTES {
+            *self.last_rate.lock() = bytes as f64 / took.as_secs_f64();
+        }
+    }
+
+    /// The window for the next whole extent, if it should have one. It must leave room for twice a thin link's rate, so that
+    /// a faster link shows itself.
+    pub fn window(&self, least_round_trip: Duration) -> Option<usize> {
+        let has_room = 2.0 * THIN_BYTES_PER_S * least_round_trip.as_secs_f64() <= THIN_WINDOW_BYTES as f64;
+        (has_room && *self.last_rate.lock() < THIN_BYTES_PER_S).then_some(THIN_WINDOW_BYTES)
     }
 
     pub fn shun(&self, source: &str) {
@@ -52,6 +73,16 @@ mod tests {
     use reshard_proto::PublishId;
 
     use super::*;
+
+    #[test]
+    fn only_a_link_that_is_thin_and_short_gets_a_small_window() {
+        let (copying, ms) = (Copying::default(), Duration::from_millis);
+        let is_limited = |took, round_trip| {
+            copying.note_rate(32 << 20, ms(took));
+            copying.window(ms(round_trip)).is_some()
+        };
+        assert_eq!([is_limited(5000, 1), is_limited(5000, 40), is_limited(200, 1)], [true, false, false]);
+    }
 
     #[tokio::test]
     async fn a_copy_that_is_stuck_holds_up_only_its_own_chain_and_its_own_source() {

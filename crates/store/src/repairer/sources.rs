@@ -97,21 +97,26 @@ impl<'a> Sources<'a> {
         traffic: &Traffic,
         bytes: &mut [u8],
     ) -> Result<Vec<u64>, Fault> {
-        let (mut time_left, mut sums) = (time_for(bytes.len()), Vec::new());
+        let (limit, mut took, mut sums) = (time_for(bytes.len()), Duration::ZERO, Vec::new());
         for chunk in bytes.chunks_mut(CHUNK_BYTES) {
             for slice in chunk.chunks_mut(SLICE_BYTES) {
                 self.give_way(traffic).await;
                 let began = Instant::now();
-                self.within(time_left, source, connection.read_payload(slice)).await?;
-                time_left = time_left.saturating_sub(began.elapsed());
+                self.within(limit.saturating_sub(took), source, connection.read_payload(slice)).await?;
+                took += began.elapsed();
             }
             sums.push(checksum(chunk));
         }
+        self.copying.note_rate(bytes.len(), took);
         Ok(sums)
     }
 
     pub fn answering(&self) -> Vec<&'a str> {
         self.answering.clone()
+    }
+
+    fn window(&self, connection: &Connection) -> Option<usize> {
+        self.copying.window(connection.round_trip().least).filter(|_| self.purpose == Purpose::Repair)
     }
 
     pub async fn ask(
@@ -121,6 +126,9 @@ impl<'a> Sources<'a> {
     ) -> Result<(Connection, DataResponse), Fault> {
         let connected = self.session.connect(source, 2 * PATIENCE).await;
         let mut connection = connected.map_err(|error| Fault::Unreachable(error.message))?;
+        if let (DataRequest::ReadExtent { .. }, Some(bytes)) = (request, self.window(&connection)) {
+            connection.limit_window(bytes);
+        }
         let response = self.in_time(source, 0, exchange(&mut connection, request)).await?;
         Ok((connection, response))
     }

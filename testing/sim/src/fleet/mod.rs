@@ -1,5 +1,6 @@
 //! A trainer and any number of reader hosts that follow a script, for stories about bytes and seconds.
 
+mod outages;
 mod plan;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use std::{
 };
 
 use futures::future::{join, join_all};
+pub use outages::Outage;
 pub use plan::{Host, Plan};
 use reshard_client::{
     DType, Destinations, LaunchId, NodeStats, PublishOptions, Reader, Selector, Shard, Sources, Store,
@@ -76,20 +78,8 @@ impl Fleet {
     pub(crate) async fn start(plan: Plan) -> Self {
         (0..plan.stores).for_each(node::start);
         until(100, || world().log.borrow().catalog.stores.len() == plan.stores).await;
-        let open = async |rank: usize| {
-            let options = WriterOptions {
-                rank: rank as u32,
-                world_size: plan.stores as u32,
-                launch: Some(LaunchId::draw(|| 1)),
-                run: "run".into(),
-                ..Default::default()
-            };
-            let (store, shards) =
-                (Process::new(rank).connect(true).await, shards(&plan, &part_of(&plan, rank)));
-            store.writer(Self::MODEL, shards, options, TIMEOUT).await.expect("a writer opens")
-        };
         Self {
-            writers: join_all((0..plan.stores).map(open)).await.into(),
+            writers: open_writers(&plan, 1).await.into(),
             admin: Process::new(0).connect(false).await,
             weights: Weights::new(plan.shape, random(|random| random.fork())).into(),
             workers: plan.hosts.iter().map(|_| Mutex::default()).collect(),
@@ -229,6 +219,21 @@ impl Fleet {
     fn bytes(&self, version: u64, Host { rows, columns, .. }: &Host) -> Vec<u8> {
         self.weights.borrow().bytes(version, rows, columns)
     }
+}
+
+async fn open_writers(plan: &Plan, launch: u64) -> Vec<Writer> {
+    let open = async |rank: usize| {
+        let options = WriterOptions {
+            rank: rank as u32,
+            world_size: plan.stores as u32,
+            launch: Some(LaunchId::draw(|| launch)),
+            run: "run".into(),
+            ..Default::default()
+        };
+        let (store, shards) = (Process::new(rank).connect(true).await, shards(plan, &part_of(plan, rank)));
+        store.writer(Fleet::MODEL, shards, options, TIMEOUT).await.expect("a writer opens")
+    };
+    join_all((0..plan.stores).map(open)).await
 }
 
 fn part_of(plan: &Plan, rank: usize) -> Host {

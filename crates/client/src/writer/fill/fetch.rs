@@ -9,7 +9,8 @@ use reshard_base::{Error, Hash, NodeId, Result, encode, timing::PATIENCE};
 use reshard_net::{Address, Lane};
 use reshard_plan::Gather;
 use reshard_proto::{
-    Located, Peer, PublishId, Seal,
+    ExtentId, Located, Peer, PublishId, Seal,
+    chain::State,
     message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
 };
 use reshard_session::{exchange, expect, unexpected_answer};
@@ -44,7 +45,37 @@ impl Fetcher {
             Head::Extent(seal) if seal.digest() == parent.base.digest => Some(seal),
             _ => None,
         };
-        self.read(&parent.holders, (&goal, &order), out, check).await
+        let own = self
+            .rank
+            .local
+            .as_ref()
+            .and_then(|(id, _)| Some(self.rank.outlook.lock().stores.get(*id)?.peer.clone()));
+        for is_last_try in [false, true] {
+            match self.read(own.as_slice(), (&goal, &order), out, check).await {
+                Ok(seal) => return Ok(seal),
+                Err(_) if is_last_try || self.catch_up(own.as_slice(), index, parent).await.is_none() => {
+                    break;
+                }
+                Err(_) => {}
+            }
+        }
+        let others =
+            parent.holders.iter().filter(|holder| own.as_ref().is_none_or(|own| own.id != holder.id));
+        self.read(&Vec::from_iter(others.cloned()), (&goal, &order), out, check).await
+    }
+
+    /// Has the host's own store fetch the deltas that it lacks. After an outage it has the rest, even if it is no holder.
+    async fn catch_up(&self, own: &[Peer], index: u32, parent: &Parent) -> Option<DataResponse> {
+        let (store, address) = self.ways_to(index, own).pop()?;
+        let state =
+            State { id: ExtentId { publish: parent.base.publish, index }, digest: parent.base.digest };
+        let holders = self.rank.outlook.lock().sources(&parent.holders, store);
+        let connection = self.rank.session.endpoint.connect(&address, Lane::Data, PATIENCE).await.ok()?;
+        let mut connection = connection.trusted_with(None).ok()?;
+        let response: Result<DataResponse> =
+            connection.call(&DataRequest::CatchUp { store, state, holders }).await.ok()?;
+        connection.recycle();
+        response.ok()
     }
 
     /// Reads some bytes of one of a version's extents, packed and checked.
