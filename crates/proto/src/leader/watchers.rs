@@ -19,6 +19,11 @@ use crate::{
 
 /// The longest that a stored extent goes unannounced while it waits for a batch to fill.
 const ANNOUNCE_WITHIN: Duration = Duration::from_millis(250);
+/// It waits only for one part in this many of the publish's time so far, since hosts' links are idle meanwhile. But it
+/// waits for the second of these, and for the third for each host that must be told.
+const WAITS_ONE_IN: u32 = 16;
+const WAITS_AT_LEAST: Duration = Duration::from_millis(50);
+const WAIT_PER_WATCHER: Duration = Duration::from_millis(2);
 /// With at least this many extents, the last deltas are worth pulling while the commit is on its way.
 const MIN_EXTENTS_FOR_LAST_BATCH: usize = 64;
 /// Deltas needn't wait once they stand for one part in this many of the model, and for this many bytes.
@@ -158,6 +163,8 @@ impl Batches {
         }
         // With everything in, the commit is about to bring the whole manifest.
         let full = open.arrivals.len() < total && new.len() >= (3 * batched).clamp(total / 10, total / 2);
-        full || now >= *oldest + ANNOUNCE_WITHIN
+        let wait = (oldest.saturating_sub(open.arrivals[0].1) / WAITS_ONE_IN)
+            .max(WAIT_PER_WATCHER * self.watchers as u32);
+        full || now >= *oldest + wait.clamp(WAITS_AT_LEAST, ANNOUNCE_WITHIN)
     }
 }

@@ -77,3 +77,20 @@ fn deltas_are_announced_once_a_batch_is_full_and_more_seldom_to_many_hosts() {
         assert_eq!(extents(rig.reply(waiting).unwrap().unwrap()).1, [4, 5, 6, 7]);
     }
 }
+
+#[test]
+fn whole_extents_wait_less_in_a_short_publish_to_few_hosts() {
+    for (hosts, seconds, ticks) in [(4, 1, 2), (4, 8, 5), (200, 1, 5)] {
+        let mut rig = Rig::with_group(20);
+        (0..hosts).for_each(|_| _ = rig.send(watch(Cursor::default())));
+        store(&mut rig, 0..2);
+        let (cursor, _) = extents(rig.ask(watch(Cursor::default())).unwrap());
+        rig.pass(seconds, &[]);
+        let waiting = rig.send(watch(cursor));
+        store(&mut rig, 2..3);
+        rig.tick(ticks - 1);
+        assert_eq!(rig.reply(waiting), None);
+        rig.tick(1);
+        assert_eq!(extents(rig.reply(waiting).unwrap().unwrap()).1, [2]);
+    }
+}
