@@ -30,7 +30,7 @@ pub struct FollowArgs {
     /// The replica is unready once it has missed more versions than this
     #[arg(long, value_name = "VERSIONS", default_value_t = DEFAULT_MAX_BEHIND)]
     max_behind: usize,
-    /// Take turns with the other followers of this model and pin, so that only so many pause at once
+    /// Take turns with the other followers of this model, pin and site, so that only so many pause at once
     #[arg(long, value_name = "REPLICAS")]
     max_paused: Option<NonZeroU32>,
     #[command(flatten)]

@@ -92,7 +92,7 @@ impl Follower {
     ) -> FollowerReport {
         let (model, pin) = (self.options.model.clone(), self.options.pin.clone());
         let sequence = self.reports.fetch_add(1, Relaxed);
-        FollowerReport { model, pin, follower: self.id, sequence, limit, replica, heard }
+        FollowerReport { model, pin, site: None, follower: self.id, sequence, limit, replica, heard }
     }
 
     /// The cluster's trouble is shown, and changes nothing else: the replica stays as ready as it was.

@@ -332,7 +332,12 @@ impl Session {
 
     /// Keeps the voters and the revocations fresh while this client makes no calls, since all that it knows may be
     /// replaced meanwhile. It asks its host's `node` if that answers, so that idle readers cost the leader nothing.
+    ///
+    /// It also learns this client's place: from `$RESHARD_SITE`, or else from that node once it answers.
     pub fn follow_voters(self: &Arc<Self>, node: Option<Address>) {
+        if let Some(site) = self.environment.variable("RESHARD_SITE") {
+            self.set_place(reshard_proto::Place { site: Some(site.into()), rack: None });
+        }
         self.environment.spawn(follow_voters(Arc::downgrade(self), node));
     }
 
@@ -358,6 +363,11 @@ impl Session {
 
 async fn follow_voters(session: Weak<Session>, node: Option<Address>) {
     while let Some(session) = session.upgrade() {
+        if let Some(node) = node.as_ref().filter(|_| session.place().is_none())
+            && let Ok(DataResponse::Stats(stats)) = session.ask(node, &DataRequest::Stats, PATIENCE).await
+        {
+            session.set_place(stats.place);
+        }
         if !session.bearings.answered.swap(false, Relaxed) {
             session.refresh_voters(node.as_ref()).await;
             session.bearings.answered.store(false, Relaxed);

@@ -173,7 +173,7 @@ impl Session {
         _ = self.place.set(place);
     }
 
-    /// Where this process is. Only a node knows.
+    /// Where this process is, once it knows.
     pub fn place(&self) -> Option<&Place> {
         self.place.get()
     }

@@ -184,6 +184,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Fleets,
         WaitApplied { model: model(), version: 1, among: reshard_proto::Among::count(1), within_ms: 0 },
         Follow(message::FollowerReport {
+            site: None,
             model: model(),
             pin: None,
             follower: 1,

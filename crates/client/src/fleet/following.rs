@@ -18,10 +18,12 @@ impl Store {
         self.session().call(&request).await.map(drop)
     }
 
-    /// Takes part in a rolling update. It returns when the order has changed, or the next report is due.
+    /// Takes part in the rolling update of this client's site. It returns when the order has changed, or the next report is due.
     #[doc(hidden)]
     pub async fn report_follower(&self, report: FollowerReport) -> Result<RolloutOrder> {
-        let response = self.session().call(&CatalogRequest::Follow(report)).await?;
+        let site = self.session().place().and_then(|place| place.site.clone());
+        let response =
+            self.session().call(&CatalogRequest::Follow(FollowerReport { site, ..report })).await?;
         expect!(response, CatalogResponse::Rollout(order) => order)
     }
 }

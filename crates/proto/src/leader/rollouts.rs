@@ -2,7 +2,7 @@
 //!
 //! A turn is a lease, and isn't logged. A new leader gives none until those that have one have had time to say so.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use reshard_base::{
     Error, Result,
@@ -19,11 +19,13 @@ use crate::{
 /// The most followers that take turns with each other.
 const MAX_FOLLOWERS: usize = 4096;
 
+/// The model, the pin and the site.
+type RolloutKey = (String, Option<String>, Option<Arc<str>>);
+
 #[derive(Debug)]
 pub(super) struct Rollouts {
     gives_turns_from: Time,
-    /// By model and pin.
-    all: BTreeMap<(String, Option<String>), Rollout>,
+    all: BTreeMap<RolloutKey, Rollout>,
 }
 
 #[derive(Debug, Default)]
@@ -59,7 +61,8 @@ impl Rollouts {
     fn take(&mut self, step: &mut Step, call: Call, report: FollowerReport) -> Result<()> {
         check_name("model", &report.model)?;
         report.pin.as_deref().map_or(Ok(()), check_pin)?;
-        let key = (report.model.clone(), report.pin.clone());
+        report.site.as_deref().map_or(Ok(()), |site| check_name("site", site))?;
+        let key = (report.model.clone(), report.pin.clone(), report.site.clone());
         let rollout = self.all.entry(key.clone()).or_default();
         rollout.note(step, call, report)?;
         rollout.settle(step, &key, self.gives_turns_from);
@@ -101,7 +104,7 @@ impl Rollout {
         Ok(())
     }
 
-    fn settle(&mut self, step: &mut Step, (model, pin): &(String, Option<String>), gives_turns_from: Time) {
+    fn settle(&mut self, step: &mut Step, (model, pin, _): &RolloutKey, gives_turns_from: Time) {
         self.choose_version(step, model, pin.as_ref());
         if step.now >= gives_turns_from {
             self.give_turns();

@@ -1,16 +1,19 @@
 //! Rolling updates: what a replica's follower and the leader tell each other.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-/// All that the leader needs to know of one follower. Those with the same model and pin take turns with each other.
+/// All that the leader needs to know of one follower. Those with the same model, pin and site take turns with each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowerReport {
     /// The model.
     pub model: String,
     /// The pin that it follows, or else it follows the newest version.
     pub pin: Option<String>,
+    /// Its site. One behind a thin link would otherwise keep the others from newer versions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<Arc<str>>,
     /// Random for each follower.
     pub follower: u64,
     /// Counts its reports, so that a delayed one changes nothing.

@@ -19,6 +19,7 @@ fn fleet<const COUNT: usize>(limit: u32) -> (Rig, [FollowerReport; COUNT]) {
     let mut followers = std::array::from_fn(|index| FollowerReport {
         model: MODEL.into(),
         pin: None,
+        site: None,
         follower: index as u64,
         sequence: 0,
         limit: limit.try_into().unwrap(),
@@ -121,4 +122,15 @@ fn a_rollout_outwaits_any_turn_but_not_a_replica_that_stages_for_ever() {
         rig.pass(seconds, &[a.clone(), slow.clone()].map(CatalogRequest::Follow));
         assert_eq!(report(&mut rig, &mut a, having(2)), (version, None));
     }
+}
+
+#[test]
+fn a_slow_site_keeps_neither_a_turn_nor_a_version_from_another() {
+    let (mut rig, [mut near]) = fleet(1);
+    let mut far = FollowerReport { site: Some("far".into()), follower: 9, ..near.clone() };
+    assert_eq!(report(&mut rig, &mut far, asking(1)), (2, Some(1)));
+    assert_eq!(report(&mut rig, &mut near, asking(1)), (2, Some(1)));
+    commit(&mut rig, 3);
+    assert_eq!(report(&mut rig, &mut near, having(2)), (3, None));
+    assert_eq!(report(&mut rig, &mut far, asking(1)), (2, Some(1)));
 }
