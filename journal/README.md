@@ -49,6 +49,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [fan-out](fan-out.md) | Hosts relay in stripes, not along chains, with one request on each connection. | [Owners](owners.md) add a tier. |
 | [patch-transport](patch-transport.md) | Stores cut a patch for each view, and one request takes many. | Its separate scheduler is gone: see [owners](owners.md) and [takeover](takeover.md). |
 | [owners](owners.md) | One reader host takes each extent uncut, and cuts it for the others. | |
+| [keepers](keepers.md) | Each site's reader hosts keep the model between them, by a table from the leader. | |
 | [takeover](takeover.md) | A host leaves a source only if that is far behind its peers. | |
 | [fixed-waits](fixed-waits.md) | A caller asks another voter whether a quiet leader has a successor, and a second courier backs the first. | |
 | [scale](scale.md) | Large rosters are split, and couriers carry the leader's long answers. | Its figures are for the data path of 0.2. |

@@ -68,8 +68,10 @@ fn places(layout: &Layout, demands: &[Demanded], stores: usize) -> Vec<(Arc<Rost
     let (mut rosters, key, mut count) = (Rosters::default(), RosterKey::default(), 0);
     for Demanded { hash, members, plan } in demands {
         let profile = Some((layout.hash(), Profile::of(layout, plan).encode().into()));
-        let reading =
-            Reading { interest: Interest { demand: *hash, views: *hash, profile }, ..Reading::default() };
+        let reading = Reading {
+            interest: Interest { is_joining: false, demand: *hash, views: *hash, profile },
+            ..Reading::default()
+        };
         let readings = [(key.clone(), reading)].into();
         (count..count + members)
             .for_each(|host| rosters.note(NodeId(host), &host.to_string(), &Default::default(), &readings));
@@ -87,7 +89,7 @@ fn places(layout: &Layout, demands: &[Demanded], stores: usize) -> Vec<(Arc<Rost
     };
     let sets: BTreeMap<_, _> = places.iter().map(|place| (set(place), place)).collect();
     let plan = |(set, (roster, me)): (_, &(Arc<Roster>, usize))| {
-        (set, Arc::new(Owners::plan(roster, *me, layout, false)))
+        (set, Arc::new(Owners::plan(roster, *me, &Default::default(), layout, false)))
     };
     let plans: BTreeMap<_, _> = sets.into_par_iter().map(plan).collect();
     places.iter().map(|place| (place.0.clone(), place.1, plans[&set(place)].clone())).collect()

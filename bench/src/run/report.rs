@@ -143,6 +143,8 @@ pub struct VersionReport {
     pub store_received_bytes: u64,
     pub store_sent_bytes: u64,
     pub relay_sent_bytes: u64,
+    pub keep_memory_bytes: u64,
+    pub keep_busy_us: u64,
     pub catalog_messages: u64,
     pub catalog_bytes: u64,
     pub disk_written_bytes: u64,
@@ -352,6 +354,8 @@ impl VersionReport {
                 .growth(&topology.select(Host::is_store), |counters| counters.received_bytes),
             store_sent_bytes: record.store_sent_bytes(job),
             relay_sent_bytes: record.growth(&everyone, |counters| counters.relay_sent_bytes),
+            keep_memory_bytes: record.counters[1].values().map(|counters| counters.keep_memory_bytes).sum(),
+            keep_busy_us: record.counters[1].values().map(|counters| counters.keep_busy_us).sum(),
             catalog_messages: record.growth(&everyone, |counters| counters.catalog_messages),
             catalog_bytes: record.growth(&everyone, |counters| counters.catalog_bytes),
             disk_written_bytes: record

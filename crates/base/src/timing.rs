@@ -264,6 +264,12 @@ pub const CUTS_LAST: Duration = Duration::from_secs(5);
 pub const NOTICE_LASTS: Duration = Duration::from_secs(15 * 60);
 /// A host that pulls a version renews those of its notices that are older than this.
 pub const NOTICE_RENEWAL: Duration = Duration::from_secs(5 * 60);
+/// How often the leader moves kept extents to keepers that have too few. A host gets some once it has seen a whole period.
+pub const KEEPERS_LEVEL_EVERY: Duration = Duration::from_secs(30);
+/// How long a keeper keeps what nobody reads, so that an engine can restart.
+pub const KEEPER_LINGERS: Duration = Duration::from_secs(10 * 60);
+/// How long a host waits for the table of keepers to take account of a new reader, before anything crosses from another site.
+pub const KEEPERS_KNOWN_WITHIN: Duration = Duration::from_secs(2);
 
 const _: () = {
     // A source isn't left because it hears of an extent one announcement after its asker, or waits for its readers.

@@ -105,6 +105,9 @@ struct Settings {
     /// Memory for staging whole versions [default: follows the free memory]
     #[arg(long, env = "RESHARD_STAGE_MEMORY", value_name = "SIZE")]
     stage_memory: Option<ByteSize>,
+    /// Memory for this host's share of its site's copy of the models; 0 keeps nothing [default: follows the free memory]
+    #[arg(long, env = "RESHARD_KEEP_MEMORY", value_name = "SIZE")]
+    keep_memory: Option<ByteSize>,
     /// Disk space for staging what doesn't fit in memory [default: follows the disk]
     #[arg(long, env = "RESHARD_SPILL_DISK", value_name = "SIZE")]
     spill_disk: Option<ByteSize>,
@@ -224,6 +227,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         delta: !given.no_delta.or(file.no_delta).unwrap_or(false),
         store_memory: bytes(given.store_memory.or(file.store_memory)),
         stage_memory: bytes(given.stage_memory.or(file.stage_memory)),
+        keep_memory: bytes(given.keep_memory.or(file.keep_memory)),
         spill_disk: bytes(given.spill_disk.or(file.spill_disk)),
         disk: bytes(given.disk.or(file.disk)),
         threads: given.threads.or(file.threads).map(|threads| threads.get().into()),

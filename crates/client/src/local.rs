@@ -172,6 +172,17 @@ impl LocalNode {
         expect!(stats, DataResponse::Stats(stats) => stats).ok()
     }
 
+    /// The keepers of a model at the node's site. The session learns its place with them.
+    pub async fn keepers(&self, model: &str) -> Option<reshard_proto::message::Keepers> {
+        let mut connection = self.connect().await.ok()?;
+        let answer =
+            self.exchange(&mut connection, &DataRequest::Keepers { model: model.into() }).await.ok()?;
+        connection.recycle();
+        let DataResponse::Keepers(keepers, place) = answer else { return None };
+        self.session.set_place(place);
+        Some(keepers)
+    }
+
     /// Has the node resolve and hold a version. Other readers may share the hold, unless it `is_own`.
     pub async fn hold(&self, model: &str, selector: &Selector, is_own: bool) -> Result<NodeHold> {
         let (asked, response) = self.ask(model, selector, (None, is_own), None).await?;

@@ -57,6 +57,11 @@ impl Budget {
         self.is_free(bytes + bytes / 2, 0)
     }
 
+    /// Whether the machine has `bytes` free. A budget whose limit a user has set doesn't look.
+    pub fn has_free(&self, bytes: u64) -> bool {
+        self.is_free(bytes / 2, 0)
+    }
+
     /// The error for `bytes` that don't fit.
     pub fn refusal(&self, bytes: u64) -> Error {
         let (Self { name, limit, .. }, used) = (self, self.used());

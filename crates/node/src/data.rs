@@ -125,6 +125,14 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             node.stager.expect(notice);
             reply(connection, DataResponse::Done, &[]).await
         }
+        Keepers { model } => {
+            reply(
+                connection,
+                DataResponse::Keepers(node.stager.keepers(&model).await, node.place.clone()),
+                &[],
+            )
+            .await
+        }
         Register { model, view } => Box::pin(node.stager.register(connection, &model, view)).await,
         Hold { model, selector, waiter, is_own } => {
             Box::pin(node.stager.hold(connection, &model, selector, waiter, is_own)).await

@@ -21,7 +21,8 @@ pub(crate) async fn keep_trimming(node: Arc<Node>) {
             _ = spawn_blocking(reshard_memory::trim_heap).await;
         }
         let usage = node.usage();
-        let kept_bytes = usage.disk_bytes + usage.store_memory_bytes + usage.stage_memory_bytes;
+        let kept_bytes =
+            usage.disk_bytes + usage.store_memory_bytes + usage.stage_memory_bytes + usage.keep_memory_bytes;
         has_fallen = 2 * kept_bytes < most_bytes;
         most_bytes = if has_fallen { kept_bytes } else { most_bytes.max(kept_bytes) };
     }

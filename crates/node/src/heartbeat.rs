@@ -140,6 +140,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         }
         .into(),
         readings,
+        keeping: if node.pulse.is_stopping() { BTreeMap::new() } else { node.stager.keeping() },
         usage: node.usage(),
         condition: Condition {
             version,
@@ -170,7 +171,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     if !guidance.rosters.is_empty() {
         sent.changed = Some(Instant::now());
     }
-    node.stager.follow(guidance.rosters);
+    node.stager.follow(guidance.rosters, guidance.keepers);
     if let Some(store) = &node.store {
         guidance.lacking.into_iter().for_each(|lacking| store.note_lacking(lacking));
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);

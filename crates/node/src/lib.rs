@@ -102,6 +102,8 @@ pub struct NodeConfig {
     pub store_memory: Option<u64>,
     /// The bytes of staging buffers. The default is half of what is free when one is needed.
     pub stage_memory: Option<u64>,
+    /// The bytes that it keeps for its site. The default is a quarter of the limit on staging buffers.
+    pub keep_memory: Option<u64>,
     /// The bytes of files for versions that don't fit in those. By default they may nearly fill the disk.
     pub spill_disk: Option<u64>,
     /// The bytes of extent files. By default they may nearly fill the disk.
@@ -373,6 +375,7 @@ impl Node {
             session,
             stage_budget,
             spill,
+            keep_memory: config.keep_memory,
             relay: config.relay,
             store,
             consensus,
@@ -401,7 +404,8 @@ impl Node {
         let (store_memory_bytes, disk_bytes) =
             self.store.as_ref().map(|store| store.usage()).unwrap_or_default();
         let (readers, stage_memory_bytes) = self.stager.usage();
-        Usage { readers, stage_memory_bytes, store_memory_bytes, disk_bytes }
+        let keep_memory_bytes = self.stager.keep_room.used();
+        Usage { readers, stage_memory_bytes, keep_memory_bytes, store_memory_bytes, disk_bytes }
     }
 
     fn stats(&self) -> NodeStats {
@@ -418,6 +422,8 @@ impl Node {
             owned_bytes: self.session.counters.owned.load(Relaxed),
             cancelled_pulls: self.session.counters.cancelled.load(Relaxed),
             relay_sent_bytes: self.stager.outlet.sent_bytes(),
+            keep_fetched_bytes: self.stager.keep_room.fetched_bytes.load(Relaxed),
+            keep_busy_us: self.stager.keep_room.busy_us.load(Relaxed),
             usage: self.usage(),
             ..Default::default()
         };

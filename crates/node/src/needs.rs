@@ -110,6 +110,7 @@ impl Needs {
             inventory,
             standing: _,
             readings,
+            keeping,
             usage: _,
             condition,
         } = beat;
@@ -128,7 +129,10 @@ impl Needs {
             return needs(Role::Node, [Subject::Cluster]);
         }
         let models = readings.keys().map(|key| &key.model).chain(whole_reads.iter().map(|read| &read.model));
-        needs(Role::Stager, models.map(|model| named(model)).chain([Subject::Node(peer.id)]))
+        needs(
+            Role::Stager,
+            models.chain(keeping.keys()).map(|model| named(model)).chain([Subject::Node(peer.id)]),
+        )
     }
 
     /// For the data lane.
@@ -140,7 +144,7 @@ impl Needs {
             Stats | Voters => needs(Reader, []),
             // These follow a `Hold` on its connection, and concern the version that it holds.
             Stage { .. } | Keep(_) | Ping | Release => needs(Reader, []),
-            Register { model, .. } | Hold { model, .. } => needs(Reader, [named(model)]),
+            Register { model, .. } | Hold { model, .. } | Keepers { model } => needs(Reader, [named(model)]),
             Adopt { model, hold, .. } => needs(Reader, [named(model), Subject::Hold(*hold)]),
             Report(report) => needs(Reader, [named(&report.model)]),
             Expect(notice) => needs(Reader, [named(&notice.model)]),

@@ -29,6 +29,8 @@ pub struct Parts {
     pub stage_budget: Arc<Budget>,
     /// Where its stager keeps what doesn't fit in that.
     pub spill: Option<SpillFolder>,
+    /// The most bytes that its stager keeps for its site. The default is a quarter of the stager's memory.
+    pub keep_memory: Option<u64>,
     /// Whether it shares parcels with other hosts.
     pub relay: bool,
     /// Its store, if it has one.
@@ -44,9 +46,16 @@ impl Parts {
         folder: Option<Arc<Folder>>,
         pulse: Arc<heartbeat::Pulse>,
     ) -> (Arc<Node>, impl Future<Output = ()> + Send) {
-        let Self { peer, host, place, session, stage_budget, spill, relay, store, consensus } = self;
+        let Self { peer, host, place, session, stage_budget, spill, keep_memory, relay, store, consensus } =
+            self;
         session.set_place(place.clone());
-        let stager = Stager::new(session.clone(), stage_budget, spill, relay.then(|| peer.address.clone()));
+        let stager = Stager::new(
+            session.clone(),
+            stage_budget,
+            spill,
+            keep_memory,
+            relay.then(|| peer.address.clone()),
+        );
         if let Some((store, prefix)) = store.as_ref().zip(folder.as_ref().and_then(|it| it.extent_prefix())) {
             store.name_files(prefix);
         }
@@ -82,6 +91,16 @@ impl Parts {
 pub struct Embedded(Arc<Node>);
 
 impl Embedded {
+    /// Its counters.
+    pub fn stats(&self) -> reshard_proto::NodeStats {
+        self.0.stats()
+    }
+
+    /// Flips one bit of what the node keeps for its site, and tells whether there was any.
+    pub fn damage_kept(&self, random: u64) -> bool {
+        self.0.stager.damage_kept(random)
+    }
+
     /// Serves a connection on the data or the catalog lane, until it ends.
     pub async fn serve(self, connection: Connection) -> Result<()> {
         server::serve_lane(&self.0, connection).await

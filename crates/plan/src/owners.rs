@@ -32,6 +32,8 @@ const CUTTING_AT_OWNER: f64 = 0.1;
 const CUTTING_IN_CORES: f64 = 2.0;
 /// An extent that is wanted more often than this has a second owner, since stores couldn't stand in for the first.
 const SECOND_OWNER_OVER: f64 = 3.0;
+/// An extent's keeper needs it anyway, so it is the owner unless another host would cost less than this share.
+const KEEPER_COSTS: f64 = 0.8;
 /// With fewer extents than this for each set of twins, an extent has several owners, each for some of the sets.
 const MIN_EXTENTS_PER_SET: usize = 2;
 
@@ -98,6 +100,8 @@ pub struct Fleet<'a> {
     pub parts: u32,
     /// Whether extents travel as deltas, which are dear to cut.
     pub takes_patches: bool,
+    /// For each extent, the host that keeps it, if that is one of these. It may be empty.
+    pub keepers: &'a [Option<u32>],
 }
 
 impl Fleet<'_> {
@@ -110,7 +114,8 @@ impl Fleet<'_> {
         let mut links = Links::new(self, layout, sets, copies);
         let mut order: Vec<u32> = (0..extents as u32).collect();
         order.sort_unstable_by_key(|extent| extent.wrapping_mul(GOLDEN));
-        let mut owners = vec![None; extents];
+        let mut owners = Vec::from_iter((0..extents as u32).map(|extent| links.keeper(extent)));
+        (0..).zip(&owners).for_each(|(extent, owner)| links.add(extent, *owner, 1.0));
         for &extent in std::iter::repeat_n(&order, PASSES).flatten() {
             let owner = &mut owners[extent as usize];
             links.add(extent, *owner, -1.0);
@@ -146,11 +151,12 @@ struct Links<'a> {
     store_sends: f64,
     headroom: f64,
     takes_patches: bool,
+    keepers: &'a [Option<u32>],
 }
 
 impl<'a> Links<'a> {
-    /// The loads if every set of twins asks the stores.
-    fn new(fleet: &Fleet<'_>, layout: &Layout, sets: Vec<&'a Twins>, copies: usize) -> Self {
+    /// The loads before any extent is counted in.
+    fn new(fleet: &Fleet<'a>, layout: &Layout, sets: Vec<&'a Twins>, copies: usize) -> Self {
         let lens: Vec<_> =
             (0..layout.extent_count()).map(|extent| layout.extent(extent).len as f64).collect();
         let demand =
@@ -174,7 +180,7 @@ impl<'a> Links<'a> {
         };
         let all_stores = f64::from(fleet.stores.max(1));
         let overflows = !fleet.takes_patches && layout.bytes() / hosts.len() as u64 > MAX_OWNED_BYTES;
-        let mut links = Self {
+        Self {
             headroom: if overflows { STORE_HEADROOM_IF_OWNERS_OVERFLOW } else { STORE_HEADROOM },
             hosts,
             extents: (0..).zip(&lens).map(describe).collect(),
@@ -182,9 +188,17 @@ impl<'a> Links<'a> {
             // A store's host also sends the second copy of what its writers publish.
             store_sends: layout.bytes() as f64 / unit / all_stores,
             takes_patches: fleet.takes_patches,
-        };
-        (0..layout.extent_count()).for_each(|extent| links.add(extent, None, 1.0));
-        links
+            keepers: fleet.keepers,
+        }
+    }
+
+    fn keeps(&self, extent: u32, host: &Host<'_>) -> bool {
+        self.keepers.get(extent as usize) == Some(&Some(host.number))
+    }
+
+    /// The place of the extent's keeper, if that wants some of it.
+    fn keeper(&self, extent: u32) -> Option<usize> {
+        self.wanting(extent).find(|(_, host)| self.keeps(extent, host)).map(|(place, _)| place)
     }
 
     /// What the stores send of an extent, with their cutting counted as bytes.
@@ -224,6 +238,7 @@ impl<'a> Links<'a> {
             let more = load_of_cores(receives, sends, self.extents[extent as usize].0);
             let cores = rise(load_of_cores(host.receives, host.sends, host.cuts), more);
             let cost = if self.takes_patches { link + cores } else { link };
+            let cost = if self.keeps(extent, host) { KEEPER_COSTS * cost } else { cost };
             least_link = least_link.min(link);
             best = best.filter(|(_, least)| *least <= cost).or(Some((place, cost)));
         }
@@ -287,7 +302,8 @@ mod tests {
             profile: Profile((0..RANKS).map(|extent| share(set, extent)).collect()),
         };
         let sets = Vec::from_iter((0..32).map(twins));
-        let owners = Fleet { sets: &sets, stores: 32, parts: 1, takes_patches: true }.owners(&layout, 0);
+        let owners =
+            Fleet { sets: &sets, stores: 32, parts: 1, takes_patches: true, keepers: &[] }.owners(&layout, 0);
         let of_columns =
             owners.iter().filter(|owners| owners.expect("stores cut nothing").first < 32).count();
         assert!((200..400).contains(&of_columns), "{of_columns}");

@@ -6,7 +6,7 @@
 use std::{cmp::Ordering, fmt};
 
 use reshard_base::{Hash, checksum, encode};
-use reshard_plan::{CHUNK_BYTES, Sum};
+use reshard_plan::{CHUNK_BYTES, Delta, Sum};
 use serde::{Deserialize, Serialize};
 
 /// The k-th publish of one writer group. Never reused, and known before the version's number is.
@@ -139,6 +139,16 @@ impl Seal {
     /// The name under which the catalog commits these bytes.
     pub fn digest(&self) -> Hash {
         Hash::of(&self.record())
+    }
+
+    /// Patches one chunk of an earlier state with the deltas since, and tells whether that gives this seal's chunk.
+    pub fn is_reached<'a>(
+        &self,
+        chunk: usize,
+        bytes: &mut [u8],
+        deltas: impl IntoIterator<Item = &'a Delta<'a>>,
+    ) -> bool {
+        deltas.into_iter().all(|delta| delta.patch(chunk, bytes).is_ok()) && self.matches(chunk, bytes)
     }
 
     /// Whether `bytes` are the extent's chunks from `first_chunk` on.

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result};
 use reshard_plan::{Cutter, Delta, Stencil};
-use reshard_proto::message::{Head, Hop, Patch};
+use reshard_proto::{
+    Seal,
+    message::{Head, Hop, Patch},
+};
 
 use crate::Parcel;
 
@@ -39,10 +42,10 @@ impl Deltas {
         self.hops.first().map(|(hop, _)| hop.from)
     }
 
-    /// The deltas as a parcel for an owner.
-    pub fn uncut(&self) -> Parcel {
+    /// The deltas as a parcel for an owner or a keeper, with the seals that they lead to.
+    pub fn uncut(&self, seals: Vec<Seal>) -> Parcel {
         let (hops, deltas) = self.hops.iter().cloned().unzip();
-        Parcel::new(Head::Hops(hops), deltas)
+        Parcel::new(Head::Hops(hops, seals), deltas)
     }
 
     /// Checks each delta against its writer's checksum.

@@ -33,6 +33,7 @@ const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
 /// The turns in which one role sends its parcels.
 pub struct Outlet {
     turns: Turns,
+    bulk: crate::bulk::Bulk,
     sent_bytes: AtomicU64,
     counts_own_host: bool,
     /// How long the last parcel took to drain.
@@ -53,6 +54,7 @@ impl Outlet {
     fn new(turns: usize, counts_own_host: bool) -> Self {
         Self {
             turns: Turns::new(turns),
+            bulk: Default::default(),
             sent_bytes: AtomicU64::new(0),
             counts_own_host,
             drain_time: Mutex::default(),
@@ -89,12 +91,16 @@ impl Outlet {
     async fn write(&self, connection: &mut Connection, order: u32, parcel: Parcel) -> Served {
         // What an owner hands to its own host has been counted by the store that sent it.
         let bytes = if self.counts_own_host || !connection.is_local() { parcel.bytes() } else { 0 };
-        let Parcel { head, body, is_pooled, is_coded, permit, .. } = parcel;
+        let Parcel { head, body, is_pooled, is_coded, is_bulk, permit, .. } = parcel;
         let response = Ok::<_, Error>(DataResponse::Parcel { order, head, is_coded });
         let mut write = pin!(async {
             let mut rest = body.into_iter();
             let first = &rest.next().unwrap_or_default();
             match is_pooled {
+                _ if is_bulk && !connection.is_loopback() => {
+                    connection.send(&response).await?;
+                    self.bulk.send(connection, first).await?;
+                }
                 true => connection.lend(&response, first).await?,
                 false => connection.send_with(&response, first).await?,
             }

@@ -18,6 +18,8 @@ pub struct Parcel {
     /// Whether it goes to another site, and whether its bytes are entropy-coded for that.
     pub(crate) is_far: bool,
     pub(crate) is_coded: bool,
+    /// Whether it yields the link to other parcels.
+    pub(crate) is_bulk: bool,
     /// Counts its memory while it waits for the link.
     pub(crate) permit: Option<OwnedSemaphorePermit>,
 }
@@ -25,7 +27,7 @@ pub struct Parcel {
 impl Parcel {
     /// A parcel whose bytes are on the heap.
     pub fn new(head: Head, body: Vec<Bytes>) -> Self {
-        Self { head, body, is_pooled: false, is_far: false, is_coded: false, permit: None }
+        Self { head, body, is_pooled: false, is_far: false, is_coded: false, is_bulk: false, permit: None }
     }
 
     /// A parcel whose bytes are in a pool's buffer.
@@ -58,6 +60,11 @@ impl Parcel {
     /// Keeps `permit` until the parcel is on its way.
     pub fn counted_by(self, permit: Option<OwnedSemaphorePermit>) -> Self {
         Self { permit, ..self }
+    }
+
+    /// Says whether it is for a joiner, and so yields the link to a sync.
+    pub fn yielding(self, is_bulk: bool) -> Self {
+        Self { is_bulk, ..self }
     }
 
     pub(crate) fn bytes(&self) -> u64 {

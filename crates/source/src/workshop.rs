@@ -27,7 +27,8 @@ const SCRATCH_KEPT_FOR: Duration = Duration::from_secs(2);
 
 /// Cuts deltas and packs extents.
 pub struct Workshop {
-    environment: Environment,
+    pub(crate) environment: Environment,
+    pub(crate) fingerprints: crate::fingerprints::Fingerprints,
     notices: Mutex<Notices>,
     cutting_turns: Arc<Semaphore>,
     cutters: Mutex<Vec<Cutter>>,
@@ -51,6 +52,7 @@ impl Workshop {
     pub fn new(environment: &Environment) -> Arc<Self> {
         Arc::new(Self {
             environment: environment.clone(),
+            fingerprints: Default::default(),
             notices: Mutex::default(),
             cutting_turns: Semaphore::new(environment.threads().min(MAX_CUTTERS)).into(),
             cutters: Mutex::default(),

@@ -136,6 +136,7 @@ impl Stagings {
         audience: &impl Audience,
     ) -> Result<()> {
         let (publish, layout) = (announcement.cursor.publish, self.layout(announcement.layout).await?);
+        self.await_keepers(&announcement.manifest).await;
         ahead.batches.push(announcement.manifest);
         let (mut waiters, mut patchings, mut whole) =
             (audience.waiters().unwrap_or_default(), Vec::new(), None);
@@ -160,6 +161,9 @@ impl Stagings {
             ahead.want = None;
             return Ok(());
         };
+        if is_dense {
+            self.note_joined();
+        }
         // A demand that has changed since the first batch gets no second buffer before a reader asks for it.
         let staging = match self.find(|staging| staging.publish() == publish) {
             Some(staging) => staging,

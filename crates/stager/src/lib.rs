@@ -2,13 +2,14 @@
 //!
 //! A read takes a lease on a version, has the model's [`Stagings`] open a [`Staging`] for it, and fills that. Each
 //! staging has a task that pulls its parcels into a buffer. A node's [`Stager`] does this once for all its host's
-//! readers, and serves other hosts as an owner and a relay. A client with no node on its host does it for itself.
+//! readers, and serves other hosts as a keeper, an owner and a relay. A client with no node on its host does it for itself.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod ahead;
 mod depot;
 mod host;
+mod keep;
 mod notices;
 mod patches;
 mod peers;
@@ -20,9 +21,11 @@ mod spill;
 mod stages;
 mod staging;
 mod tally;
+mod uncut;
 
 pub use ahead::{Audience, LoneReader};
 pub use host::Stager;
+pub use keep::Room;
 pub use patches::{ViewPatches, pull_fingerprints, pull_pieces};
 pub use spill::{SpillFolder, Spilled};
 pub use stages::{Need, Stagings};

@@ -86,7 +86,12 @@ impl Herald {
         let routes = match &self.peers {
             Some(peers) => {
                 let roster = peers.roster.borrow().clone();
-                peers.routes(roster, &layout, true, orders.key, &[], true).await
+                let routes = peers.routes(roster, &layout, true, orders.key, &[], true).await;
+                routes.with_keepers(
+                    peers.keep.table(),
+                    self.session.place().cloned().unwrap_or_default(),
+                    true,
+                )
             }
             None => Routes::direct(true),
         };

@@ -12,7 +12,7 @@ use reshard_proto::{
 use reshard_session::{Environment, Recent};
 use tokio::sync::watch;
 
-use crate::depot::Depot;
+use crate::{depot::Depot, keep::Keep};
 
 /// How many plans of owners a model keeps: one for each form of transfer, by this roster and the last.
 const PLANS_KEPT: usize = 4;
@@ -23,17 +23,19 @@ const MAX_UNSHARED_BYTES: u64 = 4 << 10;
 pub(crate) struct Peers {
     environment: Environment,
     /// The address at which they reach this host.
-    me: String,
+    pub me: String,
+    /// It also changes with the table of keepers.
     pub roster: watch::Sender<Arc<Roster>>,
     pub depot: Depot,
+    pub keep: Arc<Keep>,
     plans: Recent<Arc<Owners>, PLANS_KEPT>,
     last_pull: Mutex<Option<PullTime>>,
 }
 
 impl Peers {
-    pub fn new(environment: Environment, me: String, depot: Depot) -> Self {
+    pub fn new(environment: Environment, me: String, depot: Depot, keep: Arc<Keep>) -> Self {
         let (roster, plans, last_pull) = Default::default();
-        Self { environment, me, roster, depot, plans, last_pull }
+        Self { environment, me, roster, depot, keep, plans, last_pull }
     }
 
     pub fn note_pull(&self, pull: PullTime) {
@@ -55,12 +57,17 @@ impl Peers {
         takes_patches: bool,
     ) -> Routes {
         let me = roster.members.iter().position(|member| member.address == self.me);
-        let Some(me) = me.filter(|_| layout.bytes() > MAX_UNSHARED_BYTES) else {
+        let Some(me) = me.filter(|_| Self::share(layout)) else {
             return Routes::direct(takes_patches);
         };
         let owners =
             if has_owners { self.owners(&roster, me, layout, takes_patches).await } else { Arc::default() };
         Routes::new(roster, me, owners, key, weights, takes_patches)
+    }
+
+    /// Whether peers are worth asking for a version of this layout, if a store is as near.
+    pub fn share(layout: &Layout) -> bool {
+        layout.bytes() > MAX_UNSHARED_BYTES
     }
 
     async fn owners(
@@ -73,10 +80,11 @@ impl Peers {
         let members = Vec::from_iter(roster.members.iter().map(|member| (member.interest, member.set)));
         let inputs =
             (&roster.interests, members, roster.stores, roster.parts, me, layout.hash(), takes_patches);
-        let key = Hash::of(&encode(&inputs));
+        let keepers = self.keep.table();
+        let key = Hash::of(&encode(&(inputs, &keepers.hosts, &keepers.firsts)));
         let plan = async {
             let (roster, layout) = (roster.clone(), layout.clone());
-            let plan = move || Owners::plan(&roster, me, &layout, takes_patches);
+            let plan = move || Owners::plan(&roster, me, &keepers, &layout, takes_patches);
             Ok(Arc::new(self.environment.blocking(plan).await))
         };
         self.plans.get_or_fetch(key, plan).await.expect("planning doesn't fail")

@@ -1,6 +1,9 @@
 //! The whole stagings of one model: the newest, and any that a reader or a relay still uses.
 
-use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, encode};
@@ -49,7 +52,9 @@ pub struct Stagings {
     plan_budget: Arc<PlanBudget>,
     pub(super) patchings: Patchings,
     last_layout: Mutex<Option<Arc<Layout>>>,
-    /// Is told when that changes.
+    /// Whether a reader has a version to patch, or is taking one together with all other hosts.
+    has_joined: AtomicBool,
+    /// Is told when either changes.
     news: Arc<Notify>,
     outlook: OnceLock<watch::Sender<Outlook>>,
 }
@@ -68,6 +73,7 @@ impl Stagings {
             plan_budget: Arc::default(),
             patchings: Patchings::new(Arc::default()),
             last_layout: Mutex::default(),
+            has_joined: AtomicBool::new(false),
             news: Arc::default(),
             outlook: OnceLock::new(),
         }
@@ -96,6 +102,23 @@ impl Stagings {
 
     pub(crate) fn last_layout(&self) -> Option<Arc<Layout>> {
         self.last_layout.lock().clone()
+    }
+
+    pub(crate) fn has_joined(&self) -> bool {
+        self.has_joined.load(Relaxed)
+    }
+
+    pub(crate) fn note_joined(&self) {
+        if !self.has_joined.swap(true, Relaxed) {
+            self.news.notify_one();
+        }
+    }
+
+    /// Waits a moment if this host has yet to learn who keeps these extents.
+    pub(crate) async fn await_keepers(&self, manifest: &Manifest) {
+        if let Some(peers) = &self.peers {
+            peers.keep.await_table(manifest).await;
+        }
     }
 
     /// Has the sources of the next version told what `views` will ask for, now that they have this one.

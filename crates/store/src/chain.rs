@@ -98,8 +98,7 @@ impl Rebuilder<'_> {
         }
         for (chunk, bytes) in (first_chunk..).zip(bytes.chunks_mut(CHUNK_BYTES)) {
             self.read_start(chunk, bytes)?;
-            let is_patched = self.deltas.iter().all(|(_, delta)| delta.patch(chunk, bytes).is_ok());
-            if !is_patched || !self.chain.head().seal.matches(chunk, bytes) {
+            if !self.chain.head().seal.is_reached(chunk, bytes, self.deltas.iter().map(|(_, delta)| delta)) {
                 self.fill_step_by_step(chunk, bytes)?;
             }
         }

@@ -3,69 +3,8 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reshard_base::timing::REPAIR_YIELDS_AT_MOST;
-use tokio::time::{Instant, sleep};
-
-/// How long the store must have had no traffic to count as idle.
-const LULL: Duration = Duration::from_millis(150);
-/// How long it must have had none for a sync to count as over. A delta on a slow link is noted only once it has arrived.
-const SYNC_ENDS_AFTER: Duration = Duration::from_millis(400);
-/// How long copying goes on each time that it has given way for as long as it may. It has a fifth of the time then.
-const COPYING_TURN: Duration = Duration::from_millis(REPAIR_YIELDS_AT_MOST.as_millis() as u64 / 4);
-
-/// When the store has taken extents or cut parcels.
-pub(super) struct Traffic(Mutex<Burst>);
-
-/// Traffic without a break.
-#[derive(Clone, Copy)]
-struct Burst {
-    first: Instant,
-    last: Instant,
-}
-
-impl Traffic {
-    pub fn new() -> Self {
-        Self(Mutex::new(Burst { first: Instant::now(), last: Instant::now() }))
-    }
-
-    pub fn note(&self) {
-        let (mut burst, now) = (self.0.lock(), Instant::now());
-        let first = if now - burst.last < SYNC_ENDS_AFTER { burst.first } else { now };
-        *burst = Burst { first, last: now };
-    }
-
-    /// Holds back copying between stores, which needs the same links, while a sync is in flight.
-    pub async fn give_way(&self) {
-        let period = (REPAIR_YIELDS_AT_MOST + COPYING_TURN).as_millis();
-        loop {
-            let Burst { first, last } = *self.0.lock();
-            let waited = Duration::from_millis((first.elapsed().as_millis() % period) as u64);
-            let wait = SYNC_ENDS_AFTER
-                .saturating_sub(last.elapsed())
-                .min(REPAIR_YIELDS_AT_MOST.saturating_sub(waited));
-            if wait.is_zero() {
-                return;
-            }
-            sleep(wait).await;
-        }
-    }
-
-    pub fn quiet_for(&self) -> Duration {
-        self.0.lock().last.elapsed()
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.quiet_for() >= LULL
-    }
-
-    /// Waits until the store is idle, but no longer than this.
-    pub async fn lull_or(&self, longest: Duration) {
-        let end = Instant::now() + longest;
-        while !self.is_idle() && Instant::now() < end {
-            sleep((end - Instant::now()).min(LULL / 2)).await;
-        }
-    }
-}
+pub(super) use reshard_source::Traffic;
+use tokio::time::Instant;
 
 /// A guaranteed part of the time. After each piece of work, the next waits in proportion, and only for a busy store.
 pub(super) struct Share {
@@ -94,12 +33,14 @@ impl Share {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     /// How long 100 pieces of work of 10 ms each take.
     async fn time_work(busy: bool) -> Duration {
-        let (traffic, share) = (Traffic::new(), Share::new(4, Duration::from_secs(2)));
-        sleep(LULL).await;
+        let (traffic, share) = (Traffic::default(), Share::new(4, Duration::from_secs(2)));
+        sleep(Duration::from_secs(1)).await;
         let began = Instant::now();
         for _ in 0..100 {
             if busy {
@@ -108,34 +49,6 @@ mod tests {
             share.run(&traffic, async { sleep(Duration::from_millis(10)).await }).await;
         }
         began.elapsed()
-    }
-
-    /// How many slices of 10 ms are copied beside a sync of this many milliseconds, and in the second after it.
-    async fn slices_beside(sync_ms: u64) -> [u32; 2] {
-        let (traffic, slices) = (Traffic::new(), std::cell::Cell::new(0));
-        sleep(Duration::from_secs(1)).await;
-        let sync = async {
-            for _ in 0..sync_ms / 100 {
-                traffic.note();
-                sleep(Duration::from_millis(100)).await;
-            }
-            let beside = slices.take();
-            sleep(Duration::from_secs(1)).await;
-            [beside, slices.get()]
-        };
-        let copy = async {
-            loop {
-                traffic.give_way().await;
-                slices.set(slices.get() + 1);
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        tokio::select! { biased; counts = sync => counts, never = copy => never }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn copying_stops_for_a_short_sync_and_gets_a_fifth_of_a_long_one() {
-        assert_eq!([slices_beside(1500).await, slices_beside(10_000).await], [[0, 70], [200, 70]]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -38,6 +38,7 @@ fn conversation(group: u64) -> Vec<u8> {
             store: true,
             inventory,
             standing: Default::default(),
+            keeping: Default::default(),
             readings,
             usage,
             condition,

@@ -56,6 +56,7 @@ pub fn start(index: usize) {
         session: session.clone(),
         stage_budget: Budget::new("its staging memory", MEMORY_BYTES),
         spill: None,
+        keep_memory: world.keep_memory,
         relay: true,
         store: store.clone(),
         consensus: voter.as_ref().map(Voter::consensus),

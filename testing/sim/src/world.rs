@@ -71,6 +71,8 @@ pub struct Machine {
 pub struct World {
     pub machines: Vec<Machine>,
     pub url: Url,
+    /// Each node's `--keep-memory`.
+    pub keep_memory: Option<u64>,
     pub scheduler: Scheduler,
     pub network: Network,
     pub geography: Geography,
@@ -127,6 +129,7 @@ impl World {
             scheduler: Scheduler::default(),
             network: Network::new(&mut random),
             geography,
+            keep_memory: plan.and_then(|plan| plan.keep_memory),
             extent_bytes: plan.map_or(EXTENT_BYTES, |plan| plan.extent_bytes),
             log: RefCell::default(),
             judge: Judge::default(),

@@ -149,7 +149,12 @@ fn nodes_table(status: &ClusterStatus) -> String {
             node.state().into(),
             node.extents.to_string(),
             output::size(node.usage.disk_bytes),
-            output::size(node.usage.store_memory_bytes.saturating_add(node.usage.stage_memory_bytes)),
+            output::size(
+                node.usage
+                    .store_memory_bytes
+                    .saturating_add(node.usage.stage_memory_bytes)
+                    .saturating_add(node.usage.keep_memory_bytes),
+            ),
             node.usage.readers.to_string(),
             node.version.as_deref().unwrap_or("unknown").into(),
         ]

@@ -63,6 +63,7 @@ pub fn heartbeat(id: NodeId, store: bool) -> CatalogRequest {
         store,
         inventory: None,
         standing: Default::default(),
+        keeping: Default::default(),
         readings,
         usage,
         condition,

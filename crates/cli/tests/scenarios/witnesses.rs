@@ -69,6 +69,7 @@ async fn with_late_heartbeats<T>(rig: &Rig, work: impl Future<Output = T>) -> T 
                 store: true,
                 inventory: Some(Inventory::default()),
                 standing: Standing { process: stats.process, ..Default::default() }.into(),
+                keeping: Default::default(),
                 readings: Default::default(),
                 usage: Default::default(),
                 condition: Default::default(),

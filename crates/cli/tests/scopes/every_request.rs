@@ -106,7 +106,9 @@ fn from_node(request: &DataRequest) -> Gets {
         | ReadChunkScraps { .. }
         | ReadExtent { .. }
         | CountHops { .. } => Gets::Refusal,
-        Ask(_) | Expect(_) | Register { .. } | Hold { .. } | Adopt { .. } | Report(_) => Gets::Refusal,
+        Ask(_) | Expect(_) | Keepers { .. } | Register { .. } | Hold { .. } | Adopt { .. } | Report(_) => {
+            Gets::Refusal
+        }
     }
 }
 
@@ -232,7 +234,7 @@ fn changes(store: NodeId) -> [Change; 14] {
     ]
 }
 
-fn heartbeats(known: &Known) -> [Heartbeat; 6] {
+fn heartbeats(known: &Known) -> [Heartbeat; 7] {
     let of = |id| match heartbeat(id, false) {
         CatalogRequest::Heartbeat(beat) => beat,
         _ => unreachable!(),
@@ -246,6 +248,7 @@ fn heartbeats(known: &Known) -> [Heartbeat; 6] {
         Heartbeat { store: true, ..of(known.own_node) },
         Heartbeat { inventory: Some(Default::default()), ..of(known.own_node) },
         Heartbeat { readings, ..of(known.own_node) },
+        Heartbeat { keeping: [(OTHER.into(), Default::default())].into(), ..of(known.own_node) },
         whole,
     ]
 }
@@ -316,10 +319,11 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         },
         Ping,
         Release,
+        Keepers { model: OTHER.into() },
         Report(forged_reader()),
     ];
     let name = ParcelName { digest, demand: known.view.hash(), order: Hash::default(), index: 0 };
-    for tier in [Tier::Store, Tier::Owner, Tier::Relay] {
+    for tier in [Tier::Store, Tier::Keeper, Tier::Owner, Tier::Relay] {
         for (model, publish) in [(OTHER, publish), (OWN, publish), (OTHER, own)] {
             let goal = Goal { model: model.into(), layout, publish, base: None };
             let forms = [Form::Uncut, Form::Packed(name, Gather::of_range(0..1))];

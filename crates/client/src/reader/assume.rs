@@ -41,7 +41,8 @@ pub(super) async fn assume(
     let own: Option<Vec<_>> = own.into_iter().collect();
     let own = own.ok_or_else(|| Error::invalid("its arrays are patched on a device"))?;
     let stencils = all.iter().map(|&piece| (plan.extents()[piece], plan.stencil(piece).clone()));
-    let stored = pull_fingerprints(session, model, (id, selector), &resolved, stencils.collect()).await?;
+    let sources = (session, source.keepers().await);
+    let stored = pull_fingerprints(sources, model, (id, selector), &resolved, stencils.collect()).await?;
 
     let differing = Vec::from_iter(all.into_iter().filter(|&piece| own[piece] != stored[piece]));
     if !may_pull_pieces(&bound, &differing) {

@@ -157,7 +157,13 @@ impl Source {
         self.pull_batch(read, pieces, PIECES_PATIENCE).await
     }
 
-    /// Pulls pieces from the stores onto the heap. A reader that has a node gives up after `patience`, with `None`.
+    /// The keepers that this process may ask itself. Without a node it knows of none.
+    pub async fn keepers(&self) -> reshard_proto::message::Keepers {
+        let Some(node) = self.store.node() else { return Default::default() };
+        node.keepers(&self.wanted.model).await.unwrap_or_default()
+    }
+
+    /// Pulls pieces from keepers or stores onto the heap. A reader that has a node gives up after `patience`, with `None`.
     pub async fn pull_batch(
         &self,
         (hold, selector): Read<'_>,
@@ -169,7 +175,7 @@ impl Source {
             let stencils = pieces.iter().map(|&piece| (plan.extents()[piece], plan.stencil(piece).clone()));
             let resolved = self.resolve_again(hold).await?;
             pull_pieces(
-                self.session(),
+                (self.session(), self.keepers().await),
                 &self.wanted.model,
                 (hold.id, selector),
                 &resolved,

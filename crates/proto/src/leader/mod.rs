@@ -16,6 +16,7 @@ mod confirming;
 mod draining;
 mod fleet;
 mod holds;
+mod keepers;
 mod levelling;
 mod nodes;
 mod opening;

@@ -126,12 +126,22 @@ pub(super) struct Nodes {
     committed: BTreeMap<PublishId, Vouched>,
     copied: BTreeMap<(ExtentId, NodeId), Vouched>,
     rosters: Rosters,
+    keepers: super::keepers::Tables,
 }
 
 impl Nodes {
     pub fn new(now: Time) -> Self {
-        let (heard, earlier_silences, committed, copied, rosters) = Default::default();
-        Self { on_trial: BTreeMap::new(), heard, started: now, earlier_silences, committed, copied, rosters }
+        let (heard, earlier_silences, committed, copied, rosters, keepers) = Default::default();
+        Self {
+            on_trial: BTreeMap::new(),
+            heard,
+            started: now,
+            earlier_silences,
+            committed,
+            copied,
+            rosters,
+            keepers,
+        }
     }
 
     pub fn heartbeat(&mut self, step: &mut Step, mut beat: Heartbeat) -> Result<Guidance> {
@@ -139,6 +149,7 @@ impl Nodes {
         catalog.feature_level.map_or(Ok(()), |level| beat.condition.feature_levels.check(level))?;
         self.check_replacement(step, &beat)?;
         self.note_earlier_silences(step, &beat);
+        let keepers = self.keepers.heartbeat(step.now, catalog, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
         let known =
             self.heard.get(&beat.peer.id).filter(|node| node.standing.process == beat.standing.process);
@@ -190,6 +201,7 @@ impl Nodes {
             census: None,
             open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
             rosters: self.changed_rosters(step, beat.peer.id, beat.readings),
+            keepers,
         })
     }
 
@@ -258,6 +270,7 @@ impl Nodes {
         for (id, _) in self.heard.iter().filter(|(_, node)| step.now > node.heard + NODE_DEAD_AFTER) {
             self.rosters.forget(*id);
         }
+        self.keepers.tick(step.now);
         self.heard.retain(|_, node| step.now <= node.heard + FORGET_AFTER);
     }
 

@@ -387,6 +387,9 @@ pub struct Heartbeat {
     pub standing: Box<Standing>,
     /// What its host reads.
     pub readings: BTreeMap<RosterKey, Reading>,
+    /// What it keeps for its site, by model.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub keeping: BTreeMap<String, super::Keeping>,
     /// What it has in use.
     pub usage: Usage,
     /// What else it tells operators.
@@ -413,4 +416,7 @@ pub struct Guidance {
     pub open_groups: BTreeSet<u64>,
     /// The rosters that have changed, by the keys of the node's readings.
     pub rosters: BTreeMap<RosterKey, Roster>,
+    /// The news for what the node keeps, by model.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub keepers: BTreeMap<String, super::KeeperNews>,
 }

@@ -93,11 +93,13 @@ pub enum DataRequest {
     /// Answered with `Hops`: how many deltas lead to each of these states from `base`, if the store has them all.
     CountHops { base: PublishId, states: Vec<State> },
 
-    /// Asks a store, an owner or a relay for parcels. Answered with a `Parcel` and its bytes for each order, or
+    /// Asks a store, a keeper, an owner or a relay for parcels. Answered with a `Parcel` and its bytes for each order, or
     /// with `Declined`.
     Ask(Ask),
     /// Answered with `Done`.
     Expect(Notice),
+    /// Answered with `Keepers`: those that this node knows of a model, and its place.
+    Keepers { model: String },
 
     /// Adds a reader's view to its host's demand, until the connection closes. Answered with `Done`, and then with
     /// `Buffers` whenever the node has freed one.
@@ -165,6 +167,7 @@ pub enum DataResponse {
         doubtful: Vec<std::ops::Range<u32>>,
     },
     Hops(Vec<Option<u32>>),
+    Keepers(super::Keepers, crate::Place),
     Declined,
     /// `order` is the place of the order that it answers. If it `is_coded`, its bytes follow as entropy-coded blocks.
     Parcel {

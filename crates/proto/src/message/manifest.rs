@@ -255,6 +255,11 @@ impl Stock {
 }
 
 impl Located {
+    /// Whether the site of `place` has none of its holders.
+    pub fn is_far_from(&self, place: &Place) -> bool {
+        self.sources.iter().all(|source| source.has == Stock::Delta || source.place.is_far_from(place))
+    }
+
     /// The addresses to ask for its bytes, best first. Each whole copy is the first for an equal share of the extents.
     pub fn addresses(&self) -> impl Iterator<Item = &str> {
         self.addresses_for(false)

@@ -18,6 +18,8 @@ pub const MAX_STENCIL_BYTES: u64 = 64 << 20;
 pub enum Tier {
     /// A holder of the extent, which cuts it from its chain.
     Store,
+    /// A reader host that keeps the extent for its site, and reads through to a store.
+    Keeper,
     /// A reader host that takes the extent uncut from a store, and cuts it.
     Owner,
     /// A twin of the asker, which passes on a parcel that it pulls for itself.
@@ -29,7 +31,8 @@ pub enum Tier {
 pub struct Ask {
     /// What the source is asked as.
     pub tier: Tier,
-    /// Whether another source would give these parcels too, only later. A store that has other work declines.
+    /// Whether another source would give these parcels too, only later. A store that has other work declines, and a
+    /// keeper passes no such request on to another.
     pub is_optional: bool,
     /// What is being pulled.
     pub goal: Goal,
@@ -62,6 +65,13 @@ pub struct Goal {
     pub base: Option<PublishId>,
 }
 
+impl Goal {
+    /// Whether its writers' deltas alone may lead from the base to the publish. Only a store can go back, or from an origin.
+    pub fn leads_forward(&self) -> bool {
+        self.base.is_none_or(|base| base <= self.publish && !base.is_origin())
+    }
+}
+
 /// One parcel that is asked for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
@@ -78,11 +88,13 @@ pub struct Order {
 pub enum Form {
     /// All of it, for an owner: the deltas since the base if they are shorter, and otherwise its bytes.
     Uncut,
+    /// The same, but never its bytes.
+    Deltas,
     /// Some of its bytes, packed.
     Packed(ParcelName, #[serde(with = "wire::frozen")] Gather),
     /// A patch for each stencil.
     Patches(ParcelName, #[serde(with = "wire::frozen")] Arc<[Stencil]>),
-    /// For each stencil, an encoded [`Fingerprint`](super::Fingerprint) in the place of its whole piece. Only a store gives these.
+    /// For each stencil, an encoded [`Fingerprint`](super::Fingerprint) in the place of its whole piece. Only a store or a keeper gives these.
     Fingerprints(ParcelName, #[serde(with = "wire::frozen")] Arc<[Stencil]>),
 }
 
@@ -96,8 +108,8 @@ pub enum Head {
     Packed { sum: u64 },
     /// Patches follow, end to end.
     Patches(PatchesHead),
-    /// Deltas follow, oldest first.
-    Hops(Vec<Hop>),
+    /// Deltas follow, oldest first. The seals are of the states that they lead to, unless they lead back to an earlier one.
+    Hops(Vec<Hop>, Vec<Seal>),
     /// The whole extent follows.
     Extent(Seal),
 }

@@ -24,6 +24,9 @@ pub struct Interest {
     pub views: Hash,
     /// A layout's hash and the host's encoded [`Profile`](reshard_plan::Profile) for it, once it knows a layout.
     pub profile: Option<(Hash, Bytes)>,
+    /// Whether its readers have yet to load their first version. It then neither owns nor relays patches.
+    #[serde(default)]
+    pub is_joining: bool,
 }
 
 /// How long a host was busy pulling one publish.

@@ -239,6 +239,9 @@ pub struct Usage {
     pub readers: u64,
     /// Staging buffers, spare ones included.
     pub stage_memory_bytes: u64,
+    /// What it keeps for its site's other hosts.
+    #[serde(default)]
+    pub keep_memory_bytes: u64,
     /// Extents in memory, spare buffers included.
     pub store_memory_bytes: u64,
     /// Extent files, spare ones included.
@@ -344,6 +347,12 @@ pub struct NodeStats {
     /// Bytes of extents and deltas that it took uncut, as their owner.
     #[serde(default)]
     pub owned_bytes: u64,
+    /// Bytes that it fetched as a keeper.
+    #[serde(default)]
+    pub keep_fetched_bytes: u64,
+    /// Microseconds that it spent as a keeper on rebuilding, folding and checking extents.
+    #[serde(default)]
+    pub keep_busy_us: u64,
     /// Extent bytes that it copied for repair.
     pub repaired_bytes: u64,
     /// Stored copies found damaged, and put in quarantine.

@@ -27,7 +27,7 @@ const DECLINED_FOR: Duration = Duration::from_millis(150);
 const REST_PER_ROUND: Duration = Duration::from_millis(100);
 /// The most rounds that lengthen rests and patience.
 pub(super) const MAX_ROUNDS: u32 = 8;
-const TIERS: [Tier; 3] = [Tier::Store, Tier::Owner, Tier::Relay];
+const TIERS: [Tier; 4] = [Tier::Store, Tier::Keeper, Tier::Owner, Tier::Relay];
 
 /// Names a request.
 pub type RequestId = u64;
@@ -36,7 +36,7 @@ pub type RequestId = u64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Windows {
     /// For each [`Tier`]. Each has its own, so that requests which wait for a lower tier can't crowd that out.
-    pub tiers: [usize; 3],
+    pub tiers: [usize; 4],
     /// To one source. Several connections fill a link that one can't.
     pub per_source: usize,
     /// Whether a parcel goes to whichever holder has less to do, and not to the first of its route.
@@ -138,12 +138,12 @@ pub struct Scheduler {
     pub(super) far_pace: FarPace,
     /// Whether this host wants every parcel, or only those that others wait for.
     pub(super) is_eager: bool,
-    /// This host as an owner.
-    pub(super) own: Option<SourceId>,
-    source_ids: [BTreeMap<String, SourceId>; 3],
+    /// This host as an owner and as a keeper.
+    pub(super) own: Vec<SourceId>,
+    source_ids: [BTreeMap<String, SourceId>; 4],
     /// For each tier, how many requests are out, and where the search for the next source starts.
-    flying: [usize; 3],
-    cursors: [usize; 3],
+    flying: [usize; 4],
+    cursors: [usize; 4],
     resting: BTreeSet<(Time, u32)>,
     /// The bytes that have come, and the weight that they stood for.
     received: (f64, f64),
@@ -163,10 +163,10 @@ impl Scheduler {
             far_window: FarWindow::default(),
             far_pace: FarPace::default(),
             is_eager: false,
-            own: None,
+            own: Vec::new(),
             source_ids: Default::default(),
-            flying: [0; 3],
-            cursors: [rotation; 3],
+            flying: [0; 4],
+            cursors: [rotation; 4],
             resting: BTreeSet::new(),
             received: (density, 1.0),
             tickets: 0,
@@ -201,7 +201,7 @@ impl Scheduler {
 
     /// Names this host, which is never left for being late: what it owns would cross its link twice.
     pub fn set_own_address(&mut self, address: &str) {
-        self.own = Some(self.source(Tier::Owner, address));
+        self.own = [Tier::Owner, Tier::Keeper].map(|tier| self.source(tier, address)).into();
     }
 
     /// Gives a parcel that hasn't come its sources, best first, or changes them.
@@ -304,7 +304,15 @@ impl Scheduler {
             let queued = Vec::from_iter(self.sources[id].queue.iter().map(|ticket| ticket.parcel));
             queued.iter().chain(&parcels).for_each(|parcel| self.give_back(now, *parcel));
         }
-        parcels.into_iter().for_each(|parcel| self.requeue(now, parcel));
+        for parcel in parcels {
+            self.requeue(now, parcel);
+            // A keeper may lack much, and the sources that then do the work must have a pace to be compared by.
+            if let State::Queued(next) = self.parcels[&parcel].state
+                && (ending, self.sources[id].tier) == (Ending::Answered, Tier::Keeper)
+            {
+                self.assign(parcel, next);
+            }
+        }
     }
 
     /// What to do now. Call it after every input, and some twenty times a second while it [needs time](Self::needs_time).
@@ -407,7 +415,7 @@ impl Scheduler {
     }
 
     /// The sources that the parcel may still try in this round, best first.
-    fn untried(&self, parcel: u32) -> impl Iterator<Item = SourceId> {
+    pub(super) fn untried(&self, parcel: u32) -> impl Iterator<Item = SourceId> {
         let state = &self.parcels[&parcel];
         let may_wait_for =
             |source: SourceId| state.ticket.can_wait || self.sources[source].tier != Tier::Relay;
@@ -419,13 +427,14 @@ impl Scheduler {
     }
 
     /// Where a parcel could go from `source`. One of a higher tier would only wait for the same store. No gain in time is
-    /// worth another crossing between sites.
+    /// worth another crossing between sites, which a second keeper would make too.
     pub(super) fn alternative(&self, now: Time, parcel: u32, source: SourceId) -> Option<SourceId> {
         self.untried(parcel).find(|other| {
             let (its, own) = (&self.sources[*other], &self.sources[source]);
             *other != source
                 && its.shunned_until <= now
                 && (own.is_far || !its.is_far)
+                && (own.tier != Tier::Keeper || !self.must_cross(parcel))
                 && (own.tier != Tier::Store || its.tier == Tier::Store)
         })
     }

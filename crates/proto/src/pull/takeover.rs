@@ -73,7 +73,7 @@ impl Scheduler {
             .sources
             .iter()
             .enumerate()
-            .filter(|(id, source)| source.requests > 0 && !source.is_far && Some(*id) != self.own);
+            .filter(|(id, source)| source.requests > 0 && !source.is_far && !self.own.contains(id));
         let mut suspects: Vec<_> =
             busy.map(|(id, source)| (source.needs(now, 0).unwrap_or(0.0), id)).collect();
         suspects.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -86,7 +86,8 @@ impl Scheduler {
         }
         if circumstances.has_room && circumstances.is_all_located && self.is_eager {
             let bar = self.needs_worth_borrowing(now);
-            (0..self.sources.len()).for_each(|source| self.borrow_stores(now, source, bar));
+            (0..self.sources.len())
+                .for_each(|source| self.borrow_stores(now, source, bar, circumstances.takes_patches));
         }
     }
 
@@ -120,15 +121,20 @@ impl Scheduler {
 
     /// Offers the back of a host's queue to the stores, for as long as they would be sooner. A store gets only
     /// what it would send at once, since other hosts borrow it too and nothing is taken back from a queue.
-    fn borrow_stores(&mut self, now: Time, host: SourceId, bar: f64) {
+    fn borrow_stores(&mut self, now: Time, host: SourceId, bar: f64, takes_patches: bool) {
         let least = SOURCE_LATE_AT_LEAST.as_secs_f64();
         let needs = |scheduler: &Self| scheduler.sources[host].needs(now, 0).filter(|needs| *needs > bar);
-        if self.sources[host].tier == Tier::Store || Some(host) == self.own || needs(self).is_none() {
+        if self.sources[host].tier == Tier::Store || self.own.contains(&host) || needs(self).is_none() {
             return;
         }
         let back =
             Vec::from_iter(self.sources[host].queue.iter().rev().take(OFFERED_AT_ONCE).map(|it| it.parcel));
         for parcel in back {
+            // Stores that look idle would soon be sending to every joiner, and the next sync would wait behind that.
+            if !takes_patches && self.untried(parcel).any(|source| self.sources[source].tier == Tier::Keeper)
+            {
+                continue;
+            }
             let (Some(lags), Some(store)) = (needs(self), self.spare_store(now, parcel)) else { continue };
             if is_sooner(
                 &self.sources[store],

@@ -315,7 +315,7 @@ fn stores_help_one_slow_twin_of_many_but_not_all_alike() {
 fn the_last_patches_of_a_slower_host_come_from_the_stores() {
     let run = |takes_patches, parcels, slow_ms| {
         let mut host = Host { takes_patches, ..Host::new(parcels, 5) };
-        host.windows.tiers = [48; 3];
+        host.windows.tiers = [48; 4];
         host.run(|source, _| if source == "h1" { slow_ms } else { 50 })
     };
     let (whole, patches) = (run(false, 800, 80), run(true, 800, 80));
@@ -347,7 +347,7 @@ fn a_host_that_never_delivers_is_left_though_nothing_compares_with_it() {
 #[test]
 fn a_mute_host_that_is_the_last_resort_is_not_asked_and_left_for_ever() {
     let mut host = Host::new(0, 1);
-    host.windows = Windows { tiers: [4; 3], per_source: 4, spreads_over_holders: false };
+    host.windows = Windows { tiers: [4; 4], per_source: 4, spreads_over_holders: false };
     for parcel in 0..2 {
         host.scheduler.route(
             ms(0),

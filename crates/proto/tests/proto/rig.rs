@@ -83,6 +83,7 @@ pub fn heartbeat(store: u64, host: u64, inventory: Option<Inventory>) -> Catalog
         store: true,
         inventory,
         standing: Default::default(),
+        keeping: Default::default(),
         readings: Default::default(),
         usage: Default::default(),
         condition: Default::default(),

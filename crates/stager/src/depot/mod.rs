@@ -10,12 +10,11 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
 use reshard_memory::{Budget, Pool};
 use reshard_net::Connection;
-use reshard_plan::{CHUNK_BYTES, Layout, MAX_OWNED_BYTES};
+use reshard_plan::{Layout, MAX_OWNED_BYTES};
 use reshard_proto::{
     Located, Seal,
     message::{Form, Goal, Head, Hop, Order, Tier},
@@ -25,7 +24,11 @@ use reshard_source::{Deltas, Parcel, Workshop, check_stencils};
 pub(crate) use shelves::Due;
 use shelves::{Shelves, Uncut};
 
-use crate::pull::{Pull, Reach, Sink, Transfer};
+use crate::{
+    keep::Keep,
+    pull::{Pull, Sink, Transfer},
+    uncut::{read_deltas, read_whole},
+};
 
 /// A delta and its cuts are counted as this many times the delta.
 const DELTA_WITH_CUTS: u64 = 3;
@@ -33,15 +36,13 @@ const DELTA_WITH_CUTS: u64 = 3;
 const INTAKES_KEPT: usize = 4;
 /// How often an asker that waits for room in the depot looks again.
 const ROOM_POLL: Duration = Duration::from_millis(10);
-/// How many requests are out to stores for whole extents, and for deltas.
-const EXTENT_WINDOW: usize = 2;
-const DELTA_WINDOW: usize = 12;
 
 /// The sink of one intake.
 struct Stock {
     session: Arc<Session>,
     workshop: Arc<Workshop>,
     pool: Arc<Pool>,
+    keep: Arc<Keep>,
     goal: Goal,
     layout: Arc<Layout>,
     shelves: Mutex<Shelves>,
@@ -59,15 +60,16 @@ pub(crate) struct Depot {
     workshop: Arc<Workshop>,
     budget: Arc<Budget>,
     pool: Arc<Pool>,
+    keep: Arc<Keep>,
     /// Oldest first.
     intakes: Mutex<Vec<Arc<Intake>>>,
 }
 
 impl Depot {
     /// `budget` is the stager's, which only tells how much the host can spare.
-    pub fn new(session: Arc<Session>, workshop: Arc<Workshop>, budget: Arc<Budget>) -> Self {
+    pub fn new(session: Arc<Session>, workshop: Arc<Workshop>, budget: Arc<Budget>, keep: Arc<Keep>) -> Self {
         let pool = Pool::new(Budget::new("an owner's memory", u64::MAX), false);
-        Self { session, workshop, budget, pool, intakes: Mutex::default() }
+        Self { session, workshop, budget, pool, keep, intakes: Mutex::default() }
     }
 
     pub fn find(&self, goal: &Goal) -> Option<Arc<Intake>> {
@@ -97,20 +99,12 @@ impl Depot {
             session: self.session.clone(),
             workshop: self.workshop.clone(),
             pool: self.pool.clone(),
+            keep: self.keep.clone(),
             goal: goal.clone(),
             layout: layout.clone(),
             shelves: Mutex::new(Shelves::new(room)),
         });
-        let transfer = Transfer {
-            session: self.session.clone(),
-            weights: (0..layout.extent_count()).map(|extent| layout.extent(extent).len as u32).collect(),
-            takes_patches: false,
-            reach: Reach::Stores(Some(if goal.base.is_some() { DELTA_WINDOW } else { EXTENT_WINDOW })),
-            tally: None,
-            goal,
-            layout,
-        };
-        let pull = Pull::start(transfer, stock.clone());
+        let pull = Pull::start(Transfer::uncut(&self.session, &goal, &layout), stock.clone());
         pull.want(true);
         Intake { stock, pull }
     }
@@ -156,7 +150,7 @@ impl Intake {
         let bytes = match &form {
             Form::Packed(_, gather) => gather.check(layout.extent(extent.index).len)?.into(),
             Form::Patches(_, stencils) => check_stencils(stencils, layout.extent(extent.index).len)?,
-            Form::Uncut | Form::Fingerprints(..) => 0,
+            Form::Uncut | Form::Deltas | Form::Fingerprints(..) => 0,
         };
         let uncut = shelves.lock().take(&extent, bytes, is_for_own_host);
         let uncut = uncut.ok_or_else(|| Error::not_found("this owner doesn't have the extent"))?;
@@ -171,7 +165,8 @@ impl Intake {
                 let pack = move || Parcel::of_pieces(name, base, &bytes[..len as usize], &stencils);
                 Ok(session.environment.blocking(pack).await?.counted_by(permit))
             }
-            (Uncut::Deltas(deltas), Form::Patches(name, stencils)) => Ok(Parcel::of_patches(
+            (Uncut::Deltas(deltas, seals), Form::Deltas) => Ok(deltas.uncut(seals.to_vec())),
+            (Uncut::Deltas(deltas, _), Form::Patches(name, stencils)) => Ok(Parcel::of_patches(
                 name,
                 goal.base,
                 &workshop.cut(goal, extent.index, &deltas, &stencils).await?,
@@ -185,20 +180,16 @@ impl Stock {
     async fn receive_deltas(
         &self,
         extent: &Located,
-        hops: Vec<Hop>,
+        (hops, seals): (Vec<Hop>, Vec<Seal>),
         connection: &mut Connection,
     ) -> Result<u64> {
-        let bytes = hops.iter().map(|hop| u64::from(hop.len)).sum();
-        if bytes > self.layout.extent(extent.index).len + CHUNK_BYTES as u64 {
-            return Err(Error::unavailable("the deltas are longer than their extent"));
-        }
-        let mut deltas = Vec::new();
-        for hop in hops {
-            deltas.push((hop, Bytes::from(connection.read_new(hop.len as usize).await?)));
-        }
-        let deltas = Arc::new(Deltas::new(deltas));
-        deltas.check().map_err(|error| Error::unavailable(error.message))?;
-        self.shelves.lock().keep(extent, Uncut::Deltas(deltas.clone()), DELTA_WITH_CUTS * bytes);
+        let deltas = Arc::new(Deltas::new(read_deltas(connection, (&self.layout, extent), hops).await?));
+        let bytes = deltas.bytes();
+        self.shelves.lock().keep(
+            extent,
+            Uncut::Deltas(deltas.clone(), seals.into()),
+            DELTA_WITH_CUTS * bytes,
+        );
         let (workshop, goal, index) = (self.workshop.clone(), self.goal.clone(), extent.index);
         // Whoever asks is told what fails.
         self.session
@@ -208,20 +199,10 @@ impl Stock {
     }
 
     async fn receive_whole(&self, extent: &Located, seal: Seal, connection: &mut Connection) -> Result<u64> {
-        let len = self.layout.extent(extent.index).len as usize;
-        if seal.digest() != extent.digest || seal.len as usize != len {
-            return Err(Error::unavailable("another extent came than was asked for"));
-        }
-        // Few sizes, so that buffers are reused.
-        let mut buffer = self.pool.take(len.next_power_of_two())?;
-        for (number, chunk) in buffer[..len].chunks_mut(CHUNK_BYTES).enumerate() {
-            connection.read_payload(chunk).await?;
-            if !seal.matches(number, chunk) {
-                return Err(Error::unavailable("the extent's checksum is wrong"));
-            }
-        }
-        self.shelves.lock().keep(extent, Uncut::Whole(Arc::new(buffer), seal.len), len as u64);
-        Ok(len as u64)
+        let buffer = read_whole(connection, (&self.layout, extent), &seal, &self.pool).await?;
+        self.keep.offer((&self.goal, &self.layout), extent, &seal, &buffer);
+        self.shelves.lock().keep(extent, Uncut::Whole(buffer, seal.len), seal.len.into());
+        Ok(seal.len.into())
     }
 }
 
@@ -242,7 +223,7 @@ impl Sink for Stock {
         connection: &mut Connection,
     ) -> Result<u64> {
         let bytes = match head {
-            Head::Hops(hops) => self.receive_deltas(extent, hops, connection).await,
+            Head::Hops(hops, seals) => self.receive_deltas(extent, (hops, seals), connection).await,
             Head::Extent(seal) => self.receive_whole(extent, seal, connection).await,
             _ => Err(unexpected_answer()),
         }?;

@@ -11,7 +11,7 @@ use std::{
 
 use reshard_base::Hash;
 use reshard_memory::Buffer;
-use reshard_proto::Located;
+use reshard_proto::{Located, Seal};
 use reshard_source::Deltas;
 use tokio::time::Instant;
 
@@ -23,7 +23,8 @@ const WAIT_FOR_ASKERS: Duration = Duration::from_secs(1);
 /// One extent as it came.
 #[derive(Clone)]
 pub(super) enum Uncut {
-    Deltas(Arc<Deltas>),
+    /// With the seals that they lead to, for their keeper.
+    Deltas(Arc<Deltas>, Arc<[Seal]>),
     /// The buffer may be longer than the extent.
     Whole(Arc<Buffer>, u32),
 }
@@ -164,7 +165,11 @@ mod tests {
         let mut shelves = Shelves::new(200);
         for extent in 0..3 {
             shelves.expect(extent, 100, Due::new(100, 2.0));
-            shelves.keep(&located(extent), Uncut::Deltas(Arc::new(Deltas::new(Vec::new()))), 100);
+            shelves.keep(
+                &located(extent),
+                Uncut::Deltas(Arc::new(Deltas::new(Vec::new())), Arc::default()),
+                100,
+            );
         }
         shelves
     }
@@ -192,7 +197,7 @@ mod tests {
         assert!(!shelves.make_room());
         tokio::time::advance(WAIT_FOR_ASKERS).await;
         assert!(shelves.make_room());
-        shelves.keep(&located(3), Uncut::Deltas(Arc::new(Deltas::new(Vec::new()))), 100);
+        shelves.keep(&located(3), Uncut::Deltas(Arc::new(Deltas::new(Vec::new())), Arc::default()), 100);
         assert!(shelves.make_room());
     }
 }

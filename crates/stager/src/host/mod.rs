@@ -20,16 +20,23 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_memory::{Budget, Pool};
+use reshard_plan::Layout;
 use reshard_proto::{
     WholeRead,
     limits::check_name,
-    message::{Reading, Roster, RosterKey},
+    message::{KeeperNews, Keepers, Keeping, Reading, Resolved, Roster, RosterKey},
 };
 use reshard_session::Session;
 use reshard_source::{Outlet, Workshop};
 use tokio::sync::Notify;
 
-use crate::{SpillFolder, Stagings, depot::Depot, peers::Peers, planning::PlanBudget};
+use crate::{
+    SpillFolder, Stagings,
+    depot::Depot,
+    keep::{Keep, Room},
+    peers::Peers,
+    planning::PlanBudget,
+};
 
 /// One model on this host. It lives, with its buffers, while a reader is open or a version is held.
 struct Model {
@@ -61,6 +68,15 @@ impl Model {
         is_first
     }
 
+    fn note_staged(&self, resolved: &Resolved, layout: &Arc<Layout>, is_whole: bool) {
+        self.stages.note_joined();
+        let Some(peers) = &self.stages.peers else { return };
+        if is_whole {
+            peers.keep.note_whole_read(layout.hash());
+        }
+        peers.keep.note_staged(resolved.version.publish, layout, &resolved.manifest);
+    }
+
     fn note_patched(&self, version: u64) {
         self.whole_read.lock().take_if(|(whole, _)| *whole < version);
     }
@@ -74,6 +90,10 @@ pub struct Stager {
     spill: Option<Arc<SpillFolder>>,
     relay_as: Option<String>,
     models: Mutex<BTreeMap<String, Weak<Model>>>,
+    /// What it keeps for its site, by model.
+    keeps: Mutex<BTreeMap<String, Arc<Keep>>>,
+    /// What that costs.
+    pub keep_room: Arc<Room>,
     /// Tells the heartbeat that this host's readings may have changed.
     pub views_changed: Arc<Notify>,
     workshop: Arc<Workshop>,
@@ -90,10 +110,13 @@ impl Stager {
         session: Arc<Session>,
         budget: Arc<Budget>,
         spill: Option<SpillFolder>,
+        keep_memory: Option<u64>,
         relay_as: Option<String>,
     ) -> Self {
         Self {
             workshop: Workshop::new(&session.environment),
+            keeps: Mutex::default(),
+            keep_room: Room::new(&session.environment, keep_memory, budget.clone()),
             session,
             plan_budget: Arc::new(PlanBudget::of_node(budget.limit())),
             budget,
@@ -138,15 +161,52 @@ impl Stager {
         self.models().into_iter().filter_map(describe).collect()
     }
 
-    /// Takes the rosters that the leader has sent, and frees what other hosts no longer ask for.
-    pub fn follow(&self, mut rosters: BTreeMap<RosterKey, Roster>) {
+    /// What this host keeps, by model. It first drops the models that nobody here has read for long.
+    pub fn keeping(&self) -> BTreeMap<String, Keeping> {
+        let models = self.models().into_iter().filter(|(_, model)| model.views.lock().readers() > 0);
+        let (read, mut reports) = (Vec::from_iter(models.map(|(name, _)| name)), BTreeMap::new());
+        self.keeps.lock().retain(|name, keep| {
+            let takes_part = keep.takes_part(read.contains(name));
+            reports.extend(takes_part.then(|| (name.clone(), keep.report())));
+            takes_part || Arc::strong_count(keep) > 1
+        });
+        reports
+    }
+
+    /// The keepers of a model at this site, for a reader of this host that pulls something itself.
+    pub async fn keepers(&self, model: &str) -> Keepers {
+        let Some(keep) = self.keeps.lock().get(model).cloned() else { return Keepers::default() };
+        keep.await_table_for(reshard_base::timing::KEEPERS_KNOWN_WITHIN).await;
+        Keepers::clone(&keep.table())
+    }
+
+    /// Flips one bit of what it keeps, for tests, and tells whether there was any.
+    pub fn damage_kept(&self, random: u64) -> bool {
+        self.keeps.lock().values().any(|keep| keep.damage(random))
+    }
+
+    /// Takes what the leader has sent, and frees what other hosts no longer ask for.
+    pub fn follow(
+        &self,
+        mut rosters: BTreeMap<RosterKey, Roster>,
+        mut keepers: BTreeMap<String, KeeperNews>,
+    ) {
+        let mut new_tables = Vec::new();
+        for (name, keep) in self.keeps.lock().iter() {
+            let news = keepers.remove(name).unwrap_or_default();
+            new_tables.extend(news.table.is_some().then(|| name.clone()));
+            keep.follow(news);
+        }
+        self.keep_room.trim();
         self.workshop.trim();
         let mut couriers = Vec::new();
-        for (_, model) in self.models() {
+        for (name, model) in self.models() {
             let Some(peers) = &model.stages.peers else { continue };
             peers.depot.trim();
             if let Some(roster) = rosters.remove(&model.roster_key()) {
                 peers.roster.send_replace(Arc::new(roster));
+            } else if new_tables.contains(&name) {
+                peers.roster.send_modify(|_| {});
             }
             let roster = peers.roster.borrow();
             if roster.members.len() > couriers.len() {
@@ -169,8 +229,16 @@ impl Stager {
         Ok(models.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let pool = Pool::new(self.budget.clone(), true);
             let peers = self.relay_as.clone().map(|me| {
-                let depot = Depot::new(self.session.clone(), self.workshop.clone(), self.budget.clone());
-                Peers::new(self.session.environment.clone(), me, depot)
+                let start =
+                    || Keep::start(&self.session, self.workshop.clone(), self.keep_room.clone(), name, &me);
+                let keep = self.keeps.lock().entry(name.to_owned()).or_insert_with(start).clone();
+                let depot = Depot::new(
+                    self.session.clone(),
+                    self.workshop.clone(),
+                    self.budget.clone(),
+                    keep.clone(),
+                );
+                Peers::new(self.session.environment.clone(), me, depot, keep)
             });
             let stages = Stagings::new(self.session.clone(), name, pool);
             let stages = stages.of_node(

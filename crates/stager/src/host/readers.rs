@@ -279,6 +279,7 @@ impl Stager {
                 let Some(wait) = model.views.lock().unsettled_for() else { break };
                 tokio::time::sleep(wait).await;
             }
+            model.stages.await_keepers(&resolved.manifest).await;
             Ok(layout)
         };
         let read = Read { model, step, selector, waiter, lag, layout: working(connection, settled).await? };
@@ -301,6 +302,7 @@ impl Stager {
                 Some((working(connection, self.stage_whole(&read, is_dense)).await?, reason))
             }
         };
+        model.note_staged(resolved, &read.layout, staging.is_some());
         let mut views = model.views.lock();
         views.note_staged(
             waiter,

@@ -46,6 +46,7 @@ impl Model {
                 demand: demand.hash(),
                 views: key_of(views.all()),
                 profile: profile.encoded.clone(),
+                is_joining: !self.stages.has_joined(),
             },
             last_pull: peers.last_pull(),
             epoch: (!roster.members.is_empty()).then_some(roster.epoch),

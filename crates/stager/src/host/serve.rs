@@ -1,4 +1,4 @@
-//! Serving other hosts: as the owner of an extent, or as a twin's relay.
+//! Serving other hosts: as the keeper or the owner of an extent, or as a twin's relay.
 
 use std::{
     sync::{Arc, Weak},
@@ -20,7 +20,20 @@ const READERS_POLL: Duration = Duration::from_millis(5);
 
 impl Stager {
     /// Sends the parcels that a host asks for.
-    pub async fn answer(&self, connection: &mut Connection, Ask { tier, goal, orders, .. }: Ask) -> Served {
+    pub async fn answer(&self, connection: &mut Connection, ask: Ask) -> Served {
+        let Ask { tier, goal, orders, is_optional, .. } = ask;
+        if !is_optional {
+            self.keep_room.traffic.note();
+        }
+        if tier == Tier::Keeper {
+            let keep = self.keeps.lock().get(&goal.model).cloned();
+            let keep = keep.ok_or_else(|| Error::unavailable("this host doesn't keep the model"))?;
+            let layout = working(connection, self.session.layout(goal.layout, None)).await?;
+            return self
+                .outlet
+                .answer(connection, orders, |order| keep.parcel((&goal, &layout), order, is_optional))
+                .await;
+        }
         let model =
             self.models.lock().get(&goal.model).and_then(Weak::upgrade).filter(|_| self.relay_as.is_some());
         let model = model.ok_or_else(|| Error::unavailable("this host doesn't relay the model"))?;
@@ -68,8 +81,8 @@ impl Model {
                 let views = self.views.lock().all().cloned().collect();
                 self.stages.patching_to_relay(goal, name.demand, views).await?.relay(name, extent).await
             }
-            Form::Uncut | Form::Fingerprints(..) => {
-                Err(Error::invalid("only a store gives an extent uncut, or fingerprints"))
+            Form::Uncut | Form::Deltas | Form::Fingerprints(..) => {
+                Err(Error::invalid("a relay gives nothing uncut, and no fingerprints"))
             }
         }
     }

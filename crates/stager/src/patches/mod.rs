@@ -23,6 +23,7 @@ use reshard_proto::{
 };
 use reshard_session::Recent;
 use shelf::ALWAYS_FITS_BYTES;
+pub(crate) use shelf::longest_patches;
 
 use crate::Stagings;
 
@@ -225,6 +226,7 @@ impl Stagings {
         orders: Arc<Orders>,
         distance: Distance,
     ) -> Arc<Patching> {
+        self.note_joined();
         self.free_before(goal.publish);
         let mut recent = self.patchings.recent.lock();
         if let Some(patching) = recent.iter().find(|it| it.goal == goal && it.orders().key == orders.key) {

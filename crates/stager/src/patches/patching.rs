@@ -8,7 +8,7 @@ use reshard_memory::Pool;
 use reshard_plan::{Layout, Stencil};
 use reshard_proto::{
     HoldId, Located, Manifest, Selector,
-    message::{Fingerprint, Goal, Head, ParcelName, Patch, Resolved},
+    message::{Fingerprint, Goal, Head, Keepers, ParcelName, Patch, Resolved},
 };
 use reshard_session::Session;
 use reshard_source::Parcel;
@@ -159,10 +159,10 @@ impl Patching {
     }
 }
 
-/// Pulls pieces of a held version whole, straight from the stores. `pieces` must be in the order of their extents,
+/// Pulls pieces of a held version whole, from keepers or stores. `pieces` must be in the order of their extents,
 /// with one stencil for each.
 pub async fn pull_pieces(
-    session: &Arc<Session>,
+    (session, keepers): (&Arc<Session>, Keepers),
     model: &str,
     read: (HoldId, &Selector),
     resolved: &Resolved,
@@ -170,23 +170,26 @@ pub async fn pull_pieces(
 ) -> Result<Vec<Bytes>> {
     let lens = Vec::from_iter(pieces.iter().map(|(_, stencil)| stencil.bytes()));
     let check = |at: usize, bytes: Bytes| (bytes.len() as u64 == lens[at]).then_some(bytes);
-    pull_each(session, model, read, resolved, (pieces, false), check).await
+    pull_each((session, keepers), model, read, resolved, (pieces, false), check).await
 }
 
 /// [`pull_pieces`] for only their fingerprints.
 pub async fn pull_fingerprints(
-    session: &Arc<Session>,
+    (session, keepers): (&Arc<Session>, Keepers),
     model: &str,
     read: (HoldId, &Selector),
     resolved: &Resolved,
     pieces: Vec<(u32, Stencil)>,
 ) -> Result<Vec<Fingerprint>> {
-    pull_each(session, model, read, resolved, (pieces, true), |_, bytes| Fingerprint::decode(&bytes)).await
+    pull_each((session, keepers), model, read, resolved, (pieces, true), |_, bytes| {
+        Fingerprint::decode(&bytes)
+    })
+    .await
 }
 
 /// Gives what `check` makes of the answer for each piece.
 async fn pull_each<T>(
-    session: &Arc<Session>,
+    (session, keepers): (&Arc<Session>, Keepers),
     model: &str,
     read: (HoldId, &Selector),
     resolved: &Resolved,
@@ -202,7 +205,8 @@ async fn pull_each<T>(
         base: None,
     };
     let orders = Arc::new(Orders { are_fingerprints, ..Orders::of_pieces(pieces) });
-    let patching = Patching::start(session, goal, &layout, orders.clone(), Reach::Stores(None), None);
+    let patching =
+        Patching::start(session, goal, &layout, orders.clone(), Reach::Keepers(keepers.into()), None);
     patching.fill(read, resolved).await?;
     let patches = patching.patches_at(0).expect("without a budget it never gives up");
     let checked = |(at, (_, patch))| match patch {

@@ -23,6 +23,11 @@ const ALWAYS_FITS_SHARE: u64 = 4;
 const MAX_GROWTH: u64 = 4;
 const MAX_OVERHEAD_BYTES: u64 = 1 << 20;
 
+/// The most bytes that patches may have for stencils of `packed_bytes`.
+pub(crate) fn longest_patches(packed_bytes: u64) -> u64 {
+    MAX_GROWTH * packed_bytes + MAX_OVERHEAD_BYTES
+}
+
 /// A parcel that has come, verified.
 pub(super) struct Shelved {
     /// The digest of the extent that it leads to.
@@ -93,7 +98,7 @@ impl Sink for Shelf {
         let (head, wanted) =
             (expect!(head, Head::Patches(head) => head)?, &self.orders.parcels[parcel as usize]);
         let bytes = head.bytes();
-        if bytes > MAX_GROWTH * wanted.bytes + MAX_OVERHEAD_BYTES {
+        if bytes > longest_patches(wanted.bytes) {
             return Err(Error::unavailable("the patches are far longer than their pieces"));
         }
         let body = Bytes::from(connection.read_new(bytes as usize).await?);

@@ -10,12 +10,16 @@ use reshard_net::Connection;
 use reshard_plan::Layout;
 use reshard_proto::{
     Located, Manifest,
-    message::{Form, Goal, Head, Tier},
+    message::{Form, Goal, Head, Keepers, Tier},
 };
 use reshard_session::Session;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{Tally, peers::Peers, repairs::Progress};
+
+/// How many requests are out to stores for whole extents, and for deltas.
+const EXTENT_WINDOW: usize = 2;
+const DELTA_WINDOW: usize = 12;
 
 /// Where a transfer's parcels go.
 pub(crate) trait Sink: Send + Sync + 'static {
@@ -50,7 +54,9 @@ pub(crate) trait Sink: Send + Sync + 'static {
 pub(crate) enum Reach {
     /// Nobody. At most this many requests are out, if it is given.
     Stores(Option<usize>),
-    /// The twins that have this key, and the owners if `has_owners`.
+    /// These keepers.
+    Keepers(Arc<Keepers>),
+    /// The twins that have this key, the keepers, and the owners if `has_owners`.
     Peers { peers: Arc<Peers>, key: Hash, has_owners: bool },
 }
 
@@ -65,6 +71,21 @@ pub(crate) struct Transfer {
     pub reach: Reach,
     /// It is `None` for what no reader of this host waits for.
     pub tally: Option<Tally>,
+}
+
+impl Transfer {
+    /// A transfer of uncut extents from the stores, or of their deltas if the goal has a base.
+    pub fn uncut(session: &Arc<Session>, goal: &Goal, layout: &Arc<Layout>) -> Self {
+        Self {
+            session: session.clone(),
+            weights: (0..layout.extent_count()).map(|extent| layout.extent(extent).len as u32).collect(),
+            takes_patches: false,
+            reach: Reach::Stores(Some(if goal.base.is_some() { DELTA_WINDOW } else { EXTENT_WINDOW })),
+            tally: None,
+            goal: goal.clone(),
+            layout: layout.clone(),
+        }
+    }
 }
 
 /// What the task that pulls is told.

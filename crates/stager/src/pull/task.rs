@@ -14,7 +14,7 @@ use reshard_base::{
 };
 use reshard_proto::{
     Located,
-    message::{PullTime, Roster},
+    message::{PullTime, Roster, Tier},
     pull::{Action, Circumstances, Ending, FarWindow, Meter, RequestId, Routes, Scheduler},
 };
 use tokio::{
@@ -114,7 +114,7 @@ impl<S: Sink> Puller<S> {
     pub async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
         let mut roster = match &self.transfer.reach {
             Reach::Peers { peers, .. } => Some(peers.roster.subscribe()),
-            Reach::Stores(_) => None,
+            Reach::Stores(_) | Reach::Keepers(_) => None,
         };
         self.scheduler.far_window = *self.link.far_window.lock();
         self.plan(&mut roster).await;
@@ -157,10 +157,23 @@ impl<S: Sink> Puller<S> {
 
     /// Routes the parcels that haven't come by the newest roster.
     async fn plan(&mut self, roster: &mut Option<watch::Receiver<Arc<Roster>>>) {
-        let Transfer { reach, layout, weights, takes_patches, .. } = &*self.transfer;
-        let (Reach::Peers { peers, key, has_owners }, Some(roster)) = (reach, roster) else { return };
-        let roster = roster.borrow_and_update().clone();
-        self.routes = peers.routes(roster, layout, *has_owners, *key, weights, *takes_patches).await;
+        let Transfer { session, goal, reach, layout, weights, takes_patches, .. } = &*self.transfer;
+        let (routes, keepers) = match (reach, roster) {
+            (Reach::Peers { peers, key, has_owners }, Some(roster)) => {
+                let roster = roster.borrow_and_update().clone();
+                (
+                    peers.routes(roster, layout, *has_owners, *key, weights, *takes_patches).await,
+                    peers.keep.table(),
+                )
+            }
+            (Reach::Keepers(keepers), _) => (Routes::direct(*takes_patches), keepers.clone()),
+            _ => return,
+        };
+        self.routes = routes.with_keepers(
+            keepers,
+            session.place().cloned().unwrap_or_default(),
+            goal.leads_forward() && crate::peers::Peers::share(layout),
+        );
         self.scheduler.set_ring(self.routes.ring());
         self.routes.me().inspect(|me| self.scheduler.set_own_address(me));
         Vec::from_iter(self.scheduler.missing()).into_iter().for_each(|parcel| self.route(parcel));
@@ -178,25 +191,7 @@ impl<S: Sink> Puller<S> {
     fn take(&mut self, input: Input) {
         match input {
             Input::Wake => {}
-            Input::Locate(extents) => {
-                self.is_halted = false;
-                let mut owned = Vec::new();
-                for extent in extents.into_iter().map(Arc::new) {
-                    if self.locate(&extent)
-                        && let Some(wanted_by_others) = self.routes.owns(&extent)
-                    {
-                        let own =
-                            self.sink.parcels_of(extent.index).map(|it| self.transfer.weights[it as usize]);
-                        owned.push((
-                            Located::clone(&extent),
-                            Due::new(own.map(u64::from).sum(), wanted_by_others),
-                        ));
-                    }
-                }
-                if let Reach::Peers { peers, .. } = &self.transfer.reach {
-                    peers.depot.take_ahead(&self.transfer.goal, &self.transfer.layout, owned);
-                }
-            }
+            Input::Locate(extents) => self.locate_all(extents),
             Input::Want(more) => self.wants = if more { self.wants + 1 } else { self.wants - 1 },
             Input::Hurry(parcel, extent, waiter) => {
                 if matches!(self.stages[parcel as usize], Stage::Unlocated) {
@@ -207,6 +202,33 @@ impl<S: Sink> Puller<S> {
                     self.scheduler.hurry(self.now(), parcel);
                 }
             }
+        }
+    }
+
+    /// Also has this host's depot and keep begin on the extents that they will be asked for.
+    fn locate_all(&mut self, extents: Vec<Located>) {
+        self.is_halted = false;
+        let (transfer, mut owned, mut kept) = (self.transfer.clone(), Vec::new(), Vec::new());
+        for extent in extents.into_iter().map(Arc::new) {
+            let is_news = self.locate(&extent);
+            let Reach::Peers { peers, has_owners, .. } = &transfer.reach else { continue };
+            match self.routes.cutter_of_kept(&peers.me, &extent) {
+                Some((Tier::Keeper, _)) => {
+                    kept.extend((is_news && (*has_owners || !transfer.takes_patches)).then_some(extent));
+                    continue;
+                }
+                Some((_, owner)) => peers.keep.note_owner(transfer.goal.layout, extent.index, owner),
+                None => {}
+            }
+            if let Some(wanted_by_others) = self.routes.owns(&extent).filter(|_| is_news) {
+                let own =
+                    self.sink.parcels_of(extent.index).map(|it| u64::from(transfer.weights[it as usize]));
+                owned.push((Located::clone(&extent), Due::new(own.sum(), wanted_by_others)));
+            }
+        }
+        if let Reach::Peers { peers, .. } = &transfer.reach {
+            peers.depot.take_ahead(&transfer.goal, &transfer.layout, owned);
+            peers.keep.take_ahead(&transfer.goal, &transfer.layout, kept);
         }
     }
 
@@ -229,7 +251,7 @@ impl<S: Sink> Puller<S> {
     fn act(&mut self) {
         let (now, mut windows) = (self.now(), self.routes.windows(self.located, self.stages.len()));
         if let Reach::Stores(Some(window)) = self.transfer.reach {
-            windows.tiers = [window; 3];
+            windows.tiers = [window; 4];
         }
         self.scheduler.set_eager(self.wants > 0 && !self.is_halted && !self.sink.is_sated());
         let has_room = self.link.meter.lock().has_room(now);
@@ -297,6 +319,9 @@ impl<S: Sink> Puller<S> {
             (Stage::Here, self.here + 1, self.bytes + bytes);
         self.waiters.remove(&parcel);
         self.stuck_since.remove(&parcel);
+        if let Reach::Peers { peers, .. } = &self.transfer.reach {
+            peers.keep.room.traffic.note();
+        }
         self.scheduler.arrived(now, request, parcel, bytes);
         if has_crossed_link {
             self.link.meter.lock().record(now, bytes);

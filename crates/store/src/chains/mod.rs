@@ -63,7 +63,7 @@ impl Chains {
             index: Mutex::new(Index::new(found, files.may_hide_files(), environment.random_u64())),
             environment,
             files,
-            traffic: Traffic::new(),
+            traffic: Traffic::default(),
             open_groups: watch::Sender::default(),
             threads: Semaphore::new(READING_THREADS).into(),
             late_reads: Default::default(),

@@ -1,7 +1,6 @@
 //! Giving extents out: as parcels for readers' hosts, uncut for their owners, or whole for repair.
 
 mod catching_up;
-mod fingerprints;
 mod salvage;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -108,7 +107,6 @@ pub struct Server {
     differences: Semaphore,
     lately_cut: LatelyCut,
     duties: Duties,
-    fingerprints: fingerprints::Fingerprints,
 }
 
 impl Part for Server {
@@ -120,19 +118,9 @@ impl Part for Server {
 impl Server {
     pub(crate) fn new(chains: Arc<Chains>, cache: Arc<Cache>) -> Arc<Self> {
         let (workshop, outlet) = (Workshop::new(&chains.environment), Outlet::of_store());
-        let (far_sites, lately_cut, duties, fingerprints) = Default::default();
+        let (far_sites, lately_cut, duties) = Default::default();
         let differences = Semaphore::new(catching_up::DIFFERENCES_AT_ONCE);
-        Arc::new(Self {
-            chains,
-            cache,
-            workshop,
-            outlet,
-            far_sites,
-            differences,
-            lately_cut,
-            duties,
-            fingerprints,
-        })
+        Arc::new(Self { chains, cache, workshop, outlet, far_sites, differences, lately_cut, duties })
     }
 
     pub(crate) fn sent_bytes(&self) -> u64 {
@@ -193,8 +181,14 @@ impl Server {
             .chains
             .find_readable(ExtentId { publish: goal.publish, index: extent.index }, extent.digest)?;
         match form {
-            Form::Fingerprints(name, stencils) => self.fingerprints(&copy, name, stencils).await,
-            Form::Uncut => self.uncut(goal.base, &copy, is_far).await,
+            Form::Fingerprints(name, stencils) => {
+                check_stencils(&stencils, copy.seal.len.into())?;
+                let bytes = async { Ok(self.cache.read_whole(&copy).await?) };
+                self.workshop.fingerprints(copy.state(), bytes, name, stencils).await
+            }
+            Form::Uncut | Form::Deltas => {
+                self.uncut(goal.base, &copy, is_far, matches!(form, Form::Uncut)).await
+            }
             Form::Packed(name, gather) => self.packed(&copy, name, &gather).await,
             Form::Patches(name, stencils) => self.patches(goal, &copy, name, stencils).await,
         }
@@ -205,6 +199,7 @@ impl Server {
         base: Option<PublishId>,
         copy: &Arc<ExtentCopy>,
         is_far: bool,
+        may_be_whole: bool,
     ) -> Result<Parcel> {
         let shortest = async |hops: Vec<_>| match is_far && hops.len() > catching_up::MAX_UNMERGED {
             true => self.chains.environment.blocking(move || catching_up::merge(hops)).await,
@@ -212,12 +207,35 @@ impl Server {
         };
         if let Some(base) = base
             && let Some(hops) = self.changes_since(copy.state(), base).await?
-            && let deltas = Deltas::new(shortest(hops).await?)
+            && let hops = shortest(hops).await?
+            && let seals = self.seals_of(&hops, copy, base)
+            && let deltas = Deltas::new(hops)
             && deltas.bytes() <= MIN_WHOLE_BYTES.max(copy.seal.len.into())
         {
-            return Ok(deltas.uncut());
+            return Ok(deltas.uncut(seals));
+        }
+        if !may_be_whole {
+            return Err(reshard_base::Error::not_found("no short deltas lead there from that base"));
         }
         Ok(Parcel::pooled(Head::Extent(copy.seal.clone()), self.cache.read_once(copy).await?))
+    }
+
+    /// The seals that hops from `base` to a copy lead to, or none if they lead back.
+    fn seals_of(
+        &self,
+        hops: &[(Hop, Bytes)],
+        copy: &Arc<ExtentCopy>,
+        base: PublishId,
+    ) -> Vec<reshard_proto::Seal> {
+        let copies = self.chains.index.lock().deltas_since(copy.state(), base).unwrap_or_default();
+        let seal = |(hop, _): &(Hop, _)| {
+            Some(copies.iter().chain([copy]).find(|it| it.digest == hop.to)?.seal.clone())
+        };
+        hops.iter()
+            .map(seal)
+            .collect::<Option<_>>()
+            .filter(|_| base < copy.seal.id.publish)
+            .unwrap_or_default()
     }
 
     async fn packed(

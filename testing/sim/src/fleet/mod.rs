@@ -1,5 +1,7 @@
 //! A trainer and any number of reader hosts that follow a script, for stories about bytes and seconds.
 
+#[cfg(test)]
+mod keepers;
 mod outages;
 mod plan;
 #[cfg(test)]

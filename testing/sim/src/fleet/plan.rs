@@ -30,13 +30,23 @@ pub struct Plan {
     pub extent_bytes: usize,
     /// The rate of each machine's link, each way, if that has a limit.
     pub link_bytes_per_s: Option<u64>,
+    /// Each node's `--keep-memory`.
+    pub keep_memory: Option<u64>,
 }
 
 /// Four stores, 2 MiB in 32 extents, and no reader hosts yet.
 impl Default for Plan {
     fn default() -> Self {
-        let (sites, hosts, link_bytes_per_s) = Default::default();
-        Self { stores: 4, sites, hosts, shape: [1024, 1024], extent_bytes: 64 << 10, link_bytes_per_s }
+        let (sites, hosts, link_bytes_per_s, keep_memory) = Default::default();
+        Self {
+            stores: 4,
+            sites,
+            hosts,
+            shape: [1024, 1024],
+            extent_bytes: 64 << 10,
+            link_bytes_per_s,
+            keep_memory,
+        }
     }
 }
 

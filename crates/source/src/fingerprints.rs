@@ -1,21 +1,19 @@
 //! Telling a reader what its pieces must hash to, so that it needn't pull those that it has.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Deref, sync::Arc};
 
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, encode};
 use reshard_plan::Stencil;
 use reshard_proto::message::{Fingerprint, ParcelName, Patch};
-use reshard_source::{Parcel, check_stencils};
 use tokio::sync::OnceCell;
 
-use super::Server;
-use crate::copy::ExtentCopy;
+use crate::{Parcel, Workshop};
 
 /// How many answers are remembered, in about 20 MB. Every replica of an engine asks for the same.
 const ANSWERS_KEPT: usize = 1 << 16;
 
-/// By the hash of an extent's digest and some stencils.
+/// By the hash of a state and some stencils. The digest alone would let one scope ask for another's answers.
 #[derive(Default)]
 pub(super) struct Fingerprints(Mutex<BTreeMap<Hash, Arc<OnceCell<Vec<Patch>>>>>);
 
@@ -29,18 +27,20 @@ impl Fingerprints {
     }
 }
 
-impl Server {
-    pub(super) async fn fingerprints(
+impl Workshop {
+    /// The fingerprints of some pieces of this state of an extent. It awaits `extent` only if it doesn't remember
+    /// them. The caller has checked the stencils.
+    pub async fn fingerprints<E: Deref<Target = [u8]> + Send + 'static>(
         &self,
-        copy: &Arc<ExtentCopy>,
+        state: reshard_proto::chain::State,
+        extent: impl Future<Output = Result<E>>,
         name: ParcelName,
         stencils: Arc<[Stencil]>,
     ) -> Result<Parcel> {
-        check_stencils(&stencils, copy.seal.len.into())?;
-        let cell = self.fingerprints.cell(Hash::of(&encode(&(copy.digest, &stencils))));
-        let work_out = async || {
-            let permit = self.workshop.reading_turn().await;
-            let extent = self.cache.read_whole(copy).await?;
+        let cell = self.fingerprints.cell(Hash::of(&encode(&(state, &stencils))));
+        let work_out = || async move {
+            let permit = self.reading_turn().await;
+            let extent = extent.await?;
             let hash = move || {
                 let (_permit, mut piece) = (permit, Vec::new());
                 Vec::from_iter(stencils.iter().map(|stencil| {
@@ -49,7 +49,7 @@ impl Server {
                     Patch::Whole(Fingerprint::of(stencil, &piece).encode())
                 }))
             };
-            Result::<_>::Ok(self.chains.environment.blocking(hash).await)
+            Result::<_>::Ok(self.environment.blocking(hash).await)
         };
         Ok(Parcel::of_patches(name, None, cell.get_or_try_init(work_out).await?))
     }

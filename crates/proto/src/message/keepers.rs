@@ -1,0 +1,114 @@
+//! How the reader hosts of one site learn which of them keeps each extent. See `journal/keepers.md`.
+
+use bytes::Bytes;
+use reshard_base::{Hash, checksum, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::PublishId;
+
+/// Extents are dealt to keepers in this many buckets, so that a table fits every layout.
+pub const BUCKETS: usize = 1024;
+/// At a site that has stores, fewer hosts than this keep nothing. Each would hold much of the model, to spare the stores little.
+const MIN_KEEPERS_BESIDE_STORES: usize = 4;
+/// With fewer keepers than this, losing one would make over a tenth of the model cross again.
+const SMALL_SITE_UNDER: usize = 10;
+
+/// The bucket of an extent.
+pub fn bucket_of(extent: u32) -> usize {
+    extent as usize % BUCKETS
+}
+
+/// A set of buckets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Buckets(Bytes);
+
+impl Buckets {
+    /// Whether it has this one.
+    pub fn has(&self, bucket: usize) -> bool {
+        self.0.get(bucket / 8).is_some_and(|bits| bits >> (bucket % 8) & 1 == 1)
+    }
+
+    /// The buckets of these extents.
+    pub fn of(extents: impl IntoIterator<Item = u32>) -> Self {
+        let mut bits = Vec::new();
+        for bucket in extents.into_iter().map(bucket_of) {
+            bits.resize(bits.len().max(bucket / 8 + 1), 0);
+            bits[bucket / 8] |= 1 << (bucket % 8);
+        }
+        Self(bits.into())
+    }
+}
+
+/// What a node tells the leader about one model that its host reads or keeps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keeping {
+    /// Whether it has memory for keeping. Without that it only asks the others.
+    pub has_memory: bool,
+    /// The buckets of which it has something, or is fetching something.
+    pub buckets: Buckets,
+    /// The publishes of which it has something.
+    pub publishes: Vec<PublishId>,
+    /// The epoch of the table that it has.
+    pub epoch: Option<u64>,
+}
+
+/// The leader's answer to a [`Keeping`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeeperNews {
+    /// The table, if it has changed.
+    pub table: Option<Keepers>,
+    /// Those of the node's publishes that were aborted, deleted or lost.
+    pub gone: Vec<PublishId>,
+    /// The latest publish among the model's versions. It may rest on earlier ones that are gone.
+    pub newest: Option<PublishId>,
+}
+
+/// The keepers of one model at one site.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keepers {
+    /// Changes with anything else in it.
+    pub epoch: u64,
+    /// The keepers' addresses.
+    pub hosts: Vec<String>,
+    /// For each bucket, the place of its keeper in `hosts`.
+    pub firsts: Bytes,
+    /// For each bucket, the place of the host that kept it before and may still have it, or else of its keeper.
+    pub formers: Bytes,
+    /// The [profile](super::Interest::profile) of each distinct demand at the site, unless they are too many to list.
+    pub profiles: Option<Vec<Option<(Hash, Bytes)>>>,
+}
+
+impl Keepers {
+    /// Whether they serve an extent, which `is_far` if the site has none of its holders.
+    pub fn serve(&self, is_far: bool) -> bool {
+        self.hosts.len() >= if is_far { 1 } else { MIN_KEEPERS_BESIDE_STORES }
+    }
+
+    /// Whether the second of each far extent keeps a copy too.
+    pub fn are_few(&self) -> bool {
+        self.hosts.len() < SMALL_SITE_UNDER
+    }
+
+    /// An extent's keeper.
+    pub fn first(&self, extent: u32) -> Option<&str> {
+        self.host(&self.firsts, extent)
+    }
+
+    /// The host that may still have the extent from before its bucket was moved.
+    pub fn former(&self, extent: u32) -> Option<&str> {
+        self.host(&self.formers, extent).filter(|former| Some(*former) != self.first(extent))
+    }
+
+    /// Who is asked if the keeper fails. It is chosen by rendezvous hashing, so it rarely changes with the table.
+    pub fn second(&self, extent: u32) -> Option<&str> {
+        let first = self.first(extent)?;
+        let factor = checksum(&encode(&(bucket_of(extent) as u64))) | 1;
+        let others = self.hosts.iter().map(String::as_str).filter(|host| *host != first);
+        others.max_by_key(|host| checksum(host.as_bytes()).wrapping_mul(factor))
+    }
+
+    fn host(&self, places: &[u8], extent: u32) -> Option<&str> {
+        self.hosts.get(usize::from(*places.get(bucket_of(extent))?)).map(String::as_str)
+    }
+}

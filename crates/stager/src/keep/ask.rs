@@ -1,0 +1,45 @@
+//! Asking one source for one parcel, outside any transfer.
+
+use reshard_base::{
+    Error, Result,
+    timing::{FAR_PATIENCE, PATIENCE},
+};
+use reshard_net::Connection;
+use reshard_proto::message::{Ask, DataRequest, DataResponse, Goal, Head, Order, Tier};
+use reshard_session::{Session, exchange, unexpected_answer};
+
+/// Who is asked, and as what.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    pub tier: Tier,
+    pub address: &'a str,
+    pub is_optional: bool,
+}
+
+impl Source<'_> {
+    /// Gives the parcel's head, and the connection on which its bytes follow. A store that declines gives `Full`.
+    pub async fn ask(self, session: &Session, goal: &Goal, order: Order) -> Result<(Head, Connection)> {
+        let Self { tier, address, is_optional } = self;
+        let is_far =
+            order.extent.sources.iter().any(|it| it.address == address && session.is_far_from(&it.place));
+        let patience = if is_far { FAR_PATIENCE } else { PATIENCE };
+        let mut connection = session.connect_for(&goal.model, address, patience).await?;
+        let crossing = is_far.then(|| session.crossing(&connection));
+        let ask = Ask { tier, is_optional, goal: goal.clone(), orders: vec![order], crossing };
+        match exchange(&mut connection, &DataRequest::Ask(ask)).await? {
+            DataResponse::Parcel { head: Head::Lacking, .. } => {
+                connection.recycle();
+                Err(Error::not_found(format!("{address} can't give the extent")))
+            }
+            DataResponse::Declined => {
+                connection.recycle();
+                Err(Error::full(format!("{address} has other work")))
+            }
+            DataResponse::Parcel { head, is_coded, .. } => {
+                is_coded.then(|| connection.expect_coded());
+                Ok((head, connection))
+            }
+            _ => Err(unexpected_answer()),
+        }
+    }
+}

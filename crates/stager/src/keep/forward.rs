@@ -1,0 +1,141 @@
+//! Passing an order on as it is, for what a keeper doesn't cut itself. Equal orders still cross only once.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reshard_base::{Error, Hash, Result, timing::KEEPER_LINGERS, wire};
+use reshard_proto::{
+    PublishId,
+    message::{Form, Head, Order, Tier},
+};
+use reshard_session::unexpected_answer;
+use reshard_source::{Parcel, check_stencils};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::Instant,
+};
+
+use super::{Job, Keep, ask::Source, room::Charge};
+use crate::patches::longest_patches;
+
+/// How many orders are being passed on to stores at a time.
+const ORDERS_AT_ONCE: usize = 48;
+
+struct Fetched {
+    head: Head,
+    body: Bytes,
+    _charge: Charge,
+}
+
+impl Fetched {
+    /// The parcel, if it has the checksum that it was given when it was cut.
+    fn parcel(&self, job: &Job, form: &Form) -> Result<Parcel> {
+        match (&self.head, form) {
+            (Head::Packed { sum }, Form::Packed(name, _)) if name.checksum(&self.body) == *sum => {}
+            (Head::Patches(head), Form::Patches(name, _) | Form::Fingerprints(name, _)) => {
+                head.split(*name, job.goal.base, &self.body)?;
+            }
+            _ => return Err(Error::unavailable("the parcel's checksum is wrong")),
+        }
+        Ok(Parcel::new(self.head.clone(), vec![self.body.clone()]))
+    }
+}
+
+struct Entry {
+    publish: PublishId,
+    extent: u32,
+    asked: Instant,
+    fetched: Arc<OnceCell<Fetched>>,
+}
+
+/// The parcels that stores have cut, by the hashes of their orders.
+pub(super) struct Forwarded {
+    entries: Mutex<BTreeMap<Hash, Entry>>,
+    turns: Semaphore,
+}
+
+impl Default for Forwarded {
+    fn default() -> Self {
+        Self { entries: Mutex::default(), turns: Semaphore::new(ORDERS_AT_ONCE) }
+    }
+}
+
+impl Forwarded {
+    /// The publish and the extent of each.
+    pub fn list(&self) -> Vec<(PublishId, u32)> {
+        self.entries.lock().values().map(|entry| (entry.publish, entry.extent)).collect()
+    }
+
+    /// Drops those that are idle, and those of some publishes unless they are being asked for.
+    pub fn trim(&self, goes: impl Fn(PublishId) -> bool) {
+        let stays =
+            |it: &Entry| !goes(it.publish) && it.asked.elapsed() < KEEPER_LINGERS && it.fetched.initialized();
+        self.entries.lock().retain(|_, entry| Arc::strong_count(&entry.fetched) > 1 || stays(entry));
+    }
+}
+
+impl Keep {
+    /// The parcel as a store cuts it.
+    pub(super) async fn forward(&self, job: &Job, form: &Form) -> Result<Parcel> {
+        let Forwarded { entries, turns } = &self.forwarded;
+        let key = Hash::of(&wire::encode(&(&job.goal, job.state(), form)));
+        let fetched = {
+            let mut entries = entries.lock();
+            let fetched = entries.remove(&key).map(|entry| entry.fetched).unwrap_or_default();
+            let (publish, extent) = (job.goal.publish, job.extent.index);
+            entries.insert(key, Entry { publish, extent, asked: Instant::now(), fetched: fetched.clone() });
+            fetched
+        };
+        let stores = Vec::from_iter(job.extent.addresses_for(job.goal.base.is_some()));
+        let fetch = || async {
+            let _turn = turns.acquire().await;
+            for address in stores {
+                match self
+                    .fetch_parcel(Source { tier: Tier::Store, address, is_optional: false }, job, form)
+                    .await
+                {
+                    Ok(fetched) => return Ok(fetched),
+                    Err(error) => self.session.note(&error),
+                }
+            }
+            Err(Error::not_found("no store gives this keeper the parcel"))
+        };
+        let parcel = fetched.get_or_try_init(fetch).await?.parcel(job, form);
+        if !self.room.fits_whole(0) {
+            self.forwarded.trim(|publish| publish != job.goal.publish);
+        }
+        if parcel.is_err() || !self.room.fits_deltas(0) {
+            entries.lock().remove(&key);
+        }
+        parcel
+    }
+
+    /// The parcel as another keeper gives it.
+    pub(super) async fn pass_on(&self, address: &str, job: &Job, form: &Form) -> Result<Parcel> {
+        let keeper = Source { tier: Tier::Keeper, address, is_optional: true };
+        self.fetch_parcel(keeper, job, form).await?.parcel(job, form)
+    }
+
+    async fn fetch_parcel(&self, source: Source<'_>, job: &Job, form: &Form) -> Result<Fetched> {
+        let order = Order { extent: job.extent.clone(), form: form.clone() };
+        let (head, mut connection) = source.ask(&self.session, &job.goal, order).await?;
+        let bytes = match (&head, form) {
+            (Head::Packed { .. }, Form::Packed(_, gather)) => gather.check(job.len())?.into(),
+            (Head::Patches(head), Form::Patches(_, stencils) | Form::Fingerprints(_, stencils))
+                if head.bytes() <= longest_patches(check_stencils(stencils, job.len())?) =>
+            {
+                head.bytes()
+            }
+            _ => return Err(unexpected_answer()),
+        };
+        let body = connection.read_new(bytes as usize).await?.into();
+        connection.recycle();
+        self.room.fetched_bytes.fetch_add(bytes, Relaxed);
+        let fetched = Fetched { head, body, _charge: self.room.charge(bytes) };
+        fetched.parcel(job, form).map(|_| fetched)
+    }
+}

@@ -1,0 +1,169 @@
+//! Taking uncut extents and deltas into a keep.
+
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
+use reshard_net::Connection;
+use reshard_plan::Layout;
+use reshard_proto::{
+    ExtentId, Located, Seal,
+    chain::State,
+    message::{Form, Goal, Head, Hop, Order, Tier},
+};
+use reshard_session::unexpected_answer;
+use tokio::time::Instant;
+
+use super::{
+    Job, Keep,
+    ask::Source,
+    chain::{Base, Link},
+};
+use crate::{
+    pull::{Pull, Sink, Transfer},
+    uncut::{read_deltas, read_whole},
+};
+
+/// How many earlier bases of an extent stay beside a new one, so that the laggards of a dense model needn't cross either.
+pub(super) const EARLIER_BASES: usize = 4;
+
+/// The pull of one publish from one base. It asks the stores only for what it is told to.
+pub(super) struct Intake {
+    inlet: Arc<Inlet>,
+    pull: Pull,
+}
+
+struct Inlet {
+    keep: Weak<Keep>,
+    goal: Goal,
+    layout: Arc<Layout>,
+    may_be_whole: bool,
+    /// A pull brings an extent only once.
+    received: Mutex<BTreeSet<u32>>,
+    used: Mutex<Instant>,
+}
+
+fn form(may_be_whole: bool) -> Form {
+    if may_be_whole { Form::Uncut } else { Form::Deltas }
+}
+
+impl Keep {
+    /// Fetches the job's extent from its stores, as deltas if the job has a base. The chain tells whether it has come.
+    pub(super) async fn fetch_from_stores(self: &Arc<Self>, job: &Job, may_be_whole: bool) {
+        let intake = self.intake(job, may_be_whole);
+        intake.pull.locate_each(vec![Located::clone(&job.extent)]);
+        intake.pull.hurry(job.extent.index, job.extent.clone()).await;
+    }
+
+    /// The same from one source.
+    pub(super) async fn fetch_from(&self, source: Source<'_>, job: &Job) -> Result<()> {
+        let order = Order { extent: job.extent.clone(), form: form(job.goal.base.is_none()) };
+        let (head, mut connection) = source.ask(&self.session, &job.goal, order).await?;
+        self.receive(job, head, &mut connection).await?;
+        connection.recycle();
+        Ok(())
+    }
+
+    fn intake(self: &Arc<Self>, Job { goal, layout, extent, .. }: &Job, may_be_whole: bool) -> Arc<Intake> {
+        let mut intakes = self.intakes.lock();
+        let fits = |it: &Inlet| {
+            (&it.goal, it.may_be_whole) == (goal, may_be_whole) && !it.received.lock().contains(&extent.index)
+        };
+        let intake = intakes.iter().find(|intake| fits(&intake.inlet)).cloned().unwrap_or_else(|| {
+            let inlet = Arc::new(Inlet {
+                keep: Arc::downgrade(self),
+                goal: goal.clone(),
+                layout: layout.clone(),
+                may_be_whole,
+                received: Mutex::default(),
+                used: Instant::now().into(),
+            });
+            let pull = Pull::start(Transfer::uncut(&self.session, goal, layout), inlet.clone());
+            intakes.push_mut(Arc::new(Intake { inlet, pull })).clone()
+        });
+        *intake.inlet.used.lock() = Instant::now();
+        intake
+    }
+
+    pub(super) fn end_idle_intakes(&self) {
+        let is_in_use =
+            |it: &Arc<Intake>| Arc::strong_count(it) > 1 || it.inlet.used.lock().elapsed() < CUTS_LAST;
+        self.intakes.lock().retain(is_in_use);
+    }
+
+    /// What doesn't fit is dropped. Whoever asks for an extent without a base has made room for it.
+    async fn receive(&self, job: &Job, head: Head, connection: &mut Connection) -> Result<u64> {
+        let (Job { goal, layout, extent, kept }, room) = (job, &self.room);
+        let bytes = match head {
+            Head::Hops(hops, seals) => {
+                let bytes = hops.iter().map(|hop| u64::from(hop.len)).sum();
+                let deltas = read_deltas(connection, (layout, extent), hops).await?;
+                if room.fits_deltas(bytes) {
+                    self.link_up(job, deltas, seals)?
+                        .into_iter()
+                        .for_each(|link| kept.chain.lock().add_link(link));
+                }
+                bytes
+            }
+            Head::Extent(seal) if State::of(&seal) == job.state() => {
+                let (bytes, buffer) =
+                    (seal.len.into(), read_whole(connection, (layout, extent), &seal, &room.pool).await?);
+                if goal.base.is_none() || room.fits_deltas(bytes) {
+                    let others = if self.is_far(extent) { EARLIER_BASES } else { 0 };
+                    kept.chain.lock().add_base(Base::new(room, seal, buffer), others);
+                }
+                bytes
+            }
+            _ => return Err(unexpected_answer()),
+        };
+        room.fetched_bytes.fetch_add(bytes, Relaxed);
+        kept.arrivals.fetch_add(1, Relaxed);
+        Ok(bytes)
+    }
+
+    /// Checks that deltas lead, one after the other, from the job's base to its state.
+    fn link_up(&self, job: &Job, deltas: Vec<(Hop, Bytes)>, seals: Vec<Seal>) -> Result<Vec<Link>> {
+        let (index, mut links) = (job.extent.index, Vec::<Link>::new());
+        let start = ExtentId { publish: job.goal.base.ok_or_else(unexpected_answer)?, index };
+        for ((hop, bytes), seal) in deltas.into_iter().zip(seals) {
+            let from = links.last().map_or(State { id: start, digest: hop.from }, Link::to);
+            let is_of_extent = (seal.id.index, u64::from(seal.len)) == (index, job.len());
+            if is_of_extent && from.id < seal.id && (from.digest, seal.digest()) == (hop.from, hop.to) {
+                links.push(Link { from, seal, hop, _charge: self.room.charge(bytes.len() as u64), bytes });
+            }
+        }
+        match links.last().map(Link::to) == Some(job.state()) {
+            true => Ok(links),
+            false => Err(Error::unavailable("the deltas don't lead to the extent that was asked for")),
+        }
+    }
+}
+
+impl Sink for Inlet {
+    fn parcels_of(&self, extent: u32) -> Range<u32> {
+        extent..self.layout.extent_count().min(extent.saturating_add(1))
+    }
+
+    fn form(&self, _: u32, _: Hash, _: Tier) -> Form {
+        form(self.may_be_whole)
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        _: u32,
+        extent: &Located,
+        head: Head,
+        connection: &mut Connection,
+    ) -> Result<u64> {
+        let keep = self.keep.upgrade().ok_or_else(|| Error::unavailable("the model is no longer kept"))?;
+        let job = keep.job(&self.goal, &self.layout, Arc::new(extent.clone()));
+        let bytes = keep.receive(&job, head, connection).await?;
+        self.received.lock().insert(extent.index);
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,144 @@
+//! What a keeper does between syncs: it follows the newest version, folds old deltas, and fills in missing bases.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use reshard_base::{ErrorKind, timing::HEARTBEAT};
+use reshard_plan::Layout;
+use reshard_proto::{
+    Manifest,
+    message::{Goal, Keepers, Tier},
+};
+use tokio::{sync::watch, time::sleep};
+
+use super::{Job, Keep, Kept, ask::Source};
+
+/// How long it leaves a store that has declined alone, and how often it asks again.
+const DECLINED_FOR: Duration = Duration::from_millis(250);
+const MAX_DECLINES: usize = 40;
+
+/// The newest version that a reader of this host has staged.
+pub(super) struct Newest {
+    pub goal: Goal,
+    pub layout: Arc<Layout>,
+    pub manifest: Manifest,
+}
+
+/// Makes a round whenever `news` changes, until the keep is dropped.
+pub(super) async fn run(keep: Weak<Keep>, mut news: watch::Receiver<()>) {
+    while news.changed().await.is_ok() {
+        let Some(keep) = keep.upgrade() else { return };
+        keep.room.traffic.give_way().await;
+        news.mark_unchanged();
+        Round { table: keep.table(), keep, silent: Vec::new() }.run(&news).await;
+        sleep(HEARTBEAT / 5).await;
+    }
+}
+
+struct Round {
+    keep: Arc<Keep>,
+    table: Arc<Keepers>,
+    /// The sources that have failed, and aren't asked again in this round.
+    silent: Vec<String>,
+}
+
+impl Round {
+    async fn run(mut self, news: &watch::Receiver<()>) {
+        let (keep, jobs) = (self.keep.clone(), self.jobs());
+        let is_here = |job: &Job| job.kept.chain.lock().recipe(job.state()).is_some();
+        for job in jobs.iter().filter(|job| job.extent.is_delta) {
+            let Some(base) = job.kept.chain.lock().base_before(job.goal.publish) else { continue };
+            if !is_here(job) {
+                let (from, to) = job.kept.chain.lock().gap(base, job.state());
+                self.fetch(&job.between(Some(from), to), true).await;
+            }
+        }
+        for (_, kept) in keep.all() {
+            self.fold(&kept).await;
+        }
+        for job in &jobs {
+            if !is_here(job)
+                && let may_ask_stores = job.extent.is_delta
+                && *keep.read_whole.lock() == Some(job.goal.layout)
+                && !self.sources(job, may_ask_stores).is_empty()
+                && keep.is_wanted(job).await
+                && let Some(_reserved) = keep.reserve_base(job)
+            {
+                self.fetch(job, may_ask_stores).await;
+                // An owner soon drops the deltas of a newer version.
+                if news.has_changed().unwrap_or(true) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// The extents of the newest version that this host should have.
+    fn jobs(&self) -> Vec<Job> {
+        let Self { keep, table, .. } = self;
+        let Some(newest) = keep.newest.lock().clone().filter(|it| !keep.is_gone(it.goal.publish)) else {
+            return Vec::new();
+        };
+        let own = newest
+            .manifest
+            .located()
+            .filter(|extent| keep.should_have(table, extent.index, keep.is_far(extent)));
+        own.map(|extent| keep.job(&newest.goal, &newest.layout, extent.into())).collect()
+    }
+
+    /// Nothing crosses between sites that no reader has asked for.
+    fn sources(&self, job: &Job, may_ask_stores: bool) -> Vec<(Tier, String)> {
+        let (Self { keep, table, .. }, index) = (self, job.extent.index);
+        let owner = job.kept.owner.lock().clone().filter(|_| job.goal.base.is_some());
+        let mut keepers = Vec::from_iter(table.first(index).filter(|first| *first != keep.me));
+        keepers.extend(keep.neighbours(table, index));
+        keepers.retain(|keeper| keep.is_far(&job.extent) || table.former(index) == Some(keeper));
+        let may_ask_stores = may_ask_stores && !keep.is_far(&job.extent);
+        let is_near = |address: &&str| {
+            job.extent.sources.iter().any(|it| it.address == *address && !keep.session.is_far_from(&it.place))
+        };
+        let stores =
+            job.extent.addresses_for(job.goal.base.is_some()).filter(|it| may_ask_stores && is_near(it));
+        let others =
+            keepers.into_iter().map(|it| (Tier::Keeper, it)).chain(stores.map(|it| (Tier::Store, it)));
+        let all = owner
+            .map(|it| (Tier::Owner, it))
+            .into_iter()
+            .chain(others.map(|(tier, it)| (tier, it.to_owned())));
+        all.filter(|(_, address)| !self.silent.contains(address)).collect()
+    }
+
+    async fn fetch(&mut self, job: &Job, may_ask_stores: bool) {
+        for (tier, address) in self.sources(job, may_ask_stores) {
+            for _ in 0..MAX_DECLINES {
+                self.keep.room.traffic.give_way().await;
+                match self.keep.fetch_from(Source { tier, address: &address, is_optional: true }, job).await {
+                    Ok(()) => return,
+                    Err(error) if error.kind == ErrorKind::Full => sleep(DECLINED_FOR).await,
+                    Err(error) => {
+                        self.silent.extend((error.kind != ErrorKind::NotFound).then_some(address));
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn fold(&self, kept: &Kept) {
+        let (Some(state), room) =
+            ({ kept.chain.lock().fold_due(self.keep.room.is_tight()) }, &self.keep.room)
+        else {
+            return;
+        };
+        let Some(recipe) = ({ kept.chain.lock().recipe(state) }) else {
+            return kept.chain.lock().fold(state, None);
+        };
+        room.traffic.give_way().await;
+        match recipe.follow(room).await {
+            Ok(base) => kept.chain.lock().fold(state, Some(base)),
+            Err(error) => kept.drop_damaged(&self.keep.model, state, &error),
+        }
+    }
+}

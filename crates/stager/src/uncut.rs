@@ -1,0 +1,53 @@
+//! Receiving an extent or its deltas uncut, as owners and keepers do.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use reshard_base::{Error, Result};
+use reshard_memory::{Buffer, Pool};
+use reshard_net::Connection;
+use reshard_plan::{CHUNK_BYTES, Layout};
+use reshard_proto::{Located, Seal, message::Hop};
+
+/// Reads deltas, and checks each against its writer's checksum.
+pub(crate) async fn read_deltas(
+    connection: &mut Connection,
+    (layout, extent): (&Layout, &Located),
+    hops: Vec<Hop>,
+) -> Result<Vec<(Hop, Bytes)>> {
+    let bytes: u64 = hops.iter().map(|hop| u64::from(hop.len)).sum();
+    if bytes > layout.extent(extent.index).len + CHUNK_BYTES as u64 {
+        return Err(Error::unavailable("the deltas are longer than their extent"));
+    }
+    let mut deltas = Vec::new();
+    for hop in hops {
+        let delta = connection.read_new(hop.len as usize).await?;
+        if !hop.matches(&delta) {
+            return Err(Error::unavailable("a delta is not what its writer sent"));
+        }
+        deltas.push((hop, delta.into()));
+    }
+    Ok(deltas)
+}
+
+/// Reads an extent into the start of a buffer, and checks it against its digest.
+pub(crate) async fn read_whole(
+    connection: &mut Connection,
+    (layout, extent): (&Layout, &Located),
+    seal: &Seal,
+    pool: &Arc<Pool>,
+) -> Result<Arc<Buffer>> {
+    let len = layout.extent(extent.index).len as usize;
+    if seal.digest() != extent.digest || seal.len as usize != len {
+        return Err(Error::unavailable("another extent came than was asked for"));
+    }
+    // Few sizes, so that buffers are reused.
+    let mut buffer = pool.take(len.next_power_of_two())?;
+    for (number, chunk) in buffer[..len].chunks_mut(CHUNK_BYTES).enumerate() {
+        connection.read_payload(chunk).await?;
+        if !seal.matches(number, chunk) {
+            return Err(Error::unavailable("the extent's checksum is wrong"));
+        }
+    }
+    Ok(Arc::new(buffer))
+}
