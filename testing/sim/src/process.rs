@@ -173,9 +173,12 @@ impl reshard_session::Process for Surroundings {
         random(|random| random.u64(..))
     }
 
-    /// The wall clock jumps about.
+    /// The wall clock jumps about, except in a scripted fleet.
     fn unix_ms(&self) -> u64 {
-        random(|random| random.u64(..1 << 42))
+        match world().machines.last().map(|machine| &machine.job) {
+            Some(crate::world::Job::Scripted) => (1 << 40) + crate::world::now().as_millis() as u64,
+            _ => random(|random| random.u64(..1 << 42)),
+        }
     }
 
     fn variable(&self, _: &str) -> Option<String> {
