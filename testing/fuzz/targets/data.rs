@@ -66,7 +66,7 @@ libfuzzer_sys::fuzz_target!(init: seed(requests().iter().map(encode)), |data: &[
     match request {
         DataRequest::Put { seal, .. } => _ = (seal.digest(), seal.matches(0, data)),
         DataRequest::Ask(ask) => ask.orders.iter().for_each(|order| match &order.form {
-            Form::Uncut => {}
+            Form::Uncut | Form::Deltas => {}
             Form::Packed(_, gather) => _ = gather.check(1 << 20),
             Form::Patches(_, stencils) | Form::Fingerprints(_, stencils) => {
                 stencils.iter().for_each(|stencil| _ = stencil.check(1 << 20))

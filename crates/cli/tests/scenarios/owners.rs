@@ -40,10 +40,14 @@ struct Sent {
 }
 
 impl Fleet {
-    /// Its workers have the first version.
+    /// Its workers have the first version. No host keeps anything, since keepers fetch at moments of their own.
     async fn launch() -> Self {
+        Self::launch_with(&["--keep-memory", "0"]).await
+    }
+
+    async fn launch_with(node_args: &[&str]) -> Self {
         let roles = [&[VOTER, STORE, STORE][..], &[STAGER; QUARTERS.len()]].concat();
-        let (rig, model, mut workers) = (Rig::launch(&roles, &[]).await, sized(0, BYTES), Vec::new());
+        let (rig, model, mut workers) = (Rig::launch(&roles, node_args).await, sized(0, BYTES), Vec::new());
         for (host, quarters) in (FIRST_READER_HOST..).zip(QUARTERS) {
             for quarter in quarters {
                 workers.push((host, Worker::open(&rig, host, &model, &[(0, 1), (*quarter, 4)]).await));
@@ -102,7 +106,7 @@ async fn stores_send_about_one_copy_to_hosts_that_want_different_parts() {
 #[tokio::test(flavor = "multi_thread")]
 async fn steps_and_whole_versions_come_round_a_paused_owner_and_a_dead_one() {
     for is_whole in [false, true] {
-        let mut fleet = Fleet::launch().await;
+        let mut fleet = Fleet::launch_with(&[]).await;
         let _idle =
             fleet.workers.extract_if(.., |(host, _)| *host < FIRST_READER_HOST + 2).collect::<Vec<_>>();
         fleet.rig.pause(FIRST_READER_HOST);
@@ -113,6 +117,24 @@ async fn steps_and_whole_versions_come_round_a_paused_owner_and_a_dead_one() {
         }
         fleet.sync().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hosts_keep_a_sparse_model_between_them_until_it_is_removed() {
+    let mut fleet = Fleet::launch_with(&["--stage-memory", "1GiB"]).await;
+    step(&mut fleet.model, 1);
+    fleet.sync().await;
+    let Fleet { rig, model, .. } = &fleet;
+    let kept = async || {
+        let all = join_all((0..QUARTERS.len()).map(|host| rig.counters(FIRST_READER_HOST + host))).await;
+        all.iter().map(|stats| stats.usage.keep_memory_bytes).sum::<u64>()
+    };
+    until("the model is kept", async || kept().await >= BYTES).await;
+    let mut joiner = Worker::open(rig, FIRST_READER_HOST + 1, model, &[(0, 1), (7, 8)]).await;
+    assert_eq!(joiner.fetch(Selector::Latest, model).await, Ok(2));
+    rig.store.fence(MODEL, WAIT).await.unwrap();
+    rig.store.remove(MODEL, None, WAIT).await.unwrap();
+    until("nothing is kept", async || kept().await == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
