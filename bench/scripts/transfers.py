@@ -59,7 +59,7 @@ def servers(folder: Path) -> Iterator[None]:
             assert cluster.stdout is not None
             os.environ["RESHARD_URL"] = json.loads(cluster.stdout.readline())["url"]
             subprocess.run([*RCLONE, "rcat", ":s3:bench/ready"], input=b"yes", check=True)
-            time.sleep(16)  # The server makes its other volumes 15 s after its start.
+            time.sleep(15)  # The server makes its other volumes this long after its first.
             yield
         finally:
             server.kill()
@@ -125,9 +125,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dir", type=Path)
     parser.add_argument("--mebibytes", type=int, default=4096)
+    parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
     args = parser.parse_args()
-    for model in MODELS:
-        with tempfile.TemporaryDirectory(prefix="reshard-", dir=args.dir) as folder, servers(Path(folder)):
+    with tempfile.TemporaryDirectory(prefix="reshard-", dir=args.dir) as folder, servers(Path(folder)):
+        for model in args.models:
             measure(Path(folder), model, args.mebibytes << 20)
 
 
