@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::Arc,
     thread,
     time::Duration,
@@ -71,6 +71,18 @@ pub(crate) struct Proxy {
 impl Proxy {
     pub fn new(server: SocketAddr) -> Arc<Self> {
         Arc::new(Self { server, rule: Mutex::new(Arc::new(|_| Fault::None)), requests: Mutex::default() })
+    }
+
+    /// Waits until every request that has been sent to it at `address` is over.
+    pub fn wait_until_idle(self: &Arc<Self>, address: &str) -> io::Result<()> {
+        // Connections are accepted in order, so the earlier ones have their threads once this one has ended.
+        let mut last = TcpStream::connect(address)?;
+        last.shutdown(Shutdown::Write).and_then(|()| last.read_to_end(&mut Vec::new()))?;
+        // The caller and the listening thread have one reference each, and every request has another.
+        while Arc::strong_count(self) > 2 {
+            thread::sleep(crate::POLL);
+        }
+        Ok(())
     }
 
     pub fn serve(self: Arc<Self>, listener: TcpListener) {

@@ -85,6 +85,11 @@ impl S3Server {
         self.set_faults(|_| Fault::None);
     }
 
+    /// Waits until no request is under way. Those of a client that has ended may still be.
+    pub fn wait_until_idle(&self) {
+        self.proxy.wait_until_idle(PROXY).expect("the proxy runs");
+    }
+
     /// The requests so far, in the order of their arrival.
     pub fn requests(&self) -> Vec<Request> {
         self.proxy.requests.lock().clone()

@@ -1,13 +1,15 @@
 //! Against a real S3 server.
 
 use std::{
+    collections::BTreeSet,
     process::Command,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
 
+use parking_lot::Mutex;
 use reshard_client::{ErrorKind::*, PublishOptions, WriterOptions};
 use reshard_kit::{Fault, Request, S3Server};
 use reshard_objects::Bucket;
@@ -23,20 +25,19 @@ use crate::common::{
 const OUT: &str = "s3://test/runs/out";
 const SHARDED: [&str; 2] = ["--shard-size", "50kB"];
 
-/// A command that gives up at the first failed request.
-fn impatient(cluster: &Cluster, args: &[&str]) -> Command {
+fn command(cluster: &Cluster, args: &[&str]) -> Command {
     let mut command = cluster.home.command(args);
-    command.args(["--json", "--timeout", "90"]).env("RESHARD_URL", &cluster.url).env("AWS_MAX_ATTEMPTS", "1");
+    command.args(["--json", "--timeout", "90"]).env("RESHARD_URL", &cluster.url);
     command
 }
 
 fn export(cluster: &Cluster, version: u64, options: &[&str]) -> Command {
-    impatient(cluster, &[&["export", "source", OUT, "--version", &version.to_string()], options].concat())
+    command(cluster, &[&["export", "source", OUT, "--version", &version.to_string()], options].concat())
 }
 
 /// The version of "source" that the prefix holds, if it can be imported. A mixture fails the test.
 fn version_in_bucket(cluster: &Cluster) -> Option<u64> {
-    let ran = Ran::of(&mut impatient(cluster, &["import", "back", OUT]));
+    let ran = Ran::of(&mut command(cluster, &["import", "back", OUT]));
     if ran.code != Some(0) {
         ran.fails(InvalidArgument, &["export that is still running or was interrupted"]);
         return None;
@@ -135,20 +136,27 @@ fn an_export_that_is_cut_off_at_any_write_leaves_one_version_or_none() {
             if seen.last() != Some(&Some(1)) {
                 Ran::of(&mut export(&cluster, 1, options)).ok();
             }
-            let writes = AtomicUsize::new(0);
+            // A write that is repeated counts once.
+            let writes = Mutex::new(BTreeSet::new());
             s3.set_faults(move |request| {
-                match request.method == "GET" || writes.fetch_add(1, SeqCst) < allowed {
-                    true => Fault::None,
-                    false => Fault::Status(503),
+                let md5 = request.header("content-md5").map(str::to_owned);
+                let (write, mut writes) =
+                    ((request.method.clone(), request.target.clone(), md5), writes.lock());
+                let is_free = request.method == "GET" || writes.contains(&write);
+                if is_free || (writes.len() < allowed && writes.insert(write)) {
+                    Fault::None
+                } else {
+                    Fault::Status(403)
                 }
             });
             let ran = Ran::of(&mut export(&cluster, 2, options));
+            s3.wait_until_idle();
             s3.heal();
             seen.push(version_in_bucket(&cluster));
             if ran.code == Some(0) {
                 break;
             }
-            assert_eq!(ran.code, Some(5), "{ran:?}");
+            ran.fails(Denied, &["403"]);
         }
         seen.dedup();
         assert_eq!(seen, [Some(1), None, Some(2)], "{options:?}");
@@ -193,7 +201,7 @@ async fn an_import_fails_if_an_object_changes_and_fences_nobody() {
     for (version, (name, bytes)) in (1..).zip([("a", 1), ("b", 9 << 20)]) {
         put("a", 1, 0).await;
         put("b", 1, 9 << 20).await;
-        let import = start_until(&s3, impatient(&cluster, &["import", "m", OUT]), |it| reads_from(it, 8));
+        let import = start_until(&s3, command(&cluster, &["import", "m", OUT]), |it| reads_from(it, 8));
         put(name, 2, bytes).await;
         assert_eq!(resume(import), Some(4), "{name}");
         let commit = trainer.publish(&sources(&pieces), PublishOptions::default(), WAIT).await.unwrap();
@@ -214,9 +222,7 @@ async fn an_import_reads_again_what_a_store_has_lost() {
     save(&model, &path, None);
     let bucket = Bucket::open(&OUT.parse().unwrap()).unwrap();
     bucket.put("model.safetensors", std::fs::read(&path).unwrap()).await.unwrap();
-    let mut import = impatient(&cluster, &["import", "m", OUT]);
-    import.env_remove("AWS_MAX_ATTEMPTS");
-    let import = start_until(&s3, import, |it| reads_from(it, 32));
+    let import = start_until(&s3, command(&cluster, &["import", "m", OUT]), |it| reads_from(it, 32));
     let holders = || cluster.nodes.iter().filter(|node| crate::common::extent_files(&node.dir).count() > 0);
     eventually("the first extent is stored", || holders().count() >= 2);
     let lost = holders().next_back().unwrap();
