@@ -66,6 +66,18 @@ def servers(folder: Path) -> Iterator[None]:
             cluster.terminate()
 
 
+def cap_link(gbit: float) -> None:
+    """Puts the S3 server behind a link of this rate."""
+    script = f"""
+        qdisc add dev lo root handle 1: htb direct_qlen 100000
+        class add dev lo parent 1: classid 1:2 htb rate {gbit}gbit burst 8mb cburst 8mb quantum 65536
+        qdisc add dev lo parent 1:2 pfifo limit 100000
+        filter add dev lo parent 1: protocol ip u32 match ip sport 8333 0xffff flowid 1:2
+        filter add dev lo parent 1: protocol ip u32 match ip dport 8333 0xffff flowid 1:2
+    """
+    subprocess.run(["tc", "-batch", "-"], input=script, text=True, check=True)
+
+
 def write_model(folder: Path, sizes: list[int], total: int) -> None:
     folder.mkdir()
     noise, number = random.randbytes(3 << 20), 0
@@ -126,8 +138,11 @@ def main() -> None:
     parser.add_argument("--dir", type=Path)
     parser.add_argument("--mebibytes", type=int, default=4096)
     parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
+    parser.add_argument("--link-gbit", type=float, help="caps the traffic to and from the S3 server")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="reshard-", dir=args.dir) as folder, servers(Path(folder)):
+        if args.link_gbit:
+            cap_link(args.link_gbit)
         for model in args.models:
             measure(Path(folder), model, args.mebibytes << 20)
 

@@ -9,14 +9,14 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::{Buf, Bytes};
 use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_memory::Memory;
 use reshard_objects::{Payload, RANGE_BYTES, read_ahead};
 
 use super::volume::OpenFile;
 
-/// How many extents may be partly filled at one place of a sweep.
-const MAX_OPEN_EXTENTS: usize = 18;
+/// How many extents may be partly filled at one place of a sweep. As many again may be full, and wait to leave.
+const MAX_OPEN_EXTENTS: usize = 16;
 /// A request of its own costs more than reading this many unwanted bytes.
 const MAX_GAP_BYTES: u64 = 512 << 10;
 
@@ -61,7 +61,12 @@ impl Sweeper {
         let fillings = Arc::new(BTreeMap::from_iter(wanted.zip(extents.iter().map(filling))));
         let reads = sweeps(extents).into_iter().flat_map(reads).map(move |Read { range, runs }| {
             let (file, fillings) = (self.files[runs[0].file].clone(), fillings.clone());
-            async move { deal_out(file.read(range).await?, &runs, &fillings) }
+            async move {
+                let bytes = file.read(range).await?;
+                // It waits for locks and new pages, which must not hold up the threads that serve the connections.
+                let dealing = tokio::task::spawn_blocking(move || deal_out(bytes, &runs, &fillings));
+                dealing.await.map_err(|error| Error::unavailable(error.to_string()))?
+            }
         });
         read_ahead(reads).map_ok(|full| stream::iter(full.into_iter().map(Ok))).try_flatten()
     }

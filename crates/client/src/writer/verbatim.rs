@@ -28,7 +28,8 @@ use super::{
 use crate::{Error, FOREVER, Store};
 
 /// How many extents are being read at a time, and how many are being stored.
-const EXTENTS_AT_ONCE: usize = 12;
+const READ_AT_ONCE: usize = 12;
+const STORED_AT_ONCE: usize = 8;
 
 /// Gives the bytes of the extent with an index. It may be asked for one again.
 pub type ExtentSource = Arc<dyn Fn(u32) -> BoxFuture<'static, Result<Memory>> + Send + Sync>;
@@ -126,7 +127,7 @@ impl Store {
         timeout: Duration,
     ) -> Result<u64> {
         let read = |index| source(index).map(move |memory| Ok((index, memory?)));
-        let extents = stream::iter(0..layout.extent_count()).map(read).buffer_unordered(EXTENTS_AT_ONCE);
+        let extents = stream::iter(0..layout.extent_count()).map(read).buffer_unordered(READ_AT_ONCE);
         self.publish_stream((model, run), (layout, extents, source.clone()), options, progress, timeout).await
     }
 
@@ -155,7 +156,7 @@ impl Store {
         // The end of the group reaches every rank.
         let commit = &feeds[0].commit;
         let saving = async {
-            let passed = extents.try_for_each_concurrent(EXTENTS_AT_ONCE, pass).await;
+            let passed = extents.try_for_each_concurrent(STORED_AT_ONCE, pass).await;
             passed.inspect_err(|error| feeds.iter().for_each(|feed| feed.rank.fail(error)))?;
             // Any replicas were compared when the version was first published.
             finished.into_iter().for_each(|rank| _ = rank.send(ReplicaSums::default()));
