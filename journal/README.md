@@ -155,6 +155,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [seeing-a-save-begin](seeing-a-save-begin.md) | The checkpoint writer notices a save when torch tests its truth value. | |
 | [checkpoint-names](checkpoint-names.md) | transformers' conversion of names is found by running it on stand-ins. | |
 | [checkpoint-folders](checkpoint-folders.md) | How `export` replaces a folder's checkpoint, and how `import` picks files. | An import fences only [by committing](bugs/import-fences-and-then-fails.md). |
+| [object-storage](object-storage.md) | Uploads carry an MD5, and one loop repeats every request to S3. | |
+| [streaming-imports](streaming-imports.md) | An import sweeps its files once, and a bucket follows the rules for folders. | |
 | [quantising](quantising.md) | Each rank quantises its own shards, and the ranks exchange the maxima of blocks that straddle them. | |
 | [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core. |
 | [rehearsed-loads](rehearsed-loads.md) | Where vLLM has no load plan, a rehearsal of its loader finds a rank's boxes. | |

@@ -12,3 +12,5 @@ its own. `./s3://x` still names the local folder.
 **Test.** `a_url_is_never_taken_for_a_local_path` in `crates/cli/tests/export_targets.rs`.
 
 **Later.** `s3:/bucket/ckpt` still wrote the local folder, and it is what Python's `pathlib` makes of the URL. The parser now refuses `SCHEME:/`.
+
+**Later still.** `import` and `export` now [take `s3://` for a bucket](../streaming-imports.md). Every other URL is still refused.
