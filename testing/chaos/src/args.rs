@@ -27,6 +27,9 @@ pub struct ChaosArgs {
     /// Put the stores in three racks, which also fail as a whole, and keep three copies of one model
     #[arg(long)]
     pub(crate) racks: bool,
+    /// Put the reader hosts at a far site, which also fails as a whole (needs root)
+    #[arg(long)]
+    pub(crate) sites: bool,
     /// Use only these kinds of fault [default: all that this machine can do]
     #[arg(long, value_delimiter = ',', value_name = "KIND,...")]
     pub(crate) faults: Vec<FaultKind>,

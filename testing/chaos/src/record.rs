@@ -202,6 +202,10 @@ pub enum Way {
     Shared,
     /// As patches, through calls with a short timeout.
     Polled,
+    /// As patches for a new reader, whose arrays had the version that it assumed.
+    Assumed,
+    /// The same, though they didn't.
+    Misassumed,
 }
 
 /// The version that a call resolved to. `get` doesn't tell its origin.
@@ -254,6 +258,9 @@ pub enum FaultKind {
     KillRack,
     PauseRack,
     CutRack,
+    KillSite,
+    CutSite,
+    SlowSite,
     // The kinds from here on are drills.
     BrokenLink,
     CutHolders,
@@ -273,6 +280,11 @@ impl FaultKind {
     /// Whether it strikes a whole rack.
     pub fn needs_racks(self) -> bool {
         matches!(self, Self::KillRack | Self::PauseRack | Self::CutRack | Self::WipeRack)
+    }
+
+    /// Whether it strikes the far site.
+    pub fn needs_sites(self) -> bool {
+        matches!(self, Self::KillSite | Self::CutSite | Self::SlowSite)
     }
 
     /// Whether this is a drill: a series of steps that starts on a healthy cluster, and overlaps no other fault.

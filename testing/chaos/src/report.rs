@@ -87,6 +87,8 @@ pub struct Reached {
     pub patches_into_new_layouts: u64,
     pub patches_of_shared_memory: u64,
     pub patches_by_polling: u64,
+    pub patches_after_assuming: u64,
+    pub patches_after_assuming_wrongly: u64,
     pub spills: u64,
     pub reverts: u64,
     /// The versions that readers got by waiting for a pin to move.
@@ -94,7 +96,7 @@ pub struct Reached {
 }
 
 impl Reached {
-    fn counts(&self) -> [(&'static str, u64); 19] {
+    fn counts(&self) -> [(&'static str, u64); 21] {
         [
             ("deltas in one chain", self.longest_chain),
             ("chains across launches", self.chains_across_launches),
@@ -112,6 +114,8 @@ impl Reached {
             ("patches into new layouts", self.patches_into_new_layouts),
             ("patches of shared memory", self.patches_of_shared_memory),
             ("patches by polling", self.patches_by_polling),
+            ("patches after assuming", self.patches_after_assuming),
+            ("patches after assuming wrongly", self.patches_after_assuming_wrongly),
             ("spills", self.spills),
             ("reverts", self.reverts),
             ("moves of a pin followed", self.moves_followed),

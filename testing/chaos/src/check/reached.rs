@@ -36,6 +36,8 @@ pub fn count(entries: &[Entry]) -> Reached {
                 Way::Shared => reached.patches_of_shared_memory += 1,
                 Way::Polled => reached.patches_by_polling += 1,
                 Way::Bridged => reached.patches_into_new_layouts += 1,
+                Way::Assumed => reached.patches_after_assuming += 1,
+                Way::Misassumed => reached.patches_after_assuming_wrongly += 1,
                 Way::Mirrored => reached.patches_of_mirrors += 1,
             },
             _ => {}

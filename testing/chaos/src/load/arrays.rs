@@ -8,7 +8,10 @@ use reshard_base::{Result, checksum};
 use reshard_client::{DType, Destinations, Shard};
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use crate::models::{Model, Region};
+use crate::{
+    models::{Model, Region},
+    record::Way,
+};
 
 const POISON: u8 = 0xa5;
 
@@ -23,6 +26,8 @@ pub struct Arrays {
     pub version: Option<u64>,
     /// The layout of the version that was applied last.
     pub layout: Option<reshard_base::Hash>,
+    /// What the next patches count as, if its reader has just assumed a version.
+    pub assumption: Option<Way>,
 }
 
 impl Arrays {
@@ -34,7 +39,7 @@ impl Arrays {
         }
         let buffers =
             shards.iter().map(|shard| Box::new(vec![POISON; shard.bytes() as usize]) as Buffer).collect();
-        Self { model, regions, shards, buffers, version: None, layout: None }
+        Self { model, regions, shards, buffers, version: None, layout: None, assumption: None }
     }
 
     /// Two sets of arrays at different addresses, which are the same memory.

@@ -7,6 +7,7 @@ use crate::models::{Cut, Model};
 pub const STORES: usize = 6;
 /// The hosts between the stores and this one only stage. This one has no node.
 pub const BARE_HOST: usize = 9;
+pub const STAGERS: std::ops::Range<usize> = STORES..BARE_HOST;
 pub const HOSTS: usize = BARE_HOST + 1;
 /// This stager has too little memory for its readers' views.
 pub const SPILLING_HOST: usize = BARE_HOST - 1;
@@ -72,6 +73,8 @@ pub fn cast() -> Vec<(usize, Part)> {
         (2, Part::Promoter(PROMOTED)),
         (second, Part::Reader(PROMOTED, columns(0, 3), Following)),
         (BARE_HOST, Part::Reader(PROMOTED, rows(2, 4), Following)),
+        (first, Part::Reader(Policy, columns(1, 3), Restarting)),
+        (second, Part::Reader(Value, columns(0, 1), Restarting)),
     ]);
     cast
 }

@@ -25,7 +25,7 @@ use std::{
 
 pub use alone::alone;
 use arrays::Arrays;
-pub use cast::{BARE_HOST, HOSTS, KEEPER_HOSTS, SPILLING_HOST, STORES};
+pub use cast::{BARE_HOST, HOSTS, KEEPER_HOSTS, SPILLING_HOST, STAGERS, STORES};
 pub use crew::{Crew, TEND_EVERY, Troupe};
 pub use keeper::RETAKEN_WITHIN;
 pub use promoter::MOVING_PIN;

@@ -40,6 +40,8 @@ pub enum Habit {
     Juggling,
     /// Is two readers that write the same memory at once.
     Sharing,
+    /// Opens a new reader after a few versions. Most of those assume a version, and often the wrong one.
+    Restarting,
     /// These call `stage` or `fetch` again and again, with a timeout that no transfer fits in.
     PollingStage,
     PollingFetch,
@@ -58,8 +60,12 @@ impl Client {
         loop {
             // Opening again changes the host's demand, and forgets what this reader had mapped.
             let reader = self.open_reader(&arrays).await?;
-            arrays.version = None;
-            while !self.one_in(100) {
+            let (held, restarts) = (arrays.version.take(), habit == Habit::Restarting);
+            arrays.assumption = None;
+            if let Some(held) = held.filter(|_| restarts && !self.one_in(4)) {
+                self.assume(&reader, &mut arrays, held).await;
+            }
+            while !self.one_in(if restarts { 3 } else { 100 }) {
                 let mut batch = Vec::new();
                 while batch.len() < if habit == Habit::Juggling { JUGGLED } else { 1 } {
                     let Some(ready) = self.stage_next(&reader, model, habit, last).await? else {
@@ -75,6 +81,16 @@ impl Client {
                 }
             }
         }
+    }
+
+    async fn assume(&mut self, reader: &Reader, arrays: &mut Arrays, held: u64) {
+        let assumed =
+            if self.one_in(3) { self.random.u64(held.saturating_sub(2).max(1)..=held + 1) } else { held };
+        let is_nicked = self.one_in(3);
+        is_nicked.then(|| arrays.nick(&mut self.random));
+        let is_of_use = reader.assume(Selector::Number(assumed), &arrays.destinations(), TIMEOUT).await;
+        arrays.assumption =
+            is_of_use.then_some(if is_nicked || assumed != held { Way::Misassumed } else { Way::Assumed });
     }
 
     pub(super) async fn stage_next(
@@ -133,6 +149,7 @@ impl Client {
             let is_bridged =
                 arrays.layout.replace(layout).is_some_and(|it| it != layout) && staged.is_patches();
             let way = if is_bridged { Way::Bridged } else { way(reader, staged, was_changed) };
+            let way = arrays.assumption.take().filter(|_| staged.is_patches()).unwrap_or(way);
             self.record(model, from, Call::Came(way))?;
             arrays.version = Some(version);
             self.note_progress()?;

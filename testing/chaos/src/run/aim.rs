@@ -1,7 +1,6 @@
 //! Picking the host that a fault hits, and waiting for the worst moment.
 
 use std::{
-    ops::Range,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -12,14 +11,13 @@ use reshard_base::Result;
 use super::{Run, faults::ANSWER_WITHIN};
 use crate::{
     extents,
-    load::{BARE_HOST, HOSTS, STORES},
+    load::{BARE_HOST, HOSTS, STAGERS, STORES},
     record::{
         Event,
         FaultKind::{self, *},
     },
 };
 
-const STAGERS: Range<usize> = STORES..BARE_HOST;
 /// How long a fault waits for a compaction, a relay, a transfer or an unsaved version to hit.
 const MOMENT_COMES_WITHIN: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_micros(200);
@@ -44,13 +42,15 @@ impl Run<'_> {
             }
             KillRack | PauseRack | CutRack => random.usize(..STORES),
             Partition | OneWay | Noise | HalfCpu => random.usize(..HOSTS),
+            KillSite | CutSite => random.usize(STAGERS),
             Trickle if random.bool() => random.usize(STAGERS),
             _ => random.usize(..BARE_HOST),
         };
-        let hits_one_node = !matches!(
-            kind,
-            PowerCutAll | KillWriter | PauseWriter | KillReader | PauseReader | PauseTransfer
-        );
+        let hits_one_node = !kind.needs_sites()
+            && !matches!(
+                kind,
+                PowerCutAll | KillWriter | PauseWriter | KillReader | PauseReader | PauseTransfer
+            );
         let leader = (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten();
         let quarters_in_window = match kind {
             Kill | Pause | PowerCut | PowerCutAll | KillRack | PauseRack | CutRack => 2,
@@ -70,7 +70,9 @@ impl Run<'_> {
         }
         let busy_host = match kind {
             Kill | FillDisk | PowerCut | PowerCutAll if random.bool() => self.await_compaction()?,
-            Kill | Pause | Trickle if STAGERS.contains(&host) => self.await_relay(host)?,
+            Kill | Pause | Trickle | KillSite | CutSite if STAGERS.contains(&host) => {
+                self.await_relay(host)?
+            }
             _ => None,
         };
         Ok(Aim { host: busy_host.unwrap_or(host), on_leader: false, waiting_rank: None })

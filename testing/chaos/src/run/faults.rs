@@ -16,11 +16,11 @@ use super::{
     clock,
     disk::{LOG, LOG_TAIL, flip_bits, rot},
     plan::Fault,
-    testbed::{host_name, set_noise},
+    testbed::{FAR_SITE, host_name, set_noise},
 };
 use crate::{
     extents,
-    load::{BARE_HOST, HOSTS},
+    load::{BARE_HOST, HOSTS, STAGERS},
     record::{
         Event,
         FaultKind::{self, *},
@@ -38,6 +38,8 @@ const EXTENTS_FLIPPED_ONE_IN: [u32; 3] = [1, 1, 8];
 const LOG_BITS_FLIPPED: usize = 8;
 /// The rates of a link that trickles.
 const TRICKLE_MBIT: [f64; 3] = [1.0, 5.0, 25.0];
+/// What a slow site's link keeps of its rate.
+const SLOW_SITE_SHARES: [f64; 2] = [0.005, 0.05];
 
 /// A fault that is in place.
 pub struct Active {
@@ -63,6 +65,11 @@ impl Run<'_> {
             PauseRack => self.bed.rack_of(host).into_iter().for_each(|host| cluster.pause(host)),
             CutRack => self.bed.cut_off(&self.bed.rack_of(host))?,
             Wipe | RollBack | FlipExtents | FlipLog => self.damage(kind, host, &mut random)?,
+            KillSite => STAGERS.for_each(|host| cluster.kill(host)),
+            CutSite => cluster.fabric()?.cut_off(FAR_SITE)?,
+            SlowSite => cluster
+                .fabric()?
+                .throttle_site(FAR_SITE, random.choice(SLOW_SITE_SHARES).expect("not empty"))?,
             FillDisk => _ = self.full.insert(host),
             PowerCut => self.cut_power(&[host])?,
             PowerCutAll => {
@@ -114,7 +121,9 @@ impl Run<'_> {
                 cluster.start(host)?;
             }
             PowerCutAll => (0..BARE_HOST).try_for_each(|host| cluster.start(host))?,
-            Partition | OneWay | CutLink | CutRack => cluster.fabric()?.heal()?,
+            Partition | OneWay | CutLink | CutRack | CutSite => cluster.fabric()?.heal()?,
+            KillSite => STAGERS.into_iter().try_for_each(|host| cluster.start(host))?,
+            SlowSite => cluster.fabric()?.throttle_site(FAR_SITE, 1.0)?,
             Noise => set_noise(cluster.fabric()?, host, false)?,
             Trickle => cluster.fabric()?.limit(host, None)?,
             SlowDisk | HangDisk => cluster.pace_disk(host, DiskPace::Full)?,

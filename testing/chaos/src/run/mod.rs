@@ -83,7 +83,7 @@ fn keep(out: &Path) -> Result<PathBuf> {
 /// Gives the parts of the report that aren't in the record.
 fn play(args: &ChaosArgs, seed: u64, program: &[OsString], folder: &Path, out: &Path) -> Result<Report> {
     let recorder = Recorder::create(out, "faults", Clock::set_now())?;
-    let bed = Testbed::launch(program, args.voters, args.racks, folder)?;
+    let bed = Testbed::launch(program, args, folder)?;
     if args.racks {
         recorder.write(recorder.now(), Event::ThreeCopies(testbed::TRIPLED))?;
     }

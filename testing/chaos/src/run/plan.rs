@@ -66,6 +66,10 @@ impl Planner {
         if let Some(kind) = wanted.iter().find(|kind| kind.needs_racks() && !bed.has_racks) {
             return Err(Error::invalid(format!("the fault {kind} needs --racks")));
         }
+        kinds.retain(|kind| bed.has_sites || !kind.needs_sites());
+        if let Some(kind) = wanted.iter().find(|kind| kind.needs_sites() && !bed.has_sites) {
+            return Err(Error::invalid(format!("the fault {kind} needs --sites")));
+        }
         if let Some((kind, why)) = wanted.iter().find_map(|kind| bed.skipped.get_key_value(kind)) {
             return Err(Error::invalid(format!("this machine can't do the fault {kind}: {why}")));
         }

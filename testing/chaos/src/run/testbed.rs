@@ -6,7 +6,7 @@ use std::{
 
 use futures::{FutureExt, future::select_all};
 use reshard_base::Result;
-use reshard_kit::{Brake, Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles};
+use reshard_kit::{Brake, Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles, Site};
 use reshard_proto::Copies;
 use tokio::{
     runtime::Runtime,
@@ -19,8 +19,9 @@ use super::{
     tool,
 };
 use crate::{
+    ChaosArgs,
     extents::{self, Holdings, Tallies},
-    load::{self, BARE_HOST, HOSTS, SPILLING_HOST, STORES, TEND_EVERY},
+    load::{self, BARE_HOST, HOSTS, SPILLING_HOST, STAGERS, STORES, TEND_EVERY},
     models::Model,
     record::FaultKind::{self, *},
 };
@@ -29,6 +30,7 @@ use crate::{
 const RACKS: usize = 3;
 /// The model that has three copies then.
 pub const TRIPLED: Model = Model::Policy;
+pub const FAR_SITE: usize = 0;
 const READY_WITHIN: Duration = Duration::from_secs(90);
 /// Long enough for an election. Without a quorum there is no leader to find.
 const FIND_LEADER_WITHIN: Duration = Duration::from_secs(3);
@@ -52,6 +54,7 @@ pub struct Testbed {
     /// How many nodes vote, except during a drill.
     pub voters: usize,
     pub has_racks: bool,
+    pub has_sites: bool,
     pub skipped: BTreeMap<FaultKind, String>,
     tallies: RefCell<Tallies>,
 }
@@ -60,9 +63,15 @@ pub fn host_name(host: usize) -> String {
     format!("host{host}")
 }
 
+/// With `--sites`, this is site [`FAR_SITE`] of the fabric.
+fn far_site() -> Site {
+    Site { name: "far".into(), hosts: STAGERS.collect(), mbit: 1000.0, round_trip: Duration::from_millis(40) }
+}
+
 impl Testbed {
     /// Starts the cluster inside `folder`, which the caller removes.
-    pub fn launch(program: &[OsString], voters: usize, has_racks: bool, folder: &Path) -> Result<Self> {
+    pub fn launch(program: &[OsString], args: &ChaosArgs, folder: &Path) -> Result<Self> {
+        let &ChaosArgs { voters, racks: has_racks, sites: has_sites, .. } = args;
         let mut skipped = BTreeMap::new();
         let mut allows = |kinds: &[FaultKind], trial: Result<()>| {
             let skip = |error: reshard_base::Error| {
@@ -96,9 +105,14 @@ impl Testbed {
         let cluster = Cluster::new(ClusterSpec {
             program: [&cramp[..], &wrapper.unwrap_or_default(), program].concat(),
             hosts: (0..HOSTS).map(host).collect(),
-            network: if namespaces { Network::Namespaces { link_mbit: None } } else { Network::Loopback },
+            network: if namespaces || has_sites {
+                Network::Namespaces { link_mbit: None }
+            } else {
+                Network::Loopback
+            },
             parent: Some(folder.to_owned()),
             keep: true,
+            sites: Vec::from_iter(has_sites.then(far_site)),
             racks: (0..STORES)
                 .filter(|_| has_racks)
                 .map(|host| (host, format!("rack{}", host % RACKS)))
@@ -134,6 +148,7 @@ impl Testbed {
             braked_hosts,
             voters,
             has_racks,
+            has_sites,
             skipped,
             tallies: RefCell::default(),
         })
