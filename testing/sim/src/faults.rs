@@ -280,10 +280,14 @@ pub fn separate(is_inside: impl Fn(usize) -> bool) {
     note("partition", (&inside, directions));
     let pairs = inside.iter().flat_map(|one| outside.iter().map(|other| (*one, *other)));
     let links = pairs.flat_map(|(a, b)| directions.iter().map(move |out| if *out { (a, b) } else { (b, a) }));
-    let links: Vec<_> = links.collect();
-    world.network.edit_cuts(|cut| cut.extend(&links));
+    cut_links(links.collect());
+}
+
+/// Each link is a sender and a receiver.
+pub fn cut_links(links: Vec<(usize, usize)>) {
+    world().network.edit_cuts(|cut| cut.extend(&links));
     undo_later(move || {
-        self::world().network.edit_cuts(|cut| {
+        world().network.edit_cuts(|cut| {
             for link in links {
                 cut.iter().position(|down| *down == link).map(|at| cut.swap_remove(at));
             }

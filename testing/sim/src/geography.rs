@@ -83,9 +83,13 @@ impl Geography {
         self.machines[machine].0
     }
 
+    pub fn has_far_sites(&self) -> bool {
+        !self.sites.is_empty()
+    }
+
     /// Absent if there are no far sites.
     pub fn site_name(&self, machine: usize) -> Option<&'static str> {
-        (!self.sites.is_empty()).then(|| self.site_of(machine).map_or(HOME, |site| self.sites[site].0.name))
+        self.has_far_sites().then(|| self.site_of(machine).map_or(HOME, |site| self.sites[site].0.name))
     }
 
     /// Both directions between each machine at the site and each elsewhere.

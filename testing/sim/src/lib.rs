@@ -19,6 +19,7 @@
 mod absences;
 mod disk;
 mod drills;
+mod far_sites;
 mod faults;
 mod fleet;
 mod flips;
@@ -51,7 +52,7 @@ pub use judge::{Promise, Violation};
 pub use racks::RackStory;
 pub use silences::Case;
 use tokio::{runtime::Builder, time::timeout};
-use world::{World, world};
+use world::{Scene, World, world};
 
 /// How much virtual time has faults in it.
 pub const FAULTS_FOR: Duration = Duration::from_secs(90);
@@ -72,6 +73,11 @@ pub struct Report {
 /// Simulates one cluster. With `trace`, prints what happens.
 pub fn run(seed: u64, trace: bool) -> Report {
     run_on_a_thread(seed, trace, story)
+}
+
+/// Like [`run`], with more reader hosts at far sites, whose readers lag, restart and assume versions.
+pub fn run_at_sites(seed: u64, trace: bool) -> Report {
+    run_in(Scene::FarSites, seed, trace, far_sites::story)
 }
 
 /// Plays one scripted case, with no random faults.
@@ -97,7 +103,7 @@ pub fn run_absence(story: Absence, seed: u64, trace: bool) -> Report {
 /// If a promise is broken.
 pub fn run_fleet(plan: Plan, seed: u64, story: impl AsyncFnOnce(&Fleet) + Send + 'static) {
     let trace = std::env::var_os("RESHARD_SIM_TRACE").is_some();
-    let report = run_planned(Some(plan.clone()), seed, trace, async move || {
+    let report = run_in(Scene::Planned(plan.clone()), seed, trace, async move || {
         world().calm.set(true);
         world().background.spawn(log::hold_elections());
         story(&Fleet::start(plan).await).await;
@@ -119,25 +125,20 @@ pub fn run_rack_story(story: RackStory, seed: u64, trace: bool) -> Report {
 }
 
 fn run_on_a_thread(seed: u64, trace: bool, story: impl AsyncFnOnce() + Send + 'static) -> Report {
-    run_planned(None, seed, trace, story)
+    run_in(Scene::OneSite, seed, trace, story)
 }
 
-fn run_planned(
-    plan: Option<Plan>,
-    seed: u64,
-    trace: bool,
-    story: impl AsyncFnOnce() + Send + 'static,
-) -> Report {
+fn run_in(scene: Scene, seed: u64, trace: bool, story: impl AsyncFnOnce() + Send + 'static) -> Report {
     let thread =
-        thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(plan, seed, trace, story));
+        thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(scene, seed, trace, story));
     thread.expect("a thread can be started").join().unwrap_or_else(|panic| resume_unwind(panic))
 }
 
-fn run_here(plan: Option<Plan>, seed: u64, trace: bool, story: impl AsyncFnOnce() + 'static) -> Report {
+fn run_here(scene: Scene, seed: u64, trace: bool, story: impl AsyncFnOnce() + 'static) -> Report {
     let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without threads or sockets can be built");
     let report = runtime.block_on(async {
-        World::create(seed, trace, plan.as_ref());
+        World::create(seed, trace, &scene);
         let world = world();
         tokio::spawn(world.scheduler.clone().dispatch());
         world.background.spawn(async move {
@@ -171,6 +172,11 @@ async fn story() {
 }
 
 async fn endure_faults() {
+    start_load();
+    _ = timeout(FAULTS_FOR, faults::inject()).await;
+}
+
+fn start_load() {
     let world = world();
     start(false);
     for model in tensor::MODELS {
@@ -179,5 +185,4 @@ async fn endure_faults() {
         world.background.spawn(operator::promote(model));
     }
     world.background.spawn(operator::drain_stores());
-    _ = timeout(FAULTS_FOR, faults::inject()).await;
 }

@@ -150,7 +150,9 @@ impl Wire {
         if let Some(message) = bytes.get(HEADER_BYTES..payload_start).filter(|message| !message.is_empty()) {
             let tap = &self.owners[CLIENT].tap;
             match (side, self.lane) {
-                (CLIENT, Lane::Data) if self.owners[CLIENT].is_node && !self.is_unix => note_ask(message),
+                (CLIENT, Lane::Data) if self.owners[CLIENT].is_node && !self.is_unix => {
+                    note_ask(message, self.way(CLIENT))
+                }
                 _ if self.owners[CLIENT].is_node => {}
                 (CLIENT, Lane::Catalog) => tap.calls_catalog(message),
                 (1, Lane::Data) if self.is_unix => tap.hears_node(Rc::as_ptr(self).addr(), message),

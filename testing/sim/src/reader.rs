@@ -108,6 +108,9 @@ async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part
     while !world().closing.get() {
         worker.tenure = [Tenure::Lease, Tenure::Hour, Tenure::UntilClosed][below(3)];
         if habit == Habit::Follows {
+            if world().geography.has_far_sites() {
+                worker.fall_out_of_step(last).await;
+            }
             let read = match chance(0.2) {
                 true => worker.poll(Selector::After(last)).await,
                 false => worker.read(Selector::After(last), DEADLINE).await,
@@ -143,16 +146,20 @@ async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part
     process.kill();
 }
 
+async fn open_reader(store: &Store, model: &str, view: &Part) -> Reader {
+    loop {
+        match store.reader(model, view.shards(), DEADLINE).await {
+            // Its machine was paused for longer than that.
+            Err(error) if error.kind == ErrorKind::Timeout => {}
+            opened => return opened.expect("a reader opens without its node"),
+        }
+    }
+}
+
 impl Worker {
     async fn open(process: Rc<Process>, model: &'static str, view: Part, by_node: bool) -> Self {
         let store = process.connect(by_node).await;
-        let reader = loop {
-            match store.reader(model, view.shards(), DEADLINE).await {
-                // Its machine was paused for longer than that.
-                Err(error) if error.kind == ErrorKind::Timeout => {}
-                opened => break opened.expect("a reader opens without its node"),
-            }
-        };
+        let reader = open_reader(&store, model, &view).await;
         let array = vec![0xA5; view.shards()[0].bytes() as usize];
         Self {
             process,
@@ -165,6 +172,33 @@ impl Worker {
             layout: None,
             watch: Watch::default(),
             tenure: Tenure::UntilClosed,
+        }
+    }
+
+    /// Now and then it skips some versions, or opens a new reader, which may assume a version rightly or wrongly.
+    async fn fall_out_of_step(&mut self, last: u64) {
+        if mishap(0.2) {
+            note("reader falls behind", self.process.machine);
+            sleep_ms(500..5000).await;
+        }
+        if !mishap(0.15) {
+            return;
+        }
+        (self.reader, self.watch) =
+            (open_reader(&self.store, self.model, &self.view).await, Watch::default());
+        let assumed = match below(5) {
+            0 => return note("reader reopened", self.process.machine),
+            1 => (last + 2).saturating_sub(below(6) as u64).max(1),
+            _ => last.max(1),
+        };
+        chance(0.3).then(|| flip_a_bit(&mut self.array));
+        let is_right = judge::reading::is_version(self.model, assumed, &self.view, &self.array);
+        let arrays = Destinations::contiguous([&mut self.array[..]]);
+        if self.reader.assume(Selector::Number(assumed), &arrays, DEADLINE).await {
+            note(
+                if is_right { "version assumed" } else { "version assumed wrongly" },
+                (self.process.machine, assumed),
+            );
         }
     }
 

@@ -10,7 +10,11 @@ use reshard_proto::{
 use reshard_session::{CatalogCall, Errand};
 use tokio::task;
 
-use crate::world::note;
+use crate::{
+    Promise,
+    judge::broken,
+    world::{note, world},
+};
 
 #[derive(Default)]
 pub struct Tap {
@@ -75,12 +79,22 @@ impl Tap {
     }
 }
 
-/// Counts the requests that reach owners, so that a run without any is noticed.
-pub fn note_ask(message: &[u8]) {
-    if let Ok(DataRequest::Ask(Ask { tier: Tier::Owner, goal, .. })) = decode(message, "a request") {
-        note(
-            if goal.base.is_some() { "owner asked for patches" } else { "owner asked for bytes" },
-            goal.publish,
+/// Judges a node's request for parcels. Those that reach owners and keepers are counted, so that a run without any is noticed.
+pub fn note_ask(message: &[u8], [from, to]: [usize; 2]) {
+    let Ok(DataRequest::Ask(Ask { tier, goal, .. })) = decode(message, "a request") else { return };
+    let world = world();
+    if tier != Tier::Store && world.geography.site_of(from) != world.geography.site_of(to) {
+        broken(
+            Promise::Progress,
+            format!("machine {from} waits for machine {to} at another site, as {tier:?}"),
         );
     }
+    let what = match (tier, goal.base) {
+        (Tier::Owner, Some(_)) => "owner asked for patches",
+        (Tier::Owner, None) => "owner asked for bytes",
+        (Tier::Keeper, Some(_)) => "keeper asked for patches",
+        (Tier::Keeper, None) => "keeper asked for bytes",
+        _ => return,
+    };
+    note(what, (goal.publish, from, to));
 }

@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     Plan, Report, Violation,
     disk::Disk,
+    far_sites::Setting,
     geography::Geography,
     judge::Judge,
     log::Log,
@@ -39,6 +40,13 @@ pub const DEADLINE: Duration = Duration::from_secs(20);
 
 thread_local! {
     static WORLD: RefCell<Option<Rc<World>>> = const { RefCell::new(None) };
+}
+
+/// Which machines a run has, and where.
+pub enum Scene {
+    OneSite,
+    FarSites,
+    Planned(Plan),
 }
 
 /// What a machine's node does.
@@ -97,7 +105,8 @@ pub struct World {
 }
 
 impl World {
-    pub fn create(seed: u64, trace: bool, plan: Option<&Plan>) {
+    pub fn create(seed: u64, trace: bool, scene: &Scene) {
+        let plan = if let Scene::Planned(plan) = scene { Some(plan) } else { None };
         let mut random = Rng::with_seed(seed);
         let stores = plan.map_or_else(|| random.usize(VOTERS..=6), |plan| plan.stores);
         // Two stores on one host must never hold both copies.
@@ -106,11 +115,12 @@ impl World {
         let views = [8..40, 8..40, 8..40, 0..64, 4..64].map(|columns| (MODELS[0], columns));
         let views = views.into_iter().chain([(MODELS[1], 0..64)]);
         let stagers = views.map(|(model, columns)| Job::Stager(model, columns));
-        let stagers: Vec<_> =
+        let mut stagers: Vec<_> =
             plan.map_or_else(|| stagers.collect(), |plan| vec![Job::Scripted; plan.hosts.len()]);
-        let geography = match plan {
-            Some(plan) => plan.geography(),
-            None => Geography::new(&[], std::iter::repeat_n(None, stores + stagers.len()), None),
+        let Setting { geography, keep_memory } = match scene {
+            Scene::Planned(plan) => Setting { geography: plan.geography(), keep_memory: plan.keep_memory },
+            Scene::FarSites => Setting::draw(&mut random, stores, &mut stagers),
+            Scene::OneSite => Setting::one_site(stores + stagers.len()),
         };
         let jobs = std::iter::repeat_n(Job::Store, stores).chain(stagers);
         let machines = jobs.enumerate().map(|(index, job)| Machine {
@@ -129,7 +139,7 @@ impl World {
             scheduler: Scheduler::default(),
             network: Network::new(&mut random),
             geography,
-            keep_memory: plan.and_then(|plan| plan.keep_memory),
+            keep_memory,
             extent_bytes: plan.map_or(EXTENT_BYTES, |plan| plan.extent_bytes),
             log: RefCell::default(),
             judge: Judge::default(),

@@ -3,9 +3,10 @@
 
 use std::{collections::BTreeMap, env, ops::Range, sync::Mutex, thread};
 
-use reshard_sim::{Report, run, run_in_racks};
+use reshard_sim::{Report, run, run_at_sites, run_in_racks};
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
+const SEEDS_AT_SITES: Range<u64> = 0..8;
 const SEEDS_IN_RACKS: Range<u64> = 0..24;
 /// More threads only wait for each other, since every buffer is mapped into one address space.
 const MAX_THREADS: usize = 8;
@@ -93,6 +94,18 @@ const MUST_HAPPEN_IN_RACKS: &[&str] = &[
     "two stores lost",
 ];
 
+const MUST_HAPPEN_AT_SITES: &[&str] = &[
+    "keeper asked for bytes",
+    "keeper asked for patches",
+    "kept bytes damaged",
+    "reader falls behind",
+    "reader host replaced",
+    "site cut off",
+    "site loses power",
+    "version assumed",
+    "version assumed wrongly",
+];
+
 fn chosen_seeds(default: &Range<u64>) -> Range<u64> {
     let number = |name| env::var(name).ok().map(|text| text.parse::<u64>().expect("a number"));
     let first = number("RESHARD_SIM_FIRST").unwrap_or(default.start);
@@ -125,6 +138,11 @@ fn racks_and_third_copies_outlast_their_faults() {
     judge(run_in_racks, &SEEDS_IN_RACKS, MUST_HAPPEN_IN_RACKS);
 }
 
+#[test]
+fn far_sites_and_their_keepers_outlast_their_faults() {
+    judge(run_at_sites, &SEEDS_AT_SITES, MUST_HAPPEN_AT_SITES);
+}
+
 fn judge(run: fn(u64, bool) -> Report, default_seeds: &Range<u64>, due: &[&str]) {
     let reports = run_all(run, chosen_seeds(default_seeds));
     let mut counts = BTreeMap::<_, u64>::new();
@@ -153,5 +171,6 @@ fn judge(run: fn(u64, bool) -> Report, default_seeds: &Range<u64>, due: &[&str])
 fn a_seed_replays_exactly() {
     let reports = run_all(run, 0..3);
     assert_eq!(reports, run_all(run, 0..3));
+    assert_eq!(run_all(run_at_sites, 3..4), run_all(run_at_sites, 3..4));
     assert_ne!(reports[&0].fingerprint, reports[&1].fingerprint);
 }

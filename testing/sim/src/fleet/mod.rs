@@ -5,6 +5,8 @@ mod keepers;
 mod outages;
 mod plan;
 #[cfg(test)]
+mod restless;
+#[cfg(test)]
 mod tests;
 mod weights;
 

@@ -37,10 +37,14 @@ pub(super) fn acknowledged(model: &str, number: u64, written: Content) {
     require!(Reading, committed == Some(written), "{written:?} went into version {number}: {committed:?}");
 }
 
+pub fn is_version(model: &str, number: u64, view: &Part, bytes: &[u8]) -> bool {
+    content(model, number).is_some_and(|content| content.bytes(view) == bytes)
+}
+
 pub fn read(model: &str, version: &VersionInfo, view: &Part, bytes: &[u8]) {
     let number = version.number;
     note("version read", (model, number));
-    let right = content(model, number).is_some_and(|content| content.bytes(view) == bytes);
+    let right = is_version(model, number, view, bytes);
     require!(Reading, right, "a read of version {number} of {model:?} gave wrong bytes");
 }
 
