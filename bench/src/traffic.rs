@@ -23,6 +23,7 @@ pub struct Demanded {
 }
 
 /// Bytes for one version.
+#[derive(Default)]
 pub struct Traffic {
     pub stores_send: u64,
     /// The most that one reader host sends, and the most that one receives.
@@ -41,8 +42,16 @@ struct Asked {
 }
 
 impl Traffic {
-    /// The traffic if each parcel comes from its first source.
-    pub fn of(layout: &Layout, demands: &[Demanded], stores: usize) -> Self {
+    /// The traffic if each parcel comes from its first source. Hosts share work only inside their sites.
+    pub fn of_sites<'a>(layout: &Layout, sites: impl Iterator<Item = &'a [Demanded]>, stores: usize) -> Self {
+        sites.map(|demands| Self::of(layout, demands, stores)).fold(Self::default(), |all, site| Self {
+            stores_send: all.stores_send + site.stores_send,
+            host_sends: all.host_sends.max(site.host_sends),
+            host_receives: all.host_receives.max(site.host_receives),
+        })
+    }
+
+    fn of(layout: &Layout, demands: &[Demanded], stores: usize) -> Self {
         let hosts: Vec<_> =
             demands.iter().flat_map(|it| std::iter::repeat_n(it, it.members as usize)).collect();
         let places = places(layout, demands, stores);

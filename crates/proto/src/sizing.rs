@@ -18,6 +18,8 @@ const BYTES_PER_FILE: f64 = 20480.0;
 const USABLE: f64 = 7.0 / 8.0;
 /// How many versions' changes a host keeps for its readers.
 const VERSIONS_STAGED: f64 = 3.0;
+/// What a keeper needs for each byte of its extents, with their deltas.
+const KEPT_BYTES_PER_BYTE: f64 = 1.5;
 
 /// The most that one copy of a model's unsaved versions may take: as much as the model, and the files' headers.
 pub(crate) fn max_unsaved_bytes(model_bytes: u64, extents: usize) -> f64 {
@@ -60,6 +62,20 @@ impl Job {
         let bytes =
             extents * (wholes * extent_bytes * FILE_BYTES_PER_BYTE + (versions + UPSETS) * BYTES_PER_FILE);
         (bytes / USABLE).ceil() as u64
+    }
+
+    /// The most that one step's deltas take.
+    pub fn step_bytes(&self) -> u64 {
+        (self.model_bytes as f64 * self.delta_share()).round() as u64
+    }
+
+    /// The `--keep-memory` with which so many reader `hosts` of one site keep the whole model.
+    pub fn keep_memory_bytes(&self, hosts: usize, is_far: bool) -> u64 {
+        let keepers = crate::message::Keepers { hosts: vec![String::new(); hosts], ..Default::default() };
+        let copies = usize::from(keepers.serve(is_far)) + usize::from(is_far && keepers.are_few());
+        let extents = (copies.min(hosts) * self.extents as usize).div_ceil(hosts.max(1));
+        (KEPT_BYTES_PER_BYTE * self.model_bytes as f64 * extents as f64 / f64::from(self.extents.max(1)))
+            .ceil() as u64
     }
 
     /// The `--stage-memory` of one of so many reader `hosts`: a whole version of its demand and of the extents that it

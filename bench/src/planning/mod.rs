@@ -1,5 +1,7 @@
 //! `reshard plan`: what a workload asks of the planner and of the links, without moving a byte.
 
+mod sites;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
@@ -12,6 +14,7 @@ use reshard_kit::proc_bytes;
 use reshard_plan::{ApplyPlan, Declaration, Demand, Layout, Plan, Shard, View};
 use reshard_proto::{Copies, sizing};
 use serde::Serialize;
+use sites::{Site, SiteReport};
 
 use crate::{
     args::{JobArgs, PlanArgs},
@@ -50,6 +53,9 @@ pub struct Report {
     dense_disk_bytes: u64,
     /// The `--stage-memory` of the reader host that needs most.
     stage_memory_bytes: u64,
+    /// Empty if the workload names no sites.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    sites: Vec<SiteReport>,
     link_mbit: f64,
     bound_s: f64,
     seal_s: f64,
@@ -96,18 +102,18 @@ impl Report {
         let total = |demands: &[Demanded], each: fn(&Plan) -> u64| {
             demands.iter().map(|demanded| demanded.members * each(&demanded.plan)).sum()
         };
-        let hosts = reader_hosts().count();
+        let sites = Site::all(&workload, &topology, &layout)?;
         let traffic = match relays {
-            true => Traffic::of(&layout, &by_host, stores),
+            true => Traffic::of_sites(&layout, sites.iter().map(|site| &site.demands[..]), stores),
             false => Traffic { stores_send: total(pullers, Plan::bytes), host_sends: 0, host_receives: 0 },
         };
         let (plan_reader_s, plan_reader_bytes) = cost_of_one_reader(&workload, &layout)?;
         let job = sizing_job(&workload, &layout, args.retain, copies);
-        let demand_bytes = by_host.iter().map(|demanded| demanded.plan.bytes()).max().unwrap_or(0);
         Ok(Self {
             disk_bytes: job.disk_bytes(stores),
             dense_disk_bytes: sizing::Job { changed_share: 1.0, ..job }.disk_bytes(stores),
-            stage_memory_bytes: job.stage_memory_bytes(demand_bytes, hosts),
+            stage_memory_bytes: sites.iter().map(|site| site.stage_memory_bytes(&job)).max().unwrap_or(0),
+            sites: sites.iter().filter(|_| sites.len() > 1).map(|site| site.report(&layout, &job)).collect(),
             tensors: workload.tensor_count,
             model_bytes: workload.model_bytes,
             writers: world_size,
@@ -280,7 +286,8 @@ impl fmt::Display for Report {
                 format!("planned in {} and {}", time(self.plan_reader_s), Bytes(self.plan_reader_bytes)),
             ),
         ];
-        rows.iter().try_for_each(|(title, text)| writeln!(formatter, "{title:15}{text}"))
+        let sites = self.sites.iter().map(|site| ("Site", site.to_string()));
+        rows.into_iter().chain(sites).try_for_each(|(title, text)| writeln!(formatter, "{title:15}{text}"))
     }
 }
 
@@ -307,6 +314,20 @@ mod tests {
         assert_eq!((relayed.demands, relayed.needed_bytes), (3, 48 * model));
         assert_eq!((relayed.store_sent_bytes, direct.store_sent_bytes), (2 * model, 48 * model));
         assert_eq!((relayed.link_bytes.reader_in, relayed.link_bytes.reader_out), (model, model / 32 * 31));
+    }
+
+    #[test]
+    fn each_site_takes_one_copy_and_keeps_it_between_its_hosts() {
+        assert!(report("bulk", false).sites.is_empty());
+        let (model, report) = (64 << 20, serde_json::json!(report("site-outage", false)));
+        let [home, far] = [0, 1].map(|site| &report["sites"][site]);
+        assert_eq!(
+            (&report["store_sent_bytes"], &far["link"]["whole_bytes"]),
+            (&(2 * model).into(), &model.into())
+        );
+        assert_eq!((&far["link"]["step_bytes"], home["link"].is_null()), (&(model / 8).into(), true));
+        // So small a far site keeps everything twice.
+        assert_eq!([&home["keep_memory_bytes"], &far["keep_memory_bytes"]], [model * 3 / 16, model * 3 / 8]);
     }
 
     #[test]
