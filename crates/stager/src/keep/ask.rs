@@ -5,7 +5,10 @@ use reshard_base::{
     timing::{FAR_PATIENCE, PATIENCE},
 };
 use reshard_net::Connection;
-use reshard_proto::message::{Ask, DataRequest, DataResponse, Goal, Head, Order, Tier};
+use reshard_proto::{
+    Located,
+    message::{Ask, DataRequest, DataResponse, Goal, Head, Order, Tier},
+};
 use reshard_session::{Session, exchange, unexpected_answer};
 
 /// Who is asked, and as what.
@@ -17,11 +20,15 @@ pub(super) struct Source<'a> {
 }
 
 impl Source<'_> {
+    /// Whether it is one of the extent's stores, at another site.
+    pub fn is_far(self, session: &Session, extent: &Located) -> bool {
+        extent.sources.iter().any(|it| it.address == self.address && session.is_far_from(&it.place))
+    }
+
     /// Gives the parcel's head, and the connection on which its bytes follow. A store that declines gives `Full`.
     pub async fn ask(self, session: &Session, goal: &Goal, order: Order) -> Result<(Head, Connection)> {
         let Self { tier, address, is_optional } = self;
-        let is_far =
-            order.extent.sources.iter().any(|it| it.address == address && session.is_far_from(&it.place));
+        let is_far = self.is_far(session, &order.extent);
         let patience = if is_far { FAR_PATIENCE } else { PATIENCE };
         let mut connection = session.connect_for(&goal.model, address, patience).await?;
         let crossing = is_far.then(|| session.crossing(&connection));

@@ -132,7 +132,14 @@ impl Keep {
             }
             _ => return Err(unexpected_answer()),
         };
+        let before = connection.frame_bytes().received;
         let body = connection.read_new(bytes as usize).await?.into();
+        // Only coded bytes come in frames.
+        let coded_bytes = Some(connection.frame_bytes().received - before).filter(|bytes| *bytes > 0);
+        coded_bytes.inspect(|_| self.session.environment.note_coded(bytes));
+        if source.is_far(&self.session, &job.extent) {
+            self.session.counters.crossed.lock().add(job.goal.publish, coded_bytes.unwrap_or(bytes));
+        }
         connection.recycle();
         self.room.fetched_bytes.fetch_add(bytes, Relaxed);
         let fetched = Fetched { head, body, _charge: self.room.charge(bytes) };

@@ -102,3 +102,21 @@ fn status_shows_each_sites_lag_and_what_has_crossed() {
         assert_eq!(sites().await.map(|site| (site.behind, site.lag_ms)), [(0, 0); 2]);
     });
 }
+
+#[test]
+fn status_counts_the_parcels_that_a_keeper_only_passes_on() {
+    let mut plan = one_far_host();
+    plan.hosts[1].columns = 0..plan.shape[1] / 4;
+    run_fleet(plan, 0, async |fleet| {
+        fleet.join([1]).await;
+        fleet.sync(1.0, [1]).await;
+        sleep(Fleet::TRAINING_STEP).await;
+        let (status, crossed) =
+            (fleet.admin.status(TIMEOUT).await.unwrap(), fleet.take_traffic().site_in[0].data);
+        assert!(
+            (crossed * 9 / 10..=crossed).contains(&status.sites[0].crossed_bytes),
+            "{:?} against {crossed}",
+            status.sites
+        );
+    });
+}
