@@ -197,6 +197,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [checking-the-fleet](checking-the-fleet.md) | An independent check of followers, FP8, frozen parts, adapters, `assume=` and JAX. | |
 | [timing-the-saving](timing-the-saving.md) | The benchmark looks for a saving and doesn't wait for it, and reports by event. | |
 | [benchmark-data](benchmark-data.md) | The benchmark's data follows from position and version, and looks like an optimiser's work. | |
+| [workloads-for-fleets](workloads-for-fleets.md) | The benchmark keeps its rounds, and a workload says when a long read ends. | |
+| [checking-sites-and-keepers](checking-sites-and-keepers.md) | An independent check of far sites, keepers and `assume=`, in the simulation and in chaos. | |
 | [delay-line](delay-line.md) | Two TUN devices and a queue give a site its round trip, and hosts keep the default TCP settings. | |
 
 ## Measurements
