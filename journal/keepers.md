@@ -73,8 +73,14 @@ These are from the simulation, each before and after that one rule.
 A joiner's parcels go out in slices that keep about 20 ms in the link's queue. I had planned to stop bulk while a sync is in flight. But a keeper learns of a sync through that very queue, which held 0.6 s of parcels at 50 Mbit/s by my reckoning.
 With a short queue no signal is needed: patches are written at once, and the next slice waits behind them.
 
+## Keepers as a last source
+
+Repair could take an extent from a keeper as it does from an archive, and the version would keep its number. But the leader would have to remember an operator's consent, and bytes from a less trusted host would stand under an old name.
+So `reshard rescue` publishes a new version, by the path that imports take. It costs the stores a whole model where repair would copy only what was lost, and it needs no change to repair.
+
 ## What it doesn't do
 
+- It doesn't leave a far site's keeper whose own link is slow, until the leader has marked it. I weighed leaving the last keeper once the others have long finished. But with frozen layers most keepers finish at once, and the hot extents would then always cross twice.
 - Shares are equal, and ignore the keepers' budgets. A keeper with too little room passes cut parcels on.
 - A check of a base stands for 2 s. Checking for every parcel would read an extent once for each column of readers. Stores and owners trust their memory for longer.
 - A site that wants a part keeps cuts, and not deltas. So there each distinct lag crosses by itself.

@@ -17,6 +17,7 @@ mod node;
 mod output;
 mod parked;
 mod paths;
+mod rescue;
 mod restore;
 mod runtime;
 mod safetensors;
@@ -71,6 +72,8 @@ enum Command {
     Unpin(manage::UnpinArgs),
     /// Commit an earlier version again, under a new number
     Revert(manage::RevertArgs),
+    /// Publish again a version that the stores have lost and reader hosts still keep
+    Rescue(rescue::RescueArgs),
     /// End the holds of readers that have fallen silent
     Release(manage::ReleaseArgs),
     /// End a model's writer groups, and free the room of a publish that is stuck
@@ -174,6 +177,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Pin(args) => runtime::run(manage::pin(args)),
         Command::Unpin(args) => runtime::run(manage::unpin(args)),
         Command::Revert(args) => runtime::run(manage::revert(args)),
+        Command::Rescue(args) => runtime::run(rescue::rescue(args)),
         Command::Fence(args) => runtime::run(manage::fence(args)),
         Command::Promote(args) => runtime::run(parked::promote(args)),
         Command::Discard(args) => runtime::run(parked::discard(args)),

@@ -133,7 +133,7 @@ fn other_weights_and_pickles_stay_behind() {
 fn a_change_that_cannot_be_printed_has_still_succeeded() {
     let cluster = Cluster::start();
     save(&model(1), &cluster.home.path("in.safetensors"), None);
-    let changes: [(&[&str], &str); 7] = [
+    let changes: [(&[&str], &str); 8] = [
         (&["import", "m", "in.safetensors"], "as version 1"),
         (&["export", "m", "out"], "of version 1"),
         (&["revert", "m", "1"], "Version 2"),
@@ -141,6 +141,7 @@ fn a_change_that_cannot_be_printed_has_still_succeeded() {
         (&["unpin", "m", "base"], "Removed pin"),
         (&["configure", "m", "--retain", "9"], "retain 9"),
         (&["rm", "m", "1"], "Deleted"),
+        (&["rescue", "m"], "again as version 3"),
     ];
     let run = |args: &[&str]| {
         let mut command = cluster.home.command(args);

@@ -34,6 +34,7 @@ mod local;
 mod memory;
 mod moving_on;
 mod reader;
+mod rescue;
 mod revert;
 mod store;
 mod turns;

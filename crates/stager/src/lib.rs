@@ -25,7 +25,7 @@ mod uncut;
 
 pub use ahead::{Audience, LoneReader};
 pub use host::Stager;
-pub use keep::Room;
+pub use keep::{Room, Survivors};
 pub use patches::{ViewPatches, pull_fingerprints, pull_pieces};
 pub use spill::{SpillFolder, Spilled};
 pub use stages::{Need, Stagings};

@@ -151,8 +151,14 @@ impl Routes {
     /// The host that cuts an extent for this one, and the host that stands in for that.
     fn hosts_for(&self, extent: &Located) -> [Option<(Tier, &str)>; 2] {
         let keeper = self.keepers.first(extent.index);
+        let is_fit = |host: &&str| place_of(&self.roster, host).is_none_or(|member| self.is_fit(&member));
         if self.only_keepers_cross(extent) {
-            return [keeper, self.keepers.second(extent.index)].map(|host| Some((Tier::Keeper, host?)));
+            let mut keepers = [keeper, self.keepers.second(extent.index)];
+            // What is new crosses once whoever takes it. But only the first has the base that a joiner needs.
+            if self.takes_patches || !extent.is_delta {
+                keepers.sort_by_key(|host| !host.as_ref().is_some_and(is_fit));
+            }
+            return keepers.map(|host| Some((Tier::Keeper, host?)));
         }
         let ownership = self.ownership(extent);
         let [first, second] =
@@ -162,7 +168,6 @@ impl Routes {
             });
         // Beside the stores a keeper fetches only deltas for an asker, so it lacks what is being published whole.
         let is_new = !self.takes_patches && !extent.is_delta && !self.owners.0.is_empty();
-        let is_fit = |host: &&str| place_of(&self.roster, host).is_none_or(|member| self.is_fit(&member));
         match (first, keeper.filter(|_| self.asks_keepers_beside_stores && !is_new).filter(is_fit)) {
             (_, None) => [first, second],
             (Some((_, owner)), Some(keeper)) if owner != keeper => [first, Some((Tier::Keeper, keeper))],
@@ -260,6 +265,33 @@ impl Routes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_keeper_of_a_far_site_is_asked_first_only_for_its_base() {
+        let members = [("h0", true), ("h1", false)].map(|(address, is_slow)| Member {
+            address: address.into(),
+            interest: 0,
+            set: 0,
+            is_slow,
+        });
+        let roster = Arc::new(Roster { members: members.into(), ..Roster::default() });
+        let keepers = Arc::new(Keepers {
+            hosts: vec!["h0".into(), "h1".into()],
+            firsts: vec![0].into(),
+            ..Keepers::default()
+        });
+        let extent = Located {
+            index: 0,
+            digest: Hash::default(),
+            sources: vec![Default::default(); 2],
+            is_delta: true,
+        };
+        for (takes_patches, expected) in [(true, "h1"), (false, "h0")] {
+            let routes = Routes { roster: roster.clone(), ..Routes::direct(takes_patches) };
+            let routes = routes.with_keepers(keepers.clone(), Place::new(Some("far"), None).unwrap(), true);
+            assert_eq!(routes.of(0, &extent).next(), Some((Tier::Keeper, expected)));
+        }
+    }
 
     #[test]
     fn a_host_that_reads_whole_owns_no_delta() {

@@ -7,6 +7,7 @@ mod ask;
 mod chain;
 mod forward;
 mod intake;
+mod rescue;
 mod room;
 mod serve;
 mod trim;
@@ -20,6 +21,7 @@ use std::{
 
 use chain::{Base, Chain};
 use parking_lot::Mutex;
+pub use rescue::Survivors;
 use reshard_base::{
     Error, Hash,
     timing::{KEEPERS_KNOWN_WITHIN, SOURCE_LATE_AT_LEAST},

@@ -213,12 +213,14 @@ impl<S: Sink> Puller<S> {
             let is_news = self.locate(&extent);
             let Reach::Peers { peers, has_owners, .. } = &transfer.reach else { continue };
             match self.routes.cutter_of_kept(&peers.me, &extent) {
-                Some((Tier::Keeper, _)) => {
+                Some((Tier::Keeper, keeper)) if keeper == peers.me => {
                     kept.extend((is_news && (*has_owners || !transfer.takes_patches)).then_some(extent));
                     continue;
                 }
-                Some((_, owner)) => peers.keep.note_owner(transfer.goal.layout, extent.index, owner),
-                None => {}
+                Some((Tier::Owner, owner)) => {
+                    peers.keep.note_owner(transfer.goal.layout, extent.index, owner)
+                }
+                _ => {}
             }
             if let Some(wanted_by_others) = self.routes.owns(&extent).filter(|_| is_news) {
                 let own =

@@ -67,7 +67,7 @@ impl Fleet {
         for version in 1..=versions {
             self.publish(share).await;
             for pair in
-                (0..self.plan.hosts.len() / 2).filter(|pair| (version + pair / 4) % (1 + pair % 4) == 0)
+                (0..self.plan.hosts.len() / 2).rev().filter(|pair| (version + pair / 4) % (1 + pair % 4) == 0)
             {
                 self.read([2 * pair, 2 * pair + 1], Selector::Latest).await;
             }
@@ -305,6 +305,26 @@ fn an_assumed_checkpoint_is_checked_and_updated_by_keepers() {
                 fleet.read([4], Selector::Latest).await;
             };
             assert_eq!(fleet.sent_during(story).await.models, 0.0);
+        });
+    }
+}
+
+#[test]
+fn a_version_that_the_stores_have_lost_is_rescued_if_it_is_kept() {
+    for keep_memory in [None, Some(0)] {
+        run_fleet(Plan { stores: 6, keep_memory, ..at_home(5, 4) }, 0, async move |fleet| {
+            fleet.warm(0..4).await;
+            (3..6).for_each(|store| crate::faults::crash(store, false));
+            sleep(SETTLES).await;
+            let rescued = fleet.admin.rescue(Fleet::MODEL, Selector::Latest, TIMEOUT).await;
+            if keep_memory.is_some() {
+                assert_eq!(rescued.unwrap_err().kind, reshard_base::ErrorKind::NotFound);
+                return assert_eq!(fleet.admin.latest(Fleet::MODEL, TIMEOUT).await, Ok(Some(3)));
+            }
+            fleet.weights.borrow_mut().step(0.0);
+            assert_eq!(rescued, Ok(fleet.newest()));
+            fleet.restart_and_read(3..5).await;
+            fleet.read(0..3, Selector::Latest).await;
         });
     }
 }

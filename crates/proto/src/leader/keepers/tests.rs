@@ -102,6 +102,8 @@ fn a_new_leader_moves_no_filled_bucket() {
     let mut fleet = Fleet::of(32, 1024);
     let before = fleet.keepers(1024);
     fleet.site = Site::new(fleet.now);
+    let first = fleet.site.heartbeat(fleet.now, &address(0), &fleet.hosts[&address(0)], None);
+    assert_eq!(first, None, "it has yet to hear of the other keepers");
     fleet.add(100);
     fleet.run(2 * ROSTERS_SETTLE);
     assert_eq!(moves(&before, &fleet.keepers(1024)), 0);

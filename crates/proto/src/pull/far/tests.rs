@@ -16,7 +16,7 @@ struct Outcome {
 }
 
 /// Pulls equal parcels, where each request takes `took(source, requests that are out)` ms. Stores are named "far" or
-/// "near" and a number, and any other source is an owner.
+/// "near" and a number, and any other source is an owner unless it is called a keeper.
 fn pull(
     (count, weight): (u32, u64),
     route: impl Fn(u32) -> Vec<&'static str>,
@@ -26,7 +26,13 @@ fn pull(
     scheduler.far_window.round_trip = Duration::from_millis(ROUND_TRIP_MS);
     ["far0", "far1"].into_iter().for_each(|store| scheduler.set_far(store));
     let tier = |name: &str| {
-        if name.starts_with("far") || name.starts_with("near") { Tier::Store } else { Tier::Owner }
+        if name.starts_with("far") || name.starts_with("near") {
+            Tier::Store
+        } else if name.ends_with("keeper") {
+            Tier::Keeper
+        } else {
+            Tier::Owner
+        }
     };
     for parcel in 0..count {
         scheduler.route(Time::ZERO, parcel, weight, route(parcel).into_iter().map(|name| (tier(name), name)));
@@ -102,4 +108,23 @@ fn a_far_store_is_left_for_trickling_but_not_for_an_unfair_share() {
     assert_eq!(with(20_000).cancels, 0);
     let trickling = with(900_000);
     assert!(trickling.cancels == 1 && trickling.ms < 30_000, "{trickling:?}");
+}
+
+#[test]
+fn a_keeper_that_waits_for_the_link_is_not_left_for_its_second() {
+    let route =
+        |parcel| vec![if parcel < 20 { "slow keeper" } else { "quick keeper" }, "second keeper", "far0"];
+    let outcome = pull((60, MIB), route, |source, _| if source == "slow keeper" { 100_000 } else { 20 });
+    assert_eq!(Vec::from_iter(outcome.parcels), [("quick keeper".into(), 40), ("slow keeper".into(), 20)]);
+}
+
+#[test]
+fn idle_stores_are_borrowed_beside_owners_but_not_beside_keepers() {
+    let from_stores = |hosts: [&'static str; 2]| {
+        let route = |parcel| vec![hosts[parcel as usize % 2], "near0"];
+        pull((96, MIB), route, |source, _| if source == "near0" { 20 } else { 200 })
+            .parcels
+            .contains_key("near0")
+    };
+    assert_eq!([["a", "b"], ["a keeper", "b keeper"]].map(from_stores), [true, false]);
 }
