@@ -131,6 +131,7 @@ impl Loan {
         if !self.slots.plan.parcels_of(extent.index).contains(&name.index) {
             return Err(Error::invalid(format!("extent {} has no parcel {}", extent.index, name.index)));
         }
+        let is_for_joiner = extent.is_delta;
         if self.slots.get(name.index).is_none() {
             self.pull.hurry(name.index, extent).await;
         }
@@ -139,7 +140,7 @@ impl Loan {
             sum: filled.ok_or_else(|| Error::not_found("this relay didn't get the parcel"))?.sum,
         };
         if self.slots.space.buffer().is_some() {
-            return Ok(Parcel::pooled(head, InBuffer(self, name.index)));
+            return Ok(Parcel::pooled(head, InBuffer(self, name.index)).yielding(is_for_joiner));
         }
         let slots = self.slots.clone();
         let bytes = self.session.environment.blocking(move || slots.read_back(name.index)).await?;

@@ -211,7 +211,15 @@ impl Stager {
             let roster = peers.roster.borrow();
             if roster.members.len() > couriers.len() {
                 let fit = roster.members.iter().filter(|member| !member.is_slow);
-                couriers = fit.map(|member| member.address.clone()).collect();
+                // A host that is loading has a full link, so it is a courier only if few others are.
+                let has_joined = |member: &&reshard_proto::message::Member| {
+                    roster.interests.get(member.interest as usize).is_some_and(|it| !it.is_joining)
+                };
+                let are_most_joining = 4 * fit.clone().filter(has_joined).count() < roster.members.len();
+                couriers = fit
+                    .filter(|member| are_most_joining || has_joined(member))
+                    .map(|member| member.address.clone())
+                    .collect();
             }
         }
         self.session.set_couriers(couriers);

@@ -32,6 +32,12 @@ use crate::{
 /// How many earlier bases of an extent stay beside a new one, so that the laggards of a dense model needn't cross either.
 pub(super) const EARLIER_BASES: usize = 4;
 
+/// How long a fetch that has failed isn't made again. Askers take turns, and would otherwise each wait for a failure of their own.
+const FAILURE_STANDS: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// The fetches of one extent that have lately failed: each with its base, its state and whether it could have come whole.
+pub(super) type Failures = Vec<((Option<reshard_proto::PublishId>, State, bool), Instant)>;
+
 /// The pull of one publish from one base. It asks the stores only for what it is told to.
 pub(super) struct Intake {
     inlet: Arc<Inlet>,
@@ -43,8 +49,8 @@ struct Inlet {
     goal: Goal,
     layout: Arc<Layout>,
     may_be_whole: bool,
-    /// A pull brings an extent only once.
-    received: Mutex<BTreeSet<u32>>,
+    /// The extents that it has brought or has failed to. A pull brings one only once, and rests after a failure.
+    ended: Mutex<BTreeSet<u32>>,
     used: Mutex<Instant>,
 }
 
@@ -55,9 +61,17 @@ fn form(may_be_whole: bool) -> Form {
 impl Keep {
     /// Fetches the job's extent from its stores, as deltas if the job has a base. The chain tells whether it has come.
     pub(super) async fn fetch_from_stores(self: &Arc<Self>, job: &Job, may_be_whole: bool) {
+        let (failures, fetch) = (&job.kept.failures, (job.goal.base, job.state(), may_be_whole));
+        failures.lock().retain(|(_, at)| at.elapsed() < FAILURE_STANDS);
+        if failures.lock().iter().any(|(failed, _)| *failed == fetch) {
+            return;
+        }
         let intake = self.intake(job, may_be_whole);
         intake.pull.locate_each(vec![Located::clone(&job.extent)]);
         intake.pull.hurry(job.extent.index, job.extent.clone()).await;
+        if intake.inlet.ended.lock().insert(job.extent.index) {
+            failures.lock().push((fetch, Instant::now()));
+        }
     }
 
     /// The same from one source.
@@ -72,7 +86,7 @@ impl Keep {
     fn intake(self: &Arc<Self>, Job { goal, layout, extent, .. }: &Job, may_be_whole: bool) -> Arc<Intake> {
         let mut intakes = self.intakes.lock();
         let fits = |it: &Inlet| {
-            (&it.goal, it.may_be_whole) == (goal, may_be_whole) && !it.received.lock().contains(&extent.index)
+            (&it.goal, it.may_be_whole) == (goal, may_be_whole) && !it.ended.lock().contains(&extent.index)
         };
         let intake = intakes.iter().find(|intake| fits(&intake.inlet)).cloned().unwrap_or_else(|| {
             let inlet = Arc::new(Inlet {
@@ -80,7 +94,7 @@ impl Keep {
                 goal: goal.clone(),
                 layout: layout.clone(),
                 may_be_whole,
-                received: Mutex::default(),
+                ended: Mutex::default(),
                 used: Instant::now().into(),
             });
             let pull = Pull::start(Transfer::uncut(&self.session, goal, layout), inlet.clone());
@@ -163,7 +177,7 @@ impl Sink for Inlet {
         let keep = self.keep.upgrade().ok_or_else(|| Error::unavailable("the model is no longer kept"))?;
         let job = keep.job(&self.goal, &self.layout, Arc::new(extent.clone()));
         let bytes = keep.receive(&job, head, connection).await?;
-        self.received.lock().insert(extent.index);
+        self.ended.lock().insert(extent.index);
         Ok(bytes)
     }
 }

@@ -57,6 +57,7 @@ struct Kept {
     basing: AsyncMutex<()>,
     crossing: AsyncMutex<()>,
     rebuilding: AsyncMutex<()>,
+    failures: Mutex<intake::Failures>,
     /// How often something has come.
     arrivals: AtomicU64,
     /// The other host that last cut its delta.

@@ -328,3 +328,15 @@ fn a_version_that_the_stores_have_lost_is_rescued_if_it_is_kept() {
         });
     }
 }
+
+#[test]
+fn a_base_that_leads_nowhere_delays_no_joiner() {
+    run_fleet(at_home(16, 16), 0, async |fleet| {
+        fleet.warm(0..16).await;
+        fleet.publish(1.0).await;
+        fleet.publish(SPARSE).await;
+        fleet.join(0..16).await;
+        let times = fleet.read(0..16, Selector::Latest).await;
+        assert!(times.iter().all(|time| *time < Duration::from_secs(1)), "{times:?}");
+    });
+}
