@@ -60,6 +60,12 @@ One machine of 32 cores, three alternating runs, with the last three workloads s
 | `real-slice --link-mbit 2000`: median and worst sparse sync | 0.47 and 0.49, 0.50 and 0.52, 0.49 and 0.54 | 0.48 and 0.51, 0.46 and 0.51, 0.58 and 0.62 |
 | The same: the nodes' CPU-seconds in nine versions, with the one filling of 2.2 GB | 50, 53, 52 | 58, 57, 62 |
 
+Keepers held 1.5 models in `real-slice`, 2.25 in `doubling` and 4.4 in `laggards`, where versions come so fast that most of it was cuts. They now drop an extent's cuts when they cut a later state, and one further run held 1.3 in `real-slice`.
+All keepers together spent 0.25 s on rebuilding and checking in `doubling`, and 0.17 s on folding in `laggards`.
+
+The newcomers miss the aim of 1.3 times their bound. I guessed that they waited for twins that had the version already, and left those out as relays. That further run took 2.07 s all the same, and its sync meanwhile took 1.19 s.
+I put that down to a newcomer being the courier, since a host gives couriers one second. So loading hosts are no longer couriers, and they pace what they relay. Neither change has been timed.
+
 ## What each rule gains
 
 These are from the simulation, each before and after that one rule.
