@@ -162,6 +162,7 @@ impl<'a> Race<'a> {
         assert!(self.time("delta: patch", |index, old, _| parse(index).patch(0, old).unwrap()));
         let mut decoded = Changes::default();
         self.time("delta: decode", |index, _, _| parse(index).decode(&mut decoded).unwrap());
+        self.time("delta: value", |index, _, _| _ = black_box(parse(index).value().unwrap()));
         self.print_size("delta", deltas.iter().map(Vec::len).sum());
     }
 }
