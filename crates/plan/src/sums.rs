@@ -332,6 +332,20 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_sorted_list_may_have_any_gaps() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (shift, gap) in (0..3).flat_map(|shift| [1, 50, 4095, 4096, 4097].map(|gap| (shift, gap))) {
+            let (mut changes, mut plain) = (crate::changes::Changes::default(), Steps::default());
+            for lane in (random.u32(..9)..1 << 16).step_by(gap) {
+                let step = random.i64(-i64::from(u32::MAX)..=u32::MAX.into());
+                changes.push(lane, step);
+                plain += Steps::of(step, lane << shift);
+            }
+            assert_eq!(Nearby::sum_sorted(shift, &changes), plain.sum(), "shift {shift}, gap {gap}");
+        }
+    }
+
     /// Two equal keys would let their elements be swapped unnoticed.
     #[test]
     fn no_two_offsets_have_the_same_key() {

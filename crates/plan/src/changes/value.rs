@@ -23,11 +23,7 @@ pub(super) fn read_value(
     let (lanes, level) = (section.len() / width, codec.lists.level);
     let count = codec.read(width, lanes, input)?;
     codec.decoded.index(level);
-    let (list, mut listed) = (&codec.decoded.list, Nearby::new(width.ilog2()));
-    for (&lane, &step) in list.indices.iter().zip(&list.steps) {
-        listed.add_in_span(step, lane);
-    }
-    let mut value = listed.sum();
+    let mut value = Nearby::sum_sorted(width.ilog2(), &codec.decoded.list);
     for (number, layer) in codec.decoded.layers().iter().enumerate().filter(|(_, layer)| layer.count() > 0) {
         for packed in (0..lanes).step_by(TILE_LANES) {
             let (offset, len) = ((packed * width + number) as u32, TILE_LANES.min(lanes - packed));

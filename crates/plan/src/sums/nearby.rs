@@ -3,9 +3,13 @@
 use std::sync::OnceLock;
 
 use super::{Key, Steps, Sum};
+use crate::changes::Changes;
 
 /// The bytes that one table of keys covers. It stays in a core's own cache.
 const SPAN_BYTES: u32 = 64 << 10;
+/// A sorted list uses only so many keys of a table. Beside threads that stream through memory, all 256 KiB of one
+/// keep leaving the cache, and waiting for them takes as long as decoding. See `journal/work-for-each-change.md`.
+const SORTED_SPAN_LANES: usize = 4096;
 
 /// A sum of steps in lanes of one width. Each move to another span costs as much as a few steps.
 pub(crate) struct Nearby {
@@ -27,6 +31,23 @@ impl Nearby {
         Self { keys, shift, start: 0, in_span: Steps::default(), earlier: Sum::default() }
     }
 
+    /// The sum of changes whose indices count lanes of `1 << shift` bytes.
+    pub fn sum_sorted(shift: u32, changes: &Changes) -> Sum {
+        let (lanes, steps) = (&changes.indices[..], &changes.steps[..changes.len()]);
+        let (keys, mut sum, mut at) = (&Self::new(shift).keys[..SORTED_SPAN_LANES], Sum::default(), 0);
+        while at < lanes.len() {
+            let (first, mut in_span) = (lanes[at], Steps::default());
+            while at < lanes.len()
+                && let Some(&key) = keys.get(lanes[at].wrapping_sub(first) as usize)
+            {
+                in_span += Steps::keyed(steps[at], key);
+                at += 1;
+            }
+            sum += in_span.sum() * Key::at(first << shift);
+        }
+        sum
+    }
+
     /// Adds the step of the lane at this byte offset.
     #[inline(always)]
     pub fn add(&mut self, step: i64, offset: u32) {
@@ -34,13 +55,7 @@ impl Nearby {
         if offset.wrapping_sub(self.start) & !(SPAN_BYTES - (1 << self.shift)) != 0 {
             (self.earlier, self.in_span, self.start) = (self.sum(), Steps::default(), offset);
         }
-        self.add_in_span(step, (offset - self.start) >> self.shift);
-    }
-
-    /// Adds the step of the lane with this number in the span, which starts at zero until [`Self::add`] moves it.
-    #[inline(always)]
-    pub fn add_in_span(&mut self, step: i64, lane: u32) {
-        self.in_span += Steps::keyed(step, self.keys[lane as usize]);
+        self.in_span += Steps::keyed(step, self.keys[((offset - self.start) >> self.shift) as usize]);
     }
 
     #[inline(always)]
