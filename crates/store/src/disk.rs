@@ -5,7 +5,6 @@ use std::{
     fs::{self, File},
     io,
     num::NonZeroU64,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
@@ -13,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_net::OpenDir;
-use rustix::fs::{Advice, AtFlags, Mode, OFlags, fadvise, fstatvfs, openat, unlinkat};
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, Stat, fadvise, fstat, fstatvfs, openat, stat, statat, unlinkat};
 
 use super::direct::{self, write_from_start};
 
@@ -64,14 +63,14 @@ pub struct Attributes {
     pub access: [u32; 3],
 }
 
-impl From<fs::Metadata> for Attributes {
-    fn from(file: fs::Metadata) -> Self {
-        let modified_ns = i128::from(file.mtime()) * 1_000_000_000 + i128::from(file.mtime_nsec());
+impl From<Stat> for Attributes {
+    fn from(file: Stat) -> Self {
+        let modified_ns = i128::from(file.st_mtime) * 1_000_000_000 + i128::from(file.st_mtime_nsec);
         Self {
-            len: file.len(),
-            inode: file.ino(),
+            len: file.st_size as u64,
+            inode: file.st_ino,
             modified_ns,
-            access: [file.mode(), file.uid(), file.gid()],
+            access: [file.st_mode, file.st_uid, file.st_gid],
         }
     }
 }
@@ -89,6 +88,8 @@ pub struct Space {
 /// A folder of the operating system's. Every call goes through its descriptor, whatever has taken its name since.
 pub struct Folder {
     dir: OpenDir,
+    /// Locked while a file is created. The kernel creates one at a time too, but its waiters spin on their cores.
+    creating: Mutex<()>,
     /// How many syncs of the names have begun.
     name_syncs: AtomicU64,
     /// The number of the last that succeeded. It is locked during a sync.
@@ -104,7 +105,12 @@ impl Folder {
 
     /// A folder that is open already.
     pub fn new(dir: OpenDir) -> Self {
-        Self { dir, name_syncs: 0.into(), names_synced: 0.into() }
+        Self { dir, creating: Mutex::default(), name_syncs: 0.into(), names_synced: 0.into() }
+    }
+
+    fn create_file(&self, path: &Path) -> io::Result<File> {
+        let _turn = self.creating.lock();
+        self.open_file(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)
     }
 
     fn open_file(&self, path: &Path, flags: OFlags) -> io::Result<File> {
@@ -135,12 +141,9 @@ impl Disk for Folder {
     }
 
     fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Attributes> {
-        let file = self.open_file(
-            path,
-            if new { OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL } else { OFlags::WRONLY },
-        )?;
+        let file = if new { self.create_file(path)? } else { self.open_file(path, OFlags::WRONLY)? };
         write_from_start(&file, parts)?;
-        let attributes = file.metadata()?.into();
+        let attributes = fstat(&file)?.into();
         file.sync_data()?;
         if new { self.sync_names().map(|()| attributes) } else { Ok(attributes) }
     }
@@ -159,8 +162,8 @@ impl Disk for Folder {
 
     fn attributes(&self, path: &Path) -> io::Result<Attributes> {
         match path == self.dir() {
-            true => fs::metadata(path).map(Attributes::from),
-            false => self.open_file(path, OFlags::PATH)?.metadata().map(Attributes::from),
+            true => Ok(stat(path)?.into()),
+            false => Ok(statat(&self.dir, name_of(path), AtFlags::empty())?.into()),
         }
     }
 
