@@ -41,6 +41,13 @@ impl Default for Checksum {
 }
 
 impl Checksum {
+    /// The checksum of some bytes that had the checksum `before`, followed by these. That of no bytes is zero.
+    pub fn extend(before: u64, bytes: &[u8]) -> u64 {
+        let mut digest = crc_fast::Digest::new_with_init_state(Crc64Nvme, !before);
+        digest.update(bytes);
+        digest.finalize()
+    }
+
     /// Adds the next piece.
     pub fn update(&mut self, bytes: &[u8]) {
         self.0.update(bytes);

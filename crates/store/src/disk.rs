@@ -12,7 +12,9 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_net::OpenDir;
-use rustix::fs::{Advice, AtFlags, Mode, OFlags, Stat, fadvise, fstat, fstatvfs, openat, stat, statat, unlinkat};
+use rustix::fs::{
+    Advice, AtFlags, Mode, OFlags, Stat, fadvise, fstat, fstatvfs, openat, stat, statat, unlinkat,
+};
 
 use super::direct::{self, write_from_start};
 

@@ -7,12 +7,15 @@ use reshard_base::{Checksum, checksum};
 use super::{
     Changes, Delta, Lanes, SECTION_BYTES,
     delta::{Chunk, write_header},
-    passes::{are_equal, value},
+    passes::{are_equal, value, with_width},
     section::SectionCodec,
 };
 use crate::{
     CHUNK_BYTES, Summed,
-    kernel::vectors::{Level, Vectors, with_vectors},
+    kernel::{
+        checksum_difference,
+        vectors::{Level, Vectors, with_vectors},
+    },
 };
 
 /// An extent goes whole if its delta would take more of its length than this. Such a delta costs twice the processor
@@ -112,6 +115,13 @@ impl Sample {
     }
 }
 
+/// The checksums of one chunk's two states, as far as its sections have been proved.
+#[derive(Default)]
+pub(crate) struct ChunkSums {
+    pub old: u64,
+    pub new: u64,
+}
+
 /// Takes every section of an extent in order, and gives its delta.
 pub(crate) struct Encoder {
     codec: SectionCodec,
@@ -181,8 +191,27 @@ impl Encoder {
 
     /// Encodes the section at `start`, decodes that into `old`, and says whether the result is `new`. If not,
     /// or if the delta has turned out to be too long, `old` holds anything and there can be no delta.
-    pub fn add_and_prove(&mut self, start: usize, width: usize, old: &mut [u8], new: &[u8]) -> bool {
-        self.add(start, width, old, new).is_some_and(|code_start| self.prove(code_start, width, old, new))
+    ///
+    /// A section that is proved is added to `sums`. The new checksum is always read from the bytes. Where few lanes have
+    /// changed, the old one follows from it and from those lanes, since the proof shows that no others differed.
+    pub fn add_and_prove(
+        &mut self,
+        start: usize,
+        width: usize,
+        old: &mut [u8],
+        new: &[u8],
+        sums: &mut ChunkSums,
+    ) -> bool {
+        let Some(code_start) = self.add(start, width, old, new) else { return false };
+        let derive = |lanes| with_width!(width, checksum_difference(sums.old ^ sums.new, lanes, old, new));
+        let difference = self.codec.few_changed().and_then(derive);
+        let difference = difference.ok_or_else(|| Checksum::extend(sums.old, old));
+        let is_proved = self.prove(code_start, width, old, new);
+        if is_proved {
+            sums.new = Checksum::extend(sums.new, old);
+            sums.old = difference.map_or_else(|read| read, |difference| sums.new ^ difference);
+        }
+        is_proved
     }
 
     /// Whether the last section's code turns `old` into `new`. The comparison shares no code with the search for
@@ -229,7 +258,8 @@ mod tests {
             let (lanes, mut old) = (Lanes::uniform(2, old.len()), old.clone());
             let mut encoder = Encoder::new(&lanes);
             for (at, width) in lanes.sections(0..old.len()) {
-                assert!(encoder.add_and_prove(at.start, width, &mut old[at.clone()], &new[at]));
+                let sums = &mut ChunkSums::default();
+                assert!(encoder.add_and_prove(at.start, width, &mut old[at.clone()], &new[at], sums));
             }
             encoder
         };

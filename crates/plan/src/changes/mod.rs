@@ -23,7 +23,7 @@ mod value;
 
 pub use delta::Delta;
 pub use encoder::encode;
-pub(crate) use encoder::{Encoder, Sample};
+pub(crate) use encoder::{ChunkSums, Encoder, Sample};
 pub use lanes::Lanes;
 pub(crate) use layer::{Decoded, Indexed, Layer, MAX_LAYERS};
 pub use list::{Changes, ListCodec};

@@ -41,7 +41,7 @@ const LINE_BYTES: usize = 64;
 type LaneGroup<const WIDTH: usize> = [[u8; WIDTH]; GROUP];
 
 #[inline(always)]
-pub(super) fn value<const WIDTH: usize>(lane: [u8; WIDTH]) -> i64 {
+pub(crate) fn value<const WIDTH: usize>(lane: [u8; WIDTH]) -> i64 {
     let mut word = [0; 8];
     *array_mut(&mut word) = lane;
     i64::from_le_bytes(word)

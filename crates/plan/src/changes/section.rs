@@ -40,6 +40,8 @@ pub(crate) struct SectionCodec {
     /// A bit for each lane that is to be listed, and the indices of those lanes.
     listed: Vec<u64>,
     found: Vec<u16>,
+    /// How many of `found` the last section had, if those were all its changes.
+    all_found: Option<usize>,
     /// Whether the last section had too many changes for a list. It spares the next a pass, and changes no byte.
     was_dense: bool,
 }
@@ -58,12 +60,14 @@ impl SectionCodec {
         let (level, lanes) = (self.lists.level, old.len() / width);
         let enough = (lanes / MASKS_ONE_IN).max(MIN_MASKED_CHANGES);
         self.listed.resize(lanes.div_ceil(GROUP), 0);
+        self.all_found = None;
         let listed = &mut self.listed[..];
         if !self.was_dense {
             let count =
                 with_vectors!(level, |vectors| with_width!(width, passes::find(vectors, old, new, listed)));
             if count < enough {
                 self.encode_listed(width, count, old, new, out);
+                self.all_found = Some(count);
                 return count;
             }
         }
@@ -87,6 +91,11 @@ impl SectionCodec {
             self.encode_listed(width, count, old, new, out);
         }
         count
+    }
+
+    /// The lanes that differed in the section that was last encoded, if they were few.
+    pub(super) fn few_changed(&self) -> Option<&[u16]> {
+        self.all_found.map(|count| &self.found[..count])
     }
 
     fn encode_layers(&mut self, width: usize, old: &[u8], new: &[u8], out: &mut Vec<u8>) {

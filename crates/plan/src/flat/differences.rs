@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use reshard_base::{Checksum, Error, Result};
+use reshard_base::{Error, Result};
 
 use crate::{
     CHUNK_BYTES, Checksums, Delta, Lanes, Sum, Updated,
-    changes::{Encoder, SECTION_BYTES},
+    changes::{ChunkSums, Encoder, SECTION_BYTES},
 };
 
 /// A listed lane's index has 16 bits within a block of this many lanes.
@@ -152,7 +152,7 @@ impl Change {
         let (mut before, mut after) = (Vec::new(), Vec::new());
         let by_chunk = sections.chunk_by(|a, b| a.bytes.start / CHUNK_BYTES == b.bytes.start / CHUNK_BYTES);
         for chunk in by_chunk.filter(|chunk| chunk.iter().any(|section| !section.new.is_empty())) {
-            let (mut sum_before, mut sum_after) = (Checksum::default(), Checksum::default());
+            let mut sparse = ChunkSums::default();
             for section in chunk {
                 if section
                     .spread(section.old, &mut before)
@@ -161,13 +161,17 @@ impl Change {
                 {
                     return Ok(Self::Unproved);
                 }
-                sum_before.update(&before);
-                if !encoder.add_and_prove(section.bytes.start, section.width, &mut before, &after) {
+                if !encoder.add_and_prove(
+                    section.bytes.start,
+                    section.width,
+                    &mut before,
+                    &after,
+                    &mut sparse,
+                ) {
                     return Ok(Self::dense(&sections));
                 }
-                sum_after.update(&before);
             }
-            chunks[chunk[0].bytes.start / CHUNK_BYTES] ^= sum_before.finish() ^ sum_after.finish();
+            chunks[chunk[0].bytes.start / CHUNK_BYTES] ^= sparse.old ^ sparse.new;
         }
         let sums = Checksums::new(chunks, linear);
         let Some(delta) = encoder.finish() else { return Ok(Self::dense(&sections)) };

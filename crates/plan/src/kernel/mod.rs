@@ -10,6 +10,7 @@ mod arrays;
 mod boxes;
 mod cast;
 mod copy;
+mod crc;
 mod device;
 mod placing;
 mod sum;
@@ -20,6 +21,7 @@ pub(crate) use self::{
     arrays::{Forms, Held},
     boxes::{Boxes, Buffer, Packing},
     cast::cast,
+    crc::checksum_difference,
     placing::Placer,
     sum::Summer,
 };

@@ -7,7 +7,7 @@ use reshard_base::{Checksum, Error, Result};
 use super::SnapshotPlan;
 use crate::{
     CHUNK_BYTES, Checksums, DType, Layout, Sources, Sum, Summed,
-    changes::{Encoder, Sample},
+    changes::{ChunkSums, Encoder, Sample},
     kernel::{Held, cast},
     region,
     transfer::{Batch, Bundle},
@@ -90,14 +90,12 @@ impl SnapshotPlan {
         let mut encoder = is_worth_it.then(|| Encoder::new(&lanes));
         let (mut sums, mut old_sums) = (Checksums::default(), Vec::new());
         for start in (0..snapshot_of_extent.len()).step_by(CHUNK_BYTES) {
-            let (mut sum, end) = (Checksum::default(), snapshot_of_extent.len().min(start + CHUNK_BYTES));
-            let (mut proved, mut old_sum) = (start, Checksum::default());
+            let end = snapshot_of_extent.len().min(start + CHUNK_BYTES);
+            let (mut proved, mut chunk) = (start, ChunkSums::default());
             for (section, width) in lanes.sections(start..end) {
                 let Some(encoding) = &mut encoder else { break };
                 let (old, new) = (&mut snapshot_of_extent[section.clone()], packer.bytes(section.clone()));
-                old_sum.update(old);
-                if encoding.add_and_prove(section.start, width, old, new) {
-                    sum.update(old);
+                if encoding.add_and_prove(section.start, width, old, new, &mut chunk) {
                     sums.linear += Sum::of_bytes(new, section.start);
                     proved = section.end;
                 } else {
@@ -107,11 +105,11 @@ impl SnapshotPlan {
             for start in (proved..end).step_by(COPY_BYTES) {
                 let bytes = &mut snapshot_of_extent[start..end.min(start + COPY_BYTES)];
                 packer.copy(start, bytes);
-                sum.update(bytes);
+                chunk.new = Checksum::extend(chunk.new, bytes);
                 sums.linear += Sum::of_bytes(bytes, start);
             }
-            sums.push(sum.finish());
-            old_sums.push(old_sum.finish());
+            sums.push(chunk.new);
+            old_sums.push(chunk.old);
         }
         let (delta, lanes) = (encoder.and_then(Encoder::finish), lanes.count() as u64);
         let changed = match &delta {
