@@ -104,12 +104,21 @@ fn change_groups<const WIDTH: usize>(bytes: &mut [u8], mut visit: impl FnMut(usi
     }
 }
 
-/// Asks for the same group of the next section, which arrives while this one is worked on. A sparse section is too
-/// little work for that to pay.
+/// Asks for the same group of the next section, which arrives while this one is worked on.
 #[inline(always)]
 fn prefetch_next<const WIDTH: usize>(group: &LaneGroup<WIDTH>) {
     for line in 0..WIDTH {
         prefetch(group.as_ptr().cast::<u8>().wrapping_add(SECTION_BYTES + line * LINE_BYTES));
+    }
+}
+
+/// [`prefetch_next`] for a sparse section, whose two passes are so short that each asks for only one `half`.
+#[inline(always)]
+pub(super) fn prefetch_half_of_next(section: &[u8], width: usize, half: usize, group: usize) {
+    let start = section.len() + (half * SECTION_BYTES + group * GROUP * width) / 2;
+    prefetch(section.as_ptr().wrapping_add(start));
+    if width > 2 {
+        prefetch(section.as_ptr().wrapping_add(start + LINE_BYTES));
     }
 }
 
@@ -135,12 +144,13 @@ pub(super) fn find<const WIDTH: usize>(
     new: &[u8],
     marks: &mut [u64],
 ) -> usize {
-    let mut count = 0;
+    let (mut count, section) = (0, old);
     compare_groups::<WIDTH>(
         old,
         new,
         #[inline(always)]
         |group, old, new| {
+            prefetch_half_of_next(section, WIDTH, 0, group);
             marks[group] = vectors.differing(old, new);
             count += marks[group].count_ones() as usize;
         },

@@ -66,8 +66,8 @@ impl SectionCodec {
             let count =
                 with_vectors!(level, |vectors| with_width!(width, passes::find(vectors, old, new, listed)));
             if count < enough {
-                self.encode_listed(width, count, old, new, out);
                 self.all_found = Some(count);
+                self.encode_listed(width, count, old, new, out);
                 return count;
             }
         }
@@ -116,11 +116,15 @@ impl SectionCodec {
             self.found.resize(room, 0);
         }
         let (blocks, listed, found) = (&mut *self.lists.blocks, &self.listed[..], &mut self.found[..]);
+        let is_sparse = self.all_found.is_some();
         write_number(count, out);
         with_vectors!(self.lists.level, |vectors| {
             // A branch on each word pays only if nearly all are empty.
             let (is_rare, mut done) = (8 * count < listed.len(), 0);
             for group in 0..listed.len() {
+                if is_sparse {
+                    passes::prefetch_half_of_next(old, width, 1, group);
+                }
                 if !is_rare || listed[group] != 0 {
                     done += vectors.list_few(listed[group], (group * GROUP) as u16, &mut found[done..]);
                 }

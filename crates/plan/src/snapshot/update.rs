@@ -7,7 +7,7 @@ use reshard_base::{Checksum, Error, Result};
 use super::SnapshotPlan;
 use crate::{
     CHUNK_BYTES, Checksums, DType, Layout, Sources, Sum, Summed,
-    changes::{ChunkSums, Encoder, Sample},
+    changes::{ChunkSums, Encoder, SECTION_BYTES, Sample},
     kernel::{Held, cast},
     region,
     transfer::{Batch, Bundle},
@@ -94,9 +94,10 @@ impl SnapshotPlan {
             let (mut proved, mut chunk) = (start, ChunkSums::default());
             for (section, width) in lanes.sections(start..end) {
                 let Some(encoding) = &mut encoder else { break };
+                let next = packer.address_of_section(section.end);
                 let (old, new) = (&mut snapshot_of_extent[section.clone()], packer.bytes(section.clone()));
                 if encoding.add_and_prove(section.start, width, old, new, &mut chunk) {
-                    sums.linear += Sum::of_bytes(new, section.start);
+                    sums.linear += Sum::of_bytes_prefetching(new, section.start, next);
                     proved = section.end;
                 } else {
                     encoder = None;
@@ -201,6 +202,18 @@ impl Packer<'_> {
                 None => self.pack(stretch, within, target),
             }
         }
+    }
+
+    /// Where a section that starts at this byte of the extent begins in the arrays, if most of it follows there.
+    fn address_of_section(&self, start: usize) -> Option<*const u8> {
+        let start = self.offset + start as u64;
+        let [stretch] = overlapping(self.stretches, start..start + SECTION_BYTES as u64 / 2) else {
+            return None;
+        };
+        let (shard, stored_dtype) = self.source_of(stretch);
+        let skipped = start.checked_sub(stretch.bytes.start)? / stored_dtype.bytes();
+        let skipped_bytes = skipped as usize * self.plan.forms.get(shard).dtype.size();
+        Some(self.arrays.row_major(shard)?.as_ptr().wrapping_add(skipped_bytes))
     }
 
     /// A stretch's shard, and its stored dtype.
