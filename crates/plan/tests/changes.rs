@@ -277,6 +277,27 @@ fn an_update_leaves_the_arrays_bytes_however_much_changed() {
     }
 }
 
+/// They are what shows a snapshot that was damaged in memory. A sparse section's share of them isn't read from its bytes.
+#[test]
+fn an_update_gives_the_old_checksums_whichever_sections_are_sparse() {
+    let (layout, plan, mut arrays) = one_extent();
+    let random = &mut Rng::with_seed(1);
+    arrays.iter_mut().for_each(|array| random.fill(array));
+    let mut snapshot = [&arrays[2][..], &arrays[1], &arrays[0]].concat();
+    for _ in 0..5 {
+        for stretch in snapshot.chunks_mut(150_000) {
+            for _ in 0..[0, 1, 1000, 10_000][random.usize(..4)].min(stretch.len() / 15) {
+                stretch[random.usize(..stretch.len())] ^= 1 << random.u8(..8);
+            }
+        }
+        let old_sums = Vec::from_iter(snapshot.chunks(CHUNK_BYTES).map(checksum));
+        let sources = Sources::contiguous(arrays.iter().map(Vec::as_slice));
+        let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
+        assert!(updated.delta.is_some());
+        assert_eq!((updated.old_sums, updated.sums), (old_sums, reshard_plan::Checksums::of(&snapshot)));
+    }
+}
+
 #[test]
 fn a_refused_update_writes_nothing() {
     let (layout, plan, arrays) = one_extent();
