@@ -218,5 +218,6 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [syncs-on-one-machine](syncs-on-one-machine.md) | Each kind of fault at default settings, and the gain over a commit that read chains back | |
 | [syncs-on-twelve-machines](syncs-on-twelve-machines.md) | Saving, stand-ins and relaunches with the real job's bytes on each host | |
 | [near-the-roofline](near-the-roofline.md) | A sync uses the cores that a fast host has, and deltas are announced as they come. | |
+| [work-for-each-change](work-for-each-change.md) | The writer derives old checksums and asks for memory ahead, and a store checks deltas within its cache. | |
 | [what-the-rules-cost](what-the-rules-cost.md) | What the eight rules, the tagged wire and the moves cost together | |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.4.0 cost together | The referee and the voters' copies of the list of readers are gone. |
