@@ -14,6 +14,8 @@ use crate::{Header, Manifest, damaged, extent::MAX_HEADER_BYTES, names::Key};
 
 /// How many objects of one chain are fetched at a time.
 const LINKS_AT_ONCE: usize = 8;
+/// An object counts as damaged once it has been wrong this many times.
+const MAX_READS: usize = 3;
 
 /// One version's place in an archive. It shares its objects with the other versions of its series.
 #[derive(Clone)]
@@ -81,12 +83,13 @@ impl Archived {
 
     /// Reads the version's manifest.
     pub async fn manifest(&self) -> Result<Manifest> {
-        let key = self.key.manifest();
-        let manifest = Manifest::decode(&needed(self.bucket.get(&key).await)?).and_then(|manifest| {
-            let fits = (manifest.version, manifest.id) == (self.key.number, self.key.id);
-            fits.then_some(manifest).ok_or_else(|| damaged("a manifest has another version's name"))
-        });
-        manifest.context(|| self.bucket.location().join(&key))
+        let check = |bytes: Bytes| {
+            let fits = |it: &Manifest| (it.version, it.id) == (self.key.number, self.key.id);
+            Some(Manifest::decode(&bytes)?)
+                .filter(fits)
+                .ok_or_else(|| damaged("a manifest has another version's name"))
+        };
+        self.read(self.key.manifest(), None, check).await
     }
 
     /// Reads the version's layout, and the names of its extents' objects.
@@ -105,8 +108,12 @@ impl Archived {
     }
 
     async fn hashed(&self, name: Hash) -> Result<Bytes> {
-        let bytes = Some(self.get(name).await?).filter(|bytes| Hash::of(bytes) == name);
-        self.blame(name, bytes.ok_or_else(|| damaged("an object doesn't match its name")))
+        let check = |bytes: Bytes| {
+            (Hash::of(&bytes) == name)
+                .then_some(bytes)
+                .ok_or_else(|| damaged("an object doesn't match its name"))
+        };
+        self.read(self.key.object(name), None, check).await
     }
 
     /// Reads the header of an object that a new one is to rest on. It also looks for the chain's base, which is the first
@@ -120,40 +127,47 @@ impl Archived {
     }
 
     async fn header(&self, name: Hash) -> Result<Header> {
-        let start = needed(self.bucket.get_start(&self.key.object(name), MAX_HEADER_BYTES).await)?;
-        self.blame(name, Header::split(name, &start).map(|(header, _)| header))
+        self.read(self.key.object(name), Some(MAX_HEADER_BYTES), |start| Ok(Header::split(name, &start)?.0))
+            .await
     }
 
     /// Rebuilds an extent from its chain. That takes at most three times its length in memory.
     pub async fn extent(&self, last: Hash) -> Result<Memory> {
         let header = self.header(last).await?;
-        let chain = Vec::from_iter(header.ancestors().chain([last]));
-        let (base, mut memory) = (chain[0], Memory::private(header.extent_len())?);
-        let fetch = |name| async move { self.get(name).await.map(|object| (name, object)) };
-        let mut objects = stream::iter(chain).map(fetch).buffered(LINKS_AT_ONCE);
-        while let Some((name, object)) = objects.try_next().await? {
-            let apply = move || {
+        let mut memory = Memory::private(header.extent_len())?;
+        let fetch = |name| {
+            self.read(self.key.object(name), None, move |object: Bytes| {
                 let (header, body) = Header::split(name, &object)?;
-                header.apply(body, &mut memory)?;
-                [base, last].contains(&name).then(|| header.check(&memory)).transpose()?;
-                Ok(memory)
+                header.check_body(body).map(|()| (name, header, object.slice_ref(body)))
+            })
+        };
+        let chain = Vec::from_iter(header.ancestors().chain([last]));
+        let mut objects = stream::iter(chain).map(fetch).buffered(LINKS_AT_ONCE);
+        while let Some((name, header, body)) = objects.try_next().await? {
+            let apply = move || {
+                header.apply(&body, &mut memory)?;
+                (name == last).then(|| header.check(&memory)).transpose().map(|_| memory)
             };
-            memory =
-                self.blame(name, tokio::task::spawn_blocking(apply).await.map_err(std::io::Error::from)?)?;
+            memory = tokio::task::spawn_blocking(apply).await.map_err(std::io::Error::from)??;
         }
         Ok(memory)
     }
 
-    async fn get(&self, name: Hash) -> Result<Bytes> {
-        needed(self.bucket.get(&self.key.object(name)).await)
+    /// Reads an object, or its first `len` bytes, until `check` accepts them: they may have been damaged only on their way.
+    async fn read<T>(&self, key: String, len: Option<u64>, check: impl Fn(Bytes) -> Result<T>) -> Result<T> {
+        let mut rereads = 1..MAX_READS;
+        loop {
+            let bytes = match len {
+                Some(len) => self.bucket.get_start(&key, len).await,
+                None => self.bucket.get(&key).await,
+            };
+            // A script takes `NotFound` for an empty archive, and starts from scratch. So a missing object must not give that.
+            let bytes =
+                bytes.map_err(|it| if it.kind == ErrorKind::NotFound { damaged(&it.message) } else { it })?;
+            let checked = check(bytes);
+            if checked.is_ok() || rereads.next().is_none() {
+                return checked.context(|| self.bucket.location().join(&key));
+            }
+        }
     }
-
-    fn blame<T>(&self, name: Hash, result: Result<T>) -> Result<T> {
-        result.context(|| self.bucket.location().join(&self.key.object(name)))
-    }
-}
-
-/// A script takes `NotFound` for an empty archive, and starts from scratch. So a missing object must not give that.
-fn needed<T>(result: Result<T>) -> Result<T> {
-    result.map_err(|error| if error.kind == ErrorKind::NotFound { damaged(&error.message) } else { error })
 }

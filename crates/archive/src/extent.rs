@@ -83,14 +83,19 @@ impl Header {
         }
     }
 
-    /// Brings `bytes` from the state of the object's parent to its own. Only [`Self::check`] shows that they are right.
+    pub(crate) fn check_body(&self, body: &[u8]) -> Result<()> {
+        match self.ancestors.is_empty() {
+            true => self.check(body),
+            false if checksum(body) == self.delta_sum => Ok(()),
+            false => Err(damaged("a delta doesn't match its checksum")),
+        }
+    }
+
+    /// Brings `bytes` from the state of the object's parent to its own.
     pub(crate) fn apply(&self, body: &[u8], bytes: &mut [u8]) -> Result<()> {
         match self.ancestors.is_empty() {
             true if body.len() == bytes.len() => bytes.copy_from_slice(body),
             true => return Err(damaged("an object has the wrong length")),
-            false if checksum(body) != self.delta_sum => {
-                return Err(damaged("a delta doesn't match its checksum"));
-            }
             false => Delta::parse(body)?.patch(0, bytes)?,
         }
         Ok(())

@@ -1,9 +1,13 @@
 //! Archives on a real S3 server.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::Path,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -200,7 +204,7 @@ fn golden(version: u64) -> Model {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn format_1_is_restored_and_no_damaged_object_gives_a_version() {
-    let Some(_s3) = S3Server::for_this_test() else { return };
+    let Some(s3) = S3Server::for_this_test() else { return };
     let (rig, bucket) = (Rig::launch(&[BOTH, STORE], &[]).await, bucket());
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scenarios/archive-format-1");
     let mut objects = Vec::new();
@@ -225,6 +229,12 @@ async fn format_1_is_restored_and_no_damaged_object_gives_a_version() {
         bucket.put(&key, bytes).await.unwrap();
     }
     assert_eq!(rig.latest().await, None);
+    let seen = Mutex::new(BTreeSet::new());
+    s3.set_faults(move |request| {
+        let is_first =
+            seen.lock().unwrap().insert((request.target.clone(), request.header("range").is_some()));
+        if is_first && !request.target.contains('?') { Fault::Damage } else { Fault::None }
+    });
     restore(&rig, &["--pin", "start"]).ok();
     rig.check(3, &golden(3)).await;
     let shown = run(&rig, &["show", MODEL, "start", "--json"]).json();

@@ -1,45 +1,45 @@
 """Time archiving against a plain parallel client, and time syncs beside it.
 
-    unshare --map-root-user --net python bench/archive.py [--mib 2048] [--mbit 4000]
+    unshare --map-root-user --net python bench/scripts/archive.py [--mib 2048] [--mbit 4000]
 
-It starts SeaweedFS and three nodes. `weed`, `curl`, `ip` and `reshard` must be on PATH. With `--mbit`, all
-their TCP traffic shares one link of that rate.
+It starts SeaweedFS and three nodes. `weed`, `curl` and `tc` must be on PATH. With `--mbit`, syncs
+and uploads share one link of that rate.
 """
 
 import argparse
 import contextlib
-import json
 import os
-import signal
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
+from local_cluster import local_cluster
 
 import reshard
 
 SERVER = "http://127.0.0.1:8333"
 CURL = ["curl", "-sf", "--no-progress-meter", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "id:secret"]
 CURL += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+SERVERS_OWN_PORTS = (8080, 8888, 9333, 18080, 18888, 19333)
 EXTENT_MIB = 32
 #: As many as three stores have in flight.
 PARALLEL = 24
-ROUNDS = 3
 #: The trainer's time between two syncs.
 STEP_S = 1.0
 
 
 @contextlib.contextmanager
-def running(*command: str | Path, until: signal.Signals) -> Iterator["subprocess.Popen[bytes]"]:
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+def running(*command: str | Path) -> Iterator[None]:
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         try:
-            yield process
+            yield
         finally:
-            process.send_signal(until)
+            process.kill()
 
 
 def timed(work: Callable[[], object]) -> float:
@@ -50,6 +50,22 @@ def timed(work: Callable[[], object]) -> float:
 
 def run(*command: str | Path) -> None:
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def throttle(mbit: int) -> None:
+    """Slow loopback down, but for what the server's own parts send each other."""
+    rules = ["qdisc add dev lo root handle 1: htb default 1"]
+    rules += [
+        f"class add dev lo parent 1: classid 1:1 htb rate {mbit}mbit burst 1mb cburst 1mb quantum 65536"
+    ]
+    rules += [
+        f"filter add dev lo parent 1: u32 match ip {end} {port} 0xffff flowid 1:0"
+        for end in ("sport", "dport")
+        for port in SERVERS_OWN_PORTS
+    ]
+    rules += ["qdisc add dev lo parent 1:1 bfifo limit 4mb"]
+    for rule in rules:
+        run("tc", *rule.split())
 
 
 class Job:
@@ -82,6 +98,7 @@ def one_round(store: reshard.Store, job: Job, folder: Path, url: str) -> Iterato
 
     def settle() -> None:
         store.wait_saved("m", store.latest("m") or 0)
+        os.sync()
         time.sleep(STEP_S)
 
     yield from (("sync, no archive", job.step()) for _ in range(4))
@@ -89,11 +106,15 @@ def one_round(store: reshard.Store, job: Job, folder: Path, url: str) -> Iterato
     targets = f"{SERVER}/bench/plain-[1-{job.weights.nbytes // (EXTENT_MIB << 20)}]"
     parallel = ["--parallel", "--parallel-immediate", "--parallel-max", str(PARALLEL)]
     yield "whole, curl", timed(lambda: run(*CURL, *parallel, "-T", folder / "extent", targets))
+    settle()
     store.configure("m", archive=url, archive_every=1)
     yield "whole, archive", timed(lambda: store.archive("m"))
     yield from (("sync, archiving each", job.step()) for _ in range(4))
     store.wait_archived("m")
-    yield "restore", timed(lambda: run("reshard", "archive", "restore", "m", url, "--as", "copy"))
+    yield (
+        "restore",
+        timed(lambda: run(sys.executable, "-m", "reshard", "archive", "restore", "m", url, "--as", "copy")),
+    )
     store.remove_model("copy")
 
     def begin_whole() -> None:
@@ -110,6 +131,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--mib", type=int, default=2048)
     parser.add_argument("--mbit", type=int)
+    parser.add_argument("--rounds", type=int, default=3)
     args = parser.parse_args()
     if subprocess.check_output(["ip", "link", "show", "up"]):
         parser.error("run it in a network namespace of its own")
@@ -120,26 +142,20 @@ def main() -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         (folder / "s3").mkdir()
         (folder / "extent").write_bytes(os.urandom(EXTENT_MIB << 20))
-        stack.enter_context(
-            running(Path(__file__).parents[1] / "testing/s3-server", folder / "s3", until=signal.SIGKILL)
-        )
+        stack.enter_context(running(Path(__file__).parents[2] / "testing/s3-server", folder / "s3"))
         for request in (
             ["-X", "PUT", f"{SERVER}/bench"],
             ["-T", str(folder / "extent"), f"{SERVER}/bench/up"],
         ):
             run(*CURL, "--retry", "60", "--retry-delay", "1", "--retry-all-errors", *request)
-        up = stack.enter_context(
-            running("reshard", "up", "--json", "--dir", folder / "up", until=signal.SIGTERM)
-        )
-        assert up.stdout
-        os.environ["RESHARD_URL"] = json.loads(up.stdout.readline())["url"]
+        stack.enter_context(local_cluster())
         store = stack.enter_context(reshard.connect())
         job = Job(store, args.mib)
         job.sync()
         job.step()
         if args.mbit:
-            run(*f"tc qdisc add dev lo root tbf rate {args.mbit}mbit burst 1mb latency 20ms".split())
-        for number in range(ROUNDS):
+            throttle(args.mbit)
+        for number in range(args.rounds):
             for what, took in one_round(store, job, folder, f"s3://bench/{number}"):
                 seconds.setdefault(what, []).append(took)
     for what, times in seconds.items():
