@@ -48,3 +48,13 @@ A failing archive is no "problem" in `status --check`. Rolling restarts wait for
 Setting an archive does use the stores' credentials, so only an administrator of all models may do that.
 
 `reshard restore` already founds a cluster from folders, and `import` takes checkpoints, so the command is `reshard archive restore`. A missing object or bucket must not give `NotFound`, since a job's script takes that for "start from scratch".
+
+Downloads have no checksum of their own. At first one bit that flipped on the way counted as a damaged archive, also for repair. An object is now damaged only after three wrong downloads.
+
+## What it costs
+
+The goals were 80% of a plain parallel client's rate, and syncs under 10% slower. The [figures](../docs/reference/performance.md#the-archive) are in the manual.
+
+- **Bytes.** Every tenth of 40 versions of 800 MiB, with 0.024% changed in a step, took 804.6 MiB. Restoring one took 786 MiB of memory, while a store was killed.
+- **The first measurement met both goals only in part.** Where the link is the limit, a whole upload had 95% of `curl`'s rate. With no limit it had 27%. Archiving every step slowed the median sync by 0 to 6%. But a sync that began during a whole upload took 0.1 s longer, and 0.5 s longer on the shared link.
+- **Two flaws of that measurement.** The upload began while the server was still writing `curl`'s bytes to the disk that the stores read. And the server's own parts talked over the throttled link, where no pause of a store can stop them. The script now avoids both.
