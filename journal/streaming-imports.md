@@ -37,7 +37,7 @@ We could have completed the new shards before removing the old, so that the pref
 ## Measured
 
 `bench/scripts/transfers.py` moves 4 GiB. SeaweedFS, three nodes and the client shared one VM with 32 AMD EPYC cores, and kept their files in memory. rclone 1.73 had 32 connections too.
-The [current figures](../docs/reference/performance.md#import-and-export) are in the manual. The first version gave these, in GB/s, as the median and range of three runs:
+The first version gave these rates, in GB/s, as the median and range of three runs:
 
 | | rclone down | Import | rclone up | Export | Import from a local folder |
 |---|---|---|---|---|---|
@@ -50,5 +50,9 @@ on a busy machine, 1 GiB cost the server 2.6 CPU-seconds, the import 3.2 and the
 A wrong guess was that a rank's four whole extents in flight held it back. With twelve, the import gave 1.23 (1.01 to 1.34).
 
 The import's peak was 0.89 GB for the large tensors and 1.40 GB for the small ones. By arithmetic, the worst order could have reached 2.0 GB, so the limits fell from 18 open extents and 12 being stored to 16 and 8.
+The copying also moved off the threads that serve the connections. Neither change has been timed, so [the manual's figures](../docs/reference/performance.md#import-and-export) are the first version's.
+With one tensor of 2.4 GB, that version peaked at 0.74 GB for a local import, 0.88 GB for an export and 0.93 GB for an import from the bucket.
+
+A real bucket lies behind a link, which `--link-gbit` imitates. That hasn't been timed on a quiet machine.
 
 Not tried: clearing new pages is 29% of the import's own processor time, so reusing the extents' memory would save about 7% of the total.
