@@ -25,6 +25,7 @@ No wrong byte and no stuck reader, in 260 seeds of the first run and 80 of the s
 - **Seeds with a far site didn't replay.** One slow read couldn't be traced, because the seed went another way the second time. A keeper had many futures in one task waiting on a `watch`, which wakes them in a random order. They now wait on a `Notify`, and the test of replays has a seed with sites.
 - **Remembered fingerprints were shared between models.** Their key was the digest and the stencils, so a team that knew another's digest could have had its pieces' hashes. This came from reading the code, and the key was changed.
 - **`status` missed the parcels that a keeper only passes on.**
+- **One later seed had [a read of 6.3 s](bugs/restless-far-site-reads-slowly.md) at the far site.** That is open.
 
 A wrong guess: two reads of 9 s looked like stuck keepers. They had ended in the middle of an outage, from the site's own copy. The limit now counts from when the link is back.
 
