@@ -13,7 +13,7 @@ use super::{
 use crate::{
     CHUNK_BYTES, Summed,
     kernel::{
-        checksum_difference,
+        checksum_difference, extend_checksum,
         vectors::{Level, Vectors, with_vectors},
     },
 };
@@ -205,10 +205,10 @@ impl Encoder {
         let Some(code_start) = self.add(start, width, old, new) else { return false };
         let derive = |lanes| with_width!(width, checksum_difference(sums.old ^ sums.new, lanes, old, new));
         let difference = self.codec.few_changed().and_then(derive);
-        let difference = difference.ok_or_else(|| Checksum::extend(sums.old, old));
+        let difference = difference.ok_or_else(|| extend_checksum(sums.old, old));
         let is_proved = self.prove(code_start, width, old, new);
         if is_proved {
-            sums.new = Checksum::extend(sums.new, old);
+            sums.new = extend_checksum(sums.new, old);
             sums.old = difference.map_or_else(|read| read, |difference| sums.new ^ difference);
         }
         is_proved

@@ -1,7 +1,18 @@
-//! How a few changed lanes change a CRC-64, at a cost by the change.
+//! The writer's CRC-64 of a section, and how a few changed lanes change that, at a cost by the change.
 //!
 //! A CRC is affine. So the checksums of two states differ by the sum of each lane's two values, times x to the number
 //! of bits from that lane to the end. Polynomials are reflected, as in the CRC: a word's lowest bit has its highest power.
+
+use reshard_base::Checksum;
+
+/// [`Checksum::extend`]. Its library multiplies only 128 bits at a time unless there is AVX-512, though Zen 3 can do 256.
+pub(crate) fn extend_checksum(before: u64, bytes: &[u8]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if !is_x86_feature_detected!("avx512vl") {
+        return x86::extend_with_avx2(before, bytes);
+    }
+    Checksum::extend(before, bytes)
+}
 
 /// How the checksums of `old` and `new` differ, if the two differ only in `lanes`, which rise. `before` is how the
 /// checksums of the bytes ahead of them differ. It gives `None` if the processor can't multiply without carries.
@@ -22,7 +33,9 @@ pub(crate) fn checksum_difference<const WIDTH: usize>(
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
-    use std::arch::x86_64::*;
+    use std::{arch::x86_64::*, mem::transmute};
+
+    use reshard_base::Checksum;
 
     use crate::changes::passes::value;
 
@@ -47,6 +60,43 @@ mod x86 {
             power -= 1;
         }
         word
+    }
+
+    /// So many vectors are folded side by side, so that none waits for its last product.
+    const VECTORS: usize = 4;
+    type Block = [u8; VECTORS * size_of::<__m256i>()];
+
+    pub fn extend_with_avx2(before: u64, bytes: &[u8]) -> u64 {
+        let can_fold = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("vpclmulqdq");
+        match bytes.as_chunks() {
+            ([first, later @ ..], rest) if can_fold => {
+                // SAFETY: the processor has the instructions.
+                let block = unsafe { fold(!before, first, later) };
+                Checksum::extend(Checksum::extend(!0, &block), rest)
+            }
+            _ => Checksum::extend(before, bytes),
+        }
+    }
+
+    /// One block that takes a CRC's register from zero to where all these take it from `register`. A checksum is its
+    /// register inverted.
+    #[target_feature(enable = "avx2,vpclmulqdq")]
+    fn fold(register: u64, first: &Block, later: &[Block]) -> Block {
+        // SAFETY: any bytes are vectors.
+        let load = |block: &Block| unsafe { transmute::<Block, [__m256i; VECTORS]>(*block) };
+        const KEY: u64 = KEYS[SPAN_BYTES - size_of::<Block>()];
+        let (lower, upper) = (const { times_x(KEY, 64).cast_signed() }, KEY.cast_signed());
+        let (moves, mut sums) = (_mm256_setr_epi64x(lower, upper, lower, upper), load(first));
+        sums[0] = _mm256_xor_si256(sums[0], _mm256_setr_epi64x(register.cast_signed(), 0, 0, 0));
+        for block in later {
+            let next = load(block);
+            for at in 0..VECTORS {
+                let lower = _mm256_xor_si256(_mm256_clmulepi64_epi128::<0>(sums[at], moves), next[at]);
+                sums[at] = _mm256_xor_si256(lower, _mm256_clmulepi64_epi128::<0x11>(sums[at], moves));
+            }
+        }
+        // SAFETY: any vectors are bytes.
+        unsafe { transmute::<[__m256i; VECTORS], Block>(sums) }
     }
 
     #[target_feature(enable = "pclmulqdq")]
@@ -82,10 +132,18 @@ mod x86 {
 
 #[cfg(all(test, target_arch = "x86_64"))]
 mod tests {
-    use reshard_base::Checksum;
-
     use super::*;
     use crate::changes::passes::with_width;
+
+    #[test]
+    fn folded_bytes_have_the_same_checksum() {
+        let (mut random, mut all) = (fastrand::Rng::with_seed(1), vec![0; 70_000]);
+        random.fill(&mut all);
+        for len in (0..400).chain([4096, 65_536]) {
+            let (before, bytes) = (random.u64(..), &all[len % 9..][..len]);
+            assert_eq!(x86::extend_with_avx2(before, bytes), Checksum::extend(before, bytes), "{len} bytes");
+        }
+    }
 
     #[test]
     fn the_changed_lanes_give_the_difference_of_two_checksums() {

@@ -21,7 +21,7 @@ pub(crate) use self::{
     arrays::{Forms, Held},
     boxes::{Boxes, Buffer, Packing},
     cast::cast,
-    crc::checksum_difference,
+    crc::{checksum_difference, extend_checksum},
     placing::Placer,
     sum::Summer,
 };

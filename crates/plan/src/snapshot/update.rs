@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use reshard_base::{Checksum, Error, Result};
+use reshard_base::{Error, Result};
 
 use super::SnapshotPlan;
 use crate::{
     CHUNK_BYTES, Checksums, DType, Layout, Sources, Sum, Summed,
     changes::{ChunkSums, Encoder, SECTION_BYTES, Sample},
-    kernel::{Held, cast},
+    kernel::{Held, cast, extend_checksum},
     region,
     transfer::{Batch, Bundle},
 };
@@ -106,7 +106,7 @@ impl SnapshotPlan {
             for start in (proved..end).step_by(COPY_BYTES) {
                 let bytes = &mut snapshot_of_extent[start..end.min(start + COPY_BYTES)];
                 packer.copy(start, bytes);
-                chunk.new = Checksum::extend(chunk.new, bytes);
+                chunk.new = extend_checksum(chunk.new, bytes);
                 sums.linear += Sum::of_bytes(bytes, start);
             }
             sums.push(chunk.new);
