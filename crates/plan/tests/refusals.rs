@@ -192,7 +192,7 @@ fn damaged_records_are_refused_or_safe_to_use() {
     let (layout, demand) =
         (Layout::seal_with_extent_bytes(&declarations, 24).unwrap(), Demand::of(&ranks[0]).unwrap());
     let packed_demand: Vec<u8> = decode(&encode(&demand), "bytes").unwrap();
-    let (world_size, schema, holdings): (u32, Vec<u8>, Vec<u8>) =
+    let (world_size, schema, holdings, no_layout): (u32, Vec<u8>, Vec<u8>, Option<Vec<u8>>) =
         decode(&encode(&declarations[1]), "parts").unwrap();
     let (random, mut accepted) = (&mut Rng::with_seed(1), [0; 3]);
     const ROUNDS: usize = 20_000;
@@ -208,7 +208,7 @@ fn damaged_records_are_refused_or_safe_to_use() {
         let mut parts = [schema.clone(), holdings.clone()];
         let part = &mut parts[random.usize(..2)];
         *part = damage_record(random, part);
-        let damaged = decode(&encode(&(world_size, parts)), "a declaration").unwrap();
+        let damaged = decode(&encode(&(world_size, parts, &no_layout)), "a declaration").unwrap();
         if let Ok(layout) = Layout::seal(&[declarations[0].clone(), damaged]) {
             exercise(&layout, &demand);
             accepted[2] += 1;
