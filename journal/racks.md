@@ -39,7 +39,7 @@ My first draft dealt second copies to the other store on the writer's own host, 
 ## A silent rack
 
 With two racks, the only stand-in that keeps a delta in two racks is in the absent holder's own. If that whole rack is silent, each of its stores would cost 1.5 s until the leader called them dead.
-Now such a stand-in is raced like a holder, and a rack in which two stores have failed an extent comes last. The first commit takes two waits of 0.3 s. With three racks it takes one, since the third rack comes first.
+Now such a stand-in is raced like a holder, and a rack in which two stores have failed an extent comes last. The first commit takes two waits of 0.3 s, where it took 1.9 s in the simulation without the race. With three racks it takes one, since the third rack comes first.
 
 ## Three copies with a store away
 

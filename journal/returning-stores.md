@@ -24,6 +24,8 @@ Then three things went wrong:
 The leader notes each chain that repair takes from an absent store. When that store is back, the leader withholds the frees of those publishes, for a minute at most, and levelling returns the chains whatever the loads.
 A job that needs only deltas doesn't give way, and sixteen run at a time. A fill doesn't wait for any of this: it asks its own store to catch up, which refuses if it has no base.
 
+When one of two racks returns, every extent has both copies in the other. Repair leaves those chains to levelling, since it would copy them whole to the emptiest store.
+
 The note is soft state. After an election the store frees its files, and ordinary levelling takes over.
 
 ## What it gained
@@ -41,10 +43,19 @@ These are virtual seconds, from one seed. Bytes are what the host received from 
 
 The last row showed a second flaw, which was fixed together with the number of jobs. Retention often deleted a version before its move was logged, and the writer was then not told, although the store had the chain.
 
+Each part was also taken out by itself, as a mutant:
+
+| Without | Effect |
+|---|---|
+| The fill's request to catch up | The relaunch commits in 2.9 s, and receives 0.16. |
+| The withheld frees | After 15 s of versions with no pause, all 32 chains are still away. |
+| The return whatever the loads | 19 are. |
+| The exemption from giving way | 22 are. |
+
 ## A store that is being drained
 
 The same simulation showed the cost of a drain. The writer no longer listed that store, so the next publish copied all its chains while readers waited. Now the store counts as an absent holder, a stand-in takes its deltas,
-and repair moves the chains between syncs. Commits beside a drain take 0.7 to 0.8 s, against 0.5 undisturbed. Those versions are saved only once their chains have moved.
+and repair moves the chains between syncs. Commits beside a drain take 0.7 to 0.8 s, against 0.5 undisturbed and 20.5 before. Those versions are saved only once their chains have moved.
 
 The leader accepts such a holder only while the newest version still names the store. Otherwise `drain` may already have said that it can be removed.
 

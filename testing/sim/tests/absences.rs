@@ -79,6 +79,11 @@ fn a_silent_rack_is_waited_for_twice_and_keeps_its_chains() {
 }
 
 #[test]
+fn a_rack_that_returns_after_repair_gets_its_own_chains_back() {
+    play_in_racks(RackStory::RackReturnsLate);
+}
+
+#[test]
 fn copies_from_before_the_racks_were_named_are_moved_apart() {
     play_in_racks(RackStory::NamedUnderATrainer);
 }

@@ -186,6 +186,17 @@ impl Levelling {
         series.evictions.undone_by(extent.index, series.plans.get(&extent.index)?.shift)
     }
 
+    /// The stores that will get the extent's chain back from one of these holders, once they run.
+    pub fn claimants(
+        &self,
+        catalog: &Catalog,
+        extent: ExtentId,
+        holders: [NodeId; 2],
+    ) -> impl Iterator<Item = NodeId> {
+        let series = catalog.model_of(extent.publish).and_then(|model| self.series.get(model));
+        series.into_iter().flat_map(move |series| series.evictions.losers(extent.index, holders))
+    }
+
     /// Keeps a store from freeing the chains that it is about to get back, unless it needs the room.
     pub fn spare_returning(&self, step: &Step, nodes: &Nodes, store: NodeId, guidance: &mut Guidance) {
         let is_needed = |publish: PublishId| {

@@ -278,6 +278,10 @@ impl Repair {
         // Otherwise the holder that is away would stay, and the only copy in reach would move.
         let pair =
             racks.crowded(&holders).filter(|pair| pair.iter().all(|id| nodes.serves(step, *id, extent)))?;
+        // When a rack is back, levelling moves the copy there for less.
+        if self.levelling.claimants(step.catalog, extent, pair).any(|store| nodes.is_storing(step, store)) {
+            return None;
+        }
         Some((Need::SameRack, thinning::mover(step, &self.levelling, extent, pair)))
     }
 

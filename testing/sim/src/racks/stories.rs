@@ -22,6 +22,7 @@ use crate::{
 #[allow(missing_docs, reason = "see above")]
 pub enum RackStory {
     RackIsCutOff { copies: u32 },
+    RackReturnsLate,
     NamedUnderATrainer,
     ThirdHolderIsAway,
     CopiesChange,
@@ -41,6 +42,7 @@ impl RackStory {
         let job = &mut Job::start().await;
         match self {
             Self::RackIsCutOff { copies } => outlast_a_rack(job, copies).await,
+            Self::RackReturnsLate => take_a_rack_back(job).await,
             Self::NamedUnderATrainer => name_racks_late(job).await,
             Self::ThirdHolderIsAway => outlast_a_third_holder(job).await,
             Self::CopiesChange => change_copies(job).await,
@@ -79,7 +81,7 @@ async fn settle(job: &mut Job) {
     job.chains = chains();
 }
 
-async fn outlast_a_rack(job: &mut Job, copies: u32) {
+async fn cut_a_rack_off(job: &mut Job, copies: u32) {
     set_copies(job, copies).await;
     name_two_racks(job).await;
     while world().log.borrow().leader.as_ref().is_none_or(|it| stores_in("b").contains(&it.process.machine)) {
@@ -87,6 +89,21 @@ async fn outlast_a_rack(job: &mut Job, copies: u32) {
     }
     settle(job).await;
     stores_in("b").into_iter().for_each(cut_off);
+}
+
+async fn take_a_rack_back(job: &mut Job) {
+    cut_a_rack_off(job, 2).await;
+    job.sync(2).await;
+    sleep(2 * STORE_LOST_AFTER).await;
+    check(chains() != job.chains, "repair has copied nothing");
+    world().network.edit_cuts(Vec::clear);
+    let before = job.chains.clone();
+    settle(job).await;
+    check(chains() == before, "chains went to other stores than those that had their bases");
+}
+
+async fn outlast_a_rack(job: &mut Job, copies: u32) {
+    cut_a_rack_off(job, copies).await;
     check_time(job.sync(1).await, 2 * HOLDER_LATE_AT_LEAST + UNDISTURBED, "the first commit");
     job.sync(3).await;
     check_time(job.sync(1).await, UNDISTURBED, "a later commit");

@@ -53,6 +53,15 @@ impl Evictions {
         self.0.values().any(|loss| loss.back_since.is_some())
     }
 
+    /// The stores that have lost this chain to one of these `heirs`.
+    pub fn losers(&self, index: u32, heirs: [NodeId; 2]) -> impl Iterator<Item = NodeId> {
+        let losses = self
+            .0
+            .iter()
+            .filter(move |(_, loss)| loss.heirs.get(&index).is_some_and(|it| heirs.contains(it)));
+        losses.map(|(store, _)| *store)
+    }
+
     /// If this shift gives a chain back, since when its store has been there for it.
     pub fn undone_by(&self, index: u32, Shift { from, to }: Shift) -> Option<Time> {
         self.0.get(&to).filter(|loss| loss.heirs.get(&index) == Some(&from))?.back_since
