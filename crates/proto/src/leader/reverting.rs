@@ -48,6 +48,8 @@ impl fmt::Display for Source {
     }
 }
 
+const MISPLACED: &str = "repair has yet to add a copy, or to move one to another rack";
+
 /// A revert of one version, or a promotion.
 #[derive(Debug)]
 struct Attempt {
@@ -58,25 +60,39 @@ struct Attempt {
 }
 
 impl Attempt {
+    fn version<'a>(&self, step: &Step<'a>) -> Option<&'a Version> {
+        match self.source {
+            Source::Version(number) => step.catalog.models.get(&self.model)?.versions.get(&number),
+            Source::Parked(publish) => step.catalog.version_of(publish),
+        }
+    }
+
+    /// A revert is an acknowledgement, so it waits for repair as saving does.
+    fn is_misplaced(&self, step: &Step) -> bool {
+        let mut extents = self.version(step).into_iter().flat_map(|version| version.extents.iter());
+        extents.any(|it| step.catalog.are_apart(it.holders) && !step.is_well_placed(&self.model, it.holders))
+    }
+
+    fn put_off(&self, step: &mut Step, obstacle: &str) {
+        let awaited =
+            format!("{} copies of {}: {obstacle}", step.catalog.copies(&self.model).word(), self.source);
+        step.reply(self.call, Ok(CatalogResponse::Unconfirmed(awaited, step.catalog.changes_made())));
+    }
+
     /// Tells the caller to ask again, and why, unless no wait would bring the version back.
     fn fail(&self, step: &mut Step, nodes: &Nodes, repair: &Repair, obstacle: &str) {
         let Self { call, request, ref model, source } = *self;
         if let Some(outcome) = step.catalog.outcome_of(request) {
             return step.reply(call, outcome.map(response));
         }
-        let version = match source {
-            Source::Version(number) => step.catalog.models.get(model).and_then(|it| it.versions.get(&number)),
-            Source::Parked(publish) => step.catalog.version_of(publish),
-        };
-        if version.is_some_and(|version| is_lost(step, nodes, repair, version)) {
+        if self.version(step).is_some_and(|version| is_lost(step, nodes, repair, version)) {
             let reason = Error::not_found(format!(
                 "{source} of model {model:?} is lost: both copies of a part are gone or damaged beyond repair, \
                  so nothing was committed; revert to another version"
             ));
             return step.propose(Pending::Reply(call), Command::Refuse { request, reason });
         }
-        let awaited = format!("two copies of {source}: {obstacle}");
-        step.reply(call, Ok(CatalogResponse::Unconfirmed(awaited, step.catalog.changes_made())));
+        self.put_off(step, obstacle);
     }
 }
 
@@ -111,6 +127,9 @@ impl Reverts {
         if let Some(obstacle) = silent(step, nodes, holders).or_else(|| sharing_a_host(step, extents)) {
             return attempt.fail(step, nodes, repair, &obstacle);
         }
+        if attempt.is_misplaced(step) {
+            return attempt.fail(step, nodes, repair, MISPLACED);
+        }
         // The new version inherits this durability, which is at least the model's.
         let pending = |holder| Pending::Revert(call, holder);
         let extents = (0..).zip(extents.iter());
@@ -141,7 +160,9 @@ impl Reverts {
 
     /// Proposes the revert, or keeps the attempt until the other holders have answered.
     fn commit_if_confirmed(&mut self, step: &mut Step, attempt: Attempt, round: Confirmation) {
-        if round.is_complete() {
+        if round.is_complete() && attempt.is_misplaced(step) {
+            attempt.put_off(step, MISPLACED);
+        } else if round.is_complete() {
             let (Attempt { call, request, model, source }, time_ms) = (attempt, step.unix_ms);
             let command = match source {
                 Source::Version(version) => Command::Revert { request, model, version, time_ms },

@@ -10,6 +10,7 @@ use reshard_proto::{
 };
 
 use crate::{
+    reverts::{assert_put_off, confirmed, revert},
     rig::{FIRST, MODEL, Rig, assert_refused, closing},
     sources::{holders, receipt_on, with_three_holders},
     upkeep::report,
@@ -165,4 +166,18 @@ fn three_copies_need_three_hosts_that_take_extents() {
     set_copies(rig, 2).unwrap();
     change(rig, Change::Drain { node: NodeId(1), draining: true }).unwrap();
     assert_refused(set_copies(rig, 3), Conflict, "the cluster has them on 2");
+}
+
+#[test]
+fn a_revert_waits_for_the_racks_and_for_a_third_copy() {
+    let rig = &mut Rig::with_version();
+    rig.pass(2, &beats(&["a", "a", "b"]));
+    assert_put_off(Some(rig.ask(revert(7, 1))), "to another rack");
+    rig.answer(3, Ok(()));
+    assert_eq!(confirmed(rig, revert(7, 1)), Ok(CatalogResponse::Numbers(vec![2])));
+
+    let call = rig.send(revert(8, 1));
+    set_copies(rig, 3).unwrap();
+    rig.confirm_all();
+    assert_put_off(rig.reply(call), "three copies of version 1");
 }

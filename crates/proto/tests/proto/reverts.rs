@@ -18,7 +18,7 @@ fn commit(rig: &mut Rig, sequence: u64) {
     rig.confirm_all();
 }
 
-fn revert(request: u64, number: u64) -> CatalogRequest {
+pub fn revert(request: u64, number: u64) -> CatalogRequest {
     CatalogRequest::Revert {
         request: request.into(),
         model: MODEL.into(),
@@ -27,14 +27,14 @@ fn revert(request: u64, number: u64) -> CatalogRequest {
 }
 
 /// Reverts while every holder confirms.
-fn confirmed(rig: &mut Rig, request: CatalogRequest) -> Result<CatalogResponse> {
+pub fn confirmed(rig: &mut Rig, request: CatalogRequest) -> Result<CatalogResponse> {
     let call = rig.send(request);
     rig.confirm_all();
     rig.reply(call).expect("it is answered once the holders have")
 }
 
 #[track_caller]
-fn assert_put_off(answer: Option<Result<CatalogResponse>>, words: &str) {
+pub fn assert_put_off(answer: Option<Result<CatalogResponse>>, words: &str) {
     let says_so =
         matches!(&answer, Some(Ok(CatalogResponse::Unconfirmed(awaited, _))) if awaited.contains(words));
     assert!(says_so, "{answer:?}");
