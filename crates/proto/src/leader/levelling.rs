@@ -186,15 +186,10 @@ impl Levelling {
         series.evictions.undone_by(extent.index, series.plans.get(&extent.index)?.shift)
     }
 
-    /// The stores that will get the extent's chain back from one of these holders, once they run.
-    pub fn claimants(
-        &self,
-        catalog: &Catalog,
-        extent: ExtentId,
-        holders: [NodeId; 2],
-    ) -> impl Iterator<Item = NodeId> {
-        let series = catalog.model_of(extent.publish).and_then(|model| self.series.get(model));
-        series.into_iter().flat_map(move |series| series.evictions.losers(extent.index, holders))
+    /// Whether one of these holders should soon give the extent's chain back to a store that was away.
+    pub fn is_claimed(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: [NodeId; 2]) -> bool {
+        let series = step.catalog.model_of(extent.publish).and_then(|model| self.series.get(model));
+        series.is_some_and(|series| series.evictions.is_claimed(step, nodes, extent.index, holders))
     }
 
     /// Keeps a store from freeing the chains that it is about to get back, unless it needs the room.

@@ -279,7 +279,7 @@ impl Repair {
         let pair =
             racks.crowded(&holders).filter(|pair| pair.iter().all(|id| nodes.serves(step, *id, extent)))?;
         // When a rack is back, levelling moves the copy there for less.
-        if self.levelling.claimants(step.catalog, extent, pair).any(|store| nodes.is_storing(step, store)) {
+        if self.levelling.is_claimed(step, nodes, extent, pair) {
             return None;
         }
         Some((Need::SameRack, thinning::mover(step, &self.levelling, extent, pair)))

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use reshard_base::NodeId;
+use reshard_base::{NodeId, timing::STORE_LOST_AFTER};
 
 use super::{Nodes, Step};
 use crate::{PublishId, Time, catalog::Version, placement::Shift};
@@ -53,13 +53,15 @@ impl Evictions {
         self.0.values().any(|loss| loss.back_since.is_some())
     }
 
-    /// The stores that have lost this chain to one of these `heirs`.
-    pub fn losers(&self, index: u32, heirs: [NodeId; 2]) -> impl Iterator<Item = NodeId> {
-        let losses = self
-            .0
-            .iter()
-            .filter(move |(_, loss)| loss.heirs.get(&index).is_some_and(|it| heirs.contains(it)));
-        losses.map(|(store, _)| *store)
+    /// Whether a store that has lost this chain to one of these `heirs` is back, or may be about to follow one that is.
+    pub fn is_claimed(&self, step: &Step, nodes: &Nodes, index: u32, heirs: [NodeId; 2]) -> bool {
+        let is_just_back = |(store, loss): (&NodeId, &Loss)| {
+            nodes.is_storing(step, *store)
+                && loss.back_since.is_none_or(|since| step.now < since + STORE_LOST_AFTER)
+        };
+        let mut losers =
+            self.0.iter().filter(|(_, loss)| loss.heirs.get(&index).is_some_and(|it| heirs.contains(it)));
+        losers.any(|(store, _)| nodes.is_storing(step, *store) || self.0.iter().any(is_just_back))
     }
 
     /// If this shift gives a chain back, since when its store has been there for it.
