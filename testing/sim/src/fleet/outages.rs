@@ -33,7 +33,9 @@ impl Outage {
     /// If it costs too much.
     pub fn play(self, seed: u64) {
         // A trainer host's part of the model takes 13 s on its link.
-        let plan = Plan { shape: [4096, 1024], link_bytes_per_s: Some(160_000), ..Plan::default() };
+        let mut plan = Plan { shape: [4096, 1024], link_bytes_per_s: Some(160_000), ..Plan::default() };
+        // Without a reader host the world counts as a random one, in which some clients have deltas turned off.
+        plan.add_hosts(None, 1, 1);
         run_fleet(plan, seed, async move |fleet| {
             for share in [1.0, SHARE] {
                 fleet.publish(share).await;
