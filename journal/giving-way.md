@@ -31,7 +31,7 @@ Nothing, on a slow link. Four stores on 100 Mbit/s hold 512 MiB, a version comes
 | It pauses | 0.37 to 0.42 | 0.72, 0.69, 0.80, 0.57, 0.51 |
 
 The goal was 1.3 times, and this is 2.1. My wrong guess was probably that a window is small. Those links queue 64 MB and drop nothing, so a window can grow to megabytes, and 4 MB take 0.34 s, which is a whole sync.
-A trial bears that out. With `SO_RCVBUF` at 128 KiB on the connection of each `ReadExtent`, those syncs took 0.47 to 0.55 s against 0.42 to 0.51, in one run on a busy machine. It is not adopted yet, because a fixed window
+A trial bears that out. With `SO_RCVBUF` at 128 KiB on the connection of each `ReadExtent`, those syncs took 0.47 to 0.55 s against 0.42 to 0.51, in one run on a busy machine. It was not adopted at first, because a fixed window
 would hold repair to about 5 MB/s across 40 ms. The window must follow the link's least round trip.
 
 On 12 machines, where such a window passes in 15 ms, the syncs after a fault took 1.6 to 1.9 s against 1.4 to 1.5, in one run. That run had no counterpart without the pauses.
@@ -40,3 +40,16 @@ On 12 machines, where such a window passes in 15 ms, the syncs after a fault too
 
 - A store that is never idle repairs at a fifth of its speed, where it had a quarter.
 - A store that takes no part in the sync, such as a new and empty one, doesn't know of it and goes on copying.
+
+## A small window on thin links
+
+Repair now sets that window of 128 KiB if its last extent came at under 20 MB/s, and if the link's least round trip lets twice that rate through. So a fast or a long link is never held back.
+The same experiment, with one run of each on a machine that ran nothing else:
+
+| Sync, s | Before repair begins | Beside repair |
+|---|---|---|
+| No window | 0.36 to 0.39 | 0.63, 0.64, 0.54, 0.74 |
+| The window | 0.36 to 0.39 | 0.43, 0.48, 0.51, 0.52, 0.43 |
+
+The worst sync takes 1.4 times the usual, where it took 1.9, so it still misses the goal of 1.3. Repair copies about 13% less in each interval. The second run also had [the changes for returning stores](returning-stores.md), but no store returned.
+Fast links were not measured.

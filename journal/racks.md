@@ -55,3 +55,8 @@ Going back to two copies drops a holder only while the other two serve. The drop
 
 A copy at another site would make every sync wait for the thin link, so the site outranks the rack. Levelling would have filled an empty far store, and now never makes a copy's fit worse.
 It brings chains back to the writer's site only if that has a name. Otherwise, while an operator names the stores one by one, all chains would chase the last unnamed ones.
+
+## What a lost rack costs
+
+`reshard bench lost-rack --link-mbit 200` takes three of nine stores away for four versions, a voter among them. In two runs on one machine that sync took 0.16 and 0.17 s, against 0.09 to 0.15 s for the other sparse ones. No read failed or was wrong.
+The rack returned after about 10 s, and the versions were saved then.

@@ -161,11 +161,9 @@ async fn a_chain_moves_without_the_writers_link_and_drifts_back_when_its_store_r
     assert_eq!(deltas(&rig).await, [true; EXTENTS]);
 
     rig.start(1).unwrap();
-    let has_its_share =
-        async || holders(&rig).await.iter().filter(|holders| holders.contains(&1)).count() == 2;
-    until("the store has its share again", has_its_share).await;
-    // A new writer would put whole extents on its host's own store, so only the chains can keep these level.
-    let (level, mut ranks) = (holders(&rig).await, [Rank::open(&client, &model, 0, 1).await]);
+    until("the store has all its chains again", async || holders(&rig).await == first).await;
+    // A new writer goes on with the chains that have come back.
+    let (level, mut ranks) = (first, [Rank::open(&client, &model, 0, 1).await]);
     for seed in [3, 4] {
         train(&mut model, seed);
         step(&rig, &client, &mut ranks, &model).await;
