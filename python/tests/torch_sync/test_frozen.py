@@ -18,6 +18,7 @@ def test_a_subscriber_keeps_a_frozen_part_but_misses_any_other(store, model):
     with Subscriber(store, model, worker) as subscriber:
         rest = {name: it for name, it in wholes(trainer).items() if name not in kept}
         subscriber.fetch(Publisher(store, model, rest, frozen=[PART]).publish().wait())
+        assert_same(wholes(worker), wholes(trainer) | kept)
         for frozen in ([], [f"{PART}.mlp"]):
             with pytest.raises(KeyMismatch, match=f"{PART}.self_attn"):
                 subscriber.fetch(Publisher(store, model, rest, frozen=frozen).publish().wait())

@@ -100,16 +100,51 @@ fn copies_leave_the_writers_site_only_if_it_has_too_few_hosts() {
 
 #[test]
 fn a_dead_stores_chains_spread_over_the_racks_that_lack_them() {
-    for racks in [&[1; 32][..], &[8; 4]] {
-        let mut stores = stores(racks);
-        let before = version(&stores, Copies::TWO, 0..32);
-        stores.0[5].alive = false;
-        let after =
-            Vec::from_iter((0..).zip(&before).map(|(extent, it)| pick(&stores, Copies::TWO, extent, it)));
-        let (loads, judge) = (loads(&stores, &after), Racks::new(&stores, |_| true));
-        assert_eq!(before.iter().zip(&after).filter(|(old, new)| old != new).count(), 272, "no others move");
-        assert!(after.iter().all(|holders| judge.crowded(holders).is_none()));
-        assert!(loads[5] == 0 && loads.iter().all(|load| *load < 272 + 18), "the mean gain is 9: {loads:?}");
+    for (racks, hosts) in [(&[1; 32][..], 0..32), (&[1; 32], 100..132), (&[8; 4], 0..32)] {
+        let before = version(&stores(racks), Copies::TWO, hosts);
+        for dead in 0..32 {
+            let mut stores = stores(racks);
+            stores.0[dead].alive = false;
+            let after =
+                Vec::from_iter((0..).zip(&before).map(|(extent, it)| pick(&stores, Copies::TWO, extent, it)));
+            let (loads, judge) = (loads(&stores, &after), Racks::new(&stores, |_| true));
+            let moved = before.iter().zip(&after).filter(|(old, new)| old != new).count();
+            assert_eq!((loads[dead], moved), (0, 272), "no others move");
+            assert!(after.iter().all(|holders| judge.crowded(holders).is_none()));
+            assert!(loads.iter().all(|load| *load < 272 + 18), "the mean gain is 9: {racks:?}, {loads:?}");
+        }
+    }
+}
+
+/// The holders of a new extent, which is the `turn`th of its host.
+fn place(stores: &Stores, (host, hosts): (&str, u32), extent: u32, turn: u32) -> Vec<NodeId> {
+    let writer = Sender { host, place: &Place::default(), hosts };
+    pick(stores, Copies::TWO, extent, &stores.dealt(&writer, Copies::TWO, extent, turn))
+}
+
+#[test]
+fn a_few_extents_of_each_host_stay_there_and_spread_evenly() {
+    let stores = stores(&[1; 32]);
+    let version =
+        Vec::from_iter((0..256).map(|at| place(&stores, (&format!("h{}", at / 8), 32), at, at % 8)));
+    assert!((0..).zip(&version).all(|(extent, holders)| holders[0] == NodeId(extent / 8)));
+    assert_eq!(loads(&stores, &version), [16; 32]);
+}
+
+#[test]
+fn a_lone_host_without_a_store_spreads_both_copies() {
+    let stores = stores(&[1; 4]);
+    let version = Vec::from_iter((0..256).map(|at| place(&stores, ("elsewhere", 1), at, at % 8)));
+    assert_eq!(loads(&stores, &version), [128; 4]);
+}
+
+#[test]
+fn a_dead_store_gets_no_new_extent_and_moves_no_other() {
+    let (all_alive, mut one_dead) = (stores(&[1; 4]), stores(&[1; 4]));
+    one_dead.0[1].alive = false;
+    for turn in 0..3 {
+        let [before, after] = [&all_alive, &one_dead].map(|stores| place(stores, ("h0", 1), 0, turn));
+        assert_eq!((after[0], after[1] == before[1]), (NodeId(0), before[1] != NodeId(1)));
     }
 }
 

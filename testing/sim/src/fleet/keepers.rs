@@ -97,6 +97,49 @@ fn each_version_crosses_once_for_all_layouts() {
     });
 }
 
+/// Real nodes show this only without keepers, whose own fetches come at any moment there.
+#[test]
+fn beside_keepers_a_sync_costs_the_stores_one_copy_and_a_host_that_sleeps_nothing() {
+    let mut plan = at_home(5, 1);
+    let quarter = plan.hosts[0].columns.end / 4;
+    for (host, (start, end)) in plan.hosts.iter_mut().zip([(0, 4), (0, 3), (1, 4), (0, 2), (1, 3)]) {
+        host.columns = start * quarter..end * quarter;
+    }
+    run_fleet(plan, 0, async |fleet| {
+        fleet.warm(0..5).await;
+        for share in [SPARSE, SPARSE, 1.0, 1.0] {
+            let count = || [total(|it| it.owned_bytes), total(|it| it.stored_bytes) / 2];
+            let before = count();
+            assert!(fleet.sent_during(fleet.sync(share, 0..5)).await.copies < 1.25);
+            let [owned, published] = [0, 1].map(|at| count()[at] - before[at]);
+            assert!(owned <= published, "owners took in {owned} bytes of {published}");
+        }
+        let received = || fleet.node_of(0).product.stats().received_bytes;
+        let before = received();
+        fleet.sent_during(fleet.sync(1.0, 1..5)).await;
+        assert!(received() - before < fleet.plan.model_bytes() / 32);
+    });
+}
+
+/// An open bug, which `journal/bugs/sick-far-keeper-delays-its-site.md` describes.
+#[test]
+#[should_panic(expected = "a neighbour's sync took")]
+fn a_far_keeper_that_reaches_only_the_leader_holds_up_one_sync_at_most() {
+    run_fleet(far_away(4, 2), 0, async |fleet| {
+        fleet.warm(0..4).await;
+        let (keeper, leader) =
+            (fleet.machine(0), world().log.borrow().leader.as_ref().unwrap().process.machine);
+        let stores = (0..fleet.plan.stores).filter(|store| *store != leader);
+        world().network.edit_cuts(|cuts| cuts.extend(stores.flat_map(|it| [(keeper, it), (it, keeper)])));
+        fleet.sync(SPARSE, 1..4).await;
+        sleep(SETTLES).await;
+        for _ in 0..3 {
+            let took = fleet.sync(SPARSE, 1..4).await.into_iter().max().unwrap();
+            crate::absences::check_time(took, Duration::from_secs(2), "a neighbour's sync");
+        }
+    });
+}
+
 #[test]
 fn hosts_that_start_after_the_commit_take_one_copy() {
     run_fleet(far_away(16, 4), 0, async |fleet| {
