@@ -86,14 +86,19 @@ impl Endpoint {
         Box::pin(self.dial(address, lane, patience)).await.context(|| format!("cannot connect to {address}"))
     }
 
-    /// The work of opening one more connection like `taken`, if its peer is far away and the pool has no other. A new
-    /// connection costs three round trips, which the next request then needn't wait for.
-    pub fn spare_for(&self, taken: &Connection) -> Option<impl Future<Output = ()> + Send + use<>> {
-        let is_wanted = taken.round_trip().is_long() && self.0.pool.wants_spare(taken.peer(), taken.lane());
-        let (endpoint, address, lane) =
-            is_wanted.then(|| (self.clone(), taken.peer().clone(), taken.lane()))?;
+    /// The work of opening two more connections to a peer, if the pool has none. A new connection costs three round
+    /// trips, which the next requests then needn't wait for.
+    pub fn spares_for(
+        &self,
+        address: &Address,
+        lane: Lane,
+    ) -> Option<impl Future<Output = ()> + Send + use<>> {
+        let (endpoint, address) =
+            self.0.pool.wants_spare(address, lane).then(|| (self.clone(), address.clone()))?;
         Some(async move {
-            _ = Box::pin(endpoint.dial(&address, lane, FAR_PATIENCE)).await.map(Connection::recycle)
+            let spare =
+                async || Box::pin(endpoint.dial(&address, lane, FAR_PATIENCE)).await.map(Connection::recycle);
+            _ = tokio::join!(spare(), spare());
         })
     }
 

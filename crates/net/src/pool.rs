@@ -14,7 +14,7 @@ const MAX_IDLE_PER_PEER: usize = 32;
 const MAX_IDLE_AGE: Duration = Duration::from_secs(300);
 /// How often a returning connection sweeps out the old ones of all peers.
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
-/// At most one spare connection to a peer is dialled in this time.
+/// Spare connections to a peer are dialled at most once in this time.
 const SPARE_EVERY: Duration = Duration::from_millis(500);
 
 /// Idle connections. They are registered with no runtime, so any runtime can take one.
@@ -53,10 +53,12 @@ impl ConnectionPool {
         }
     }
 
-    /// Whether the caller is to dial a spare, since the next request to this peer would find no connection.
+    /// Whether the caller is to dial spares, since the next request to this peer would find no connection. Those that
+    /// are idle count as used, so they stay for as long as the peer is asked at all.
     pub fn wants_spare(&self, address: &Address, lane: Lane) -> bool {
         let (key, mut shelves) = ((address.clone(), lane), self.0.lock());
         shelves.spares.retain(|_, dialled| dialled.elapsed() < SPARE_EVERY);
+        shelves.by_peer.get_mut(&key).into_iter().flatten().for_each(|idle| idle.since = Instant::now());
         let is_wanted =
             shelves.by_peer.get(&key).is_none_or(VecDeque::is_empty) && !shelves.spares.contains_key(&key);
         shelves.spares.extend(is_wanted.then(|| (key, Instant::now())));

@@ -28,8 +28,8 @@ const MIN_COURIERS: usize = 3;
 const FIRST_COURIER_TIME: Duration = Duration::from_millis(200);
 /// How long the couriers may take before the host asks the leader itself.
 const COURIER_TIME: Duration = Duration::from_secs(1);
-/// Both times grow by this many round trips to the leader, which a courier may have to ask on a new connection.
-const COURIER_ROUND_TRIPS: u32 = 5;
+/// A call on a new connection takes four, and this leaves one to spare.
+const ROUND_TRIPS_OF_A_CALL: u32 = 5;
 /// A far courier waits for one part in this many of a round trip for the answer to a call of its own.
 const OWN_ANSWER_ONE_IN: u32 = 4;
 
@@ -72,8 +72,10 @@ impl Session {
         }
     }
 
-    fn way_to_leader(&self) -> Duration {
-        COURIER_ROUND_TRIPS * self.round_trip().usual
+    /// What distance may add to a call to the leader, or to a store beside it. Short timeouts grow by this.
+    pub fn way_to_leader(&self) -> Duration {
+        let round_trip = self.round_trip();
+        if round_trip.is_long() { ROUND_TRIPS_OF_A_CALL * round_trip.usual } else { Duration::ZERO }
     }
 
     /// All hosts turn to the same second courier, so a silent first one costs the leader only one more copy.

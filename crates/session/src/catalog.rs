@@ -213,8 +213,8 @@ impl Session {
         around: Option<String>,
         request: &CatalogRequest,
     ) -> Result<Result<CatalogResponse>> {
-        self.keep_a_spare(&connection);
         *self.bearings.round_trip.lock() = connection.round_trip();
+        self.keep_spares(connection.peer(), Lane::Catalog);
         let errand = match around {
             Some(leader) => {
                 self.probe_leader();

@@ -190,16 +190,19 @@ impl Session {
 
     /// What to tell a store at another site in a request on this connection.
     pub fn crossing(&self, connection: &Connection) -> Crossing {
-        self.keep_a_spare(connection);
+        self.keep_spares(connection.peer(), Lane::Data);
         Crossing {
             site: self.place().and_then(|place| place.site.clone()),
             takes_coded: self.environment.may_code(),
         }
     }
 
-    /// In a node, sees to it that the next request to a far peer finds a connection open too.
-    fn keep_a_spare(&self, taken: &Connection) {
-        if let Some(dial) = self.own.as_ref().and_then(|_| self.endpoint.spare_for(taken)) {
+    /// In a node that is far from the leader, sees to it that the next request to a peer there finds a connection open.
+    pub fn keep_spares(&self, address: &Address, lane: Lane) {
+        if self.own.is_some()
+            && self.round_trip().is_long()
+            && let Some(dial) = self.endpoint.spares_for(address, lane)
+        {
             self.environment.spawn(dial);
         }
     }

@@ -11,7 +11,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use reshard_net::{Lane, Link};
+use reshard_net::{Lane, Link, RoundTrip};
 use send_wrapper::SendWrapper;
 use tokio::{
     io::Interest,
@@ -246,6 +246,12 @@ impl Link for End {
 
     fn is_loopback(&self) -> bool {
         self.wire.is_unix
+    }
+
+    fn round_trip(&self) -> RoundTrip {
+        let [from, to] = self.wire.way(self.side);
+        let least = world().geography.round_trip(from, to);
+        RoundTrip { least, usual: least }
     }
 
     fn is_quiet(&self) -> bool {

@@ -24,8 +24,9 @@ const MIN_WINDOW_BYTES: f64 = 2.0 * FAR_REQUEST_BYTES;
 const MAX_WINDOW_BYTES: f64 = 256.0 * FAR_REQUEST_BYTES;
 /// The most requests that are out to one store, and so the most connections to keep open.
 const STORE_REQUESTS: usize = 32;
-/// Beyond this many, only full requests go out. Waiting for a connection is sooner than opening another.
-const SHORT_STORE_REQUESTS: usize = 4;
+/// Beyond this many, only full requests go out. So many connections are kept open, and opening another takes longer than
+/// waiting for one.
+const SHORT_STORE_REQUESTS: usize = 3;
 /// A request that takes this many times as long as on an idle link shrinks the window.
 const CROWDED_OVER: f64 = 4.0;
 /// The last store is left once a request has taken this many times as long as the slowest that has ended.

@@ -54,9 +54,10 @@ impl Stager {
 impl Model {
     /// Only a host that makes the same kind of transfer serves any of it. Otherwise one reader could make a fleet pull.
     async fn own_readers_want(&self, goal: &Goal) -> Result<()> {
-        let began = Instant::now();
+        let (began, patience) =
+            (Instant::now(), OWNER_WAITS_FOR_READERS + self.stages.session.way_to_leader());
         while !self.stages.is_pulling(goal) {
-            if self.stages.patchings.has(goal.publish) || began.elapsed() >= OWNER_WAITS_FOR_READERS {
+            if self.stages.patchings.has(goal.publish) || began.elapsed() >= patience {
                 return Err(Error::unavailable("no reader of this host wants that transfer"));
             }
             tokio::time::sleep(READERS_POLL).await;

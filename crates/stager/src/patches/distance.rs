@@ -1,6 +1,6 @@
 //! Finding out, before anything is pulled, whether the stores have deltas from a reader's base.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use reshard_base::{Result, timing::SOURCE_LATE_AT_LEAST};
@@ -51,7 +51,7 @@ impl Distance {
         }
         let ask = async |(holder, states): (&str, Vec<State>)| {
             let hops =
-                tokio::time::timeout(SOURCE_LATE_AT_LEAST, count_hops(session, holder, base, &states)).await;
+                tokio::time::timeout(patience(session), count_hops(session, holder, base, &states)).await;
             Vec::from_iter(states.into_iter().zip(hops.ok().and_then(Result::ok).unwrap_or_default()))
         };
         let answers: Vec<_> = join_all(by_holder.into_iter().map(ask)).await.concat();
@@ -68,13 +68,17 @@ impl Distance {
     }
 }
 
+fn patience(session: &Session) -> Duration {
+    SOURCE_LATE_AT_LEAST + session.way_to_leader()
+}
+
 async fn count_hops(
     session: &Session,
     holder: &str,
     base: PublishId,
     states: &[State],
 ) -> Result<Vec<Option<u32>>> {
-    let mut connection = session.connect(holder, SOURCE_LATE_AT_LEAST).await?;
+    let mut connection = session.connect(holder, patience(session)).await?;
     let response =
         exchange(&mut connection, &DataRequest::CountHops { base, states: states.to_vec() }).await?;
     connection.recycle();

@@ -6,6 +6,7 @@ use std::{
 };
 
 use reshard_base::{Context, Error, Result};
+use reshard_net::{Address, Lane};
 use reshard_proto::{
     Located,
     message::{Ask, DataRequest, DataResponse, Head, Order, Tier},
@@ -94,6 +95,11 @@ impl<S: Sink> Request<S> {
             form: self.sink.form(*parcel, extent.digest, self.tier),
         };
         let crossing = self.is_far.then(|| session.crossing(&connection));
+        if self.is_far {
+            // The next version may name another holder first.
+            let holders = self.parcels.iter().flat_map(|(_, extent)| &extent.sources);
+            holders.for_each(|holder| session.keep_spares(&Address::Tcp(holder.address.clone()), Lane::Data));
+        }
         let far_round_trip = self.is_far.then(|| connection.round_trip().least);
         let ask = Ask {
             tier: self.tier,

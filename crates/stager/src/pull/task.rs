@@ -128,7 +128,13 @@ impl<S: Sink> Puller<S> {
                 Some(arrival) = self.arrivals.1.recv() => self.arrived(arrival),
                 Some(ended) = self.requests.join_next_with_id() => self.ended(ended),
                 input = inputs.recv() => match input {
-                    Some(input) => self.take(input),
+                    Some(input) => {
+                        self.take(input);
+                        // What comes together shares requests.
+                        while let Ok(input) = inputs.try_recv() {
+                            self.take(input);
+                        }
+                    }
                     None => return,
                 },
                 Some(Ok(())) = OptionFuture::from(roster.as_mut().map(watch::Receiver::changed)) => {

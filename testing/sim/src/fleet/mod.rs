@@ -2,6 +2,8 @@
 
 #[cfg(test)]
 mod keepers;
+#[cfg(test)]
+mod links;
 mod outages;
 mod plan;
 #[cfg(test)]

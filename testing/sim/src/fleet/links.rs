@@ -1,0 +1,88 @@
+//! Long, thin and broken links between sites.
+
+use std::ops::Range;
+
+use super::*;
+use crate::{Site, run_fleet};
+
+const ROUND_TRIP: Duration = Duration::from_millis(150);
+const HOME: Range<usize> = 0..8;
+const FAR: Range<usize> = 8..16;
+const ALL: Range<usize> = 0..16;
+
+fn two_sites(bytes_per_s: Option<u64>) -> Plan {
+    let mut plan = Plan {
+        sites: vec![Site { name: "far", bytes_per_s, round_trip: ROUND_TRIP }],
+        shape: [512, 512],
+        extent_bytes: 16 << 10,
+        ..Plan::default()
+    };
+    plan.add_hosts(None, HOME.len(), 4);
+    plan.add_hosts(Some(0), FAR.len(), 4);
+    plan
+}
+
+fn slowest(times: &[Duration]) -> Duration {
+    *times.iter().max().unwrap()
+}
+
+#[test]
+fn a_long_link_adds_few_round_trips_also_after_a_training_step() {
+    for seed in 0..2 {
+        run_fleet(two_sites(None), seed, async |fleet| {
+            fleet.join(ALL).await;
+            fleet.sync(1.0, ALL).await;
+            let mut added = Vec::new();
+            for (share, gap_s) in [(0.02, 0), (0.02, 0), (0.02, 90), (1.0, 0), (0.1, 0)] {
+                sleep(Duration::from_secs(gap_s)).await;
+                let times = fleet.sync(share, ALL).await;
+                added.push((slowest(&times[FAR]) - slowest(&times[HOME])).div_duration_f64(ROUND_TRIP));
+            }
+            println!("round trips: {added:.1?}");
+            assert!(added.iter().all(|round_trips| *round_trips < 3.75));
+        });
+    }
+}
+
+/// The link takes 40 s for the version, which is longer than any patience inside a site.
+#[test]
+fn a_thin_site_holds_up_nobody_and_repeats_nothing() {
+    let plan = Plan { link_bytes_per_s: Some(500_000), ..two_sites(Some(16_000)) };
+    run_fleet(plan, 0, async |fleet| {
+        fleet.join(HOME).await;
+        fleet.sync(1.0, HOME).await;
+        let alone = slowest(&fleet.sync(1.0, HOME).await);
+        fleet.join(FAR).await;
+        sleep(Fleet::TRAINING_STEP).await;
+        fleet.take_traffic();
+        let (times, traffic) = (fleet.sync(1.0, ALL).await, fleet.take_traffic());
+        println!(
+            "{alone:?} alone, then {:?} and {:?}; {:?}",
+            slowest(&times[HOME]),
+            slowest(&times[FAR]),
+            traffic.site_in
+        );
+        assert!(slowest(&times[HOME]) < alone * 11 / 10);
+        assert!(traffic.site_in[0].data < traffic.published * 3 / 4);
+    });
+}
+
+#[test]
+fn a_site_that_was_cut_off_catches_up_with_one_merged_change() {
+    run_fleet(two_sites(None), 0, async |fleet| {
+        fleet.join(ALL).await;
+        fleet.sync(1.0, ALL).await;
+        let usual = slowest(&fleet.sync(0.1, ALL).await[HOME]);
+        sleep(Fleet::TRAINING_STEP).await;
+        fleet.cut_off(0);
+        fleet.take_traffic();
+        for _ in 0..12 {
+            assert!(slowest(&fleet.sync(0.1, HOME).await) < 2 * usual);
+        }
+        assert!(fleet.admin.info(Fleet::MODEL, Selector::Number(2), TIMEOUT).await.is_err());
+        fleet.heal();
+        let (times, traffic) = (fleet.read(FAR, Selector::Latest).await, fleet.take_traffic());
+        println!("{:?} for {} published, in {:?}", traffic.site_in, traffic.published, slowest(&times));
+        assert!(traffic.site_in[0].data < traffic.published * 2 / 5);
+    });
+}
