@@ -50,6 +50,11 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [patch-transport](patch-transport.md) | Stores cut a patch for each view, and one request takes many. | Its separate scheduler is gone: see [owners](owners.md) and [takeover](takeover.md). |
 | [owners](owners.md) | One reader host takes each extent uncut, and cuts it for the others. | |
 | [keepers](keepers.md) | Each site's reader hosts keep the model between them, by a table from the leader. | |
+| [announcing-sooner](announcing-sooner.md) | Whole extents are announced sooner in a short publish to few hosts. | |
+| [thin-links](thin-links.md) | Rosters stay inside a site, and a store gives each far site room of its own. | |
+| [round-trips](round-trips.md) | Far hosts keep spare connections, and their courier calls in full. | |
+| [coding-on-thin-links](coding-on-thin-links.md) | Whole bytes cross between sites as four Huffman-coded planes. | |
+| [catching-up](catching-up.md) | A store merges deltas for a far site, and subtracts two states that no deltas join. | |
 | [takeover](takeover.md) | A host leaves a source only if that is far behind its peers. | |
 | [fixed-waits](fixed-waits.md) | A caller asks another voter whether a quiet leader has a successor, and a second courier backs the first. | |
 | [scale](scale.md) | Large rosters are split, and couriers carry the leader's long answers. | Its figures are for the data path of 0.2. |

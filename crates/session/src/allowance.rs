@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use crate::Environment;
 
-/// The plain bytes that a process codes or decodes in a second, for each of its cores. That takes about a quarter of
+/// The plain bytes that a process codes or decodes in a second, for each of its cores. That takes about a third of
 /// them. A link that carries more, over 2 Gbit/s for each core, is not the limit.
 const CODED_BYTES_PER_CORE: f64 = 256e6;
 /// How much of the allowance may be spent in advance.
