@@ -22,6 +22,8 @@ pub(super) const FAR_REQUEST_BYTES: f64 = (2 << 20) as f64;
 /// The bounds of the window. The upper one is what 10 Gbit/s carry in 400 ms.
 const MIN_WINDOW_BYTES: f64 = 2.0 * FAR_REQUEST_BYTES;
 const MAX_WINDOW_BYTES: f64 = 256.0 * FAR_REQUEST_BYTES;
+/// The hosts of a small site share a least window of this much, which is that of 16 hosts.
+const MIN_SITE_BYTES: f64 = 16.0 * MIN_WINDOW_BYTES;
 /// The most requests that are out to one store, and so the most connections to keep open.
 const STORE_REQUESTS: usize = 32;
 /// Beyond this many, only full requests go out. So many connections are kept open, and opening another takes longer than
@@ -36,24 +38,32 @@ const LATE_OVER: f64 = 8.0;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct FarWindow {
     bytes: f64,
+    least_bytes: f64,
     /// The round trip of an idle link, as it was last measured.
     pub round_trip: Duration,
 }
 
 impl Default for FarWindow {
     fn default() -> Self {
-        Self { bytes: MIN_WINDOW_BYTES, round_trip: Duration::ZERO }
+        Self { bytes: MIN_WINDOW_BYTES, least_bytes: MIN_WINDOW_BYTES, round_trip: Duration::ZERO }
     }
 }
 
 impl FarWindow {
+    /// Says how many hosts are known to share the link. A host that knows of none, not even itself, takes it for crowded.
+    pub fn share_among(&mut self, hosts: usize) {
+        let share = if hosts == 0 { 0.0 } else { MIN_SITE_BYTES / hosts as f64 };
+        let least_bytes = share.max(MIN_WINDOW_BYTES);
+        (self.bytes, self.least_bytes) = (self.bytes - self.least_bytes + least_bytes, least_bytes);
+    }
+
     /// While only the round trip holds requests back, the window triples with each round of them.
     fn note(&mut self, request: &Request, took: Duration, is_full: bool) {
         let on_an_idle_link = self.round_trip.mul_f64(2.0 + 2.0 * request.bytes as f64 / FAR_REQUEST_BYTES);
         if is_full && took <= on_an_idle_link {
             self.bytes = (self.bytes + 2.0 * request.far_bytes).min(MAX_WINDOW_BYTES);
         } else if took > on_an_idle_link.mul_f64(CROWDED_OVER) {
-            self.bytes = (self.bytes - request.far_bytes / 2.0).max(MIN_WINDOW_BYTES);
+            self.bytes = (self.bytes - request.far_bytes / 2.0).max(self.least_bytes);
         }
     }
 }

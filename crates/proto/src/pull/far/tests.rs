@@ -128,3 +128,13 @@ fn idle_stores_are_borrowed_beside_owners_but_not_beside_keepers() {
     };
     assert_eq!([["a", "b"], ["a keeper", "b keeper"]].map(from_stores), [true, false]);
 }
+
+#[test]
+fn the_hosts_of_a_small_site_begin_with_larger_windows() {
+    let mut window = FarWindow::default();
+    let mib = [2, 8, 100, 1, 0].map(|hosts| {
+        window.share_among(hosts);
+        window.bytes as u64 / MIB
+    });
+    assert_eq!(mib, [32, 8, 4, 64, 4]);
+}
