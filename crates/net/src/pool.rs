@@ -23,7 +23,7 @@ pub(crate) struct ConnectionPool(Mutex<Shelves>);
 
 #[derive(Default)]
 struct Shelves {
-    /// Oldest first.
+    /// Spares first, and then the others, oldest first.
     by_peer: BTreeMap<(Address, Lane), VecDeque<Idle>>,
     /// When a spare was last dialled.
     spares: BTreeMap<(Address, Lane), Instant>,
@@ -65,7 +65,7 @@ impl ConnectionPool {
         is_wanted
     }
 
-    /// One that has carried nothing yet is taken last.
+    /// A spare for a far peer has carried nothing yet, so it is taken last.
     pub fn put(&self, connection: Connection) {
         let now = Instant::now();
         let mut shelves = self.0.lock();
@@ -80,7 +80,8 @@ impl ConnectionPool {
         if shelf.len() == MAX_IDLE_PER_PEER {
             shelf.pop_front();
         }
-        let place = if connection.frame_bytes().sent == 0 { 0 } else { shelf.len() };
+        let is_spare = connection.frame_bytes().sent == 0 && connection.round_trip().is_long();
+        let place = if is_spare { 0 } else { shelf.len() };
         shelf.insert(place, Idle { connection, since: now });
     }
 }

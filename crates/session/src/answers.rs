@@ -39,11 +39,6 @@ impl Session {
         *self.couriers.lock() = members;
     }
 
-    /// How many members it was last given.
-    pub fn roster_size(&self) -> usize {
-        self.couriers.lock().len()
-    }
-
     /// [`Self::call`], for a request that other hosts make too and that may be made twice.
     pub async fn call_alike(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
         if self.couriers.lock().len() < MIN_COURIERS {

@@ -107,6 +107,8 @@ pub struct Session {
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,
     couriers: Mutex<Vec<String>>,
+    /// How many hosts the largest of this host's rosters has.
+    pub roster_size: Mutex<usize>,
     /// Tells that this host, as a courier, has kept the answer to a call of its own.
     answer_kept: tokio::sync::Notify,
     trouble: Mutex<Option<(Instant, Error)>>,
@@ -161,6 +163,7 @@ impl Session {
             layouts: Recent::default(),
             answers: Recent::default(),
             couriers: Mutex::default(),
+            roster_size: Mutex::default(),
             answer_kept: Default::default(),
             trouble: Mutex::default(),
             goodbyes: TaskTracker::new(),

@@ -199,7 +199,7 @@ impl Stager {
         }
         self.keep_room.trim();
         self.workshop.trim();
-        let mut couriers = Vec::new();
+        let (mut couriers, mut roster_size) = (Vec::new(), 0);
         for (name, model) in self.models() {
             let Some(peers) = &model.stages.peers else { continue };
             peers.depot.trim();
@@ -209,6 +209,7 @@ impl Stager {
                 peers.roster.send_modify(|_| {});
             }
             let roster = peers.roster.borrow();
+            roster_size = roster_size.max(roster.members.len());
             if roster.members.len() > couriers.len() {
                 let fit = roster.members.iter().filter(|member| !member.is_slow);
                 // A host that is loading has a full link, so it is a courier only if few others are.
@@ -223,6 +224,7 @@ impl Stager {
             }
         }
         self.session.set_couriers(couriers);
+        *self.session.roster_size.lock() = roster_size;
     }
 
     fn models(&self) -> Vec<(String, Arc<Model>)> {

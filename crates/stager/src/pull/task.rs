@@ -116,7 +116,7 @@ impl<S: Sink> Puller<S> {
             Reach::Peers { peers, .. } => Some(peers.roster.subscribe()),
             Reach::Stores(_) | Reach::Keepers(_) => None,
         };
-        self.link.far_window.lock().share_among(self.transfer.session.roster_size());
+        self.link.far_window.lock().share_among(*self.transfer.session.roster_size.lock());
         self.scheduler.far_window = *self.link.far_window.lock();
         self.plan(&mut roster).await;
         let mut check = tokio::time::interval(CHECK_EVERY);
