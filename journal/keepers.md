@@ -41,6 +41,7 @@ I had expected keepers to replace owners. But in the real job a host that wants 
 keepers, and leaves one only if another host costs a fifth less. A keeper that isn't the owner takes the delta from the owner 0.4 s after the sync, and the stores still send it once. At a far site the link between sites is the limit, so there the keeper always cuts.
 
 Bases come free where a whole version passes through owners. Otherwise keepers fetch them between syncs, but only once a sparse version has come: a dense model would cost the stores one more copy in every step.
+On twelve machines that filling made saving take 42 to 54 s where it had taken 5, for five versions. A store now declines it during a pass of saving, and doesn't count it as a sync's traffic. That has not been timed.
 Nothing crosses between sites unasked, or a site that starts from a checkpoint would pull the model after all.
 
 ## Results
@@ -86,7 +87,7 @@ So `reshard rescue` publishes a new version, by the path that imports take. It c
 
 ## What it doesn't do
 
-- It doesn't leave a far site's keeper whose own link is slow, until the leader has marked it. I weighed leaving the last keeper once the others have long finished. But with frozen layers most keepers finish at once, and the hot extents would then always cross twice.
+- It doesn't leave a far site's keeper whose own link is slow. For a while hosts passed over one that the leader had marked slow, but laggards' changes then crossed 1.16 times. I weighed leaving the last keeper once the others have long finished. But with frozen layers most keepers finish at once, and the hot extents would then always cross twice.
 - Shares are equal, and ignore the keepers' budgets. A keeper with too little room passes cut parcels on.
 - A check of a base stands for 2 s. Checking for every parcel would read an extent once for each column of readers. Stores and owners trust their memory for longer.
 - A site that wants a part keeps cuts, and not deltas. So there each distinct lag crosses by itself.

@@ -153,12 +153,8 @@ impl Routes {
         let keeper = self.keepers.first(extent.index);
         let is_fit = |host: &&str| place_of(&self.roster, host).is_none_or(|member| self.is_fit(&member));
         if self.only_keepers_cross(extent) {
-            let mut keepers = [keeper, self.keepers.second(extent.index)];
-            // What is new crosses once whoever takes it. But only the first has the base that a joiner needs.
-            if self.takes_patches || !extent.is_delta {
-                keepers.sort_by_key(|host| !host.as_ref().is_some_and(is_fit));
-            }
-            return keepers.map(|host| Some((Tier::Keeper, host?)));
+            // Even one that is marked slow comes first. The second would fetch again what the first has.
+            return [keeper, self.keepers.second(extent.index)].map(|host| Some((Tier::Keeper, host?)));
         }
         let ownership = self.ownership(extent);
         let [first, second] =
@@ -267,7 +263,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_keeper_of_a_far_site_is_asked_first_only_for_its_base() {
+    fn a_slow_keeper_of_a_far_site_is_still_asked_first() {
         let members = [("h0", true), ("h1", false)].map(|(address, is_slow)| Member {
             address: address.into(),
             interest: 0,
@@ -286,10 +282,10 @@ mod tests {
             sources: vec![Default::default(); 2],
             is_delta: true,
         };
-        for (takes_patches, expected) in [(true, "h1"), (false, "h0")] {
+        for takes_patches in [true, false] {
             let routes = Routes { roster: roster.clone(), ..Routes::direct(takes_patches) };
             let routes = routes.with_keepers(keepers.clone(), Place::new(Some("far"), None).unwrap(), true);
-            assert_eq!(routes.of(0, &extent).next(), Some((Tier::Keeper, expected)));
+            assert_eq!(routes.of(0, &extent).next(), Some((Tier::Keeper, "h0")));
         }
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct Chains {
     pub index: Mutex<Index>,
     pub files: Arc<Files>,
     pub traffic: Traffic,
+    /// Each pass that reads back for saving holds a clone.
+    pub saving: Arc<()>,
     /// The writer groups that may publish again. Each heartbeat sets it.
     pub open_groups: watch::Sender<BTreeSet<u64>>,
     threads: Arc<Semaphore>,
@@ -64,6 +66,7 @@ impl Chains {
             environment,
             files,
             traffic: Traffic::default(),
+            saving: Arc::default(),
             open_groups: watch::Sender::default(),
             threads: Semaphore::new(READING_THREADS).into(),
             late_reads: Default::default(),

@@ -147,11 +147,16 @@ impl Server {
                 |order| site.take(environment, crossing.takes_coded, self.parcel(&goal, order, true));
             return self.outlet.answer(connection, orders, prepare).await;
         }
-        if is_optional && self.duties.are_pressing() {
+        // Nobody waits for a base that a keeper fills in, so that yields the disk to saving, and nothing yields to it.
+        let is_fill = is_optional && orders.iter().all(|order| matches!(order.form, Form::Uncut));
+        if is_optional && self.duties.are_pressing() || is_fill && Arc::strong_count(&self.chains.saving) > 1
+        {
             return reply(connection, DataResponse::Declined, &[]).await;
         }
         let _duty = (!is_optional).then(|| self.duties.begin());
-        self.chains.traffic.note();
+        if !is_fill {
+            self.chains.traffic.note();
+        }
         self.outlet.answer(connection, orders, |order| self.parcel(&goal, order, false)).await
     }
 

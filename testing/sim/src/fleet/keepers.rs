@@ -63,12 +63,12 @@ impl Fleet {
     }
 
     /// Each pair of hosts reads after every first to fourth version, at a moment of its own.
-    async fn read_out_of_step(&self, share: f64, versions: usize) {
+    async fn read_out_of_step(&self, share: f64, versions: usize, is_reversed: bool) {
+        let mut pairs = Vec::from_iter(0..self.plan.hosts.len() / 2);
+        is_reversed.then(|| pairs.reverse());
         for version in 1..=versions {
             self.publish(share).await;
-            for pair in
-                (0..self.plan.hosts.len() / 2).rev().filter(|pair| (version + pair / 4) % (1 + pair % 4) == 0)
-            {
+            for pair in pairs.iter().filter(|pair| (version + *pair / 4) % (1 + *pair % 4) == 0) {
                 self.read([2 * pair, 2 * pair + 1], Selector::Latest).await;
             }
             sleep(SETTLES).await;
@@ -162,10 +162,15 @@ fn no_keeper_is_left_because_the_link_is_slow() {
 
 #[test]
 fn laggards_cost_the_stores_one_copy() {
-    for (plan, share) in [(at_home(16, 2), SPARSE), (far_away(16, 2), SPARSE), (far_away(16, 2), 1.0)] {
+    for (plan, share, is_reversed) in [
+        (at_home(16, 2), SPARSE, false),
+        (far_away(16, 2), SPARSE, false),
+        (far_away(16, 2), SPARSE, true),
+        (far_away(16, 2), 1.0, false),
+    ] {
         run_fleet(plan, 0, async move |fleet| {
             fleet.warm(0..16).await;
-            assert!(fleet.sent_during(fleet.read_out_of_step(share, 6)).await.copies < 1.1);
+            assert!(fleet.sent_during(fleet.read_out_of_step(share, 6, is_reversed)).await.copies < 1.1);
         });
     }
 }
