@@ -43,7 +43,7 @@ These are shares of the three stores' processes over some twenty syncs of 1.1 GB
 | Copying deltas out of their messages | 3% | Nothing |
 
 **Half of the check was one load,** that of the key from a table of 256 KiB. Alone, the check takes 0.022 for each copy. After a writer has streamed through the same core's cache it took 0.037 to 0.051, and the wait grows as memory gets busier.
-A sorted list now uses only the table's first 4,096 keys, and moves its sum once for each such span. The sum is the same number. This may be why the check cost so much beside 32 busy cores. AVX2 alone makes decoding only half as long again.
+A sorted list now uses only the table's first 4,096 keys, and moves its sum once for each such span. The sum is the same number.
 
 | Variant | Two runs |
 |---|---|
@@ -58,6 +58,31 @@ We kept the 4,096 keys alone. Summing by the block needs a second copy of the se
 **Creating files** took a quarter of the stores' time within one profile's syncs. Over a third of that was threads spinning on the folder's lock in the kernel, so they now sleep on a lock of ours.
 
 The `Vec::resize` in the stores' profile is the cutter's. It shows only where one host reads, so that the stores cut. Page faults are 2 to 3%.
+
+## On an idle Zen 3
+
+`130f6a49` and these changes ran in turn, three times each, on 32 cores with TLS and `--trust-disk`. No byte was wrong. Each figure is one run's median, but the first two rows are one thread's best.
+"Wide CRC" is one more change: the writer folds its remaining CRC 256 bits at a time, which that processor can do and the library doesn't.
+
+| CPU-s for each GB, or ms | Before | After, without the wide CRC | After |
+|---|---|---|---|
+| Comparing, alone | 0.420, 0.417, 0.422 | 0.355, 0.357, 0.360 | 0.316, 0.322, 0.317 |
+| Copying whole, alone | 0.215, 0.236, 0.218 | 0.217, 0.217, 0.221 | 0.179, 0.184, 0.181 |
+| Three replicas of 8 column readers, 1.1 GB: writers | 0.65, 0.62, 0.71 | 0.56, 0.56, 0.60 | 0.58, 0.56, 0.54 |
+| Its stores | 0.32, 0.57, 0.38 | 0.34, 0.39, 0.37 | 0.40, 0.39, 0.40 |
+| Its sync | 166, 183, 179 | 162, 179, 177 | 181, 176, 176 |
+| `real-ranks`: writers | 0.78, 0.78, 0.79 | 0.74, 0.81, 0.70 | 0.71, 0.79, 0.70 |
+| Its stores | 0.47, 0.48, 0.61 | 0.54, 0.54, 0.52 | 0.53, 0.54, 0.55 |
+| Its sync | 201, 218, 246 | 207, 224, 224 | 229, 228, 236 |
+| Its sync at 10% | 331, 361, 382 | | 345, 386, 367 |
+
+**The writer's kernel is a quarter quicker, but no sync was, and the stores gained nothing that shows.** The medians of `real-ranks` are slightly worse, within the earlier range. We take memory to bind these runs, with all hosts on one machine.
+Hosts of four cores should gain more, and weren't run. The aims of 0.3 for writers, 0.05 for stores and 0.2 for readers are all missed. Readers stay at 0.65.
+
+In one profile each, the planner's code, which has the check, took 0.099 of the stores' 0.305 before, and 0.093 of 0.298 after. The kernel took 0.13. So the smaller table did little there, and we had overrated it.
+The check costs at most 0.1 on that machine. The rest of the earlier rise from 0.24 to 0.55 is no larger than the spread of one build, which gave 0.32 to 0.57.
+
+The next gain for stores is in the kernel's share, with one file and one sync for several deltas. That changes the stored format. Stores and readers also still use the library's narrow CRC.
 
 ## What failed
 
