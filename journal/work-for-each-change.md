@@ -4,7 +4,7 @@
 
 On [twelve machines](syncs-on-twelve-machines.md) of four cores, a sync of 2% takes 1.5 s. The trainer is blocked for 0.9 s of that, while the store beside it uses as much processor time as the writers.
 [An earlier run](near-the-roofline.md) had also seen the stores' time double when they began to check deltas, and hadn't traced that.
-An idle VM of the kind that it ran on turned out to be a Zen 3, with no AVX-512. We don't know what the twelve machines were.
+An idle VM of the kind that it ran on turned out to be a Zen 3, with no AVX-512. So were the machines of a later run on twelve.
 
 Unless they say otherwise, figures are CPU-seconds for each GB of bf16 at 2% changed, on a busy Zen 5 VM. Its speed drifts by a factor of two within a minute, so one process chose a variant at random for each extent,
 and each figure is a median. Compare only within a row. "AVX2" is the same machine with AVX-512 hidden from the process. The branches `hot-experiments` and `hot-experiments-2` have the variants.
