@@ -41,7 +41,7 @@ I had expected keepers to replace owners. But in the real job a host that wants 
 keepers, and leaves one only if another host costs a fifth less. A keeper that isn't the owner takes the delta from the owner 0.4 s after the sync, and the stores still send it once. At a far site the link between sites is the limit, so there the keeper always cuts.
 
 Bases come free where a whole version passes through owners. Otherwise keepers fetch them between syncs, but only once a sparse version has come: a dense model would cost the stores one more copy in every step.
-On twelve machines that filling made saving take 42 to 54 s where it had taken 5, for five versions. A store now declines it during a pass of saving, and doesn't count it as a sync's traffic. That has not been timed.
+On twelve machines saving took 42 to 54 s during that filling, so I made the filling yield to it. A control without keepers then took as long, and I took the rule out again.
 Nothing crosses between sites unasked, or a site that starts from a checkpoint would pull the model after all.
 
 ## Results

@@ -40,8 +40,6 @@ pub(crate) struct Chains {
     pub index: Mutex<Index>,
     pub files: Arc<Files>,
     pub traffic: Traffic,
-    /// Each pass that reads back for saving holds a clone.
-    pub saving: Arc<()>,
     /// The writer groups that may publish again. Each heartbeat sets it.
     pub open_groups: watch::Sender<BTreeSet<u64>>,
     threads: Arc<Semaphore>,
@@ -66,7 +64,6 @@ impl Chains {
             environment,
             files,
             traffic: Traffic::default(),
-            saving: Arc::default(),
             open_groups: watch::Sender::default(),
             threads: Semaphore::new(READING_THREADS).into(),
             late_reads: Default::default(),

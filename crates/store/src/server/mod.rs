@@ -147,16 +147,11 @@ impl Server {
                 |order| site.take(environment, crossing.takes_coded, self.parcel(&goal, order, true));
             return self.outlet.answer(connection, orders, prepare).await;
         }
-        // Nobody waits for a base that a keeper fills in, so that yields the disk to saving, and nothing yields to it.
-        let is_fill = is_optional && orders.iter().all(|order| matches!(order.form, Form::Uncut));
-        if is_optional && self.duties.are_pressing() || is_fill && Arc::strong_count(&self.chains.saving) > 1
-        {
+        if is_optional && self.duties.are_pressing() {
             return reply(connection, DataResponse::Declined, &[]).await;
         }
         let _duty = (!is_optional).then(|| self.duties.begin());
-        if !is_fill {
-            self.chains.traffic.note();
-        }
+        self.chains.traffic.note();
         self.outlet.answer(connection, orders, |order| self.parcel(&goal, order, false)).await
     }
 

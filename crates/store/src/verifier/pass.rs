@@ -36,7 +36,6 @@ impl Verifier {
     /// Reads back what these extents rest on, and gives those of which this store has no sound copy.
     pub async fn read_back_all(self: &Arc<Self>, parts: &[UnsavedPart]) -> Result<Vec<ExtentId>> {
         self.chains.check_fit()?;
-        let _saving = self.chains.saving.clone();
         let mut by_index = BTreeMap::<u32, States>::new();
         for UnsavedPart { publish, extents, durability } in parts {
             for &(index, digest) in extents {
