@@ -27,8 +27,8 @@ The brief's promises and the other [guarantees](../docs/guarantees.md) were judg
 
 | Kind of run | Runs | Faults or events | Commits | Reads compared | Restores |
 |---|---|---|---|---|---|
-| Some 50 to 70 clients on three models, with random faults: 126,038 calls | 5 | 45, and 5 of the bucket | 3,868 | 27,948 | 153 |
-| A *walk*: 6 stores in 3 racks and 7 reader hosts at 3 sites, with one event at a time | 14 | 669 | 2,537 | 5,008 | 69 |
+| Some 50 to 70 clients on three models, with random faults: 141,198 calls | 6 | 49, and 5 of the bucket | 4,642 | 31,752 | 153 |
+| A *walk*: 6 stores in 3 racks and 7 reader hosts at 3 sites, with one event at a time | 17 | 772 | 2,899 | 5,952 | 86 |
 
 After each event of a walk the readers had to get the right bytes, with no later publish to help them. Events included a rack lost at a commit or an acknowledgement, the loss of every file or every base,
 a revert, a removed and remade model, a new layout, a relaunch, 70 unread steps and a restarted leader, all also while a far site was cut off. The bucket was SeaweedFS behind a proxy that refused, held, dropped or garbled requests.
@@ -40,10 +40,12 @@ The loaded runs' checker caught 40 of 41 lies that were planted in one record. I
 
 | Finding | State |
 |---|---|
-| `revert` acknowledged a version with two copies of three, or with both copies in one rack. | Open |
+| [`revert` acknowledged](bugs/revert-ignores-racks.md) a version with two copies of three, or with both copies in one rack. | Fixed |
 | [A keeper's stale base](bugs/a-stale-base-stalls-joiners.md) made a whole read of 6 MB take up to 29 s. | Fixed |
 | One bit that flipped in a download made `restore` call the archive damaged. Repair once took a minute after the same fault. | Fixed |
 | [A sick keeper at a far site](bugs/sick-far-keeper-delays-its-site.md) delays every sync there. | Open |
+
+Three of the walks and one loaded run came after these fixes, and were clean. None had the later changes to far sites' connections, windows and choice of keeper.
 
 No read or restore gave a wrong byte, and no client's `latest` fell. The checker raised three other kinds of alarm, none of them a bug:
 
@@ -59,7 +61,7 @@ No read or restore gave a wrong byte, and no client's `latest` fell. The checker
 | The owners' byte counts | They had turned keepers off. The simulation now checks the stores' one copy, and the sleeping host, with keepers on. A lone whole read is still counted only without them. |
 | Placement | Four cases had gone: few extents for each host, a lone writer without a store, new extents beside a dead store, and each of 32 stores as the dead one. They are back, and pass. |
 | A subscriber keeps a frozen part | It no longer compared any weights. It does again. The refusals went with their rule. |
-| Laggards in the simulation | Its readers' order had been reversed to catch a mutant. In the first order a far site then took 1.157 copies, against a limit of 1.1. |
+| Laggards in the simulation | Its readers' order had been reversed to catch a mutant. In the first order a far site then took 1.157 copies, against a limit of 1.1. Both orders now run, and the rule that caused it is gone, with its test. |
 | Repair of a full chain, `a_proof_works_once`, the chart's tests, the judges of chaos and of the simulation | As strict, or stricter |
 
 ## Not checked
