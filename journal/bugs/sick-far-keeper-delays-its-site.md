@@ -14,7 +14,7 @@ A far site had two reader hosts. One was made sick in three ways, and the other 
 | It loses the stores' large packets. | The same |
 | Its own link carries 300 kbit/s. | One read of 1 MB took 28 s. |
 
-In the simulation, with four far hosts and 32 extents, the first fault made a sync take 48.6 virtual seconds, when the cut was no longer new. With a rule that passed over a keeper that the leader had marked slow, it took 8.4 s. That rule was dropped, since it made laggards' changes cross more than once.
+In the simulation, with four far hosts and 32 extents, the first fault made a sync take 9 virtual seconds, when the cut was no longer new. With the first version of keepers it took 48.6 s.
 Every read ended, with the right bytes. No read took over 4 s with a paused keeper, or with these faults at the stores' site.
 
 ## Cause
