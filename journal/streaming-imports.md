@@ -29,7 +29,7 @@ A sweep has about two extents open for each shape. Where more than 16 would be o
 The rules that pick a folder's files, and that replace them, [took many fixes](checkpoint-folders.md). They now run over a `Volume`, which is a disk, a bucket or a commit on the Hub.
 Those rules often take an error to mean "not there", which is wrong for a failed request. So a remote volume remembers its first failure, refuses everything after it, and the command reports that failure.
 
-In a bucket, a draft is a multipart upload that isn't completed, and the swap has the same steps as in a folder. A lock would need a lease, and a wait after every killed export.
+In a bucket, a draft is a multipart upload that isn't completed, and the swap has the same steps as in a folder. A lock would need a lease, and a wait after every killed export. (We later took [a lock without a lease](bugs/paused-export-overwrites-a-later-one.md).)
 Instead the index is written only if it is still the one that the export saw first. That doesn't cover an export that sleeps in the middle of its swap while another runs to its end, and the guide says so.
 
 We could have completed the new shards before removing the old, so that the prefix always loads. But a loader that takes every `*.safetensors` would then mix two versions.

@@ -23,6 +23,7 @@ use crate::common::{
 };
 
 const OUT: &str = "s3://test/runs/out";
+const LOCK: &str = ".reshard-export.lock";
 const SHARDED: [&str; 2] = ["--shard-size", "50kB"];
 
 fn command(cluster: &Cluster, args: &[&str]) -> Command {
@@ -153,6 +154,8 @@ fn an_export_that_is_cut_off_at_any_write_leaves_one_version_or_none() {
             s3.wait_until_idle();
             s3.heal();
             seen.push(version_in_bucket(&cluster));
+            let unlock = async { Bucket::open(&OUT.parse().unwrap())?.delete(LOCK).await };
+            tokio::runtime::Runtime::new().unwrap().block_on(unlock).unwrap();
             if ran.code == Some(0) {
                 break;
             }
@@ -183,6 +186,19 @@ fn an_export_that_is_stopped_or_overtaken_changes_nothing() {
         assert_eq!(export.stop(signal).code(), code);
         assert_eq!((version_in_bucket(&cluster), s3.open_uploads() == 0), (Some(1), code.is_some()));
     }
+}
+
+#[test]
+fn an_export_that_is_paused_in_its_swap_keeps_others_out() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    let completes = |it: &Request| it.method == "POST" && it.target.contains("uploadId");
+    let paused = start_until(&s3, export(&cluster, 1, &[]), completes);
+    Ran::of(&mut export(&cluster, 2, &[])).fails(Conflict, &["another export", LOCK]);
+    assert_eq!((resume(paused), version_in_bucket(&cluster)), (Some(0), Some(1)));
+    Ran::of(&mut export(&cluster, 2, &[])).ok();
+    assert_eq!(version_in_bucket(&cluster), Some(2));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,6 +15,7 @@ use std::{
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
 pub use file::OpenFile;
+use futures::future::Either;
 pub use remote::Remote;
 use reshard_base::{Context, Error, Result};
 use reshard_objects::Upload;
@@ -165,11 +166,15 @@ impl Volume {
         Ok(())
     }
 
-    /// Keeps other exports out of a local folder. A bucket has no locks: see [`Remote::watch`].
-    pub async fn lock(&self, folder: &Path, timeout: Duration) -> Result<Option<ExportLock>> {
+    /// Keeps other exports out of a folder.
+    pub async fn lock(
+        &self,
+        folder: &Path,
+        timeout: Duration,
+    ) -> Result<Either<ExportLock, remote::Lock<'_>>> {
         match self {
-            Self::Local => ExportLock::take(folder, timeout).await.map(Some),
-            Self::Remote(_) => Ok(None),
+            Self::Local => ExportLock::take(folder, timeout).await.map(Either::Left),
+            Self::Remote(remote) => remote.lock(folder).await.map(Either::Right),
         }
     }
 

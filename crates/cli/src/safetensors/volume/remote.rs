@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Result};
+use reshard_base::{Error, ErrorKind, Result, random_u64};
 use reshard_objects::{Bucket, Hub, HubLocation, Location, Object, Payload, Upload, Variables};
 use tokio::runtime::Handle;
 
@@ -18,6 +18,7 @@ use super::{Found, Staged, Volume};
 use crate::{runtime, safetensors::source::FILE_SUFFIX};
 
 const REQUESTS_AT_ONCE: usize = 16;
+const LOCK_FILE: &str = ".reshard-export.lock";
 
 /// What a folder holds, by name. An entry with no object is a folder.
 type Listing = BTreeMap<String, Option<Object>>;
@@ -149,6 +150,21 @@ impl Remote {
         self.check_answered()
     }
 
+    /// The lock never expires, since an export that is only paused would still write.
+    pub(super) async fn lock(&self, folder: &Path) -> Result<Lock<'_>> {
+        // A signal must not leave the lock behind.
+        runtime::last_chance_to_stop().await;
+        let (path, owner) = (folder.join(LOCK_FILE), format!("{:016x}\n", random_u64()));
+        let key = self.key(&path);
+        self.wait(self.bucket().create(&key, owner)).map_err(|error| match error.kind {
+            ErrorKind::Conflict => Error::conflict(format!(
+                "another export is replacing these files; if it has ended, delete {path:?} and export again"
+            )),
+            _ => error,
+        })?;
+        Ok(Lock { remote: self, key })
+    }
+
     pub fn upload(&self, path: &Path, bytes: u64) -> Upload {
         self.bucket().upload(&self.key(path), bytes)
     }
@@ -186,6 +202,25 @@ impl Remote {
         request: impl AsyncFn(T) -> Result<()>,
     ) -> Result<()> {
         self.wait(stream::iter(items).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, |item| request(item)))
+    }
+}
+
+/// An object that keeps other exports out of its folder.
+pub struct Lock<'a> {
+    remote: &'a Remote,
+    key: String,
+}
+
+impl Drop for Lock<'_> {
+    fn drop(&mut self) {
+        let Self { remote, key } = self;
+        // A write that got no answer may still take effect.
+        if remote.failure.get().is_some_and(|error| error.kind == ErrorKind::Unavailable) {
+            return;
+        }
+        if let Err(error) = runtime::wait_for(&remote.runtime, remote.bucket().delete(key)) {
+            tracing::warn!("{error}; delete it before the next export");
+        }
     }
 }
 
