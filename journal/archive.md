@@ -58,3 +58,7 @@ The goals were 80% of a plain parallel client's rate, and syncs under 10% slower
 - **Bytes.** Every tenth of 40 versions of 800 MiB, with 0.024% changed in a step, took 804.6 MiB. Restoring one took 786 MiB of memory, while a store was killed.
 - **The first measurement met both goals only in part.** Where the link is the limit, a whole upload had 95% of `curl`'s rate. With no limit it had 27%. Archiving every step slowed the median sync by 0 to 6%. But a sync that began during a whole upload took 0.1 s longer, and 0.5 s longer on the shared link.
 - **Two flaws of that measurement.** The upload began while the server was still writing `curl`'s bytes to the disk that the stores read. And the server's own parts talked over the throttled link, where no pause of a store can stop them. The script now avoids both.
+- **The second measurement showed that the first flaw wasn't the cause.** A whole upload has 93% of `curl`'s rate on the link, and 82% with all files in memory, but still 24% on the disk with no limit on the link.
+  So the loss comes with the disk, which the stores read while the server writes to it. It isn't the disk's reading rate alone, since the throttled run read the same files faster. I haven't traced it. The next thing to try is reading a base in one call, and not a MiB at a time.
+- **A sync beside a whole upload still loses 0.26 s on a full link,** and 5 to 11% otherwise. Archiving every step costs at most 4%. My guess is the kernel's buffers: 24 sockets of 4 MB take 0.2 s to drain at that rate, whatever the stores do.
+  `TCP_NOTSENT_LOWAT` on those sockets is untried.
