@@ -12,11 +12,19 @@ use crate::{
     rig::*,
 };
 
-const RANKS: u32 = 64;
+/// With so many, the manifest is about as long as all that the 20 hosts of a test ask and renew.
+const RANKS: u32 = 256;
 
 async fn open_ranks(rig: &Rig) -> Vec<Rank> {
     let like = weights(0);
     join_all((0..RANKS).map(|rank| Rank::open(&rig.store, &like, rank, RANKS))).await
+}
+
+/// Open ranks keep talking to the leader, which would count among its bytes.
+async fn publish_and_close(rig: &Rig) {
+    let mut ranks = open_ranks(rig).await;
+    commit(&mut ranks, &weights(1)).await;
+    join_all(ranks.into_iter().map(async |rank| rank.writer.close(WAIT).await.unwrap())).await;
 }
 
 /// Holds the newest version from a new host, whose couriers are three times `courier`, or nobody.
@@ -48,15 +56,14 @@ async fn stale_courier(rig: &Rig, answer: Resolved) -> String {
 async fn the_leader_sends_a_manifest_once_for_many_hosts() {
     const HOSTS: u64 = 20;
     let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
-    let mut ranks = open_ranks(&rig).await;
-    commit(&mut ranks, &weights(1)).await;
+    publish_and_close(&rig).await;
     let (direct, courier) = (hold_latest(&rig, None).await, rig.address(2));
     let before = rig.counters(0).await.catalog_bytes;
     let leases = join_all((0..HOSTS).map(|_| hold_latest(&rig, Some(courier)))).await;
     let sent = rig.counters(0).await.catalog_bytes - before;
     assert!(leases.iter().all(|lease| lease.resolved == direct.resolved));
     let whole = encode(&direct.resolved).len() as u64;
-    assert!(sent < HOSTS * whole / 4, "{sent} bytes for {HOSTS} answers of {whole}");
+    assert!(sent < 7 * whole / 2, "{sent} bytes for {HOSTS} answers of {whole}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -80,8 +87,7 @@ async fn a_stale_paused_or_dead_courier_changes_no_answer() {
 async fn the_next_member_carries_for_a_dead_courier() {
     const HOSTS: usize = 20;
     let rig = Rig::launch(&[BOTH, STORE, STAGER, STAGER], &[]).await;
-    let mut ranks = open_ranks(&rig).await;
-    commit(&mut ranks, &weights(1)).await;
+    publish_and_close(&rig).await;
     rig.kill(3);
     let before = rig.counters(0).await.catalog_bytes;
     // Whatever the hash, half of the hosts begin with the dead one.
@@ -89,5 +95,5 @@ async fn the_next_member_carries_for_a_dead_courier() {
     let leases = join_all((0..HOSTS).map(|host| hold_among(&rig, roster(host)))).await;
     let sent = (rig.counters(0).await.catalog_bytes - before) as usize;
     let whole = encode(&leases[0].resolved).len();
-    assert!(sent < HOSTS * whole / 4, "{sent} bytes for {HOSTS} answers of {whole}");
+    assert!(sent < 7 * whole / 2, "{sent} bytes for {HOSTS} answers of {whole}");
 }
