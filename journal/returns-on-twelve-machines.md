@@ -33,3 +33,16 @@ So the fill is probably bound by rebuilding each extent from its base and 14 del
 
 Undisturbed syncs took 1.4 to 1.8 s on other VMs, before racks, sites and keepers. Have those slowed them, or do the VMs differ? Only both builds on the same VMs can tell.
 And does a relaunch with no fault at all get slower as the chains grow?
+
+Twelve other VMs, with Zen 5 cores, ran ce571873 and 8357cfb9 in turn: a first version and six at 2%, three times each, with no wrong byte.
+
+| The six syncs, s | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|
+| Before | 1.25 to 1.69 | 1.47 to 1.83 | 1.47 to 1.91 | 1.57 |
+| After | 1.56 to 1.82 | 1.37 to 1.88 | 1.49 to 1.89 | 1.74 |
+
+So most of the gap was the VMs, but **these syncs are about a tenth slower than before.** The keepers fetch their bases until version 8. In one longer run, versions 9 to 15 took 1.26 to 1.49 s, so the cost seems to end with that fetch.
+
+In that run, with no fault, a relaunch took **3.3 s on chains of one delta, and 5.7 s on chains of 14.** The stores used 16 and 46 processor seconds.
+In a profile of one host over those 10 s, the store had 53% of the cores: 15 points for the vector kernels, 13 for the kernel's copies out of files and sockets, and 5 for CRCs. Zeroing the writers' new memory took 7%.
+A chain may have 32 deltas, so the worst relaunch is slower than any that we have run. Nothing has been tried against that yet.

@@ -64,3 +64,4 @@ A relaunched trainer now [fills its snapshot](../filling-the-snapshot.md). Two r
 [On twelve machines](../syncs-on-twelve-machines.md), a killed store and a paused leader now stay well under 10 s. A relaunch during repair still took up to 11.8 s.
 
 That relaunch read the chains that repair had moved over the link. It now [uses the bases on its own host](../returning-stores.md).
+It still took [9.5 to 11.0 s](../returns-on-twelve-machines.md), and gets slower as the chains grow.
