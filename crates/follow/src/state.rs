@@ -54,6 +54,8 @@ pub struct State {
     history: VecDeque<u64>,
     /// Counts the loads that have ended. What an engine said before the last of them is out of date.
     pub loads: u64,
+    /// While a load's answer is awaited, only that answer moves the version, since it also brings `last_update`.
+    pub is_applying: bool,
     pub last_update: Option<Update>,
     pub engine_answers: bool,
     pub engine_error: Option<String>,

@@ -50,6 +50,7 @@ impl Follower {
             }
         }
         let (stage_s, queued_s) = ((staged - began).as_secs_f64(), staged.elapsed().as_secs_f64());
+        self.state.send_modify(|state| state.is_applying = true);
         let pause_s = self.engine.apply(held.version()).await?.pause_s;
         Ok(Update { version, received_bytes, stage_s, queued_s, pause_s })
     }
@@ -58,6 +59,7 @@ impl Follower {
         let model = &self.options.model;
         self.state.send_modify(|state| {
             (state.replica.attempt, state.replica.failed) = (None, outcome.is_err().then_some(version));
+            state.is_applying = false;
             let describe = |error| format!("version {version} of model {model:?} wasn't loaded: {error}");
             state.update_error = outcome.as_ref().err().map(describe);
             if let Ok(update) = outcome {

@@ -30,7 +30,7 @@ impl Follower {
             let sighting = unless_fatal(self.engine.status(stale).await)?;
             self.state.send_modify(|state| {
                 match &sighting {
-                    Ok(it) if it.busy || state.loads != loads => {}
+                    Ok(it) if it.busy || state.is_applying || state.loads != loads => {}
                     Ok(it) => (state.engine_answers, state.replica.version) = (true, it.version),
                     Err(_) => (state.engine_answers, state.replica.version) = (false, None),
                 }
