@@ -61,3 +61,8 @@ and repair moves the chains between syncs. Commits beside a drain take 0.7 to 0.
 The leader accepts such a holder only while the newest version still names the store. Otherwise `drain` may already have said that it can be removed.
 
 A holder that is full still has its chain copied by the publish. A stand-in would let that version commit, but if no store had room for the chain it could never be saved, and the trainer would wait where it now gets `Full`.
+
+## A model that is under a second old
+
+The note was dropped if repair moved a chain before the first scan had seen its model. Only an idle machine is that quick: there the scenario of a returning store was still waiting after 8 s in 36 of 36 runs, though it passed under load.
+Repair now makes levelling follow the model first, and 48 of 48 runs passed.

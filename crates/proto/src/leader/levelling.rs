@@ -163,6 +163,13 @@ impl Levelling {
         self.series.get(model)?.plans.get(&extent.index).map(|plan| plan.shift)
     }
 
+    /// Repair may move a chain before any scan has seen its model, or its layout.
+    pub fn follow(&mut self, step: &Step, nodes: &Nodes, extent: ExtentId) {
+        if self.series_of(step.catalog, extent).is_none() {
+            self.follow_models(step, nodes);
+        }
+    }
+
     /// Takes over the shift by which repair has replaced or added a holder. Until the writer is told, it goes on naming the
     /// old holders in every version.
     pub fn adopt(&mut self, step: &Step, extent: ExtentId, shift: Shift) {

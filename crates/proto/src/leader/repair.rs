@@ -437,6 +437,7 @@ impl Repair {
                     self.levelling.adopt(step, extent, shift);
                 }
                 if from != to && matches!(need, Need::Absent | Need::Lost) {
+                    self.levelling.follow(step, nodes, extent);
                     self.levelling.note_eviction(step.catalog, extent, shift);
                 }
                 if was_absent || from != to {
