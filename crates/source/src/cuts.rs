@@ -75,7 +75,8 @@ impl Deltas {
         std::mem::take(&mut self.asked.lock())
     }
 
-    /// Cuts those of the stencils that have no cut yet. The deltas must have just passed [`Self::check`].
+    /// Cuts those of the stencils that have no cut yet. The deltas must have just passed [`Self::check`], and are checked
+    /// again before a cut counts. From then on its sum guards it, which the reader verifies.
     pub(crate) fn cut<'a>(
         &self,
         cutter: &mut Cutter,
@@ -94,6 +95,7 @@ impl Deltas {
         cutter.load_path(&path.collect::<Result<Vec<_>>>()?)?;
         let mut all = Vec::with_capacity(2 * self.hops[0].1.len());
         let ranges = cutter.cut_all(&new, &mut all)?;
+        self.check()?;
         all.shrink_to_fit();
         let all = Bytes::from(all);
         self.cuts

@@ -29,11 +29,12 @@ impl Fingerprints {
 
 impl Workshop {
     /// The fingerprints of some pieces of this state of an extent. It awaits `extent` only if it doesn't remember
-    /// them. The caller has checked the stencils.
+    /// them, and hashes it before it calls `check`. The caller has checked the stencils.
     pub async fn fingerprints<E: Deref<Target = [u8]> + Send + 'static>(
         &self,
         state: reshard_proto::chain::State,
         extent: impl Future<Output = Result<E>>,
+        check: impl FnOnce(&E) -> Result<()> + Send + 'static,
         name: ParcelName,
         stencils: Arc<[Stencil]>,
     ) -> Result<Parcel> {
@@ -43,13 +44,14 @@ impl Workshop {
             let extent = extent.await?;
             let hash = move || {
                 let (_permit, mut piece) = (permit, Vec::new());
-                Vec::from_iter(stencils.iter().map(|stencil| {
+                let hashes = Vec::from_iter(stencils.iter().map(|stencil| {
                     piece.resize(stencil.bytes() as usize, 0);
                     stencil.pack_window(&extent, 0, &mut piece);
                     Patch::Whole(Fingerprint::of(stencil, &piece).encode())
-                }))
+                }));
+                check(&extent).map(|()| hashes)
             };
-            Result::<_>::Ok(self.environment.blocking(hash).await)
+            self.environment.blocking(hash).await
         };
         Ok(Parcel::of_patches(name, None, cell.get_or_try_init(work_out).await?))
     }

@@ -1,6 +1,13 @@
 //! What a keeper has of one extent: some of its states whole, and deltas between its states.
 
-use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::{Deref, Range},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,16 +28,21 @@ const DELTAS_LEFT: usize = 8;
 const SHARE_LEFT: f64 = 0.25;
 /// The cuts of some deltas are counted as this many times the deltas.
 const CUTS_PER_DELTA: u64 = 2;
-/// How long a check of a base against its seal stands. The parcels of one extent are mostly asked for together.
-const CHECK_STANDS: Duration = Duration::from_secs(2);
 
-/// One state of an extent, whole. Its bytes never change.
+fn damaged() -> Error {
+    Error::not_found("it doesn't match its seal")
+}
+
+/// One state of an extent, whole. Only damage changes its bytes, so whatever is made of them needs a [`Base::check`].
 pub(super) struct Base {
     pub seal: Seal,
     pub state: State,
     /// It may be longer than the extent.
     pub buffer: Arc<Buffer>,
-    checked: Mutex<Option<Instant>>,
+    /// Counts up, to tell which checks began after which reads.
+    order: AtomicU64,
+    /// For each chunk, where in that order the last check that it passed began.
+    checked: Vec<Mutex<u64>>,
     used: Mutex<Instant>,
     _charge: Charge,
 }
@@ -58,12 +70,32 @@ impl Base {
         let (now, _charge) = (Instant::now(), room.charge(seal.len.into()));
         Arc::new(Self {
             state: State::of(&seal),
+            order: AtomicU64::default(),
+            checked: (0..seal.len).step_by(CHUNK_BYTES).map(|_| Mutex::default()).collect(),
             seal,
             buffer,
-            checked: Some(now).into(),
             used: now.into(),
             _charge,
         })
+    }
+
+    /// The blocking work of checking the bytes that have been read from `span` before this call. Askers who come
+    /// together share it, but a check that began before a read never counts for that read.
+    pub fn check(self: &Arc<Self>, span: Range<usize>) -> impl FnOnce() -> Result<()> + Send + use<> {
+        let (base, read) = (self.clone(), self.order.fetch_add(1, SeqCst));
+        move || {
+            let chunks = base.bytes().chunks(CHUNK_BYTES).zip(&base.checked).enumerate();
+            for (chunk, (bytes, checked)) in
+                chunks.take(span.end.div_ceil(CHUNK_BYTES)).skip(span.start / CHUNK_BYTES)
+            {
+                let mut checked = checked.lock();
+                if *checked <= read {
+                    let began = base.order.fetch_add(1, SeqCst);
+                    *checked = base.seal.matches(chunk, bytes).then_some(began).ok_or_else(damaged)?;
+                }
+            }
+            Ok(())
+        }
     }
 
     fn bytes(&self) -> &[u8] {
@@ -91,22 +123,18 @@ impl Link {
 pub(super) struct Recipe(pub Arc<Base>, Vec<Arc<Link>>);
 
 impl Recipe {
-    /// The state, checked against its seal.
+    /// The state. One that had to be rebuilt has matched its seal.
     pub async fn follow(self, room: &Arc<Room>) -> Result<Arc<Base>> {
         *self.0.used.lock() = Instant::now();
-        if self.1.is_empty() && self.0.checked.lock().is_some_and(|at| at.elapsed() < CHECK_STANDS) {
+        if self.1.is_empty() {
             return Ok(self.0);
         }
         room.work(|room| self.rebuild(room)).await
     }
 
     fn rebuild(self, room: &Arc<Room>) -> Result<Arc<Base>> {
-        let (Self(base, links), damaged) = (self, || Error::not_found("it doesn't match its seal"));
-        let Some(Link { seal, .. }) = links.last().map(Arc::deref) else {
-            *base.checked.lock() =
-                Some(base.seal.matches(0, base.bytes()).then(Instant::now).ok_or_else(damaged)?);
-            return Ok(base);
-        };
+        let Self(base, links) = self;
+        let Some(Link { seal, .. }) = links.last().map(Arc::deref) else { return Ok(base) };
         let deltas = links.iter().map(|link| Delta::parse(&link.bytes)).collect::<Result<Vec<_>>>()?;
         let len = base.bytes().len();
         let mut buffer = room.pool.take(len.next_power_of_two())?;
@@ -256,6 +284,11 @@ impl Chain {
         self.cuts.retain(|cuts| !is_forgotten(cuts.between.1.id.publish));
     }
 
+    /// Tells whether it had that very base.
+    pub fn drop_base(&mut self, base: &Arc<Base>) -> bool {
+        self.bases.extract_if(.., |other| Arc::ptr_eq(other, base)).count() > 0
+    }
+
     pub fn drop_bases(&mut self) {
         self.bases.clear();
     }
@@ -292,8 +325,17 @@ impl Chain {
             let mut buffer = room.pool.take(base.bytes().len()).ok()?;
             buffer.copy_from_slice(base.bytes());
             flip(&mut buffer)?;
-            *base = Base::new(room, base.seal.clone(), buffer.into());
-            *base.checked.lock() = None;
+            let used = Mutex::new(*base.used.lock());
+            // It remembers its checks, since nothing tells a keeper of damage.
+            *base = Arc::new(Base {
+                seal: base.seal.clone(),
+                state: base.state,
+                buffer: buffer.into(),
+                order: base.order.load(SeqCst).into(),
+                checked: base.checked.iter().map(|checked| Mutex::new(*checked.lock())).collect(),
+                used,
+                _charge: room.charge(base.seal.len.into()),
+            });
         } else {
             let link = &mut self.links[place - self.bases.len()];
             let (mut bytes, _charge) = (link.bytes.to_vec(), room.charge(link.bytes.len() as u64));

@@ -1,7 +1,7 @@
 //! This host's share of its site's copy of one model. See `journal/keepers.md`.
 //!
-//! It is only a cache. Everything in it is named by a digest and checked before it is served, and an asker that gets
-//! nothing here goes on to its next source.
+//! It is only a cache. Everything in it is named by a digest and checked after a parcel is made of it, and an asker that
+//! gets nothing here goes on to its next source.
 
 mod ask;
 mod chain;
@@ -16,6 +16,7 @@ mod wanted;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::{Arc, atomic::AtomicU64},
 };
 
@@ -23,7 +24,7 @@ use chain::{Base, Chain};
 use parking_lot::Mutex;
 pub use rescue::Survivors;
 use reshard_base::{
-    Error, Hash,
+    Error, Hash, Result,
     timing::{KEEPERS_KNOWN_WITHIN, SOURCE_LATE_AT_LEAST},
 };
 use reshard_memory::Buffer;
@@ -71,6 +72,23 @@ impl Kept {
     fn drop_damaged(&self, model: &str, state: State, error: &Error) {
         tracing::warn!("this host drops what it kept of {} of model {model:?}: {}", state.id, error.message);
         *self.chain.lock() = Chain::default();
+    }
+
+    /// [`Base::check`], which drops the extent if it fails. Another asker may have replaced the base by then.
+    fn check(
+        self: &Arc<Self>,
+        model: &str,
+        base: &Arc<Base>,
+        span: Range<usize>,
+    ) -> impl FnOnce() -> Result<()> + Send + use<> {
+        let (kept, model, base, check) = (self.clone(), model.to_owned(), base.clone(), base.check(span));
+        move || {
+            check().inspect_err(|error| {
+                if kept.chain.lock().drop_base(&base) {
+                    kept.drop_damaged(&model, base.state, error);
+                }
+            })
+        }
     }
 }
 

@@ -1,6 +1,9 @@
 //! Answering an order from what is kept, after fetching what is missing.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use futures::StreamExt;
 use reshard_base::{Error, Result};
@@ -25,6 +28,8 @@ const DELTAS_AHEAD: usize = 256;
 enum Miss {
     /// It won't take the extent uncut, so a store must cut it.
     Declined,
+    /// The base that the parcel was made of has failed its check, and is gone.
+    Damaged,
     Failed(Error),
 }
 
@@ -72,14 +77,18 @@ impl Keep {
         {
             return Ok(parcel);
         }
-        match self.cut(&job, &form).await {
+        let mut parcel = self.cut(&job, &form).await;
+        if matches!(parcel, Err(Miss::Damaged)) {
+            parcel = self.cut(&job, &form).await;
+        }
+        match parcel {
             Ok(parcel) => Ok(parcel),
             Err(Miss::Declined)
                 if self.is_far(&job.extent) && !matches!(form, Form::Uncut | Form::Deltas) =>
             {
                 self.forward(&job, &form).await
             }
-            Err(Miss::Declined) => Err(lacking()),
+            Err(Miss::Declined | Miss::Damaged) => Err(lacking()),
             Err(Miss::Failed(error)) => Err(error),
         }
     }
@@ -111,6 +120,7 @@ impl Keep {
 
     async fn cut(self: &Arc<Self>, job: &Job, form: &Form) -> Result<Parcel, Miss> {
         let (workshop, base, is_far) = (&self.workshop, job.goal.base, self.is_far(&job.extent));
+        let all = 0..job.len() as usize;
         match form {
             Form::Deltas => {
                 let path = base
@@ -123,6 +133,7 @@ impl Keep {
             Form::Uncut => {
                 drop(job.kept.crossing.lock().await);
                 let whole = self.rebuilt(job).await.ok_or(Miss::Declined)?;
+                self.check(job, &whole, all).await?;
                 Ok(Parcel::pooled(Head::Extent(whole.seal.clone()), Whole(whole)))
             }
             Form::Packed(name, gather) => {
@@ -130,13 +141,16 @@ impl Keep {
                 self.note_whole_read(job.goal.layout);
                 let whole = self.whole(job, is_far).await?;
                 let parcel = workshop.pack(whole.buffer.clone(), whole.seal.len, *name, gather).await?;
+                self.check(job, &whole, gather.span()).await?;
                 // A far site takes a dense version from its keepers, and that is a sync itself.
                 Ok(parcel.yielding(job.extent.is_delta || !is_far))
             }
             Form::Fingerprints(name, stencils) => {
                 check_stencils(stencils, job.len())?;
                 let whole = async { self.rebuilt(job).await.map(Whole).ok_or_else(lacking) };
-                let parcel = workshop.fingerprints(job.state(), whole, *name, stencils.clone()).await;
+                let (kept, model) = (job.kept.clone(), self.model.clone());
+                let check = move |whole: &Whole| kept.check(&model, &whole.0, all)();
+                let parcel = workshop.fingerprints(job.state(), whole, check, *name, stencils.clone()).await;
                 parcel.map_err(|_| Miss::Declined)
             }
             Form::Patches(name, stencils) => {
@@ -147,12 +161,21 @@ impl Keep {
                     return Ok(Parcel::of_patches(*name, Some(base), &patches));
                 }
                 // A reader that lacks a few pieces isn't worth a whole extent's crossing.
-                let (whole, name, stencils) = (Whole(self.whole(job, false).await?), *name, stencils.clone());
-                let permit = workshop.reading_turn().await;
-                let pack = move || Parcel::of_pieces(name, base, &whole, &stencils);
-                Ok(self.session.environment.blocking(pack).await?.counted_by(permit))
+                let (whole, name, stencils) = (self.whole(job, false).await?, *name, stencils.clone());
+                let (permit, bytes) = (workshop.reading_turn().await, Whole(whole.clone()));
+                let pack = move || Parcel::of_pieces(name, base, &bytes, &stencils);
+                let parcel = self.session.environment.blocking(pack).await?;
+                self.check(job, &whole, all).await?;
+                Ok(parcel.counted_by(permit))
             }
         }
+    }
+
+    /// Checks the bytes that a parcel was made of, once the parcel has its checksum. Earlier damage fails here, and later
+    /// damage at the asker.
+    async fn check(&self, job: &Job, whole: &Arc<Base>, span: Range<usize>) -> Result<(), Miss> {
+        let check = job.kept.check(&self.model, whole, span);
+        self.room.work(|_| check()).await.map_err(|_| Miss::Damaged)
     }
 
     /// The cuts from `base`, or `None` if the pieces must go whole.
@@ -193,7 +216,12 @@ impl Keep {
         if has_path() || *pathless == Some(wanted) && has_state() {
             return Ok(());
         }
-        self.make_room(|| self.room.fits_deltas(job.len() / 2)).then_some(()).ok_or(Miss::Declined)?;
+        let fits = || self.room.fits_deltas(job.len() / 2);
+        if !fits() {
+            // Without its delta, the extent's base would be of no more use.
+            self.forwarded.trim(|publish| publish < job.goal.publish);
+        }
+        self.make_room(fits).then_some(()).ok_or(Miss::Declined)?;
         let gap = kept.chain.lock().gap(base, job.state());
         if gap != wanted {
             self.fetch_from_stores(&job.between(Some(gap.0), gap.1), false).await;

@@ -184,7 +184,7 @@ impl Server {
             Form::Fingerprints(name, stencils) => {
                 check_stencils(&stencils, copy.seal.len.into())?;
                 let bytes = async { Ok(self.cache.read_whole(&copy).await?) };
-                self.workshop.fingerprints(copy.state(), bytes, name, stencils).await
+                self.workshop.fingerprints(copy.state(), bytes, |_| Ok(()), name, stencils).await
             }
             Form::Uncut | Form::Deltas => {
                 self.uncut(goal.base, &copy, is_far, matches!(form, Form::Uncut)).await

@@ -80,6 +80,12 @@ impl Fleet {
         self.read(hosts, Selector::Latest).await;
     }
 
+    fn damage_keepers(&self, hosts: Range<usize>) {
+        for host in hosts.cycle().take(40) {
+            self.node_of(host).product.damage_kept(random(|random| random.u64(..)));
+        }
+    }
+
     fn node_of(&self, host: usize) -> Rc<node::Node> {
         world().node(self.machine(host)).expect("it is up")
     }
@@ -283,11 +289,7 @@ fn a_small_site_loses_a_keeper_without_another_crossing() {
 fn damaged_bytes_are_never_served() {
     for plan in [at_home(6, 2), far_away(6, 2)] {
         run_fleet(plan, 0, async |fleet| {
-            let damage = || {
-                for host in (0..4).cycle().take(40) {
-                    fleet.node_of(host).product.damage_kept(random(|random| random.u64(..)));
-                }
-            };
+            let damage = || fleet.damage_keepers(0..4);
             fleet.warm(0..4).await;
             fleet.sync(SPARSE, 0..2).await;
             assert!(fleet.node_of(0).product.damage_kept(0));
@@ -299,6 +301,35 @@ fn damaged_bytes_are_never_served() {
             fleet.restart_and_read(0..6).await;
         });
     }
+}
+
+#[test]
+fn damage_just_after_a_check_reaches_nobody() {
+    for plan in [at_home(6, 1), far_away(6, 1), far_away(6, 2)] {
+        run_fleet(plan, 0, async |fleet| {
+            fleet.warm(0..4).await;
+            fleet.join(4..6).await;
+            sleep(SETTLES).await;
+            fleet.read([4], Selector::Latest).await;
+            fleet.damage_keepers(0..4);
+            fleet.read([5], Selector::Latest).await;
+        });
+    }
+}
+
+#[test]
+fn a_piece_that_is_pulled_whole_has_no_damage() {
+    run_fleet(far_away(4, 1), 0, async |fleet| {
+        fleet.warm(0..4).await;
+        fleet.publish(1.0).await;
+        fleet.restart_and_read(0..4).await;
+        fleet.damage_keepers(0..4);
+        let eighth = fleet.plan.model_bytes() as usize / 8;
+        for (host, worker) in fleet.workers.iter().enumerate() {
+            worker.lock().await.as_mut().expect("it has joined").array[host * eighth..][..eighth].fill(0);
+        }
+        fleet.read(0..4, Selector::Latest).await;
+    });
 }
 
 #[test]
