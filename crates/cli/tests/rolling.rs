@@ -10,7 +10,7 @@ use common::{
 };
 use reshard_client::Selector;
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 const RECORD: &str = "record";
 
@@ -75,20 +75,40 @@ fn is_self_inflicted(model: &Value, call: &str, fields: &Value, error: &Value) -
     }
 }
 
+/// Whether a call was told that its version is lost because the load itself had removed that version while it was unsaved.
+fn meets_own_removal(entry: &Value, removals: &[Value]) -> bool {
+    let (model, call) = (&entry["event"]["call"][0], &entry["event"]["call"][1]);
+    let (resolve, saved) = (&call["resolve"]["result"]["Err"], &call["saved"]["result"]["Err"]);
+    let (version, error) = if resolve["code"] == "version_lost" {
+        (&call["resolve"]["selector"]["Number"], resolve)
+    } else if saved["kind"] == "Lost" {
+        (&call["saved"]["version"], saved)
+    } else {
+        return false;
+    };
+    error["message"].as_str().unwrap().contains("it was removed")
+        && removals.iter().any(|removal| {
+            removal["event"]["call"] == json!([model, {"removing": version}])
+                && removal["from"].as_i64().unwrap() <= entry["to"].as_i64().unwrap()
+        })
+}
+
 /// The calls that failed. The record check allows failures, since it expects faults, but here there are none.
 fn failures(folder: &Path) -> Vec<String> {
     let files =
         fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
-    let text: String = files.map(|path| fs::read_to_string(path).unwrap() + "\n").collect();
+    let texts: Vec<_> = files.map(|path| fs::read_to_string(path).unwrap()).collect();
+    // The load was killed, perhaps in the middle of a line.
+    let lines = texts.iter().flat_map(|text| text.split_inclusive('\n'));
+    let text: String = lines.filter(|line| line.ends_with('\n')).collect();
+    let removals = text.lines().filter(|line| line.contains("\"removing\""));
+    let removals: Vec<Value> = removals.map(|line| serde_json::from_str(line).unwrap()).collect();
     let failed = |line: &&str| {
         let entry: Value = serde_json::from_str(line).unwrap();
         let (call, fields) = entry["event"]["call"][1].as_object().unwrap().iter().next().unwrap();
-        !is_self_inflicted(
-            &entry["event"]["call"][0],
-            call,
-            fields,
-            &fields.get("result").unwrap_or(fields)["Err"],
-        )
+        let error = &fields.get("result").unwrap_or(fields)["Err"];
+        !is_self_inflicted(&entry["event"]["call"][0], call, fields, error)
+            && !meets_own_removal(&entry, &removals)
     };
     text.lines().filter(|line| line.contains("\"Err\"")).filter(failed).map(String::from).collect()
 }
