@@ -199,7 +199,6 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are superseded by [quick checks](quick-checks.md). |
 | [quick-checks](quick-checks.md) | Everything is built side by side, and then all tests run side by side, on one wheel. | |
 | [checking-the-window](checking-the-window.md) | The checkers join the stores' files for an unsaved version, and want two whole chains from its acknowledgement on. | [A later check](check-of-saving-and-stand-ins.md) made the simulation's rules stricter. |
-| [checking-the-window](checking-the-window.md) | The checkers join the stores' files for an unsaved version, and want two whole chains from its acknowledgement on. | |
 | [checking-the-fleet](checking-the-fleet.md) | An independent check of followers, FP8, frozen parts, adapters, `assume=` and JAX. | |
 | [timing-the-saving](timing-the-saving.md) | The benchmark looks for a saving and doesn't wait for it, and reports by event. | |
 | [benchmark-data](benchmark-data.md) | The benchmark's data follows from position and version, and looks like an optimiser's work. | |
@@ -224,6 +223,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [syncs-on-one-machine](syncs-on-one-machine.md) | Each kind of fault at default settings, and the gain over a commit that read chains back | |
 | [syncs-on-twelve-machines](syncs-on-twelve-machines.md) | Saving, stand-ins and relaunches with the real job's bytes on each host | |
 | [returns-on-twelve-machines](returns-on-twelve-machines.md) | Stores that get their chains back, and keepers, with the real job's bytes on each host | |
+| [the-real-job](the-real-job.md) | 140 GB on 96 machines at default settings, with faults | |
 | [near-the-roofline](near-the-roofline.md) | A sync uses the cores that a fast host has, and deltas are announced as they come. | |
 | [work-for-each-change](work-for-each-change.md) | The writer derives old checksums and asks for memory ahead, and a store checks deltas within its cache. | |
 | [what-the-rules-cost](what-the-rules-cost.md) | What the eight rules, the tagged wire and the moves cost together | |

@@ -66,6 +66,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "halvard-real",
     "halvard-real-eighth",
     "halvard-real-eighth-events",
+    "halvard-real-events",
     "halvard-real-shuffled",
     "halvard-small",
     "hot-layers",
