@@ -78,12 +78,10 @@ impl Saves {
             Arc::new(Save { version, publish, verdict, outcome, asked: Once::new(), seen: OnceLock::new() });
         let mut open = self.open.lock();
         open.push(new.clone());
-        let covered = PublishId { sequence: 0, ..trail.end }..trail.end;
-        for save in
-            open.iter().filter(|it| covered.contains(&it.publish) && !trail.unsaved.contains(&it.version))
-        {
-            let loss = trail.lost.iter().find(|loss| loss.publish == save.publish);
-            save.verdict.give(loss.map_or(Ok(()), |loss| Err(loss.error(&self.model))));
+        for save in open.iter() {
+            if let Some(outcome) = trail.outcome(save.version, save.publish) {
+                save.verdict.give(outcome.map_err(|loss| loss.error(&self.model)));
+            }
         }
         open.retain(|save| !save.is_accounted_for());
         new

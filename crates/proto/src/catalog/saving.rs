@@ -204,12 +204,12 @@ impl Catalog {
     pub fn trail(&self, id: u64) -> Trail {
         let Some(group) = self.groups.get(&id) else { return Trail::default() };
         let model = &self.models[&group.sealed.model];
-        let lost = model.losses().rev().filter(|loss| loss.publish.group == id);
-        Trail {
-            end: PublishId { group: id, sequence: group.committed },
-            unsaved: model.saving.unsaved.keys().copied().collect(),
-            lost: lost.take(MAX_UNSAVED_VERSIONS + 1).cloned().collect(),
-        }
+        let end = PublishId { group: id, sequence: group.committed };
+        let mut losses = model.losses().rev().filter(|loss| loss.publish.group == id);
+        let lost = losses.by_ref().take(MAX_UNSAVED_VERSIONS + 1).cloned().collect();
+        let last_unlisted = losses.map(|loss| loss.publish).chain(model.saving.forgotten).max();
+        let from = last_unlisted.filter(|it| it.group >= id).map_or(0, |it| it.min(end).sequence + 1);
+        Trail { from, end, unsaved: model.saving.unsaved.keys().copied().collect(), lost }
     }
 
     pub(super) fn save(&mut self, publish: PublishId) {

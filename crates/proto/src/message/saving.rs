@@ -19,12 +19,26 @@ pub struct SaveQuery {
 /// What has become of a writer group's versions. It comes with each commit, so a rank that never waits needn't ask.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trail {
+    /// The sequence of the first publish that it speaks of. An earlier one may be lost without being listed.
+    #[serde(default)]
+    pub from: u64,
     /// It speaks of the group's publishes before this one. Those that it doesn't list are saved.
     pub end: PublishId,
     /// The numbers of the versions that have yet to be saved.
     pub unsaved: Vec<u64>,
-    /// The last versions that were lost. They include all that were unsaved at the commit before.
+    /// The last versions that were lost.
     pub lost: Vec<Loss>,
+}
+
+impl Trail {
+    /// Whether a version is saved or lost, or `None` if it is neither yet, or the trail can't tell.
+    pub fn outcome(&self, version: u64, publish: PublishId) -> Option<Result<(), &Loss>> {
+        let covered = PublishId { sequence: self.from, ..self.end }..self.end;
+        match self.lost.iter().find(|loss| loss.publish == publish) {
+            Some(loss) => Some(Err(loss)),
+            None => (covered.contains(&publish) && !self.unsaved.contains(&version)).then_some(Ok(())),
+        }
+    }
 }
 
 /// One store's part of a version that has yet to be saved.

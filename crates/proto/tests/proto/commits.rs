@@ -14,7 +14,7 @@ const COMMITTED: Option<Result<CatalogResponse>> = Some(Ok(CatalogResponse::Comm
     version: 1,
     is_unchanged: false,
     durability: Durability::Disk,
-    trail: Trail { end: PublishId { sequence: 1, ..FIRST }, unsaved: Vec::new(), lost: Vec::new() },
+    trail: Trail { from: 0, end: PublishId { sequence: 1, ..FIRST }, unsaved: Vec::new(), lost: Vec::new() },
 }));
 
 fn close(rank: u32, holders: [u64; 2]) -> CatalogRequest {

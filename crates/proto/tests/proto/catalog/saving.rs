@@ -72,6 +72,21 @@ fn a_lost_version_is_hidden_and_stays_lost_and_a_saved_one_stays_saved() {
 }
 
 #[test]
+fn a_loss_that_the_trail_has_no_room_for_does_not_pass_for_a_save() {
+    // The catalog itself remembers fewer than 300.
+    for losses in [20, 300] {
+        let mut subject = Subject::with_versions(1);
+        let (lost, saved) = (2..2 + losses, 2 + losses);
+        (0..=losses).for_each(|_| subject.commit_unsaved(None));
+        lost.clone().rev().for_each(|number| subject.lose(number));
+        subject.save(saved);
+        let trail = subject.catalog.trail(1);
+        let is_saved = |number: &u64| trail.outcome(*number, publish_of(*number)) == Some(Ok(()));
+        assert_eq!(lost.chain([saved]).filter(is_saved).collect::<Vec<_>>(), [saved]);
+    }
+}
+
+#[test]
 fn a_commit_that_the_catalog_lacks_does_not_pass_for_saved_and_deleted() {
     assert_refused(Subject::with_versions(1).is_saved(2), Lost, "forced majority");
 }
