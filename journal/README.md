@@ -222,6 +222,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [tests-on-a-stalling-disk](tests-on-a-stalling-disk.md) | Two tests failed by chance, and only a disk that stalls often showed why. | |
 | [syncs-on-one-machine](syncs-on-one-machine.md) | Each kind of fault at default settings, and the gain over a commit that read chains back | |
 | [syncs-on-twelve-machines](syncs-on-twelve-machines.md) | Saving, stand-ins and relaunches with the real job's bytes on each host | |
+| [quicker-fills](quicker-fills.md) | Saving gives way to a relaunched trainer's fill, and both read past the page cache | |
 | [returns-on-twelve-machines](returns-on-twelve-machines.md) | Stores that get their chains back, and keepers, with the real job's bytes on each host | |
 | [the-real-job](the-real-job.md) | 140 GB on 96 machines at default settings, with faults | |
 | [near-the-roofline](near-the-roofline.md) | A sync uses the cores that a fast host has, and deltas are announced as they come. | |

@@ -65,3 +65,5 @@ A relaunched trainer now [fills its snapshot](../filling-the-snapshot.md). Two r
 
 That relaunch read the chains that repair had moved over the link. It now [uses the bases on its own host](../returning-stores.md).
 It still took [9.5 to 11.0 s](../returns-on-twelve-machines.md), and gets slower as the chains grow.
+
+That fill had two threads, beside four that were saving. It now has eight, and [saving waits for it](../quicker-fills.md).

@@ -221,6 +221,8 @@ pub const REPAIR_YIELDS_AT_MOST: Duration = Duration::from_secs(2);
 pub const GAP_FILLED_WITHIN: Duration = Duration::from_secs(45);
 /// The longest that one pass of reading back gives way to syncs, in all.
 pub const SAVING_YIELDS_AT_MOST: Duration = Duration::from_secs(5);
+/// The longest that it gives way to a relaunched trainer's fill besides. That needs the same disk and cores.
+pub const SAVING_YIELDS_TO_FILLS_AT_MOST: Duration = Duration::from_secs(10);
 /// A version that has waited this long to be saved is a problem in the status.
 pub const SAVING_OVERDUE_AFTER: Duration = Duration::from_secs(300);
 /// The longest that a store may take to repair one extent for the leader.

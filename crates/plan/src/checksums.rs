@@ -2,7 +2,12 @@
 
 use reshard_base::checksum;
 
-use crate::{CHUNK_BYTES, Sum};
+use crate::{CHUNK_BYTES, Sum, kernel::extend_checksum};
+
+/// [`checksum`], but quicker for many bytes on a processor without AVX-512.
+pub fn chunk_checksum(chunk: &[u8]) -> u64 {
+    extend_checksum(0, chunk)
+}
 
 /// What an extent's bytes must give.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,7 +30,7 @@ impl Checksums {
     pub fn of(bytes: &[u8]) -> Self {
         let mut sums = Self::default();
         for (number, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
-            sums.push(checksum(chunk));
+            sums.push(chunk_checksum(chunk));
             sums.linear += Sum::of_bytes(chunk, number * CHUNK_BYTES);
         }
         sums

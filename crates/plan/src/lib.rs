@@ -89,7 +89,7 @@ mod view;
 
 pub use apply::ApplyPlan;
 pub use changes::{Delta, Lanes};
-pub use checksums::{Checksums, Summed};
+pub use checksums::{Checksums, Summed, chunk_checksum};
 pub use cutter::Cutter;
 pub use declaration::Declaration;
 pub use demand::Demand;

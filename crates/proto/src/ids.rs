@@ -6,7 +6,7 @@
 use std::{cmp::Ordering, fmt};
 
 use reshard_base::{Hash, checksum, encode};
-use reshard_plan::{CHUNK_BYTES, Delta, Sum};
+use reshard_plan::{CHUNK_BYTES, Delta, Sum, chunk_checksum};
 use serde::{Deserialize, Serialize};
 
 /// The k-th publish of one writer group. Never reused, and known before the version's number is.
@@ -155,6 +155,6 @@ impl Seal {
     pub fn matches(&self, first_chunk: usize, bytes: &[u8]) -> bool {
         (first_chunk..)
             .zip(bytes.chunks(CHUNK_BYTES))
-            .all(|(k, chunk)| self.sums.get(k) == Some(&checksum(chunk)))
+            .all(|(k, chunk)| self.sums.get(k) == Some(&chunk_checksum(chunk)))
     }
 }

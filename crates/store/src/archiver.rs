@@ -22,6 +22,7 @@ use crate::{
     chains::{Chains, Part},
     copy::ExtentCopy,
     fault::Fault,
+    file::Wanted,
 };
 
 /// The most extents that are on their way to archives. Each may have one extent in memory.
@@ -164,7 +165,7 @@ impl Archiver {
     /// A private copy of an extent that matches its seal.
     fn read(&self, copy: &Arc<ExtentCopy>) -> Result<Buffer, Fault> {
         let mut buffer = self.buffers.take(copy.seal.len as usize)?;
-        self.chains.rebuild(copy, |rebuilder| rebuilder.fill(0, &mut buffer))?;
+        self.chains.rebuild(copy, Wanted::Again, |rebuilder| rebuilder.fill(0, &mut buffer))?;
         // Rebuilding trusts an extent that is in memory.
         if !copy.seal.matches(0, &buffer) {
             copy.uncache();

@@ -12,7 +12,7 @@ use super::{
     Disk, Store,
     chain::Chain,
     copy::ExtentCopy,
-    file::{Files, Found},
+    file::{Files, Found, Wanted},
     index::Index,
 };
 
@@ -88,5 +88,7 @@ impl Store {
 }
 
 fn gives_all(chain: &Chain, index: &Mutex<Index>, files: &Files) -> bool {
-    chain.read(index, |all| all.scan(files, 0..chain.head().seal.len as usize, |_, _| {})).is_ok()
+    chain
+        .read(index, Wanted::Again, |all| all.scan(files, 0..chain.head().seal.len as usize, |_, _| {}))
+        .is_ok()
 }

@@ -13,7 +13,7 @@ use reshard_proto::{Durability, PublishId};
 use super::{
     copy::ExtentCopy,
     fault::Fault,
-    file::{Files, chunk_len},
+    file::{Files, Wanted, chunk_len},
     header::COUNT_MODULUS,
     index::Index,
 };
@@ -66,18 +66,20 @@ impl Chain {
     pub fn read<T>(
         &self,
         index: &Mutex<Index>,
+        wanted: Wanted,
         work: impl FnOnce(&Rebuilder) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
         let cached =
             |(skipped, copy): (usize, &Arc<ExtentCopy>)| Some((skipped, copy.memory.lock().clone()?));
         let (skipped, start) = self.copies().enumerate().filter_map(cached).last().unzip();
         let copies = &self.deltas[skipped.unwrap_or(0)..];
-        let bytes = copies.iter().map(|copy| copy.read_delta(index)).collect::<Result<Vec<_>, _>>()?;
+        let bytes =
+            copies.iter().map(|copy| copy.borrow_delta(index, wanted)).collect::<Result<Vec<_>, _>>()?;
         let mut deltas = Vec::new();
-        for (copy, (bytes, _)) in copies.iter().zip(&bytes) {
+        for (copy, bytes) in copies.iter().zip(&bytes) {
             deltas.push((copy, Delta::parse(bytes).map_err(|error| blame(index, copy, &error.message))?));
         }
-        work(&Rebuilder { index, chain: self, start, deltas })
+        work(&Rebuilder { index, chain: self, wanted, start, deltas })
     }
 }
 
@@ -85,6 +87,7 @@ impl Chain {
 pub(super) struct Rebuilder<'a> {
     index: &'a Mutex<Index>,
     chain: &'a Chain,
+    wanted: Wanted,
     /// What the deltas are applied to, if not the base's file.
     start: Option<Arc<Buffer>>,
     deltas: Vec<(&'a Arc<ExtentCopy>, Delta<'a>)>,
@@ -93,16 +96,32 @@ pub(super) struct Rebuilder<'a> {
 impl Rebuilder<'_> {
     /// Fills `bytes` with the chunks from `first_chunk` on.
     pub fn fill(&self, first_chunk: usize, bytes: &mut [u8]) -> Result<(), Fault> {
-        if self.deltas.is_empty() {
+        let is_direct = self.wanted == Wanted::Once && self.start.is_none();
+        if self.deltas.is_empty() && !is_direct {
             return self.read_start(first_chunk, bytes);
         }
         for (chunk, bytes) in (first_chunk..).zip(bytes.chunks_mut(CHUNK_BYTES)) {
+            if is_direct && self.fill_directly(chunk, bytes) {
+                continue;
+            }
             self.read_start(chunk, bytes)?;
-            if !self.chain.head().seal.is_reached(chunk, bytes, self.deltas.iter().map(|(_, delta)| delta)) {
+            if !self.gives_head(chunk, bytes) {
                 self.fill_step_by_step(chunk, bytes)?;
             }
         }
         Ok(())
+    }
+
+    /// Tells whether the chunk has come right from a base that was read past the page cache. That needs no check of its own,
+    /// since the deltas give the sealed bytes from no other base.
+    fn fill_directly(&self, chunk: usize, bytes: &mut [u8]) -> bool {
+        self.chain.base.file.get().is_some_and(|base| base.read_unchecked(chunk, bytes).is_ok())
+            && self.gives_head(chunk, bytes)
+    }
+
+    /// Patches a chunk of the start, and checks the result.
+    fn gives_head(&self, chunk: usize, bytes: &mut [u8]) -> bool {
+        self.chain.head().seal.is_reached(chunk, bytes, self.deltas.iter().map(|(_, delta)| delta))
     }
 
     /// Shows `visit` each chunk that `span` touches, with its offset.
@@ -125,20 +144,51 @@ impl Rebuilder<'_> {
     /// Checks that the head, and each delta from this publish on, gives the bytes of its own seal, and marks those.
     pub fn prove(&self, files: &Files, seals_from: PublishId) -> Result<(), Fault> {
         let (head, mut buffer) = (self.chain.head(), files.chunk_buffer()?);
-        let is_wanted = |copy: &ExtentCopy| copy.seal.id.publish >= seals_from.min(head.seal.id.publish);
         for chunk in 0..(head.seal.len as usize).div_ceil(CHUNK_BYTES) {
             let bytes = &mut buffer[..chunk_len(&head.seal, chunk)];
             self.read_start(chunk, bytes)?;
-            let is_right = self.deltas.iter().all(|(copy, delta)| {
-                delta.patch(chunk, bytes).is_ok() && (!is_wanted(copy) || copy.seal.matches(chunk, bytes))
-            });
-            if !is_right {
+            if !self.gives_seals(seals_from, chunk, bytes) {
                 self.fill_step_by_step(chunk, bytes)?;
             }
         }
-        let proven = self.deltas.iter().map(|(copy, _)| *copy).filter(|copy| is_wanted(copy));
-        proven.chain([head]).for_each(|copy| copy.was_rebuilt.store(true, Relaxed));
+        self.mark_rebuilt(seals_from);
         Ok(())
+    }
+
+    /// [`Self::prove`] on the chunks that `read_back` lends as it checks the base's file, so that the disk gives them once.
+    pub fn prove_while(
+        &self,
+        files: &Files,
+        seals_from: PublishId,
+        read_back: impl FnOnce(&mut dyn FnMut(usize, &mut [u8])) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let mut right_chunks = 0;
+        read_back(&mut |chunk, bytes| {
+            right_chunks += usize::from(self.start.is_none() && self.gives_seals(seals_from, chunk, bytes));
+        })?;
+        if right_chunks != self.chain.head().seal.sums.len() {
+            return self.prove(files, seals_from);
+        }
+        self.mark_rebuilt(seals_from);
+        Ok(())
+    }
+
+    /// Patches a chunk of the start with each delta in turn.
+    fn gives_seals(&self, seals_from: PublishId, chunk: usize, bytes: &mut [u8]) -> bool {
+        self.deltas.iter().all(|(copy, delta)| {
+            delta.patch(chunk, bytes).is_ok()
+                && (!self.is_to_be_proven(copy, seals_from) || copy.seal.matches(chunk, bytes))
+        })
+    }
+
+    fn is_to_be_proven(&self, copy: &ExtentCopy, seals_from: PublishId) -> bool {
+        copy.seal.id.publish >= seals_from.min(self.chain.head().seal.id.publish)
+    }
+
+    fn mark_rebuilt(&self, seals_from: PublishId) {
+        let copies = self.deltas.iter().map(|(copy, _)| *copy).chain([self.chain.head()]);
+        let proven = copies.filter(|copy| self.is_to_be_proven(copy, seals_from));
+        proven.for_each(|copy| copy.was_rebuilt.store(true, Relaxed));
     }
 
     /// Checks the chunk after every delta, to find the one that is wrong.

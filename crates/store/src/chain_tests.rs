@@ -314,6 +314,17 @@ async fn a_wrong_delta_with_a_right_checksum_is_never_served() {
 }
 
 #[tokio::test]
+async fn a_base_that_is_read_unchecked_is_found_damaged_by_its_result_and_is_mended() {
+    for last in [0, 2] {
+        let rig = Rig::with_chain(last).await.restart();
+        let base = rig.base_of(0);
+        rig.harm_base();
+        assert_eq!(rig.read(last).await, Some(bytes(last)));
+        assert!(base.quarantined.load(Relaxed));
+    }
+}
+
+#[tokio::test]
 async fn compaction_folds_up_to_the_oldest_live_version_and_never_the_newest() {
     for (oldest_live, base) in [(37, 37), (40, 39), (0, 32)] {
         let rig = Rig::with_chain(40).await;

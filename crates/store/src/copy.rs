@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use super::{
     fault::Fault,
-    file::{ExtentFile, Files},
+    file::{ExtentFile, Files, Wanted},
     header::{DeltaFrame, Header},
     index::Index,
     parity::Tail,
@@ -194,6 +194,12 @@ impl ExtentCopy {
             }
             read => Ok((read?.into(), true)),
         }
+    }
+
+    /// [`Self::read_delta`] for a rebuild, which checks its result and soon gives the memory back.
+    pub fn borrow_delta(self: &Arc<Self>, index: &Mutex<Index>, wanted: Wanted) -> Result<Bytes, Fault> {
+        let from_file = || self.file.get()?.borrow_delta(self.link.as_ref()?, wanted).ok();
+        self.cached_delta().or_else(from_file).map_or_else(|| Ok(self.read_delta(index)?.0), Ok)
     }
 
     /// Fills `bytes` with a whole copy's chunks from `first_chunk` on, checked, and mended if need be.

@@ -1,7 +1,7 @@
 //! Going past the page cache.
 //!
 //! Writes always do. The store has the bytes in memory already, so a second copy there would
-//! cost a core's time and push out pages that others need.
+//! cost a core's time and push out pages that others need. The same goes for a file that is read once.
 
 use std::{
     fs::File,
@@ -15,7 +15,7 @@ use rustix::{
     io::{Errno, pwritev},
 };
 
-/// What direct writes are aligned to, in memory and in the file. Disks' sectors are no larger.
+/// What direct reads and writes are aligned to, in memory and in the file. Disks' sectors are no larger.
 const BLOCK_BYTES: usize = 4096;
 
 /// Writes a header and a body of whole blocks and then a tail, without syncing them. What can't go straight to the disk goes
@@ -61,6 +61,17 @@ pub(super) fn read_at(file: &File, bytes: &mut [u8], offset: usize) -> io::Resul
     Ok(())
 }
 
+/// [`read_at`], but the disk puts the whole blocks straight into `bytes`. What it doesn't give that way comes as usual: the
+/// last part of a block, or everything where the file system refuses.
+pub(super) fn read_once_at(file: &File, bytes: &mut [u8], offset: usize) -> io::Result<()> {
+    let (blocks, mut read) = (bytes.len() - bytes.len() % BLOCK_BYTES, 0);
+    if fcntl_setfl(file, OFlags::DIRECT).is_ok() {
+        read = file.read_at(&mut bytes[..blocks], offset as u64).unwrap_or(0);
+        fcntl_setfl(file, OFlags::empty())?;
+    }
+    read_at(file, &mut bytes[read..], offset + read)
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::Read;
@@ -100,6 +111,23 @@ mod tests {
             assert_eq!(read, bytes[range]);
         }
         assert!(read_at(&file, &mut [0; 2], len - 1).is_err());
+    }
+
+    #[test]
+    fn a_file_that_is_read_once_gives_any_range_whatever_the_alignment_and_the_file_system() {
+        let (mut memory, len) = (Memory::private(4 * BLOCK_BYTES).unwrap(), 2 * BLOCK_BYTES + 7);
+        let bytes = Vec::from_iter((0..len).map(|at| (at % 251) as u8));
+        let in_memory = File::from(memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
+        for file in [tempfile::tempfile().unwrap(), in_memory] {
+            file.write_all_at(&bytes, 0).unwrap();
+            for (skew, range) in [(0, 0..len), (0, BLOCK_BYTES..len), (0, 0..9), (0, 1..len), (1, 0..len)] {
+                memory.fill(0);
+                let read = &mut memory[skew..][..range.len()];
+                read_once_at(&file, read, range.start).unwrap();
+                assert_eq!(*read, bytes[range]);
+            }
+            assert!(read_once_at(&file, &mut memory[..3 * BLOCK_BYTES], 0).is_err());
+        }
     }
 
     #[test]

@@ -45,6 +45,10 @@ pub trait FileReader {
     fn size(&self) -> io::Result<u64>;
     /// Fills `bytes` from `offset` on.
     fn read_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()>;
+    /// [`Self::read_at`] for bytes that won't be read again soon, and so needn't pass through the page cache.
+    fn read_once_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()> {
+        self.read_at(bytes, offset)
+    }
     /// Makes its bytes survive a loss of power.
     fn sync(&self) -> io::Result<()>;
     /// Makes the next reads come from the disk, and not from the page cache.
@@ -186,6 +190,10 @@ impl FileReader for File {
 
     fn read_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()> {
         direct::read_at(self, bytes, offset)
+    }
+
+    fn read_once_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()> {
+        direct::read_once_at(self, bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -22,7 +22,7 @@ use std::{
 pub(super) use found::Found;
 use headroom::{Headroom, RoomForBase};
 use parking_lot::{Condvar, Mutex};
-pub(super) use reading::chunk_len;
+pub(super) use reading::{Wanted, chunk_len};
 use reshard_base::{Context, Error, Result};
 use reshard_memory::{Budget, Buffer, Memory, Pool};
 use reshard_plan::CHUNK_BYTES;
@@ -79,6 +79,8 @@ pub(super) struct Files {
     /// Buffers to read through. The allocator would keep one for every thread that has ever read.
     chunks: Arc<Pool>,
     tails: Arc<Pool>,
+    /// For the deltas of the chains that are being rebuilt.
+    pub deltas: Arc<Pool>,
     /// Bytes that don't fit the budget: they were on the disk at the start, or they replace a damaged file.
     overdraft: Mutex<u64>,
     promised: Mutex<Promised>,
@@ -125,7 +127,7 @@ impl Files {
         budget: Arc<Budget>,
     ) -> Result<(Arc<Self>, Vec<Found>)> {
         let buffers = Budget::new("the buffers for files", u64::MAX);
-        let [chunks, tails] = [(); 2].map(|()| Pool::new(buffers.clone(), false));
+        let [chunks, tails, deltas] = [(); 3].map(|()| Pool::new(buffers.clone(), false));
         let health = Arc::<Health>::default();
         let disk = Timed { health: health.clone(), inner: disk };
         let files = Arc::new(Self {
@@ -141,6 +143,7 @@ impl Files {
             undeleted: Mutex::default(),
             chunks,
             tails,
+            deltas,
             overdraft: Mutex::default(),
             promised: Mutex::default(),
             promise_ended: Condvar::new(),

@@ -236,6 +236,10 @@ impl FileReader for Timed<dyn FileReader> {
         self.health.time(Kind::Read, bytes.len(), || self.inner.read_at(bytes, offset))
     }
 
+    fn read_once_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()> {
+        self.health.time(Kind::Read, bytes.len(), || self.inner.read_once_at(bytes, offset))
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.health.time(Kind::Write, 0, || self.inner.sync())
     }

@@ -18,6 +18,7 @@ mod compactor;
 mod copy;
 mod direct;
 mod disk;
+mod duties;
 mod fault;
 mod file;
 #[cfg(test)]

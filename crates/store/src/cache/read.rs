@@ -24,10 +24,12 @@ use crate::{
     chains::Part,
     copy::{ExtentCopy, Reads},
     fault::Fault,
+    file::Wanted,
 };
 
-/// How many whole extents are read into memory beyond the budget at a time, for repair or for readers.
-const LOADS_OVER_BUDGET: usize = 2;
+/// How many whole extents are read into memory beyond the budget at a time, for fills, repair or readers. Each
+/// waits for the disk and computes in turn, so it takes several to keep both busy.
+const LOADS_OVER_BUDGET: usize = 8;
 /// How many may be there. Those that are loaded wait for their askers, so a few that are paused hold up no other.
 const EXTENTS_OVER_BUDGET: usize = 16;
 /// How many parcels are read from the disk at a time, each through a buffer of its own.
@@ -122,7 +124,7 @@ impl Cache {
         let (copy, gather, _permit) = (copy.clone(), gather.clone(), self.reading.scans.acquire().await);
         self.on_disk_for(copy.seal.id, move |part| {
             let mut parcel = vec![0; gather.check(copy.seal.len.into())? as usize];
-            part.chains.rebuild(&copy, |rebuilder| {
+            part.chains.rebuild(&copy, Wanted::Again, |rebuilder| {
                 rebuilder.scan(&part.chains.files, span.clone(), |chunk, at| {
                     gather.pack_window(chunk, at, &mut parcel)
                 })
@@ -136,27 +138,40 @@ impl Cache {
     pub(crate) async fn read_whole(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
         match self.cached(copy, copy.seal.sums.len()).await? {
             Some(memory) => Ok(Whole::Memory(memory)),
-            None => self.read_once(copy).await,
+            None => self.read_over_budget(copy, Wanted::Again).await,
         }
     }
 
     /// [`Self::read_whole`] for an extent that won't be wanted again, and so shouldn't stay in memory.
     pub(crate) async fn read_once(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
+        self.read_over_budget(copy, Wanted::Once).await
+    }
+
+    async fn read_over_budget(
+        self: &Arc<Self>,
+        copy: &Arc<ExtentCopy>,
+        wanted: Wanted,
+    ) -> Result<Whole, Fault> {
         if let Some(memory) = copy.memory.lock().clone() {
             return Ok(Whole::Memory(memory));
         }
         let permit = self.reading.extents.clone().acquire_owned().await.expect("it is never closed");
         let _turn = self.reading.turn_over_budget().await;
-        let buffer = self.load(copy, self.reading.extent_buffer(&copy.seal)?).await?;
+        let buffer = self.load(copy, self.reading.extent_buffer(&copy.seal)?, wanted).await?;
         Ok(Whole::OverBudget { buffer, len: copy.seal.len as usize, _permit: permit })
     }
 
     /// Puts the whole extent at the start of the buffer.
-    async fn load(self: &Arc<Self>, copy: &Arc<ExtentCopy>, mut buffer: Buffer) -> Result<Buffer, Fault> {
+    async fn load(
+        self: &Arc<Self>,
+        copy: &Arc<ExtentCopy>,
+        mut buffer: Buffer,
+        wanted: Wanted,
+    ) -> Result<Buffer, Fault> {
         let copy = copy.clone();
         self.on_disk_for(copy.seal.id, move |part| {
-            part.chains
-                .rebuild(&copy, |rebuilder| rebuilder.fill(0, &mut buffer[..copy.seal.len as usize]))?;
+            let bytes = &mut buffer[..copy.seal.len as usize];
+            part.chains.rebuild(&copy, wanted, |rebuilder| rebuilder.fill(0, bytes))?;
             Ok(buffer)
         })
         .await
@@ -181,7 +196,7 @@ impl Cache {
         let Some(Ok(buffer)) = worthwhile.then(|| self.pool.take(copy.seal.len as usize)) else {
             return Ok(None);
         };
-        match self.load(copy, buffer).await {
+        match self.load(copy, buffer, Wanted::Again).await {
             Ok(loaded) => Ok(Some(copy.memory.lock().insert(Arc::new(loaded)).clone())),
             // The damage may be in chunks that this read doesn't need.
             Err(Fault::Damaged(_)) => Ok(None),

@@ -54,6 +54,7 @@ impl Cache {
 
     fn match_spares(&self, groups: &BTreeSet<u64>) -> Result<()> {
         self.unload_idle();
+        self.chains.files.deltas.keep_spares(|_| false);
         (self.chains.traffic.quiet_for() > SURPLUS_LASTS).then(|| self.chains.files.trim_buffers());
         let (mut buffers, mut files) = self.wanted_spares(groups);
         let lacking = self.memory_lacking();

@@ -3,6 +3,7 @@
 use reshard_proto::message::UnsavedPart;
 
 use super::*;
+use crate::server::Asker;
 
 impl Rig {
     /// Whether the store would have the version saved by its commit.
@@ -68,6 +69,37 @@ async fn a_pass_checks_each_unsaved_seal_and_not_only_the_newest() {
     rig.add(1, &bytes(5)).await;
     rig.add_between(0, 2, [&bytes(5), &bytes(2)], Durability::Disk).await;
     assert_eq!(rig.pass(1..=2).await, [1, 2]);
+}
+
+#[tokio::test]
+async fn a_pass_rebuilds_from_the_bytes_that_it_reads_back() {
+    let mut openings = Vec::new();
+    for base_is_in_memory in [true, false] {
+        let rig = Rig::open(tempfile::tempdir().unwrap(), true);
+        rig.add_chain(1, Durability::Disk).await;
+        assert!(base_is_in_memory || rig.base_of(0).uncache());
+        rig.openings.store(0, Relaxed);
+        assert_eq!(rig.pass([1]).await, [0; 0]);
+        openings.push(rig.openings.load(Relaxed));
+    }
+    assert!(openings[0] > 0 && openings[0] == openings[1], "{openings:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_that_has_given_way_to_syncs_or_is_in_a_hurry_still_gives_way_to_a_fill() {
+    for (newest, waits) in [(3, [1, 1, 2]), (11, [0, 0, 1])] {
+        let rig = Rig::with_chain(newest).await.restart();
+        let copy = rig.store.chains.find_readable(state(3).id, state(3).digest).unwrap();
+        let mut took = Vec::new();
+        for (sequence, asker) in (1..).zip([Asker::Far, Asker::Patient, Asker::Waiting]) {
+            rig.store.chains.traffic.note();
+            rig.store.server.uncut(None, &copy, asker, true).await.unwrap();
+            let began = tokio::time::Instant::now();
+            assert_eq!(rig.pass([sequence]).await, [0; 0]);
+            took.push(began.elapsed().as_millis());
+        }
+        assert_eq!(took, waits);
+    }
 }
 
 #[tokio::test(start_paused = true)]

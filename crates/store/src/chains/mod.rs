@@ -25,8 +25,9 @@ use crate::{
     chain::{Chain, Rebuilder},
     copy::ExtentCopy,
     disk::Disk,
+    duties::Duties,
     fault::Fault,
-    file::Files,
+    file::{Files, Wanted},
     index::Index,
     share::Traffic,
 };
@@ -40,6 +41,8 @@ pub(crate) struct Chains {
     pub index: Mutex<Index>,
     pub files: Arc<Files>,
     pub traffic: Traffic,
+    /// The whole extents that are being rebuilt for somebody who waits, such as a relaunched trainer.
+    pub rebuilds: Duties,
     /// The writer groups that may publish again. Each heartbeat sets it.
     pub open_groups: watch::Sender<BTreeSet<u64>>,
     threads: Arc<Semaphore>,
@@ -64,6 +67,7 @@ impl Chains {
             environment,
             files,
             traffic: Traffic::default(),
+            rebuilds: Duties::default(),
             open_groups: watch::Sender::default(),
             threads: Semaphore::new(READING_THREADS).into(),
             late_reads: Default::default(),
@@ -124,6 +128,7 @@ impl Chains {
     pub(crate) fn rebuild(
         &self,
         copy: &Arc<ExtentCopy>,
+        wanted: Wanted,
         mut work: impl FnMut(&Rebuilder) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         let mut routes = self.index.lock().routes(copy.state());
@@ -133,7 +138,7 @@ impl Chains {
         }
         let mut result = Err(self.absent(copy.seal.id));
         for chain in routes {
-            result = chain.read(&self.index, &mut work);
+            result = chain.read(&self.index, wanted, &mut work);
             if matches!(result, Ok(()) | Err(Fault::Failed(_))) {
                 break;
             }

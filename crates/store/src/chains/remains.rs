@@ -15,7 +15,7 @@ use super::Chains;
 use crate::{
     copy::{ExtentCopy, Nameless},
     fault::Fault,
-    file::chunk_len,
+    file::{Wanted, chunk_len},
     header::DeltaFrame,
 };
 
@@ -105,7 +105,7 @@ impl Chains {
     pub(crate) fn find_chunk(&self, seal: &Seal, chunk: usize) -> Result<Vec<u8>, Fault> {
         let mut bytes = vec![0; chunk_len(seal, chunk)];
         if let Ok(copy) = self.find_readable(seal.id, seal.digest())
-            && was_found(self.rebuild(&copy, |rebuilder| rebuilder.fill(chunk, &mut bytes)))?
+            && was_found(self.rebuild(&copy, Wanted::Again, |rebuilder| rebuilder.fill(chunk, &mut bytes)))?
         {
             return Ok(bytes);
         }

@@ -20,6 +20,7 @@ use crate::{
     chains::{Chains, Part},
     copy::ExtentCopy,
     fault::Fault,
+    file::Wanted,
     header::Header,
     index::Index,
     parity::file_bytes,
@@ -152,7 +153,8 @@ impl Compactor {
                 let _turn = part.disk_turn.lock();
                 return part.fold_on_disk(fold);
             };
-            fold.chain.read(&part.chains.index, |rebuilder| rebuilder.fill(0, &mut arrival.buffer))?;
+            fold.chain
+                .read(&part.chains.index, Wanted::Once, |rebuilder| rebuilder.fill(0, &mut arrival.buffer))?;
             drop(fold);
             part.keep_base(ExtentCopy::of_whole(seal, arrival.buffer))
         })
@@ -209,7 +211,7 @@ impl Compactor {
         let seal = &chain.head().seal;
         let mut buffer = self.cache.reading.extent_buffer(seal)?;
         let bytes = &mut buffer[..seal.len as usize];
-        chain.read(&self.chains.index, |rebuilder| rebuilder.fill(0, bytes))?;
+        chain.read(&self.chains.index, Wanted::Once, |rebuilder| rebuilder.fill(0, bytes))?;
         let file = self.chains.files.write(&Header::of_extent(seal), bytes, credit_bytes)?;
         if let Err(fault) = file.verify(seal) {
             file.never_reuse();

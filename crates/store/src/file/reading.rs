@@ -2,8 +2,9 @@
 
 use std::{io, ops::Range, path::Path};
 
+use bytes::Bytes;
 use reshard_base::{Checksum, Context, Result, checksum};
-use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};
+use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES, chunk_checksum};
 use reshard_proto::{
     Seal,
     chain::Link,
@@ -18,6 +19,22 @@ use crate::{
     parity::{Shape, Tail, salvage},
 };
 
+/// Whether a file's bytes are worth leaving in the page cache.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Wanted {
+    Once,
+    Again,
+}
+
+impl Wanted {
+    fn read_at(self, file: &dyn FileReader, bytes: &mut [u8], offset: usize) -> io::Result<()> {
+        match self {
+            Self::Once => file.read_once_at(bytes, offset),
+            Self::Again => file.read_at(bytes, offset),
+        }
+    }
+}
+
 impl ExtentFile {
     /// Fills `bytes` with the extent's chunks from `first_chunk` on, checked.
     pub fn read(&self, seal: &Seal, first_chunk: usize, bytes: &mut [u8]) -> Result<(), Fault> {
@@ -25,6 +42,11 @@ impl ExtentFile {
             file.read_at(bytes, HEADER_BYTES + first_chunk * CHUNK_BYTES)?;
             check_chunks(seal, first_chunk, bytes)
         })
+    }
+
+    /// Reads one chunk past the page cache. The caller must check it, or what it makes of it.
+    pub fn read_unchecked(&self, chunk: usize, bytes: &mut [u8]) -> Result<(), Fault> {
+        self.with_reader(|file| file.read_once_at(bytes, HEADER_BYTES + chunk * CHUNK_BYTES))
     }
 
     /// [`Self::read`] for a file that is damaged, which mends its bad blocks from its parity.
@@ -45,6 +67,17 @@ impl ExtentFile {
             require(checksum(&delta) == link.sum, "a delta's checksum is wrong")
         })?;
         Ok(delta)
+    }
+
+    /// [`Self::read_delta`] into memory that is reused. The heap would give each chain's deltas fresh pages.
+    pub fn borrow_delta(&self, link: &Link, wanted: Wanted) -> Result<Bytes, Fault> {
+        let frame = DeltaFrame::of(link);
+        let mut body = self.files.deltas.take(frame.len().next_power_of_two())?;
+        self.with_reader(|file| {
+            wanted.read_at(file, &mut body[..frame.len()], HEADER_BYTES)?;
+            require(chunk_checksum(&body[frame.delta()]) == link.sum, "a delta's checksum is wrong")
+        })?;
+        Ok(Bytes::from_owner(body).slice(frame.delta()))
     }
 
     /// Reads all that is left of a damaged delta, and mends its bad blocks from the file's parity.
@@ -98,13 +131,20 @@ impl ExtentFile {
 
     /// Checks a whole extent's file on the disk.
     pub fn verify(&self, seal: &Seal) -> Result<(), Fault> {
-        self.read_back(Header::of_extent(seal), |chunk, bytes| check_chunks(seal, chunk, bytes))
+        self.verify_and_lend(seal, |_, _| {})
     }
 
-    /// Checks a delta's file on the disk.
+    /// [`Self::verify`], which lends `visit` each chunk that has passed, while that is in the processor's cache.
+    pub fn verify_and_lend(&self, seal: &Seal, mut visit: impl FnMut(usize, &mut [u8])) -> Result<(), Fault> {
+        self.read_back(Header::of_extent(seal), Wanted::Once, |chunk, bytes| {
+            check_chunks(seal, chunk, bytes).map(|()| visit(chunk, bytes))
+        })
+    }
+
+    /// Checks a delta's file on the disk, and leaves it in the page cache until [`Self::forget_cache`].
     pub fn verify_delta(&self, link: &Link) -> Result<(), Fault> {
         let (frame, mut sum) = (DeltaFrame::of(link), Checksum::default());
-        self.read_back(Header::of_delta(link), |chunk, bytes| {
+        self.read_back(Header::of_delta(link), Wanted::Again, |chunk, bytes| {
             let delta = frame.delta_in(chunk * CHUNK_BYTES, bytes);
             sum.update(delta.ok_or_else(|| io::Error::other("a delta's frame is wrong"))?);
             let is_last = chunk * CHUNK_BYTES + bytes.len() == frame.len();
@@ -112,13 +152,12 @@ impl ExtentFile {
         })
     }
 
-    /// Checks the header and the tail, and has `check_chunk` check each chunk of the body.
-    ///
-    /// It reads from the disk itself, and leaves the file in the page cache until [`Self::forget_cache`].
+    /// Checks the header and the tail, and has `check_chunk` check each chunk of the body. All come from the disk itself.
     fn read_back(
         &self,
         right: Header,
-        mut check_chunk: impl FnMut(usize, &[u8]) -> io::Result<()>,
+        wanted: Wanted,
+        mut check_chunk: impl FnMut(usize, &mut [u8]) -> io::Result<()>,
     ) -> Result<(), Fault> {
         let (attributes, len, mut buffer) =
             (self.attributes_now()?, self.slot().len, self.files.chunk_buffer()?);
@@ -129,9 +168,9 @@ impl ExtentFile {
             require(header.label().ok() == right.label().ok(), "its header is wrong")?;
             for (chunk, start) in (0..len).step_by(CHUNK_BYTES).enumerate() {
                 let bytes = &mut buffer[..CHUNK_BYTES.min(len - start)];
-                file.read_at(bytes, HEADER_BYTES + start)?;
-                check_chunk(chunk, bytes)?;
+                wanted.read_at(file, bytes, HEADER_BYTES + start)?;
                 tail.iter_mut().for_each(|tail| tail.add(start, bytes));
+                check_chunk(chunk, bytes)?;
             }
             let starts = (HEADER_BYTES + Shape { body_len: len }.head_len()..).step_by(CHUNK_BYTES);
             for (start, part) in starts.zip(tail.as_ref().map_or(&[][..], Tail::bytes).chunks(CHUNK_BYTES)) {

@@ -27,6 +27,7 @@ use crate::{
     chains::Part,
     copy::ExtentCopy,
     fault::Fault,
+    file::Wanted,
     header::DeltaFrame,
     index::Anchor,
     verifier::Check,
@@ -335,7 +336,9 @@ impl Repairer {
         if ladder.rungs.iter().any(|rung| rung.own.delta == Condition::Damaged) {
             let (chain, span) = (chain.clone(), 0..chain.head().seal.len as usize);
             self.on_disk(move |part| {
-                chain.read(&part.chains.index, |all| all.scan(&part.chains.files, span, |_, _| {}))
+                chain.read(&part.chains.index, Wanted::Again, |all| {
+                    all.scan(&part.chains.files, span, |_, _| {})
+                })
             })
             .await?;
         }

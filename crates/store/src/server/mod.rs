@@ -3,7 +3,7 @@
 mod catching_up;
 mod salvage;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ use crate::{
     cache::{Cache, Span},
     chains::{Chains, Part},
     copy::ExtentCopy,
+    duties::Duties,
     fault::Fault,
 };
 
@@ -33,9 +34,6 @@ use crate::{
 const MIN_WHOLE_BYTES: u64 = 4096;
 /// For how many pairs of a base and a publish one chain keeps its cuts.
 const CUT_PER_CHAIN: usize = 2;
-
-/// How long after a request has been answered its bytes may still be on the link, and the next one on its way.
-const DUTY_LINGERS: Duration = Duration::from_millis(60);
 
 /// The deltas between two states of a chain, unless the store lacks some.
 struct CutDeltas {
@@ -71,30 +69,15 @@ impl LatelyCut {
     }
 }
 
-/// The requests that only this store can answer.
-#[derive(Default)]
-struct Duties(Mutex<(usize, Option<Instant>)>);
-
-struct Duty<'a>(&'a Duties);
-
-impl Duties {
-    fn begin(&self) -> Duty<'_> {
-        self.0.lock().0 += 1;
-        Duty(self)
-    }
-
-    /// Whether optional requests would take the link from them.
-    fn are_pressing(&self) -> bool {
-        let (open, last_ended) = *self.0.lock();
-        open > 0 || last_ended.is_some_and(|ended| ended.elapsed() < DUTY_LINGERS)
-    }
-}
-
-impl Drop for Duty<'_> {
-    fn drop(&mut self) {
-        let (open, last_ended) = &mut *self.0.0.lock();
-        (*open, *last_ended) = (*open - 1, Some(Instant::now()));
-    }
+/// Whose request it is.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Asker {
+    /// A host at another site.
+    Far,
+    /// One that another source would serve too, only later.
+    Patient,
+    /// Any other, such as a writer that fills its snapshot.
+    Waiting,
 }
 
 /// Answers the requests of readers' hosts, and of other stores' repairs.
@@ -144,7 +127,7 @@ impl Server {
             connection.pace();
             let (site, environment) = (self.far_sites.of(&crossing), &self.chains.environment);
             let prepare =
-                |order| site.take(environment, crossing.takes_coded, self.parcel(&goal, order, true));
+                |order| site.take(environment, crossing.takes_coded, self.parcel(&goal, order, Asker::Far));
             return self.outlet.answer(connection, orders, prepare).await;
         }
         if is_optional && self.duties.are_pressing() {
@@ -152,7 +135,8 @@ impl Server {
         }
         let _duty = (!is_optional).then(|| self.duties.begin());
         self.chains.traffic.note();
-        self.outlet.answer(connection, orders, |order| self.parcel(&goal, order, false)).await
+        let asker = if is_optional { Asker::Patient } else { Asker::Waiting };
+        self.outlet.answer(connection, orders, |order| self.parcel(&goal, order, asker)).await
     }
 
     /// Notes the stencils that a host will ask for.
@@ -175,7 +159,7 @@ impl Server {
         self: &Arc<Self>,
         goal: &Goal,
         Order { extent, form }: Order,
-        is_far: bool,
+        asker: Asker,
     ) -> Result<Parcel> {
         let copy = self
             .chains
@@ -187,24 +171,25 @@ impl Server {
                 self.workshop.fingerprints(copy.state(), bytes, |_| Ok(()), name, stencils).await
             }
             Form::Uncut | Form::Deltas => {
-                self.uncut(goal.base, &copy, is_far, matches!(form, Form::Uncut)).await
+                self.uncut(goal.base, &copy, asker, matches!(form, Form::Uncut)).await
             }
             Form::Packed(name, gather) => self.packed(&copy, name, &gather).await,
             Form::Patches(name, stencils) => self.patches(goal, &copy, name, stencils).await,
         }
     }
 
-    async fn uncut(
+    pub(crate) async fn uncut(
         self: &Arc<Self>,
         base: Option<PublishId>,
         copy: &Arc<ExtentCopy>,
-        is_far: bool,
+        asker: Asker,
         may_be_whole: bool,
     ) -> Result<Parcel> {
-        let shortest = async |hops: Vec<_>| match is_far && hops.len() > catching_up::MAX_UNMERGED {
-            true => self.chains.environment.blocking(move || catching_up::merge(hops)).await,
-            false => Ok(hops),
-        };
+        let shortest =
+            async |hops: Vec<_>| match asker == Asker::Far && hops.len() > catching_up::MAX_UNMERGED {
+                true => self.chains.environment.blocking(move || catching_up::merge(hops)).await,
+                false => Ok(hops),
+            };
         if let Some(base) = base
             && let Some(hops) = self.changes_since(copy.state(), base).await?
             && let hops = shortest(hops).await?
@@ -217,6 +202,7 @@ impl Server {
         if !may_be_whole {
             return Err(reshard_base::Error::not_found("no short deltas lead there from that base"));
         }
+        let _rebuilding = (asker == Asker::Waiting).then(|| self.chains.rebuilds.begin());
         Ok(Parcel::pooled(Head::Extent(copy.seal.clone()), self.cache.read_once(copy).await?))
     }
 

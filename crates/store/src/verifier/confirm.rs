@@ -12,7 +12,7 @@ use reshard_proto::{Durability, ExtentId, PublishId, chain::State, message::Occa
 use tokio::time::Instant;
 
 use super::{Check, Verifier};
-use crate::{chain::Chain, chains::Part, fault::Fault};
+use crate::{chain::Chain, chains::Part, fault::Fault, file::Wanted};
 
 /// How many chains are read back at a time. Each takes a thread, and memory for its deltas.
 pub(super) const CHAINS_AT_ONCE: usize = 4;
@@ -104,18 +104,26 @@ impl Verifier {
 
     /// Whether the chain's files are right, and its newest deltas give the bytes that were sealed.
     fn passes(&self, chain: &Chain, proof: Proof) -> Result<bool, Fault> {
-        let head = chain.head();
-        // The files stay in the page cache for the rebuilding, so that the disk gives them only once.
-        let passed = self.verify_chain(chain, proof.check).and_then(|is_sound| {
-            if is_sound && head.link.is_some() && !head.was_rebuilt.load(Relaxed) {
-                chain.read(&self.chains.index, |it| it.prove(&self.chains.files, proof.seals_from))?;
-            }
-            Ok(is_sound)
-        });
+        let passed = self.read_back_and_rebuild(chain, proof);
         chain.copies().for_each(|copy| copy.forget_cache());
         match passed {
             Err(Fault::Damaged(_)) => Ok(false),
             passed => passed,
         }
+    }
+
+    fn read_back_and_rebuild(&self, chain: &Chain, proof: Proof) -> Result<bool, Fault> {
+        let (head, base) = (chain.head(), &chain.base);
+        // The deltas stay in the page cache for the rebuilding, so that the disk gives them only once.
+        let are_sound = self.verify_all(chain.deltas.iter(), proof.check)?;
+        if !are_sound || head.link.is_none() || head.was_rebuilt.load(Relaxed) {
+            return Ok(self.verify_all(std::iter::once(base), proof.check)? && are_sound);
+        }
+        chain.read(&self.chains.index, Wanted::Again, |rebuilder| {
+            rebuilder.prove_while(&self.chains.files, proof.seals_from, |visit| {
+                if proof.check.covers(base) { self.read_back(base, visit) } else { Ok(()) }
+            })
+        })?;
+        Ok(true)
     }
 }

@@ -37,7 +37,8 @@ pub(crate) enum Check {
 
 impl Check {
     fn covers(self, copy: &ExtentCopy) -> bool {
-        !copy.checked.load(Relaxed) || matches!(self, Self::Since(moment) if *copy.proven.lock() <= moment)
+        let is_old = matches!(self, Self::Since(moment) if *copy.proven.lock() <= moment);
+        copy.is_on_disk() && (is_old || !copy.checked.load(Relaxed))
     }
 }
 
@@ -86,7 +87,7 @@ impl Verifier {
 
     /// Tells whether the chain was sound.
     fn check_and_save(&self, chain: &Chain, durability: Durability, check: Check) -> Result<bool, Fault> {
-        let is_sound = self.verify_chain(chain, check);
+        let is_sound = self.verify_all(chain.copies(), check);
         chain.copies().for_each(|copy| copy.forget_cache());
         let is_sound = is_sound?;
         for copy in chain.due_on_disk(durability).filter(|copy| is_sound && !copy.is_on_disk()) {
@@ -97,12 +98,16 @@ impl Verifier {
         Ok(is_sound)
     }
 
-    /// Tells whether the files that `check` covers are sound, and leaves them in the page cache. It reads all of them, so
-    /// that one repair mends all the damage.
-    fn verify_chain(&self, chain: &Chain, check: Check) -> Result<bool, Fault> {
+    /// Tells whether the files that `check` covers are sound, and leaves the deltas in the page cache. It reads all of them,
+    /// so that one repair mends all the damage.
+    fn verify_all<'a>(
+        &self,
+        copies: impl Iterator<Item = &'a Arc<ExtentCopy>>,
+        check: Check,
+    ) -> Result<bool, Fault> {
         let mut is_sound = true;
-        for copy in chain.copies().filter(|copy| copy.is_on_disk() && check.covers(copy)) {
-            match self.read_back(copy) {
+        for copy in copies.filter(|copy| check.covers(copy)) {
+            match self.read_back(copy, |_, _| {}) {
                 Err(Fault::Damaged(_)) => is_sound = false,
                 result => result?,
             }
@@ -112,7 +117,7 @@ impl Verifier {
 
     /// Reads a copy's file back from the disk, and leaves nothing in the page cache.
     pub(crate) fn verify(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
-        self.read_back(copy).inspect(|()| copy.forget_cache())
+        self.read_back(copy, |_, _| {}).inspect(|()| copy.forget_cache())
     }
 
     /// Checks a file that has just been written, and isn't in the index yet.
@@ -124,15 +129,15 @@ impl Verifier {
         })
     }
 
-    /// A file that an earlier process wrote is synced first.
-    fn read_back(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
+    /// A file that an earlier process wrote is synced first. `visit` is lent each chunk of a whole extent.
+    fn read_back(&self, copy: &Arc<ExtentCopy>, visit: impl FnMut(usize, &mut [u8])) -> Result<(), Fault> {
         let began = Instant::now();
         if !copy.checked.load(Relaxed) {
             copy.with_file(&self.chains.index, |file| file.sync())?;
         }
         copy.with_file(&self.chains.index, |file| match &copy.link {
             Some(link) => file.verify_delta(link),
-            None => file.verify(&copy.seal),
+            None => file.verify_and_lend(&copy.seal, visit),
         })?;
         *copy.proven.lock() = began;
         let mut index = self.chains.index.lock();

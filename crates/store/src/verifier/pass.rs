@@ -12,7 +12,10 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use reshard_base::{Result, timing::SAVING_YIELDS_AT_MOST};
+use reshard_base::{
+    Result,
+    timing::{SAVING_YIELDS_AT_MOST, SAVING_YIELDS_TO_FILLS_AT_MOST},
+};
 use reshard_proto::{
     Durability, ExtentId, PublishId, chain::State, limits::MAX_UNSAVED_VERSIONS, message::UnsavedPart,
 };
@@ -24,13 +27,20 @@ use super::{
 };
 use crate::{chain::Chain, fault::Fault};
 
-/// A pass gives way to syncs for as long in all as it would take to read its files at this rate.
+/// A pass gives way to syncs for as long in all as it would take to read its files at this rate, and as long to fills.
 const YIELDS_AT_BYTES_PER_SECOND: f64 = 400e6;
-/// A pass stops giving way once the writers are this many publishes ahead of it, since they would soon wait for it.
+/// A pass stops giving way to syncs once the writers are this many publishes ahead of it, since they would soon wait for it.
 const HURRIES_AT_PUBLISHES: u64 = MAX_UNSAVED_VERSIONS as u64 / 2;
 
 /// The unsaved states of one extent, the newest first.
 type States = Vec<(State, Durability)>;
+
+/// How much longer a pass may give way. The syncs before a fill can't use up the fill's part.
+#[derive(Clone, Copy)]
+struct Allowance {
+    for_syncs: Duration,
+    for_fills: Duration,
+}
 
 impl Verifier {
     /// Reads back what these extents rest on, and gives those of which this store has no sound copy.
@@ -49,7 +59,10 @@ impl Verifier {
 
         let bytes: u64 = by_index.values().map(|states| self.bytes_to_read(states)).sum();
         let allowance = Duration::from_secs_f64(bytes as f64 / YIELDS_AT_BYTES_PER_SECOND);
-        let allowance = &Mutex::new(allowance.min(SAVING_YIELDS_AT_MOST));
+        let allowance = &Mutex::new(Allowance {
+            for_syncs: allowance.min(SAVING_YIELDS_AT_MOST),
+            for_fills: allowance.min(SAVING_YIELDS_TO_FILLS_AT_MOST),
+        });
         let turns = stream::iter(Vec::from_iter(by_index.values().cloned())).then(|states| async move {
             self.give_way(&states, allowance).await;
             states
@@ -75,18 +88,23 @@ impl Verifier {
         newest.map_or(0, |chain| chain.copies().map(|copy| copy.bytes()).sum())
     }
 
-    /// Waits for the end of a sync in flight, while some of the pass's `allowance` is left.
-    async fn give_way(&self, states: &States, allowance: &Mutex<Duration>) {
+    /// Waits for the end of a fill or a sync in flight, while some of the pass's `allowance` is left.
+    async fn give_way(&self, states: &States, allowance: &Mutex<Allowance>) {
         let Some((State { id, .. }, _)) = states.iter().rfind(|(it, _)| self.unproven(*it).is_some()) else {
             return;
         };
         let publish =
             PublishId { sequence: id.publish.sequence.saturating_add(HURRIES_AT_PUBLISHES), ..id.publish };
+        let left = *allowance.lock();
         if !self.chains.index.lock().is_listed(ExtentId { publish, ..*id }) {
-            let (began, left) = (Instant::now(), *allowance.lock());
-            self.chains.traffic.lull_or(left).await;
-            *allowance.lock() = left.saturating_sub(began.elapsed());
+            let began = Instant::now();
+            self.chains.traffic.lull_or(left.for_syncs).await;
+            allowance.lock().for_syncs = left.for_syncs.saturating_sub(began.elapsed());
         }
+        // Even a pass in a hurry waits for this, since writers that fill get no further ahead.
+        let began = Instant::now();
+        self.chains.rebuilds.end_or(left.for_fills).await;
+        allowance.lock().for_fills = left.for_fills.saturating_sub(began.elapsed());
     }
 
     async fn prove_all(self: &Arc<Self>, states: States, proof: Proof) -> Result<()> {

@@ -174,11 +174,11 @@ impl Filler {
     async fn read(&self, index: u32, mut out: Memory) -> Result<(Memory, Checksums)> {
         let parent = self.rank.outlook.lock().parent(index).cloned();
         let parent = parent.ok_or_else(|| Error::not_found("the newest version has no such extent"))?;
-        let chunks = self.fetcher.whole(index, &parent, &mut out).await?.sums;
+        let seal = self.fetcher.whole(index, &parent, &mut out).await?;
         let sum = move || {
-            // The seals of earlier releases have no linear sum.
-            let sums = Checksums::new(chunks, Sum::of_bytes(&out, 0));
-            Ok((out, sums))
+            // The seals of earlier releases have no linear sum. With a wrong one, the stores would refuse the delta.
+            let linear = seal.linear_sum.unwrap_or_else(|| Sum::of_bytes(&out, 0));
+            Ok((out, Checksums::new(seal.sums, linear)))
         };
         self.rank.session.environment.blocking(sum).await
     }
