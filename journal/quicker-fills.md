@@ -53,8 +53,8 @@ each time with other switches. The branch `fill-experiments` has them. Each figu
 So the table shows that a pass beside a fill costs over a second, and that eight at a time gains up to 0.9 s. It shows no gain for direct reads, the wide CRC or the seal's sum, which stay because each removes a pass over the bytes.
 With everything on, the fill reads about 3.3 GB/s, where eight `dd` got 2.2 from that disk.
 
-It also found a mistake. At first a pass in a hurry didn't give way to fills either. Three relaunches that came when saving was over eight publishes behind took 2.12, 2.29 and 2.48 s with everything on.
-Writers that fill publish nothing, so hurrying gains nothing then.
+It also found a mistake. At first a pass in a hurry didn't give way to fills either. Three relaunches that came when saving was probably over eight publishes behind took 2.12, 2.29 and 2.48 s with everything on.
+Writers that fill publish nothing, so hurrying gains nothing then. That correction was not timed.
 
 ## The rules
 

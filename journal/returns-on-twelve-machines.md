@@ -45,4 +45,4 @@ So most of the gap was the VMs, but **these syncs are about a tenth slower than 
 
 In that run, with no fault, a relaunch took **3.3 s on chains of one delta, and 5.7 s on chains of 14.** The stores used 16 and 46 processor seconds.
 In a profile of one host over those 10 s, the store had 53% of the cores: 15 points for the vector kernels, 13 for the kernel's copies out of files and sockets, and 5 for CRCs. Zeroing the writers' new memory took 7%.
-A chain may have 32 deltas, so the worst relaunch is slower than any that we have run. [A later entry](quicker-fills.md) found that most of those seconds were saving's.
+A chain may have 32 deltas, so the worst relaunch is slower than any that we have run. [A later entry](quicker-fills.md) found that the fill was competing with saving, and not with repair.
