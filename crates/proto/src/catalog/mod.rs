@@ -255,9 +255,18 @@ impl Catalog {
 
     /// A version with its current manifest.
     pub fn describe(&self, model: &str, number: u64) -> Result<Resolved> {
+        self.describe_with(model, number, |extents| self.manifest((0..).zip(extents.iter().copied())))
+    }
+
+    pub(crate) fn describe_with(
+        &self,
+        model: &str,
+        number: u64,
+        list: impl FnOnce(&std::sync::Arc<[Placed]>) -> Manifest,
+    ) -> Result<Resolved> {
         let model = self.model(model)?;
         let version = model.versions.get(&number).ok_or_else(|| model.no_version(number))?;
-        let manifest = self.manifest((0..).zip(version.extents.iter().copied()));
+        let manifest = list(&version.extents);
         let newest = model.newest().unwrap_or(0);
         Ok(Resolved { version: model.info(version), manifest, newest })
     }
@@ -268,8 +277,7 @@ impl Catalog {
         let mut positions = BTreeMap::new();
         let mut position = |id: NodeId| {
             *positions.entry(id).or_insert_with(|| {
-                let place = self.stores.get(&id).map(|store| store.place.clone()).unwrap_or_default();
-                stores.push(ManifestStore { id, address: self.address(id), place });
+                stores.push(self.manifest_store(id));
                 stores.len() as u32 - 1
             })
         };
@@ -282,6 +290,11 @@ impl Catalog {
         };
         let extents = extents.map(entry).collect();
         Manifest { stores, extents }
+    }
+
+    pub(crate) fn manifest_store(&self, id: NodeId) -> ManifestStore {
+        let place = self.stores.get(&id).map(|store| store.place.clone()).unwrap_or_default();
+        ManifestStore { id, address: self.address(id), place }
     }
 
     /// A store's address; empty if it has been removed.

@@ -25,7 +25,7 @@ use reshard_base::{
     timing::{HOLD_LEASE, HOLD_TAKEN_OVER_WITHIN, SILENT_HOLD_LASTS},
 };
 
-use super::{Call, Pending, Step};
+use super::{Call, Pending, Step, manifests::LastManifest, metered::Metered, multimap::MultiMap};
 use crate::{
     HoldId, HoldStatus, HolderId, Selector, Tenure, Time,
     catalog::{Command, Outcome},
@@ -99,14 +99,17 @@ pub(super) struct Holds {
     /// The holders that have renewed, or been found to keep a hold, since the last scan ended.
     keepers: BTreeSet<HolderId>,
     /// A hold that this leader hasn't seen yet counts as just renewed.
-    renewals: BTreeMap<HoldId, Renewals>,
+    renewals: Metered<HoldId, Renewals>,
     /// A node's id as a holder is no secret, so what is said under it counts only for the speaker's own models.
-    holders: BTreeMap<HolderId, BTreeMap<Scope, Holder>>,
+    holders: Metered<HolderId, BTreeMap<Scope, Holder>>,
+    /// The holders that have named each open lifeline.
+    named_by: MultiMap<u64, HolderId>,
     /// The open lifelines, by name. A request that the network has doubled opens one twice.
-    lifelines: BTreeMap<u64, BTreeSet<Call>>,
-    lifeline_names: BTreeMap<Call, u64>,
+    lifelines: Metered<u64, BTreeSet<Call>>,
+    lifeline_names: Metered<Call, u64>,
     /// Until then the room of the leases that yielded last is on its way.
     freeing_until: Time,
+    manifest: LastManifest,
 }
 
 impl Holds {
@@ -198,7 +201,7 @@ impl Holds {
                 return Err(Error::conflict("the hold's id is taken, for another model"));
             }
             self.note_heard(step, id);
-            step.catalog.describe(&hold.model, hold.version)
+            self.manifest.describe(step.catalog, &hold.model, hold.version)
         });
         step.reply(call, resolved.map(CatalogResponse::Resolved));
     }
@@ -223,6 +226,7 @@ impl Holds {
         let last = self.holders.get(&holder).and_then(|by_scope| by_scope.get(&scope));
         let is_dead = last.is_some_and(|it| it.is_dead && lifeline.is_some() && it.lifeline == lifeline);
         let lifeline = lifeline.filter(|name| self.lifelines.contains_key(name));
+        lifeline.into_iter().for_each(|name| self.named_by.insert(name, holder));
         let name = format!("{name:.MAX_NAME_CHARS$}");
         let speaker = Holder { name, heard: step.now, lifeline, is_dead };
         self.holders.entry(holder).or_default().insert(scope, speaker);
@@ -239,19 +243,21 @@ impl Holds {
         self.lifelines.contains_key(&name)
     }
 
-    /// Gives the lifeline's name, if this was its last call. A holder that lives opens another.
-    pub fn close_lifeline(&mut self, call: Call) -> Option<u64> {
+    /// Gives the lifeline's name and the holders that have named it, if this was its last call. A holder that lives opens another.
+    pub fn close_lifeline(&mut self, call: Call) -> Option<(u64, BTreeSet<HolderId>)> {
         let name = self.lifeline_names.remove(&call)?;
         let calls = self.lifelines.entry(name).or_default();
         calls.remove(&call);
-        calls.is_empty().then(|| self.lifelines.remove(&name)).map(|_| name)
+        calls.is_empty().then(|| self.lifelines.remove(&name)).map(|_| (name, self.named_by.take(&name)))
     }
 
     pub fn hangup(&mut self, step: &Step, call: Call) {
-        let Some(name) = self.close_lifeline(call) else { return };
-        let holders = self.holders.values_mut().flat_map(BTreeMap::values_mut);
-        for holder in holders.filter(|holder| holder.lifeline == Some(name)) {
-            (holder.heard, holder.is_dead) = (step.now, true);
+        let Some((name, ids)) = self.close_lifeline(call) else { return };
+        for id in ids {
+            let speakers = self.holders.get_mut(&id).into_iter().flat_map(BTreeMap::values_mut);
+            for holder in speakers.filter(|holder| holder.lifeline == Some(name)) {
+                (holder.heard, holder.is_dead) = (step.now, true);
+            }
         }
     }
 

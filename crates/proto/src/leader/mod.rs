@@ -18,6 +18,9 @@ mod fleet;
 mod holds;
 mod keepers;
 mod levelling;
+mod manifests;
+mod metered;
+mod multimap;
 mod nodes;
 mod opening;
 mod predecessor;
@@ -37,6 +40,7 @@ mod watchers;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
+pub use metered::entries_scanned;
 pub use opening::SealJob;
 use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, Scope};
 pub use rosters::Rosters;
@@ -162,7 +166,9 @@ enum Pending {
 #[derive(Debug, Default)]
 struct Outbox {
     actions: Vec<Action>,
-    pending: BTreeMap<Ticket, Pending>,
+    pending: metered::Metered<Ticket, Pending>,
+    /// The tickets of the pending reads.
+    reads: BTreeMap<Call, Ticket>,
     last_ticket: u64,
 }
 
@@ -279,7 +285,7 @@ impl Leader {
                 self.state
                     .holds
                     .close_lifeline(call)
-                    .inspect(|name| self.state.fleets.forget_lifeline(*name));
+                    .inspect(|(name, _)| self.state.fleets.forget_lifeline(*name));
             }
             Event::Tick => self.state.tick(step),
             Event::Applied(ticket, _)
@@ -290,6 +296,9 @@ impl Leader {
             | Event::Uploaded(ticket, _)
             | Event::Answered(ticket, _) => {
                 if let Some(pending) = step.outbox.pending.remove(&ticket) {
+                    if let Pending::Read(call, ..) = &pending {
+                        step.outbox.reads.remove(call);
+                    }
                     self.state.finish(step, pending, event);
                 }
             }
@@ -347,12 +356,13 @@ impl State {
             }
             Watch { model, after, seen } => {
                 check_name("model", &model)?;
-                self.watchers.watch(call, model, after, seen);
-                self.watchers.answer(step, &self.publishes);
+                self.watchers.watch(call, &model, after, seen);
+                self.watchers.answer_model(step, &self.publishes, &model);
             }
             WatchPin { model, pin, from } => {
                 check_name("model", &model).and_then(|()| check_pin(&pin))?;
-                self.watchers.watch_pin(step, call, model, pin, from);
+                self.watchers.watch_pin(call, &model, pin, from);
+                self.watchers.answer_model(step, &self.publishes, &model);
             }
             Revert { request, model, selector } => {
                 let wish = reverting::Wish { request, model, goal: reverting::Goal::Version(selector) };
@@ -364,8 +374,8 @@ impl State {
             }
             Upcoming { model } => {
                 check_name("model", &model)?;
-                self.watchers.await_group(call, model);
-                self.watchers.answer(step, &self.publishes);
+                self.watchers.await_group(call, &model);
+                self.watchers.answer_model(step, &self.publishes, &model);
             }
             Change { request, change: catalog::Change::DrainSpare(store) } => {
                 self.drains.begin(step, &self.nodes, call, request, store)
@@ -430,7 +440,8 @@ impl State {
             | Names
             | Fleets
             | Status => {
-                step.start(Pending::Read(call, Box::new(request), scope), Action::Barrier);
+                let ticket = step.start(Pending::Read(call, Box::new(request), scope), Action::Barrier);
+                step.outbox.reads.insert(call, ticket);
             }
         }
         Ok(())
@@ -596,9 +607,9 @@ impl State {
 
     fn hangup(&mut self, step: &mut Step, call: Call) {
         // A caller that has timed out asks again, so reading for it too would only lengthen the queue.
-        step.outbox
-            .pending
-            .retain(|_, pending| !matches!(pending, Pending::Read(caller, ..) if *caller == call));
+        if let Some(ticket) = step.outbox.reads.remove(&call) {
+            step.outbox.pending.remove(&ticket);
+        }
         self.holds.hangup(step, call);
         self.openings.hangup(call);
         self.presence.hangup(step, call);

@@ -9,7 +9,7 @@ use reshard_base::{
     timing::{INVENTORY_TRAILS, NODE_DEAD_AFTER, ROSTERS_SETTLE, STORE_LOST_AFTER, STORES_REPORT_WITHIN},
 };
 
-use super::{Pending, Step, predecessor, repair::placement, rosters::Rosters};
+use super::{Pending, Step, metered::Metered, predecessor, repair::placement, rosters::Rosters};
 use crate::{
     DiskTrouble, Durability, ExtentId, FeatureLevels, Holders, Inventory, Peer, Place, PublishId, Standing,
     Time, Usage, WholeRead,
@@ -67,6 +67,8 @@ pub(super) struct Node {
     inventory: Option<Inventory>,
     inventory_heard: Time,
     registering: bool,
+    /// The models that it keeps for its site.
+    keeps: Vec<String>,
 }
 
 impl Node {
@@ -116,7 +118,7 @@ struct Vouched {
 
 #[derive(Debug)]
 pub(super) struct Nodes {
-    pub heard: BTreeMap<NodeId, Node>,
+    pub heard: Metered<NodeId, Node>,
     started: Time,
     /// How long earlier leaders hadn't heard from each silent store, by the word of the others.
     earlier_silences: BTreeMap<NodeId, Duration>,
@@ -149,12 +151,16 @@ impl Nodes {
         catalog.feature_level.map_or(Ok(()), |level| beat.condition.feature_levels.check(level))?;
         self.check_replacement(step, &beat)?;
         self.note_earlier_silences(step, &beat);
-        let keepers = self.keepers.heartbeat(step.now, catalog, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
         let known =
             self.heard.get(&beat.peer.id).filter(|node| node.standing.process == beat.standing.process);
         let heard_before = known.map(|node| node.heard);
         let node = self.heard.entry(beat.peer.id).or_default();
+        if heard_before.is_none() || node.place != beat.place || !node.keeps.iter().eq(beat.keeping.keys()) {
+            node.keeps = beat.keeping.keys().cloned().collect();
+            self.keepers.note_departures(&beat);
+        }
+        let keepers = self.keepers.heartbeat(step.now, catalog, &beat);
         self.rosters.note(beat.peer.id, &beat.peer.address, &beat.place, &beat.readings);
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard_before, node.heard, node.usage) = (heard_before, step.now, beat.usage);
@@ -267,11 +273,14 @@ impl Nodes {
     pub fn tick(&mut self, step: &Step) {
         self.committed.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);
         self.copied.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);
-        for (id, _) in self.heard.iter().filter(|(_, node)| step.now > node.heard + NODE_DEAD_AFTER) {
-            self.rosters.forget(*id);
-        }
+        self.heard.retain(|id, node| {
+            if step.now > node.heard + NODE_DEAD_AFTER {
+                self.rosters.forget(*id);
+            }
+            step.now <= node.heard + FORGET_AFTER
+        });
+        self.rosters.tick();
         self.keepers.tick(step.now);
-        self.heard.retain(|_, node| step.now <= node.heard + FORGET_AFTER);
     }
 
     /// A running store would register again at once.

@@ -12,8 +12,9 @@ use std::{
 
 use reshard_base::{Hash, NodeId, checksum, encode};
 
+use super::{metered::Metered, multimap::MultiMap};
 use crate::{
-    Place,
+    Place, PublishId,
     message::{Member, PullTime, Reading, Roster, RosterKey},
 };
 
@@ -31,11 +32,13 @@ const SLOW_UNTIL: f64 = 1.25;
 const LATE_AT_LEAST_MS: f64 = 300.0;
 /// At most one host in this many is called slow. The others must carry its share.
 const HOSTS_PER_SLOW_ONE: usize = 4;
+/// Hosts are compared once over one in this many have told of a new pull, or else at the next tick.
+const HOSTS_PER_NEW_PULL: usize = 32;
 
 /// Into how many pieces `members` hosts are split, when `hosts` hosts read from `stores` stores.
 fn pieces(members: usize, most: usize, hosts: usize, stores: usize) -> usize {
-    // A piece has at least half of this.
-    let most = most.max(2 * STORE_HEADROOM * hosts / stores.max(1));
+    // A piece has at least half of this. Rounded down, the count could double and halve with every few hosts that join.
+    let most = most.max((2 * STORE_HEADROOM * hosts).div_ceil(stores.max(1)));
     members.div_ceil(most).next_power_of_two()
 }
 
@@ -48,16 +51,53 @@ fn piece_of(name: &[u8], pieces: usize) -> u8 {
 struct Host {
     address: String,
     reading: Reading,
-    /// How many times the usual its last pull took, if that made it slow.
-    slowness: Option<f64>,
+}
+
+/// How hosts are split. While it stays the same, a host changes only its own part.
+#[derive(Debug, Default, PartialEq)]
+struct Shape {
+    stores: usize,
+    parts: usize,
+    /// How many sets of twins each demand has. One that isn't listed has one.
+    sets: BTreeMap<Hash, usize>,
+}
+
+impl Shape {
+    /// A host's part and its set. Twins stay in one part, or each part would take a copy of what they could have shared.
+    fn place(&self, host: &Host) -> (usize, u8) {
+        let demand = host.reading.interest.demand;
+        let set = self.sets.get(&demand).map_or(0, |sets| piece_of(host.address.as_bytes(), *sets));
+        ((usize::from(piece_of(&demand.0, self.parts)) + usize::from(set)) % self.parts, set)
+    }
+}
+
+#[derive(Debug, Default)]
+struct Part {
+    /// Each member's set, by its address.
+    members: Metered<(String, NodeId), u8>,
+    /// It is dropped at any change, and built when asked for.
+    roster: Option<Roster>,
 }
 
 /// The hosts under one key.
 #[derive(Debug, Default)]
 struct Readers {
-    hosts: BTreeMap<NodeId, Host>,
-    /// The rosters of the parts, and each host's part. They are dropped at any change, and built when asked for.
-    built: Option<(Vec<Roster>, BTreeMap<NodeId, usize>)>,
+    hosts: Metered<NodeId, Host>,
+    by_demand: MultiMap<Hash, NodeId>,
+    /// The demands that have over [`MAX_TWINS`] hosts.
+    crowded: BTreeSet<Hash>,
+    shape: Shape,
+    parts: Vec<Part>,
+    /// Each host's part. The others are `unplaced` until a roster is asked for.
+    places: Metered<NodeId, usize>,
+    unplaced: BTreeSet<NodeId>,
+    has_changed: bool,
+    /// The publish of each pull that was told of since the hosts were last compared.
+    new_pulls: Vec<PublishId>,
+    /// How many times the usual a host's last pull took, if that made it slow.
+    slowness: Metered<NodeId, f64>,
+    /// The slowest of those hosts, which the rosters name.
+    called_slow: BTreeSet<NodeId>,
 }
 
 /// Who reads what.
@@ -65,7 +105,7 @@ struct Readers {
 pub struct Rosters {
     sites: BTreeMap<Option<Arc<str>>, Site>,
     /// The site of each host that reads something.
-    homes: BTreeMap<NodeId, Option<Arc<str>>>,
+    homes: Metered<NodeId, Option<Arc<str>>>,
 }
 
 impl Rosters {
@@ -91,9 +131,14 @@ impl Rosters {
         let Some(home) = self.homes.remove(&node) else { return };
         let site = self.sites.get_mut(&home).expect("a host's site lasts as long as the host");
         site.note(node, "", &BTreeMap::new());
-        if site.0.is_empty() {
+        if site.keys.is_empty() {
             self.sites.remove(&home);
         }
+    }
+
+    /// Compares the pulls that have yet to be.
+    pub fn tick(&mut self) {
+        self.sites.values_mut().flat_map(|site| site.readers.values_mut()).for_each(Readers::judge_new_pulls);
     }
 
     /// The roster of a node that was noted under `key`.
@@ -104,104 +149,168 @@ impl Rosters {
 
 /// Who reads what at one site.
 #[derive(Debug, Default)]
-struct Site(BTreeMap<RosterKey, Readers>);
+struct Site {
+    readers: Metered<RosterKey, Readers>,
+    /// What each host reads.
+    keys: Metered<NodeId, Vec<RosterKey>>,
+}
 
 impl Site {
     fn note(&mut self, node: NodeId, address: &str, readings: &BTreeMap<RosterKey, Reading>) {
-        self.0.retain(|key, readers| {
-            if !readings.contains_key(key) && readers.hosts.remove(&node).is_some() {
-                readers.built = None;
+        let keys = self.keys.entry(node).or_default();
+        if !keys.iter().eq(readings.keys()) {
+            let before = std::mem::replace(keys, readings.keys().cloned().collect());
+            for key in before.iter().filter(|key| !readings.contains_key(key)) {
+                let readers = self.readers.get_mut(key).expect("the host was noted there");
+                readers.forget(node);
+                if readers.hosts.is_empty() {
+                    self.readers.remove(key);
+                }
             }
-            !readers.hosts.is_empty()
-        });
+        }
+        if readings.is_empty() {
+            self.keys.remove(&node);
+        }
         for (key, reading) in readings {
-            self.0.entry(key.clone()).or_default().note(node, address, reading);
+            self.readers.entry(key.clone()).or_default().note(node, address, reading);
         }
     }
 
     fn roster(&mut self, key: &RosterKey, node: NodeId, stores: usize) -> &Roster {
-        let readers = &self.0[key];
-        if readers.built.as_ref().is_none_or(|(parts, _)| parts[0].stores as usize != stores) {
-            let all: BTreeSet<_> = self.0.values().flat_map(|readers| readers.hosts.keys()).collect();
-            let built = readers.build(all.len(), stores);
-            self.0.get_mut(key).expect("it was just found").built = Some(built);
+        let readers = self.readers.get_mut(key).expect("the node was noted");
+        if std::mem::take(&mut readers.has_changed) || readers.shape.stores != stores {
+            readers.place_hosts(self.keys.len(), stores);
         }
-        let (parts, places) = self.0[key].built.as_ref().expect("they were just built");
-        &parts[places[&node]]
+        readers.roster(node)
     }
 }
 
 impl Readers {
     fn note(&mut self, node: NodeId, address: &str, reading: &Reading) {
-        let old = self.hosts.remove(&node);
-        let is_same = |old: &Host| old.address == address && old.reading.interest == reading.interest;
-        if !old.as_ref().is_some_and(is_same) {
-            self.built = None;
+        let last_pull = self.hosts.get(&node).and_then(|old| old.reading.last_pull);
+        match self.hosts.get_mut(&node) {
+            Some(old) if old.address == address && old.reading.interest == reading.interest => {
+                old.reading.last_pull = reading.last_pull;
+            }
+            _ => self.insert(node, Host { address: address.to_owned(), reading: reading.clone() }),
         }
-        let (slowness, last_pull) = old.map_or((None, None), |old| (old.slowness, old.reading.last_pull));
-        self.hosts.insert(node, Host { address: address.to_owned(), reading: reading.clone(), slowness });
-        if let Some(pull) = reading.last_pull.filter(|pull| Some(*pull) != last_pull) {
-            self.judge(pull);
+        self.new_pulls.extend(reading.last_pull.filter(|pull| Some(*pull) != last_pull).map(|it| it.publish));
+        if self.new_pulls.len() > self.hosts.len() / HOSTS_PER_NEW_PULL {
+            self.judge_new_pulls();
         }
     }
 
-    /// Compares the hosts that have pulled the same publish as `pull`, once those are at least half.
-    fn judge(&mut self, pull: PullTime) {
-        let pull_of = |host: &Host| host.reading.last_pull.filter(|own| own.publish == pull.publish);
-        let pulls: Vec<_> = self.hosts.values().filter_map(pull_of).collect();
-        if 2 * pulls.len() < self.hosts.len() {
+    fn insert(&mut self, node: NodeId, host: Host) {
+        self.remove(node);
+        let demand = host.reading.interest.demand;
+        self.by_demand.insert(demand, node);
+        self.crowded.extend((self.by_demand.count(&demand) > MAX_TWINS).then_some(demand));
+        self.hosts.insert(node, host);
+        self.unplaced.insert(node);
+        self.has_changed = true;
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        let Some(Host { address, reading }) = self.hosts.remove(&node) else { return };
+        self.by_demand.remove(&reading.interest.demand, &node);
+        if self.by_demand.count(&reading.interest.demand) <= MAX_TWINS {
+            self.crowded.remove(&reading.interest.demand);
+        }
+        self.unplaced.remove(&node);
+        if let Some(place) = self.places.remove(&node) {
+            self.parts[place].members.remove(&(address, node));
+            self.parts[place].roster = None;
+        }
+        self.has_changed = true;
+    }
+
+    fn forget(&mut self, node: NodeId) {
+        self.remove(node);
+        self.slowness.remove(&node);
+        self.called_slow.remove(&node);
+    }
+
+    fn judge_new_pulls(&mut self) {
+        for publish in BTreeSet::from_iter(std::mem::take(&mut self.new_pulls)) {
+            self.judge(publish);
+        }
+    }
+
+    /// Compares the hosts that have pulled this publish, once those are at least half.
+    fn judge(&mut self, publish: PublishId) {
+        let pulls = self.hosts.iter().filter_map(|(id, host)| Some((*id, host.reading.last_pull?)));
+        let pulls: Vec<(NodeId, PullTime)> = pulls.filter(|(_, pull)| pull.publish == publish).collect();
+        if pulls.is_empty() || 2 * pulls.len() < self.hosts.len() {
             return;
         }
-        let usual_ms = lower_median(pulls.iter().map(|pull| pull.busy_ms));
-        let usual_bytes = lower_median(pulls.iter().map(|pull| pull.bytes)).max(1.0);
-        for host in self.hosts.values_mut() {
-            let Some(own) = pull_of(host) else { continue };
+        let usual_ms = lower_median(pulls.iter().map(|(_, pull)| pull.busy_ms));
+        let usual_bytes = lower_median(pulls.iter().map(|(_, pull)| pull.bytes)).max(1.0);
+        for (id, own) in pulls {
             let due_ms = usual_ms * (own.bytes as f64 / usual_bytes).max(1.0);
-            let factor = if host.slowness.is_some() { SLOW_UNTIL } else { SLOW_OVER };
+            let factor = if self.slowness.remove(&id).is_some() { SLOW_UNTIL } else { SLOW_OVER };
             let is_slow = own.busy_ms as f64 > (factor * due_ms).max(due_ms + LATE_AT_LEAST_MS);
-            if is_slow != host.slowness.is_some() {
-                self.built = None;
+            self.slowness.extend(is_slow.then(|| (id, own.busy_ms as f64 / due_ms.max(1.0))));
+        }
+        self.call_the_slowest_slow();
+    }
+
+    fn slow_count(&self) -> usize {
+        self.slowness.len().min(self.hosts.len().div_ceil(HOSTS_PER_SLOW_ONE))
+    }
+
+    fn call_the_slowest_slow(&mut self) {
+        let mut slow = Vec::from_iter(self.slowness.iter());
+        slow.sort_by(|a, b| b.1.total_cmp(a.1));
+        let slowest: BTreeSet<_> = slow.into_iter().take(self.slow_count()).map(|(id, _)| *id).collect();
+        for place in slowest.symmetric_difference(&self.called_slow).filter_map(|id| self.places.get(id)) {
+            self.parts[*place].roster = None;
+        }
+        self.called_slow = slowest;
+    }
+
+    /// Gives the new hosts their parts, or all hosts if the shape has changed.
+    fn place_hosts(&mut self, all_hosts: usize, stores: usize) {
+        let sets =
+            |demand: &Hash| (*demand, pieces(self.by_demand.count(demand), MAX_TWINS, all_hosts, stores));
+        let parts = pieces(self.hosts.len(), MAX_MEMBERS, all_hosts, stores);
+        let sets = self.crowded.iter().map(sets).filter(|(_, sets)| *sets > 1).collect();
+        let shape = Shape { stores, parts, sets };
+        if shape != self.shape {
+            (self.shape, self.parts) = (shape, (0..parts).map(|_| Part::default()).collect());
+            self.unplaced = self.hosts.keys().copied().collect();
+        }
+        for id in std::mem::take(&mut self.unplaced) {
+            let host = &self.hosts[&id];
+            let (place, set) = self.shape.place(host);
+            self.parts[place].members.insert((host.address.clone(), id), set);
+            self.parts[place].roster = None;
+            self.places.insert(id, place);
+        }
+        if self.called_slow.len() != self.slow_count() {
+            self.call_the_slowest_slow();
+        }
+    }
+
+    fn roster(&mut self, node: NodeId) -> &Roster {
+        let Part { members, roster } = &mut self.parts[self.places[&node]];
+        roster.get_or_insert_with(|| {
+            let mut roster = Roster {
+                stores: self.shape.stores as u32,
+                parts: self.shape.parts as u32,
+                ..Roster::default()
+            };
+            let mut known = BTreeMap::new();
+            for ((address, id), set) in members.iter() {
+                let interest =
+                    *known.entry(&self.hosts[id].reading.interest).or_insert_with_key(|interest| {
+                        roster.interests.push((*interest).clone());
+                        roster.interests.len() as u32 - 1
+                    });
+                let is_slow = self.called_slow.contains(id);
+                roster.members.push(Member { address: address.clone(), interest, set: *set, is_slow });
             }
-            host.slowness = is_slow.then(|| own.busy_ms as f64 / due_ms.max(1.0));
-        }
-    }
-
-    fn slowest(&self) -> BTreeSet<NodeId> {
-        let mut slow: Vec<_> =
-            self.hosts.iter().filter_map(|(id, host)| Some((host.slowness?, *id))).collect();
-        slow.sort_by(|a, b| b.0.total_cmp(&a.0));
-        slow.into_iter().take(self.hosts.len().div_ceil(HOSTS_PER_SLOW_ONE)).map(|(_, id)| id).collect()
-    }
-
-    /// Twins stay in one part, or each part would take a copy of what they could have shared.
-    fn build(&self, all_hosts: usize, stores: usize) -> (Vec<Roster>, BTreeMap<NodeId, usize>) {
-        let mut counts = BTreeMap::<Hash, usize>::new();
-        self.hosts.values().for_each(|host| *counts.entry(host.reading.interest.demand).or_default() += 1);
-        let part_count = pieces(self.hosts.len(), MAX_MEMBERS, all_hosts, stores);
-        let empty = Roster { stores: stores as u32, parts: part_count as u32, ..Roster::default() };
-        let (mut parts, mut places, slow) = (vec![empty; part_count], BTreeMap::new(), self.slowest());
-        let mut hosts: Vec<_> = self.hosts.iter().collect();
-        hosts.sort_by_key(|(_, host)| &host.address);
-        for (id, Host { address, reading: Reading { interest, .. }, .. }) in hosts {
-            let set =
-                piece_of(address.as_bytes(), pieces(counts[&interest.demand], MAX_TWINS, all_hosts, stores));
-            let place =
-                (usize::from(piece_of(&interest.demand.0, part_count)) + usize::from(set)) % part_count;
-            let Roster { interests, members, .. } = &mut parts[place];
-            let known = interests.iter().position(|known| known == interest).unwrap_or_else(|| {
-                interests.push(interest.clone());
-                interests.len() - 1
-            });
-            members.push(Member {
-                address: address.clone(),
-                interest: known as u32,
-                set,
-                is_slow: slow.contains(id),
-            });
-            places.insert(*id, place);
-        }
-        parts.iter_mut().for_each(|part| part.epoch = checksum(&encode(part)));
-        (parts, places)
+            Roster { epoch: checksum(&encode(&roster)), ..roster }
+        })
     }
 }
 
@@ -214,7 +323,7 @@ fn lower_median(values: impl Iterator<Item = u64>) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{PublishId, message::Interest};
+    use crate::message::Interest;
 
     const KEY: RosterKey = RosterKey { model: String::new(), lag: 0 };
 

@@ -1,14 +1,13 @@
 //! Hosts that wait for a newer version, and what they can pull before it commits.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::timing::ANNOUNCE_DELTAS_WITHIN;
 
 use super::{
     Call, Step,
+    metered::Metered,
+    multimap::MultiMap,
     publishing::{OpenPublish, Publishes},
 };
 use crate::{
@@ -43,107 +42,169 @@ struct Batches {
     watchers: usize,
 }
 
+/// A [`Cursor`], as a key.
+type Seen = (u64, PublishId, u32);
+
+/// What one call waits for.
 #[derive(Debug)]
-struct Watcher {
-    after: u64,
-    seen: Option<Cursor>,
+enum Wait {
+    /// A version after this one. With a cursor, the host pulls ahead.
+    Version(u64, Option<Seen>),
+    /// This pin to name another version than this one.
+    Pin((String, u64)),
+    /// The model's layout, to prepare buffers.
+    Group,
+}
+
+/// The calls that wait on one model. Those that wait for the same thing are looked at together.
+#[derive(Debug, Default)]
+struct Waiting {
+    calls: Metered<Call, Wait>,
+    /// How many of them wait for a version.
+    watchers: usize,
+    by_version: MultiMap<u64, Call>,
+    by_cursor: MultiMap<Seen, Call>,
+    by_pin: MultiMap<(String, u64), Call>,
+    preparing: MultiMap<(), Call>,
+}
+
+impl Waiting {
+    fn insert(&mut self, call: Call, wait: Wait) {
+        match &wait {
+            Wait::Version(after, seen) => {
+                self.watchers += 1;
+                self.by_version.insert(*after, call);
+                seen.iter().for_each(|seen| self.by_cursor.insert(*seen, call));
+            }
+            Wait::Pin(pin) => self.by_pin.insert(pin.clone(), call),
+            Wait::Group => self.preparing.insert((), call),
+        }
+        self.calls.insert(call, wait);
+    }
+
+    fn remove(&mut self, call: Call) {
+        match self.calls.remove(&call).expect("the call waits on this model") {
+            Wait::Version(after, seen) => {
+                self.watchers -= 1;
+                self.by_version.remove(&after, &call);
+                seen.iter().for_each(|seen| self.by_cursor.remove(seen, &call));
+            }
+            Wait::Pin(pin) => self.by_pin.remove(&pin, &call),
+            Wait::Group => self.preparing.remove(&(), &call),
+        }
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Watchers {
     term: u64,
-    by_model: BTreeMap<String, BTreeMap<Call, Watcher>>,
+    by_model: Metered<String, Waiting>,
+    model_of: Metered<Call, String>,
     /// All hosts get the same batches, so that they can fetch them from each other.
     batched: BTreeMap<PublishId, Batches>,
-    /// Hosts that wait for a model's layout, to prepare their buffers.
-    preparing: BTreeMap<Call, String>,
-    /// Those that follow a pin, by its model, its name and the version that they have.
-    following: BTreeMap<(String, String, u64), BTreeSet<Call>>,
 }
 
 impl Watchers {
     pub fn new(term: u64) -> Self {
-        let (by_model, batched, preparing, following) = Default::default();
-        Self { term, by_model, batched, preparing, following }
+        let (by_model, model_of, batched) = Default::default();
+        Self { term, by_model, model_of, batched }
     }
 
-    pub fn watch(&mut self, call: Call, model: String, after: u64, seen: Option<Cursor>) {
-        self.by_model.entry(model).or_default().insert(call, Watcher { after, seen });
+    pub fn watch(&mut self, call: Call, model: &str, after: u64, seen: Option<Cursor>) {
+        self.park(call, model, Wait::Version(after, seen.map(|it| (it.term, it.publish, it.count))));
     }
 
-    pub fn watch_pin(&mut self, step: &mut Step, call: Call, model: String, pin: String, from: u64) {
-        self.following.entry((model, pin, from)).or_default().insert(call);
-        self.answer_followers(step);
+    pub fn watch_pin(&mut self, call: Call, model: &str, pin: String, from: u64) {
+        self.park(call, model, Wait::Pin((pin, from)));
     }
 
-    fn answer_followers(&mut self, step: &mut Step) {
-        let models = &step.catalog.models;
-        let is_over = |(model, pin, from): &(String, String, u64), calls: &mut BTreeSet<Call>| {
-            calls.is_empty() || models.get(model).is_some_and(|it| it.pinned_other_than(pin, *from).is_some())
-        };
-        for call in self.following.extract_if(.., is_over).flat_map(|(_, calls)| calls) {
-            step.reply(call, Ok(CatalogResponse::Done));
-        }
+    pub fn await_group(&mut self, call: Call, model: &str) {
+        self.park(call, model, Wait::Group);
     }
 
-    pub fn await_group(&mut self, call: Call, model: String) {
-        self.preparing.insert(call, model);
+    fn park(&mut self, call: Call, model: &str, wait: Wait) {
+        self.model_of.insert(call, model.to_owned());
+        self.by_model.entry(model.to_owned()).or_default().insert(call, wait);
     }
 
     pub fn hangup(&mut self, call: Call) {
-        self.preparing.remove(&call);
-        self.following.values_mut().for_each(|calls| _ = calls.remove(&call));
-        self.by_model.values_mut().for_each(|watchers| _ = watchers.remove(&call));
-    }
-
-    /// Answers the watchers for whom there is news.
-    pub fn answer(&mut self, step: &mut Step, publishes: &Publishes) {
-        self.answer_followers(step);
-        let catalog = step.catalog;
-        self.preparing.retain(|call, model| {
-            let group = catalog.models.get(model).and_then(|model| catalog.groups.get(&model.group?));
-            group.map(|group| step.reply(*call, Ok(CatalogResponse::Upcoming(group.sealed.layout)))).is_none()
-        });
-        self.by_model.retain(|_, watchers| !watchers.is_empty());
-        self.batched.retain(|publish, _| matches!(catalog.outcome(*publish), Ok(None)));
-        for (name, watchers) in &mut self.by_model {
-            let Some(model) = catalog.models.get(name) else { continue };
-            let newest = model.newest().unwrap_or(0);
-            for (call, _) in watchers.extract_if(.., |_, watcher| newest > watcher.after) {
-                step.reply(call, Ok(CatalogResponse::Done));
-            }
-            let Some((group, open)) = model.group.and_then(|id| Some((id, publishes.open_in(catalog, id)?)))
-            else {
-                continue;
-            };
-            let (publish, sealed) = (
-                PublishId { group, sequence: catalog.groups[&group].committed },
-                &catalog.groups[&group].sealed,
-            );
-            let batches = self.batched.entry(publish).or_default();
-            batches.watchers = batches.watchers.max(watchers.len());
-            if batches.is_next_due(step.now, open, sealed) {
-                (batches.extents, batches.made) = (open.arrivals.len(), Some(step.now));
-            }
-            let batched = &batches.extents;
-            let cursor = Cursor { term: self.term, publish, count: *batched as u32 };
-            watchers.retain(|call, watcher| {
-                let Some(told) = watcher.told_of(cursor).filter(|told| told < batched) else { return true };
-                let new =
-                    open.arrivals[told..*batched].iter().map(|(index, _)| (*index, open.extents[index]));
-                let news = Announcement { cursor, layout: sealed.layout, manifest: catalog.manifest(new) };
-                step.reply(*call, Ok(CatalogResponse::Announced(news)));
-                false
-            });
+        let Some(name) = self.model_of.remove(&call) else { return };
+        let waiting = self.by_model.get_mut(&name).expect("a call waits on it");
+        waiting.remove(call);
+        if waiting.calls.is_empty() {
+            self.by_model.remove(&name);
         }
     }
-}
 
-impl Watcher {
-    /// How many extents it has been told of, counted as `cursor` counts them. `None` if it doesn't pull ahead.
-    fn told_of(&self, cursor: Cursor) -> Option<usize> {
-        let seen = self.seen?;
-        Some(if (seen.term, seen.publish) == (cursor.term, cursor.publish) { seen.count as usize } else { 0 })
+    /// Answers the watchers of all models for whom there is news.
+    pub fn answer(&mut self, step: &mut Step, publishes: &Publishes) {
+        self.batched.retain(|publish, _| matches!(step.catalog.outcome(*publish), Ok(None)));
+        for name in Vec::from_iter(self.by_model.keys().cloned()) {
+            self.answer_model(step, publishes, &name);
+        }
+    }
+
+    /// Answers the watchers of one model for whom there is news. The others cost nothing.
+    pub fn answer_model(&mut self, step: &mut Step, publishes: &Publishes, name: &str) {
+        let ended = self.ended(step, name);
+        self.reply(step, ended);
+        let announced = self.announced(step, publishes, name);
+        self.reply(step, announced);
+    }
+
+    fn reply(&mut self, step: &mut Step, answers: Option<Vec<(Call, CatalogResponse)>>) {
+        for (call, response) in answers.into_iter().flatten() {
+            self.hangup(call);
+            step.reply(call, Ok(response));
+        }
+    }
+
+    /// The answers to the calls whose wait is over.
+    fn ended(&self, step: &Step, name: &str) -> Option<Vec<(Call, CatalogResponse)>> {
+        let (waiting, model) = (self.by_model.get(name)?, step.catalog.models.get(name)?);
+        let newest = model.newest().unwrap_or(0);
+        let moved =
+            waiting.by_pin.iter().filter(|((pin, from), _)| model.pinned_other_than(pin, *from).is_some());
+        let behind = waiting.by_version.iter().take_while(|(after, _)| newest > **after);
+        let done = moved.flat_map(|(_, calls)| calls).chain(behind.flat_map(|(_, calls)| calls));
+        let mut answers = Vec::from_iter(done.map(|call| (*call, CatalogResponse::Done)));
+        if let Some(group) = model.group.and_then(|id| step.catalog.groups.get(&id)) {
+            let upcoming = |call: &Call| (*call, CatalogResponse::Upcoming(group.sealed.layout));
+            answers.extend(waiting.preparing.get(&()).map(upcoming));
+        }
+        Some(answers)
+    }
+
+    /// Makes the next batch if it is due, and gives the answers to the hosts that lack some batches.
+    fn announced(
+        &mut self,
+        step: &Step,
+        publishes: &Publishes,
+        name: &str,
+    ) -> Option<Vec<(Call, CatalogResponse)>> {
+        let (catalog, waiting) =
+            (step.catalog, self.by_model.get(name).filter(|it| !it.by_version.is_empty())?);
+        let group = catalog.models.get(name)?.group?;
+        let (open, sealed) = (publishes.open_in(catalog, group)?, &catalog.groups[&group].sealed);
+        let publish = PublishId { group, sequence: catalog.groups[&group].committed };
+        let batches = self.batched.entry(publish).or_default();
+        batches.watchers = batches.watchers.max(waiting.watchers);
+        if batches.is_next_due(step.now, open, sealed) {
+            (batches.extents, batches.made) = (open.arrivals.len(), Some(step.now));
+        }
+        let (cursor, mut answers) =
+            (Cursor { term: self.term, publish, count: batches.extents as u32 }, Vec::new());
+        for (&(term, of, count), calls) in waiting.by_cursor.iter() {
+            let told = if (term, of) == (self.term, publish) { count as usize } else { 0 };
+            if told < batches.extents {
+                let new = open.arrivals[told..batches.extents]
+                    .iter()
+                    .map(|(index, _)| (*index, open.extents[index]));
+                let news = Announcement { cursor, layout: sealed.layout, manifest: catalog.manifest(new) };
+                answers.extend(calls.iter().map(|call| (*call, CatalogResponse::Announced(news.clone()))));
+            }
+        }
+        Some(answers)
     }
 }
 

@@ -12,6 +12,7 @@ mod formats;
 mod groups;
 mod holds;
 mod levelling;
+mod many_hosts;
 mod racks;
 mod reopening;
 mod repairs;

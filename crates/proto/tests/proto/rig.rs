@@ -231,6 +231,10 @@ impl Rig {
         first.map(|(_, response)| response)
     }
 
+    pub fn take_replies(&mut self) -> Vec<(Call, Result<CatalogResponse>)> {
+        std::mem::take(&mut self.replies)
+    }
+
     #[track_caller]
     pub fn ask(&mut self, request: CatalogRequest) -> Result<CatalogResponse> {
         let call = self.send(request);

@@ -12,7 +12,7 @@ use reshard_base::{
 
 use crate::{
     Time,
-    leader::{Call, Step, holds::Holds},
+    leader::{Call, Step, holds::Holds, metered::Metered, multimap::MultiMap},
     limits::MAX_READERS,
     message::{CatalogResponse, ReaderReport, Report, Roll},
 };
@@ -54,13 +54,17 @@ pub(super) struct Member<'a> {
 #[derive(Debug)]
 pub(super) struct Register {
     roll: Roll,
-    entries: BTreeMap<u64, Entry>,
-    reporters: BTreeMap<u64, Reporter>,
+    entries: Metered<u64, Entry>,
+    reporters: Metered<u64, Reporter>,
+    /// The entries of each reporter, and the reporters of each lifeline.
+    by_reporter: MultiMap<u64, u64>,
+    by_lifeline: MultiMap<u64, u64>,
 }
 
 impl Register {
     pub fn new(term: u64) -> Self {
-        Self { roll: Roll { term, number: 0 }, entries: BTreeMap::new(), reporters: BTreeMap::new() }
+        let (entries, reporters, by_reporter, by_lifeline) = Default::default();
+        Self { roll: Roll { term, number: 0 }, entries, reporters, by_reporter, by_lifeline }
     }
 
     pub fn report(&mut self, now: Time, holds: &Holds, report: Report) -> Result<CatalogResponse> {
@@ -78,6 +82,8 @@ impl Register {
             (reporter.heard, reporter.sequence) = (now, Some(report.sequence));
             // A process's last report may come after the end of its lifeline, and must not hide that.
             if reporter.lifeline != report.lifeline {
+                reporter.lifeline.iter().for_each(|name| self.by_lifeline.remove(name, &report.reporter));
+                lifeline.into_iter().for_each(|name| self.by_lifeline.insert(name, report.reporter));
                 reporter.lifeline = lifeline;
             }
             self.take_in(now, report);
@@ -89,8 +95,7 @@ impl Register {
     fn take_in(&mut self, now: Time, Report { reporter, follows, changed, mut closed, .. }: Report) {
         if follows.is_none() {
             let open: BTreeSet<u64> = changed.iter().map(|report| report.id).collect();
-            let own = self.entries.iter().filter(|(_, entry)| entry.reporter == reporter);
-            closed = own.map(|(id, _)| *id).filter(|id| !open.contains(id)).collect();
+            closed = self.by_reporter.get(&reporter).copied().filter(|id| !open.contains(id)).collect();
         }
         closed.into_iter().for_each(|id| self.close(reporter, id));
         changed.into_iter().for_each(|report| self.update(now, reporter, report));
@@ -99,12 +104,17 @@ impl Register {
     fn close(&mut self, reporter: u64, id: u64) {
         if self.entries.get(&id).is_some_and(|entry| entry.reporter == reporter) {
             self.entries.remove(&id);
+            self.by_reporter.remove(&reporter, &id);
         }
     }
 
     fn update(&mut self, now: Time, reporter: u64, report: ReaderReport) {
         if self.entries.get(&report.id).is_none_or(|known| known.report.sequence <= report.sequence) {
-            self.entries.insert(report.id, Entry { reporter, report, reported: now });
+            let id = report.id;
+            if let Some(old) = self.entries.insert(id, Entry { reporter, report, reported: now }) {
+                self.by_reporter.remove(&old.reporter, &id);
+            }
+            self.by_reporter.insert(reporter, id);
         }
     }
 
@@ -138,7 +148,9 @@ impl Register {
 
     /// Keeps the end of this lifeline from showing a death.
     pub fn forget_lifeline(&mut self, name: u64) {
-        self.reporters.values_mut().for_each(|reporter| _ = reporter.lifeline.take_if(|it| *it == name));
+        for reporter in self.by_lifeline.take(&name) {
+            self.reporters.entry(reporter).and_modify(|reporter| reporter.lifeline = None);
+        }
     }
 
     /// Forgets the readers and the reporters that have died, or been silent for too long.
@@ -148,11 +160,17 @@ impl Register {
             reporter.lifeline.is_some_and(|name| !holds.has_lifeline(name))
                 || now > reporter.heard + READER_FORGOTTEN_AFTER
         };
-        let gone: BTreeMap<_, _> = self.reporters.extract_if(.., is_gone).collect();
+        let gone: BTreeMap<_, _> = self.reporters.scan_mut().extract_if(.., is_gone).collect();
         for call in gone.values().filter_map(|reporter| reporter.listening) {
             step.reply(call, Ok(CatalogResponse::Roll(self.roll)));
         }
-        self.entries.retain(|_, entry| !gone.contains_key(&entry.reporter) && !entry.is_forgotten(now));
+        for (id, reporter) in &gone {
+            reporter.lifeline.iter().for_each(|name| self.by_lifeline.remove(name, id));
+        }
+        let goes = |_: &u64, entry: &mut Entry| gone.contains_key(&entry.reporter) || entry.is_forgotten(now);
+        for (id, entry) in self.entries.scan_mut().extract_if(.., goes) {
+            self.by_reporter.remove(&entry.reporter, &id);
+        }
     }
 
     pub fn members(&self, now: Time) -> impl Iterator<Item = Member<'_>> {

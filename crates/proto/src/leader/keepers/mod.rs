@@ -16,6 +16,7 @@ use reshard_base::{
     wire,
 };
 
+use super::metered::Metered;
 use crate::{
     PublishId, Time, VersionState,
     catalog::Catalog,
@@ -27,6 +28,8 @@ const MAX_KEEPERS: usize = 1 << u8::BITS;
 /// A site with more distinct demands than this, or with longer profiles, is taken to want all of the model.
 const MAX_PROFILES: usize = 64;
 const MAX_PROFILE_BYTES: usize = 16 << 10;
+/// Building a table takes a look at every host. So a table stands for this long for each full so many hosts, whatever changes.
+const TABLE_STANDS: (Duration, usize) = (Duration::from_millis(25), 128);
 
 type Address = Arc<str>;
 
@@ -52,7 +55,7 @@ struct Seat {
 /// The hosts of one site that read or keep one model.
 #[derive(Debug)]
 struct Site {
-    hosts: BTreeMap<Address, Host>,
+    hosts: Metered<Address, Host>,
     /// Sorted.
     keepers: Vec<Address>,
     seats: Vec<Seat>,
@@ -61,15 +64,26 @@ struct Site {
     heard: Time,
     /// By that clock, when filled buckets were last levelled.
     levelled: Duration,
-    /// It is dropped at any change, and built when asked for.
     table: Option<Keepers>,
+    /// By that clock, when the table was built.
+    built: Duration,
+    /// Whether the hosts have changed since.
+    has_changed: bool,
 }
 
 /// Who keeps what, by model and site.
 #[derive(Debug, Default)]
-pub struct Tables(BTreeMap<(String, Option<Arc<str>>), Site>);
+pub struct Tables(Metered<(String, Option<Arc<str>>), Site>);
 
 impl Tables {
+    /// Takes a node out of the tables of the models that it no longer keeps, and of other sites.
+    pub fn note_departures(&mut self, beat: &Heartbeat) {
+        for ((model, place), site) in self.0.scan_mut() {
+            let has_left = *place != beat.place.site || !beat.keeping.contains_key(model);
+            site.has_changed |= has_left && site.hosts.remove(beat.peer.address.as_str()).is_some();
+        }
+    }
+
     /// Notes all that a node keeps now, and gives the news for it.
     pub fn heartbeat(
         &mut self,
@@ -77,12 +91,6 @@ impl Tables {
         catalog: &Catalog,
         beat: &Heartbeat,
     ) -> BTreeMap<String, KeeperNews> {
-        for ((model, place), site) in &mut self.0 {
-            let has_left = *place != beat.place.site || !beat.keeping.contains_key(model);
-            if has_left && site.hosts.remove(beat.peer.address.as_str()).is_some() {
-                site.table = None;
-            }
-        }
         let mut all_news = BTreeMap::new();
         for (model, keeping) in &beat.keeping {
             let site =
@@ -131,8 +139,18 @@ fn newest<'a>(versions: impl Iterator<Item = &'a crate::catalog::Version>) -> Op
 
 impl Site {
     fn new(now: Time) -> Self {
-        let (hosts, keepers, clock, levelled, table) = Default::default();
-        Self { hosts, keepers, seats: vec![Seat::default(); BUCKETS], clock, heard: now, levelled, table }
+        let (hosts, keepers, clock, levelled, table, built, has_changed) = Default::default();
+        Self {
+            hosts,
+            keepers,
+            seats: vec![Seat::default(); BUCKETS],
+            clock,
+            heard: now,
+            levelled,
+            table,
+            built,
+            has_changed,
+        }
     }
 
     /// Gives the table, unless the host has it or should stay with its own.
@@ -149,13 +167,15 @@ impl Site {
         }
         let host = self.hosts.get_mut(address).expect("it was just admitted");
         if host.has_memory != keeping.has_memory || host.interest.as_ref() != interest {
-            (host.has_memory, host.interest, self.table) = (keeping.has_memory, interest.cloned(), None);
+            (host.has_memory, host.interest, self.has_changed) =
+                (keeping.has_memory, interest.cloned(), true);
         }
         (host.filled, host.heard) = (keeping.buckets.clone(), self.clock);
         if host.came_with_table && self.clock <= ROSTERS_SETTLE {
             return None;
         }
-        if self.table.is_none() {
+        let stands = TABLE_STANDS.0 * (self.hosts.len() / TABLE_STANDS.1) as u32;
+        if self.table.is_none() || self.has_changed && self.clock >= self.built + stands {
             self.build(None);
         }
         self.table.as_ref().filter(|table| keeping.epoch != Some(table.epoch)).cloned()
@@ -176,7 +196,7 @@ impl Site {
             came_with_table: keeping.epoch.is_some(),
         };
         self.hosts.insert(address, host);
-        self.table = None;
+        self.has_changed = true;
     }
 
     fn has_filled(&self, address: &Option<Address>, bucket: usize) -> bool {
@@ -189,9 +209,7 @@ impl Site {
     fn tick(&mut self) {
         let (count, clock) = (self.hosts.len(), self.clock);
         self.hosts.retain(|_, host| clock <= host.heard + NODE_DEAD_AFTER);
-        if self.hosts.len() < count {
-            self.table = None;
-        }
+        self.has_changed |= self.hosts.len() < count;
         if clock >= self.levelled + KEEPERS_LEVEL_EVERY {
             let last = std::mem::replace(&mut self.levelled, clock);
             self.build(Some(last));
@@ -201,6 +219,7 @@ impl Site {
     /// Empty buckets go to any keeper at once. Filled ones go only to hosts that had come by `veterans_until`, so that
     /// a newcomer isn't asked for what it is itself still loading.
     fn build(&mut self, veterans_until: Option<Duration>) {
+        (self.built, self.has_changed) = (self.clock, false);
         self.choose_keepers();
         let place = |address: &Option<Address>| self.keepers.binary_search(address.as_ref()?).ok();
         let hands = self.keepers.iter().map(|address| &self.hosts[address]);
