@@ -77,6 +77,10 @@ const _: () = {
 
 /// How often a node reports to the leader.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
+/// In a large cluster, a node that is no store reports more rarely while it has no news, but at least this often.
+pub const MAX_HEARTBEAT_GAP: Duration = Duration::from_secs(1);
+/// The longest time over which the nodes of a large cluster spread their renewals and reports to a new leader.
+pub const MAX_FLEET_SPREAD: Duration = Duration::from_secs(4);
 /// How often the catalog's leader is told that time has passed.
 pub const LEADER_TICK: Duration = Duration::from_millis(50);
 /// The most that the leader's clock moves between two events. A leader that was paused or starved must not blame
@@ -110,6 +114,11 @@ const _: () = {
     assert!(ms(HEARTBEAT) + 4 * ms(PATIENCE) < ms(STORES_REPORT_WITHIN));
     // Every node has reported twice before the leader believes what the reports lack.
     assert!(2 * ms(HEARTBEAT) < ms(ROSTERS_SETTLE));
+    // In a large cluster a reader host has reported once by then, and outlives a silent voter too.
+    assert!(ms(MAX_HEARTBEAT_GAP) < ms(ROSTERS_SETTLE));
+    assert!(ms(MAX_HEARTBEAT_GAP) + ms(PATIENCE) < ms(NODE_DEAD_AFTER));
+    // A renewal that waits for the search, and then for its turn, is made within its round.
+    assert!(2 * ms(MAX_FLEET_SPREAD) < ms(RENEWAL_ROUND));
 };
 
 // Holds.

@@ -41,6 +41,11 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8], what: &str) -> Result<T> 
 
 const MAX_CAUSE_CHARS: usize = 100;
 
+/// For `#[serde(default, skip_serializing_if)]`, on the fields that frequent messages rarely use.
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 /// [`decode`], but a field that `T` lacks gives [`ErrorCode::UnknownMessage`]. It is for what every reader must understand alike.
 pub fn decode_whole<'a, T: Deserialize<'a> + Serialize>(bytes: &'a [u8], what: &str) -> Result<T> {
     let value = decode(bytes, what)?;

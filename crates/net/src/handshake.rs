@@ -159,6 +159,10 @@ pub(crate) async fn greet(stream: &mut Stream) -> Result<Opening<Hello>> {
 
 /// The rest of the server's side. Returns what the client proved.
 pub(crate) async fn admit(stream: &mut Stream, hello: Opening<Hello>, shared: &Shared) -> Result<Access> {
+    // A server that made keys for clients that have tired of waiting would fall ever further behind their next tries.
+    if stream.socket.has_hung_up() {
+        return Err(Error::unavailable("it has hung up"));
+    }
     let tls = wants_tls(stream, shared) || (hello.message.wants_tls && !stream.socket.is_unix());
     let welcome = opening(&Welcome::Proceed { tls, nonce: random_bytes() })?;
     stream.write(&welcome, &[], None).await?;

@@ -53,6 +53,11 @@ pub trait Link: Send + Sync {
     fn is_loopback(&self) -> bool;
     /// Whether it is this process's, is open, and has nothing to read.
     fn is_quiet(&self) -> bool;
+
+    /// Whether the peer is known to have hung up, even if some of its bytes are unread.
+    fn has_hung_up(&self) -> bool {
+        false
+    }
     /// The bytes that have arrived and are unread, and those that were written and aren't acknowledged.
     fn queued_bytes(&self) -> io::Result<(u64, u64)>;
     /// Waits until an attempt that would have blocked is worth repeating. `coming` bytes are sure to arrive, so a

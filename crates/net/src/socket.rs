@@ -256,6 +256,12 @@ impl Link for Socket {
         self.creator.is_current() && net::recv(&self.fd, &mut [0; 1], RecvFlags::PEEK) == Err(Errno::AGAIN)
     }
 
+    fn has_hung_up(&self) -> bool {
+        let mut watched = libc::pollfd { fd: self.fd.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
+        // SAFETY: the kernel reads and writes this one entry, and doesn't wait.
+        unsafe { libc::poll(&raw mut watched, 1, 0) > 0 }
+    }
+
     fn queued_bytes(&self) -> io::Result<(u64, u64)> {
         let mut unsent: libc::c_int = 0;
         // SAFETY: TIOCOUTQ writes one int through the pointer.

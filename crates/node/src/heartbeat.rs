@@ -91,7 +91,11 @@ pub(crate) async fn run(node: Arc<Node>) -> Error {
         }
         sleep(QUICK_HEARTBEAT).await;
         let quick = sent.changed.is_some_and(|changed| changed.elapsed() < QUICK_FOR);
-        if !quick && timeout(HEARTBEAT - QUICK_HEARTBEAT, news(&node)).await.is_ok() {
+        // Repair and saving wait for what stores say.
+        let gap = node.session.pace().heartbeat_gap();
+        let gap = if node.store.is_some() { gap.min(HEARTBEAT) } else { gap };
+        let rest = gap.max(if quick { QUICK_HEARTBEAT } else { HEARTBEAT }) - QUICK_HEARTBEAT;
+        if !rest.is_zero() && timeout(rest, news(&node)).await.is_ok() {
             sent.changed = Some(Instant::now());
         }
     }
@@ -164,6 +168,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         sent.changed = Some(Instant::now());
     }
     *node.pulse.answered.lock() = Some(Instant::now());
+    node.session.hear_of_nodes(guidance.nodes);
     node.stager.waits.told(&stagings);
     node.session.counters.crossed.lock().told(&crossed);
     sent.inventory = generation.or(sent.inventory).filter(|_| !guidance.send_inventory);

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::{
     Error, ErrorCode, ErrorKind, FeatureLevel, Result, Sighting, Stamp,
-    timing::{ATTEND_PATIENCE, CLIENTS_RECONNECT_WITHIN, PATIENCE},
+    timing::{ATTEND_PATIENCE, CLIENTS_RECONNECT_WITHIN, KEEPALIVE, PATIENCE},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
@@ -21,7 +21,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{CatalogCall, CatalogReply, Errand, Session, Signed, round_trip, search::LeaderSearch};
+use super::{
+    CatalogCall, CatalogReply, Errand, Session, Signed,
+    pace::{Manner, Pace},
+    round_trip,
+    search::LeaderSearch,
+};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -29,6 +34,12 @@ const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
 const MAX_FAILURES: u32 = 15;
 /// After this many failures in a row a voter is given longer: the machine may just be busy.
 const FAILURES_PER_PATIENCE: u32 = 5;
+/// The pause after an overloaded leader has put a call off. It doubles each time.
+const FIRST_PUT_OFF: Duration = Duration::from_millis(100);
+/// After so many times a call no longer offers to wait, so that none starves.
+const MAX_PUT_OFFS: u32 = 4;
+/// A call that has asked for rare keepalives bears a silence as long as this many.
+const RARE_KEEPALIVES_MISSED: u32 = 4;
 /// How often an idle client asks who the voters are.
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 // A client skips one round after the leader has answered it.
@@ -42,6 +53,11 @@ pub(super) struct Bearings {
     /// Held by the call that asks whether a quiet leader has a successor.
     pub inquiry: tokio::sync::Mutex<()>,
     pub round_trip: Mutex<RoundTrip>,
+    pace: Mutex<Pace>,
+    /// The voter that has last brought an answer of the leader's, unless it has failed a call since.
+    found: watch::Sender<Option<String>>,
+    /// Whether this process has held a version, or been in a writer group.
+    has_joined: AtomicBool,
     seen: watch::Sender<Sighting>,
     feature_level: watch::Sender<FeatureLevel>,
     /// Whether the leader has answered since an idle client last looked.
@@ -56,6 +72,9 @@ impl Bearings {
             search: Arc::new(Mutex::new(LeaderSearch::new(addresses))),
             inquiry: Default::default(),
             round_trip: Mutex::default(),
+            pace: Mutex::default(),
+            found: watch::Sender::default(),
+            has_joined: AtomicBool::new(false),
             seen: watch::Sender::default(),
             feature_level: watch::Sender::default(),
             answered: AtomicBool::new(false),
@@ -69,11 +88,18 @@ impl Bearings {
             search: self.search.clone(),
             inquiry: Default::default(),
             round_trip: Mutex::default(),
+            pace: Mutex::default(),
+            found: watch::Sender::default(),
+            has_joined: AtomicBool::new(false),
             seen: self.seen.clone(),
             feature_level: self.feature_level.clone(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
         }
+    }
+
+    pub fn note_found(&self, voter: &str) {
+        self.found.send_if_modified(|found| found.replace(voter.to_owned()).is_none_or(|last| last != voter));
     }
 
     /// Takes in the leader's reply to a call that said `sent`. The leader has checked that it descends from that.
@@ -99,6 +125,16 @@ impl Bearings {
         *self.refusal.lock() = None;
         Ok(())
     }
+}
+
+/// One try of a call. The last two fields are [`CatalogCall`]'s.
+struct Attempt<'a> {
+    address: &'a str,
+    patience: Duration,
+    /// The leader to which that voter should pass the request on.
+    around: Option<String>,
+    may_wait: bool,
+    keepalive_ms: Option<u32>,
 }
 
 /// How long a voter may be silent over `request`.
@@ -155,7 +191,7 @@ impl Session {
         lost: &mut u32,
     ) -> Result<CatalogResponse> {
         let search = &self.bearings.search;
-        let (mut failures, mut refusals) = (0, 0);
+        let (manner, mut failures, mut refusals, mut put_offs) = (Manner::of(request), 0, 0, 0);
         loop {
             // Only the leader deserves a long wait. A rank that spent one on a silent follower would lose its group.
             if failures > 0 && patience_for(request) > PATIENCE {
@@ -163,6 +199,8 @@ impl Session {
             }
             let (address, around) = search.lock().route();
             let patience = patience_for(request).max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
+            // A new leader has all nodes' handshakes to make, and one that is given up only lengthens their queue.
+            let patience = patience + self.pace().spread() * failures.min(1);
             let voter = Address::Tcp(address.clone());
             let connect = Box::pin(self.endpoint.connect(&voter, Lane::Catalog, patience));
             let connected = self.unless_succeeded(&address, patience, connect).await;
@@ -170,7 +208,11 @@ impl Session {
             let answer = match connected {
                 Ok(connection) => {
                     refusals = 0;
-                    self.ask_voter(connection, &address, patience, around, request).await
+                    let is_joining = manner.joins && !self.bearings.has_joined.load(Relaxed);
+                    let may_wait = (manner.is_poll || is_joining) && put_offs < MAX_PUT_OFFS;
+                    let attempt =
+                        Attempt { address: &address, patience, around, may_wait, keepalive_ms: None };
+                    self.ask_or_await(connection, attempt, manner, request).await
                 }
                 Err(error) if error.is_transient() => Err(error),
                 // A former voter's address may now be another cluster's, so one refusal isn't final.
@@ -186,21 +228,76 @@ impl Session {
                 search.lock().note_silence(&address);
                 self.ask_stores_for_voters();
             }
-            let mut hint = None;
+            let (mut hint, was_heard) = (None, answer.is_ok());
             match answer.flatten() {
                 // The leader has done nothing.
                 Ok(CatalogResponse::Again) => continue,
+                Ok(CatalogResponse::Later) => {
+                    self.note(&Error::unavailable(format!("the leader at {address} is overloaded")));
+                    sleep((FIRST_PUT_OFF * (1 << put_offs)).mul_f64(0.5 + self.random_share())).await;
+                    put_offs += 1;
+                    continue;
+                }
                 Ok(CatalogResponse::Elsewhere(Some(leader))) => hint = Some(leader),
                 Ok(CatalogResponse::Elsewhere(None)) => self
                     .note(&Error::unavailable(format!("{address} knows no leader; most voters must be up"))),
                 Err(error) if error.is_transient() => self.note(&error),
-                answer => return answer,
+                answer => {
+                    let has_joined =
+                        answer.is_ok() && (manner.joins || matches!(request, CatalogRequest::Open(_)));
+                    self.bearings.has_joined.fetch_or(has_joined, Relaxed);
+                    return answer;
+                }
             }
             *lost += u32::from(is_sent);
+            let at_least =
+                if was_heard && hint.is_none() { self.pace().search_pause() } else { Duration::ZERO };
             search.lock().move_on(&address, hint);
-            let jitter = 0.5 + (self.environment.random_u64() % 1000) as f64 / 1000.0;
-            sleep((PAUSE_PER_FAILURE * failures).mul_f64(jitter)).await;
+            self.bearings.found.send_if_modified(|found| found.take_if(|it| *it == address).is_some());
+            Box::pin(self.await_turn(manner, at_least.max(PAUSE_PER_FAILURE * failures))).await;
             failures = (failures + 1).min(MAX_FAILURES);
+        }
+    }
+
+    fn random_share(&self) -> f64 {
+        (self.environment.random_u64() % 1000) as f64 / 1000.0
+    }
+
+    /// Pauses after a failure. A node's calls leave the search to its heartbeat, and the urgent ones then take its connection.
+    async fn await_turn(&self, manner: Manner, pause: Duration) {
+        let (share, spread) = (self.random_share(), self.pace().spread());
+        let pause = sleep(pause.mul_f64(0.5 + share));
+        if !manner.searches && !spread.is_zero() {
+            let is_found =
+                timeout(spread, self.bearings.found.subscribe().wait_for(Option::is_some)).await.is_ok();
+            if is_found && manner.is_chore {
+                sleep(spread.mul_f64(share)).await;
+            }
+        }
+        pause.await;
+    }
+
+    /// [`Self::ask_voter`], but in a large cluster a node's call that awaits news has rare keepalives. The node's heartbeats
+    /// then notice a lost leader first, and the call is made again when they have found one.
+    async fn ask_or_await(
+        &self,
+        mut connection: Connection,
+        mut attempt: Attempt<'_>,
+        manner: Manner,
+        request: &CatalogRequest,
+    ) -> Result<Result<CatalogResponse>> {
+        let (keepalive, mut found) = (self.pace().keepalive(), self.bearings.found.subscribe());
+        let are_rare = manner.awaits_news && attempt.around.is_none() && keepalive > KEEPALIVE;
+        if are_rare {
+            attempt.keepalive_ms = Some(keepalive.as_millis() as u32);
+            attempt.patience = attempt.patience.max(RARE_KEEPALIVES_MISSED * keepalive);
+            connection.set_patience(attempt.patience);
+        }
+        let found_anew = async { while found.changed().await.is_ok() && found.borrow().is_none() {} };
+        tokio::select! {
+            biased;
+            answer = self.ask_voter(connection, attempt, request) => answer,
+            () = found_anew, if are_rare => Ok(Ok(CatalogResponse::Again)),
         }
     }
 
@@ -208,9 +305,7 @@ impl Session {
     async fn ask_voter(
         &self,
         mut connection: Connection,
-        address: &str,
-        patience: Duration,
-        around: Option<String>,
+        Attempt { address, patience, around, may_wait, keepalive_ms }: Attempt<'_>,
         request: &CatalogRequest,
     ) -> Result<Result<CatalogResponse>> {
         *self.bearings.round_trip.lock() = connection.round_trip();
@@ -224,7 +319,7 @@ impl Session {
         };
         let seen = self.bearings.seen.borrow().stamp;
         let wants_stores = self.bearings.search.lock().wants_stores();
-        let call = CatalogCall { wants_stores, ..CatalogCall::new(seen, errand) };
+        let call = CatalogCall { wants_stores, may_wait, keepalive_ms, ..CatalogCall::new(seen, errand) };
         self.unless_succeeded(address, patience, connection.send(&call)).await?;
         let CatalogReply { sighting, passed_on, revocations, stores, feature_level, response } = loop {
             if let Some(reply) =
@@ -257,6 +352,7 @@ impl Session {
             search.reached_leader(address);
         }
         drop(search);
+        self.bearings.note_found(address);
         Ok(self.bearings.accept(seen, sighting).and(response))
     }
 
@@ -302,6 +398,17 @@ impl Session {
                 }
             });
         }
+    }
+
+    /// How this process paces its calls.
+    pub fn pace(&self) -> Pace {
+        *self.bearings.pace.lock()
+    }
+
+    /// Takes the leader's count of nodes. A lower one counts only little by little, since a new leader has yet to hear from most.
+    pub fn hear_of_nodes(&self, count: u32) {
+        let Pace(nodes) = &mut *self.bearings.pace.lock();
+        *nodes = count.max(*nodes - nodes.div_ceil(16));
     }
 
     /// Follows the newest catalog that has answered this process.

@@ -19,6 +19,12 @@ pub struct CatalogCall<'a> {
     /// Whether the leader should fill in [`CatalogReply::stores`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_stores: bool,
+    /// Whether an overloaded leader may answer with `Later`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_wait: bool,
+    /// The caller needs keepalives only this many milliseconds apart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keepalive_ms: Option<u32>,
     /// See [`reshard_base::pretend`].
     #[cfg(feature = "pretend")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -33,6 +39,8 @@ impl<'a> CatalogCall<'a> {
             seen,
             errand,
             wants_stores: false,
+            may_wait: false,
+            keepalive_ms: None,
             #[cfg(feature = "pretend")]
             pretended_weight: reshard_base::pretend::is_on().then_some(1),
         }

@@ -41,7 +41,10 @@ impl Session {
             let other = search.lock().other_than(quiet, self.environment.random_u64());
             let Some(other) = other else { return std::future::pending().await };
             match self.ask_for_successor(other, quiet).await {
-                Some(leader) => search.lock().follow(leader),
+                Some(leader) => {
+                    self.bearings.note_found(&leader);
+                    search.lock().follow(leader);
+                }
                 None => sleep(KEEPALIVE).await,
             }
         }

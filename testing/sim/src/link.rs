@@ -147,6 +147,10 @@ impl Wire {
         }
         let network = &world().network;
         let payload_start = frame_len(&bytes);
+        if let (Lane::Catalog, Some(frames)) = (self.lane, &mut *network.catalog_frames.borrow_mut()) {
+            let ([caller, voter], message) = (self.way(CLIENT), bytes[HEADER_BYTES..].to_vec());
+            frames.push(network::Frame { wire: self.id, caller, voter, is_call: side == CLIENT, message });
+        }
         if let Some(message) = bytes.get(HEADER_BYTES..payload_start).filter(|message| !message.is_empty()) {
             let tap = &self.owners[CLIENT].tap;
             match (side, self.lane) {

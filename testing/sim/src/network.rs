@@ -25,7 +25,20 @@ pub const MAX_DELAY_MS: u64 = 6000;
 /// One for TCP, and two for the handshake.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
+/// A message or a keepalive on the catalog's lane.
+#[cfg_attr(not(test), expect(dead_code, reason = "only tests record them"))]
+pub struct Frame {
+    pub wire: u64,
+    /// The machines at its ends.
+    pub caller: usize,
+    pub voter: usize,
+    pub is_call: bool,
+    pub message: Vec<u8>,
+}
+
 pub struct Network {
+    /// Present while a story records them.
+    pub catalog_frames: RefCell<Option<Vec<Frame>>>,
     /// The links that are down, as (from, to), once for each partition that cuts them.
     cut: RefCell<Vec<(usize, usize)>>,
     /// The connections that have an open end.
@@ -44,8 +57,8 @@ impl Network {
     pub fn new(random: &mut Rng) -> Self {
         let [loss, lateness, duplication, damage] =
             [(); 4].map(|()| [0.0, 0.002, 0.01, 0.05][random.usize(..4)]);
-        let (cut, wires, dialled, payloads) = Default::default();
-        Self { cut, wires, dialled, payloads, loss, lateness, duplication, damage }
+        let (catalog_frames, cut, wires, dialled, payloads) = Default::default();
+        Self { catalog_frames, cut, wires, dialled, payloads, loss, lateness, duplication, damage }
     }
 
     pub fn is_whole(&self) -> bool {

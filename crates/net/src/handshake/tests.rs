@@ -205,3 +205,12 @@ fn golden_messages_are_still_read() {
         .message::<Result<Proof, Refusal>>("Verdict")
         .check();
 }
+
+#[tokio::test]
+async fn a_client_that_has_hung_up_costs_no_handshake() {
+    let ((server, _), (mut client, stream)) = (cluster(false), unix_pair());
+    let hello = opening(&Hello { lane: Lane::Catalog, wants_tls: false, nonce: [7; 32] }).unwrap();
+    client.write(&hello, &[], None).await.unwrap();
+    drop(client);
+    assert_eq!(serve(stream, &server).await.err(), Some(Error::unavailable("it has hung up")));
+}

@@ -19,6 +19,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use super::backlog::Backlog;
+
 type Reply = oneshot::Sender<Result<CatalogResponse>>;
 /// An action that is being carried out.
 pub(super) type Work<'a> = BoxFuture<'a, Result<Event>>;
@@ -30,11 +32,17 @@ pub(super) struct Input {
     /// A hang-up has none.
     reply: Option<Reply>,
     arrived: Instant,
+    _piece: Option<Backlog>,
 }
 
 impl Input {
     pub fn new(call: Call, event: Event, reply: Option<Reply>) -> Self {
-        Self { call, event: Box::new(event), reply, arrived: Instant::now() }
+        Self { call, event: Box::new(event), reply, arrived: Instant::now(), _piece: None }
+    }
+
+    /// Counts it until the leader takes it.
+    pub fn counted_in(self, backlog: &Backlog) -> Self {
+        Self { _piece: Some(backlog.clone()), ..self }
     }
 }
 

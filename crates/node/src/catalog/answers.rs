@@ -1,6 +1,9 @@
 //! The answers that this voter gave as a hash, kept for the couriers that fetch them.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, wire::encode};
 use reshard_proto::message::{CatalogResponse, Subject};
 use reshard_session::Recent;
@@ -18,22 +21,34 @@ pub(super) struct Answer {
 }
 
 #[derive(Default)]
-pub(super) struct Answers(Recent<Answer, KEPT>);
+pub(super) struct Answers {
+    kept: Recent<Answer, KEPT>,
+    /// The last of them, with its hash. Hosts ask together, and comparing is far cheaper than encoding and hashing.
+    last: Mutex<Option<Arc<(CatalogResponse, Hash, Bytes)>>>,
+}
 
 impl Answers {
     /// What to send for `response` to a host that takes a hash. Whoever may ask about `subject` may fetch it.
     pub fn hashed(&self, response: CatalogResponse, subject: Subject) -> CatalogResponse {
-        let bytes = encode(&response);
-        if bytes.len() < MIN_HASHED_BYTES {
-            return response;
-        }
-        let hash = Hash::of(&bytes);
-        self.0.insert(hash, Answer { bytes: bytes.into(), subject });
+        let last = self.last.lock().clone();
+        let (hash, bytes) = match last.as_deref() {
+            Some((known, hash, bytes)) if *known == response => (*hash, bytes.clone()),
+            _ => {
+                let bytes = Bytes::from(encode(&response));
+                if bytes.len() < MIN_HASHED_BYTES {
+                    return response;
+                }
+                let hash = Hash::of(&bytes);
+                *self.last.lock() = Some(Arc::new((response, hash, bytes.clone())));
+                (hash, bytes)
+            }
+        };
+        self.kept.insert(hash, Answer { bytes, subject });
         CatalogResponse::Hashed(hash)
     }
 
     pub fn get(&self, hash: Hash) -> Result<Answer> {
-        self.0.get(hash).ok_or_else(|| no_answer(hash))
+        self.kept.get(hash).ok_or_else(|| no_answer(hash))
     }
 }
 

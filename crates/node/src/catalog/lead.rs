@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use super::{
     Consensus,
     agenda::{Agenda, Input, Work},
+    backlog::Backlog,
     passing::Routes,
 };
 
@@ -33,6 +34,7 @@ pub(super) async fn run(
     environment: Environment,
     voter: Arc<dyn Consensus>,
     routes: Arc<Routes>,
+    backlog: Backlog,
     mut inputs: mpsc::UnboundedReceiver<Input>,
 ) {
     let mut leadership = voter.leadership();
@@ -47,7 +49,7 @@ pub(super) async fn run(
             };
             epoch = epoch.wrapping_add(1);
             tracing::info!("this voter leads the catalog");
-            let term = Term { environment: &environment, voter: &*voter, routes: &routes };
+            let term = Term { environment: &environment, voter: &*voter, routes: &routes, backlog: &backlog };
             let leader = Leader::new(epoch, Time::ZERO);
             let error = term.lead(leader, &mut inputs).await;
             tracing::warn!(%error, "the leader starts afresh");
@@ -65,6 +67,7 @@ struct Term<'a> {
     environment: &'a Environment,
     voter: &'a dyn Consensus,
     routes: &'a Routes,
+    backlog: &'a Backlog,
 }
 
 impl<'a> Term<'a> {
@@ -94,10 +97,12 @@ impl<'a> Term<'a> {
             Action::Reply(call, response) => return agenda.reply(call, response),
             Action::Barrier(ticket) => {
                 let barrier = async move { voter.read_barrier().await.map(|()| Event::Passed(ticket)) };
-                return agenda.barriers.push(barrier.boxed());
+                return agenda.barriers.push(self.backlog.count(barrier).boxed());
             }
             Action::Propose(ticket, command) => {
-                async move { Ok(Event::Applied(ticket, voter.propose_at_level(command).await?)) }.boxed()
+                let applied =
+                    async move { Ok(Event::Applied(ticket, voter.propose_at_level(command).await?)) };
+                self.backlog.count(applied).boxed()
             }
             Action::Seal(ticket, job) => voter.seal(ticket, job).map(Ok).boxed(),
             Action::Confirm { ticket, store, publish, extents, durability, occasion } => {

@@ -5,6 +5,7 @@
 mod access;
 mod agenda;
 mod answers;
+mod backlog;
 mod callbacks;
 mod consensus;
 mod direct_reads;
@@ -117,6 +118,7 @@ pub(crate) struct CatalogServer {
     routes: Arc<passing::Routes>,
     /// Holds at most one request and one hang-up for each connection.
     inputs: mpsc::UnboundedSender<Input>,
+    backlog: backlog::Backlog,
     calls: AtomicU64,
     traffic: Arc<Traffic>,
     direct: direct_reads::DirectReaders,
@@ -161,7 +163,9 @@ impl CatalogServer {
         let routes = Arc::new(passing::Routes::new(session.clone(), traffic.clone()));
         let duplicate_ids = duplicate_ids::DuplicateIds::new(voter.clone(), routes.clone());
         let witness = witness::Witness::new(voter.clone(), routes.clone(), address.clone());
-        let lead = lead::run(session.environment.clone(), voter.clone(), routes.clone(), receiver);
+        let backlog = backlog::Backlog::default();
+        let lead =
+            lead::run(session.environment.clone(), voter.clone(), routes.clone(), backlog.clone(), receiver);
         let callbacks = Arc::new(callbacks::Callbacks::new(routes.clone()));
         let lead = futures::future::join(lead, callbacks.clone().run()).map(drop);
         let (calls, direct, answers, fences, credentials) = Default::default();
@@ -172,6 +176,7 @@ impl CatalogServer {
                 session,
                 routes,
                 inputs,
+                backlog,
                 calls,
                 traffic,
                 direct,
@@ -203,6 +208,8 @@ impl CatalogServer {
                 seen,
                 errand,
                 wants_stores,
+                may_wait,
+                keepalive_ms,
                 #[cfg(feature = "pretend")]
                 pretended_weight,
             }) = connection.next_known_request(CatalogReply::refusal).await?
@@ -250,7 +257,10 @@ impl CatalogServer {
                 asked.as_ref().is_ok_and(|it| matches!(it.request, CatalogRequest::Lifeline(_)));
             let call = Call(self.calls.fetch_add(1, Relaxed));
             let reply = match asked {
-                Ok(asked) => self.reply(&mut connection, call, seen, asked).await?,
+                Ok(_) if may_wait && self.backlog.is_too_long() => {
+                    CatalogReply::unstamped(Ok(CatalogResponse::Later), Vec::new())
+                }
+                Ok(asked) => self.reply(&mut connection, call, seen, asked, keepalive_ms).await?,
                 Err(error) => CatalogReply::unstamped(Err(error), Vec::new()),
             };
             #[cfg(feature = "pretend")]
@@ -304,6 +314,7 @@ impl CatalogServer {
         call: Call,
         seen: Stamp,
         mut asked: Asked,
+        keepalive_ms: Option<u32>,
     ) -> Result<CatalogReply> {
         let by_hash = matches!(asked.request, CatalogRequest::ByHash(_));
         if let CatalogRequest::ByHash(request) = &asked.request {
@@ -351,7 +362,8 @@ impl CatalogServer {
         }
         let direct = self.begins_direct_read(&request);
         let is_revert = matches!(request, CatalogRequest::Revert { .. } | CatalogRequest::Promote { .. });
-        let response = connection.working_at(keepalive(&request), self.answer(call, request, access)).await;
+        let keepalive = keepalive(&request).max(Duration::from_millis(keepalive_ms.unwrap_or(0).into()));
+        let response = connection.working_at(keepalive, self.answer(call, request, access)).await;
         let response = response.inspect_err(|_| self.hang_up(call))?;
         if let Ok(CatalogResponse::Elsewhere(_)) = response {
             return Ok(self.elsewhere());
@@ -411,7 +423,7 @@ impl CatalogServer {
     /// Has the leader's task answer a call.
     async fn tell_leader(&self, call: Call, event: Event) -> Result<CatalogResponse> {
         let (sender, reply) = oneshot::channel();
-        _ = self.inputs.send(Input::new(call, event, Some(sender)));
+        _ = self.inputs.send(Input::new(call, event, Some(sender)).counted_in(&self.backlog));
         reply.await.unwrap_or(Ok(CatalogResponse::Elsewhere(None)))
     }
 

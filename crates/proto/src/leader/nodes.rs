@@ -208,6 +208,7 @@ impl Nodes {
             open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
             rosters: self.changed_rosters(step, beat.peer.id, beat.readings),
             keepers,
+            nodes: self.heard.len() as u32,
         })
     }
 

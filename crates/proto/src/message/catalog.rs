@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshard_base::{Hash, NodeId, Scope};
+use reshard_base::{Hash, NodeId, Scope, wire::is_default};
 use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +159,8 @@ pub enum CatalogResponse {
     Elsewhere(Option<String>),
     /// The request must be sent again, with the stamp of this reply.
     Again,
+    /// The leader is overloaded, and has done nothing. Only a caller that has offered to wait is told so.
+    Later,
     Done,
     Opened(Opened),
     Attended {
@@ -382,8 +384,10 @@ pub struct Heartbeat {
     /// Whether it is a store.
     pub store: bool,
     /// Sent when it has changed, or the leader asks.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub inventory: Option<Inventory>,
     /// How its store is doing.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub standing: Box<Standing>,
     /// What its host reads.
     pub readings: BTreeMap<RosterKey, Reading>,
@@ -400,23 +404,33 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Guidance {
     /// The leader has no inventory of this store.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub send_inventory: bool,
     /// A census that the node should answer, with `Clients`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub census: Option<Roll>,
     /// Publishes that a committed entry has aborted or deleted.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub free: Vec<PublishId>,
     /// What it has of live versions, and no manifest needs.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub surplus: Discard,
     /// The deltas of versions that this store should be able to rebuild and can't, if its inventory asks.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub lacking: Option<Vec<ExtentId>>,
     /// For a store: how long each store that counts as dead has been silent.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub silences: BTreeMap<NodeId, std::time::Duration>,
     /// The writer groups in its inventory that may publish again.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub open_groups: BTreeSet<u64>,
     /// The rosters that have changed, by the keys of the node's readings.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub rosters: BTreeMap<RosterKey, Roster>,
     /// The news for what the node keeps, by model.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub keepers: BTreeMap<String, super::KeeperNews>,
+    /// How many nodes the leader has heard from. Nodes pace their calls by it.
+    #[serde(default)]
+    pub nodes: u32,
 }

@@ -1,6 +1,8 @@
 //! A trainer and any number of reader hosts that follow a script, for stories about bytes and seconds.
 
 #[cfg(test)]
+mod crowds;
+#[cfg(test)]
 mod keepers;
 #[cfg(test)]
 mod links;

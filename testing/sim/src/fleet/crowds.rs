@@ -1,0 +1,201 @@
+//! What each host costs the voters: copies of a manifest, packets and connections, and whom an overloaded leader puts off.
+
+use std::collections::BTreeMap;
+
+use reshard_base::{NodeId, wire::decode};
+use reshard_proto::{
+    HoldId, Peer,
+    message::{CatalogRequest, CatalogResponse, Heartbeat},
+};
+use reshard_session::{CatalogCall, CatalogReply, Errand, Lease};
+
+use super::*;
+use crate::{
+    faults,
+    network::{Frame, address},
+    run_fleet,
+};
+
+const HOSTS: usize = 12;
+
+fn run(story: impl AsyncFnOnce(&Fleet) + Send + 'static) {
+    let mut plan = Plan { shape: [128, 128], extent_bytes: 1024, ..Plan::default() };
+    plan.add_hosts(None, HOSTS, 1);
+    run_fleet(plan, 0, async move |fleet| {
+        fleet.join(0..HOSTS).await;
+        fleet.sync(1.0, 0..HOSTS).await;
+        story(fleet).await;
+    });
+}
+
+/// What has crossed the catalog's lane meanwhile.
+async fn record(story: impl Future) -> Vec<Frame> {
+    world().network.catalog_frames.replace(Some(Vec::new()));
+    story.await;
+    world().network.catalog_frames.take().unwrap()
+}
+
+/// Each answered request, with its answer.
+fn exchanges(frames: &[Frame]) -> Vec<(CatalogRequest, CatalogResponse)> {
+    let (mut asked, mut exchanges) = (BTreeMap::new(), Vec::new());
+    for frame in frames.iter().filter(|frame| !frame.message.is_empty()) {
+        if !frame.is_call {
+            let reply: CatalogReply = decode(&frame.message, "a reply").unwrap();
+            exchanges.extend(asked.remove(&frame.wire).zip(reply.response.ok()));
+        } else if let Errand::Ask(request) = decode::<CatalogCall>(&frame.message, "a call").unwrap().errand {
+            let request = match request.into_owned() {
+                CatalogRequest::ByHash(inner) => decode(&inner, "a request").unwrap(),
+                request => request,
+            };
+            asked.insert(frame.wire, request);
+        }
+    }
+    exchanges
+}
+
+/// How many times the leader has sent a version's manifest, and how many times its hash.
+fn copies_and_hashes(frames: &[Frame]) -> (usize, usize) {
+    let (mut copies, mut hashes) = (0, 0);
+    for exchange in exchanges(frames) {
+        match exchange {
+            (_, CatalogResponse::Resolved(_) | CatalogResponse::Answer(_)) => copies += 1,
+            (CatalogRequest::Resolve { .. }, CatalogResponse::Hashed(_)) => hashes += 1,
+            _ => {}
+        }
+    }
+    (copies, hashes)
+}
+
+#[test]
+fn the_leader_sends_a_roster_one_copy_of_a_manifest() {
+    run(async |fleet| {
+        fleet.publish(0.1).await;
+        sleep(Fleet::TRAINING_STEP).await;
+        assert_eq!(copies_and_hashes(&record(fleet.read(0..HOSTS, Selector::Latest)).await), (1, HOSTS));
+    });
+}
+
+#[test]
+fn a_dead_courier_costs_the_leader_no_second_copy() {
+    run(async |fleet| {
+        fleet.kill(0).await;
+        fleet.publish(0.1).await;
+        sleep(Fleet::TRAINING_STEP).await;
+        // Whatever the hash, half of the hosts begin with the dead one.
+        let hold = async |host: usize| {
+            let session = Process::new(fleet.machine(2)).session(None);
+            session.set_couriers((host..host + 4).map(|at| address(fleet.machine(at % 2))).collect());
+            Lease::take(&session, Fleet::MODEL, Selector::Latest).await.unwrap()
+        };
+        assert_eq!(copies_and_hashes(&record(join_all((0..20).map(hold))).await), (1, 20));
+    });
+}
+
+/// Has 2,048 more nodes report once. The leader counts them for two minutes.
+async fn feign_a_large_fleet() {
+    let session = Process::new(0).session(None);
+    for node in 0..2048 {
+        let (place, store, inventory, standing, readings, keeping, usage, condition) = Default::default();
+        let (peer, host) =
+            (Peer { id: NodeId(1 << 40 | node), address: format!("gone{node}:7000") }, "gone".into());
+        let beat =
+            Heartbeat { peer, host, place, store, inventory, standing, readings, keeping, usage, condition };
+        session.call(&CatalogRequest::Heartbeat(beat)).await.unwrap();
+    }
+    sleep(Fleet::TRAINING_STEP).await;
+}
+
+#[test]
+fn an_idle_host_of_a_large_fleet_gets_three_packets_a_second() {
+    const SECONDS: usize = 12;
+    run(async |fleet| {
+        feign_a_large_fleet().await;
+        let idle = async {
+            sleep(Fleet::TRAINING_STEP).await;
+            // A call that was parked before the fleet grew has the usual keepalives until it is answered.
+            fleet.admin.readers(Fleet::MODEL, TIMEOUT).await.unwrap();
+            sleep(Fleet::TRAINING_STEP).await;
+            let frames = record(sleep(Duration::from_secs(SECONDS as u64))).await;
+            let packets = frames.iter().filter(|it| !it.is_call && it.caller >= fleet.plan.stores).count();
+            assert!((SECONDS * HOSTS..=3 * SECONDS * HOSTS).contains(&packets), "{packets} packets");
+            fleet.publish(0.1).await;
+        };
+        join(fleet.read(0..HOSTS, Selector::After(1)), idle).await;
+    });
+}
+
+/// The leader fails while all hosts wait for a version, which is published once it has a successor.
+fn fail_over(fail: fn(&Process)) {
+    run(async move |fleet| {
+        feign_a_large_fleet().await;
+        let (term, leader) = (world().log.borrow().term, world().log.borrow().leader.clone().unwrap());
+        let mut frames = Vec::new();
+        let story = async {
+            // The waiting calls have just had a keepalive, so they would be the last to notice.
+            sleep(Duration::from_millis(2100)).await;
+            fail(&leader.process);
+            frames = record(async {
+                until(10, || world().log.borrow().term > term).await;
+                sleep(Duration::from_secs(2)).await;
+            })
+            .await;
+            fleet.publish(0.1).await;
+        };
+        join(fleet.read(0..HOSTS, Selector::After(1)), story).await;
+        frames.retain(|it| it.is_call && it.caller >= fleet.plan.stores);
+        let successor = world().log.borrow().leader.as_ref().unwrap().process.machine;
+        let is_watch = |frame: &&Frame| {
+            let errand = decode::<CatalogCall>(&frame.message, "a call").unwrap().errand;
+            matches!(errand, Errand::Ask(request) if matches!(*request, CatalogRequest::ByHash(_)))
+        };
+        let asked = Vec::from_iter(frames.iter().filter(is_watch).map(|frame| frame.voter));
+        assert_eq!(asked, [successor; HOSTS]);
+        let wires = std::collections::BTreeSet::from_iter(frames.iter().map(|frame| frame.wire)).len();
+        println!("{} calls on {wires} connections", frames.len());
+        assert!(frames.len() <= 14 * HOSTS && wires <= 6 * HOSTS);
+    });
+}
+
+#[test]
+fn a_large_fleet_finds_the_successor_of_a_killed_leader_with_few_calls() {
+    fail_over(|leader| faults::crash(leader.machine, false));
+}
+
+#[test]
+fn a_large_fleet_leaves_a_paused_leader_as_soon_as_its_heartbeats_do() {
+    fail_over(|leader| {
+        leader.set_paused(true);
+        crate::log::elect();
+    });
+}
+
+#[test]
+fn an_overloaded_leader_puts_off_only_polls_and_joiners_and_none_of_them_for_ever() {
+    run(async |fleet| {
+        let (crowd, joiner) = (Process::new(0).session(None), Process::new(0).session(None));
+        world().log.borrow_mut().stalled_until = now() + Duration::from_secs(4);
+        let release = async |hold| crowd.call(&CatalogRequest::Release(HoldId(hold))).await.unwrap();
+        let meanwhile = async {
+            sleep(Duration::from_millis(500)).await;
+            let poll = async {
+                assert_eq!(fleet.admin.latest(Fleet::MODEL, TIMEOUT).await, Ok(Some(1)));
+                assert!(now() < world().log.borrow().stalled_until);
+            };
+            let first_hold = async { Lease::take(&joiner, Fleet::MODEL, Selector::Number(1)).await.unwrap() };
+            tokio::join!(biased; poll, first_hold, fleet.publish(0.1), fleet.read(0..HOSTS, Selector::Latest));
+        };
+        let frames = record(join(join_all((0..1100).map(release)), meanwhile)).await;
+        let (mut polls, mut joins) = (0, 0);
+        for (request, _) in exchanges(&frames).iter().filter(|(_, answer)| *answer == CatalogResponse::Later)
+        {
+            match request {
+                CatalogRequest::Latest { .. } => polls += 1,
+                CatalogRequest::Resolve { selector: Selector::Number(1), .. } => joins += 1,
+                request => panic!("{request:?} was put off"),
+            }
+        }
+        assert_eq!((polls, joins), (4, 4));
+        let afterwards = exchanges(&record(fleet.admin.latest(Fleet::MODEL, TIMEOUT)).await);
+        assert!(afterwards.iter().all(|(_, answer)| *answer != CatalogResponse::Later));
+    });
+}
