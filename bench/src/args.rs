@@ -89,6 +89,9 @@ pub struct BenchArgs {
     /// Run this program, with arguments split at spaces, as each rank
     #[arg(long, value_name = "COMMAND")]
     pub(crate) rank_command: Option<String>,
+    /// After a `restart` fault, run this other `reshard`, with arguments split at spaces, as that node
+    #[arg(long, value_name = "COMMAND")]
+    pub(crate) upgrade_command: Option<String>,
     /// Spread the hosts over these machines, each of which runs this same command
     #[arg(long, value_name = "HOST[:PORT],...", value_delimiter = ',', requires = "machine")]
     pub(crate) machines: Vec<String>,

@@ -161,9 +161,14 @@ impl Job {
     /// How to run a rank.
     pub fn rank_program(&self) -> Vec<OsString> {
         match &self.args.rank_command {
-            Some(command) => command.split_whitespace().map(OsString::from).collect(),
+            Some(command) => words(command),
             None => [&self.program[..], &["bench-worker".into()]].concat(),
         }
+    }
+
+    /// How to run `reshard` for a node that a fault has restarted.
+    pub fn upgraded_program(&self) -> Vec<OsString> {
+        self.args.upgrade_command.as_deref().map_or_else(|| self.program.clone(), words)
     }
 
     /// The hosts that this machine runs, with their places.
@@ -177,6 +182,10 @@ impl Job {
         let options = (job.stores, job.no_stagers, job.no_relay, no_delta, machines);
         Hash::of(&reshard_base::encode(&(env!("CARGO_PKG_VERSION"), self.workload.hash, options)))
     }
+}
+
+fn words(command: &str) -> Vec<OsString> {
+    command.split_whitespace().map(OsString::from).collect()
 }
 
 fn network(args: &BenchArgs, workload: &Workload) -> Result<Network> {

@@ -24,7 +24,10 @@ impl Share<'_> {
         }
         match action {
             Action::Pause => self.cluster.pause(host),
-            Action::Restart => self.cluster.stop(host, self.job.timeout()).await?,
+            Action::Restart => {
+                self.cluster.stop(host, self.job.timeout()).await?;
+                self.cluster.set_program(host, self.job.upgraded_program());
+            }
             Action::KillWipe => self.cluster.wipe(host)?,
             _ => self.cluster.kill(host),
         }

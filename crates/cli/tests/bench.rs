@@ -196,8 +196,13 @@ fn events_report_a_restart_and_relaunches_with_other_meshes() {
         env!("CARGO_BIN_EXE_reshard")
     );
     fs::write(home.path("rank.sh"), script).unwrap();
-    let report = bench(&home, &["--rank-command", &format!("sh {}", home.path("rank.sh").display())]).json();
+    let script =
+        format!("echo $3 >> {:?}; exec {:?} \"$@\"", home.path("upgraded"), env!("CARGO_BIN_EXE_reshard"));
+    fs::write(home.path("node.sh"), script).unwrap();
+    let [rank, node] = ["rank.sh", "node.sh"].map(|name| format!("sh {}", home.path(name).display()));
+    let report = bench(&home, &["--rank-command", &rank, "--upgrade-command", &node]).json();
     assert_all_right(&report, 4);
+    assert_eq!(fs::read_to_string(home.path("upgraded")).unwrap(), "trainer-1\n");
 
     let setups = fs::read_to_string(home.path("setups")).unwrap();
     assert_eq!([3, 9, 2].map(|size| setups.matches(&format!("\"world_size\":{size},")).count()), [3, 9, 2]);
