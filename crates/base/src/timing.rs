@@ -18,6 +18,8 @@ pub const PATIENCE: Duration = Duration::from_millis(1500);
 pub const QUIET_SHARE_OF_PATIENCE: f64 = 0.4;
 /// How long a store at another site may be silent. A full link loses packets, and what is given up crosses it again.
 pub const FAR_PATIENCE: Duration = Duration::from_secs(4);
+/// After this silence and a round trip, such a store is left as soon as another holder answers, unless a parcel is half here.
+pub const FAR_STORE_QUIET_AFTER: Duration = Duration::from_millis(600);
 /// How long a host's own node may be silent. Going on without it costs the relay, so this is generous.
 pub const NODE_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a peer may stall in mid-exchange while it holds one of a node's buffers.
@@ -28,6 +30,8 @@ const _: () = {
     assert!(4 * ms(KEEPALIVE) <= ms(PATIENCE));
     // One late keepalive troubles no other voter.
     assert!(((2 * ms(KEEPALIVE)) as f64) < QUIET_SHARE_OF_PATIENCE * ms(PATIENCE) as f64);
+    // Nor does it make a far site leave a store.
+    assert!(2 * ms(KEEPALIVE) < ms(FAR_STORE_QUIET_AFTER));
     // A node has tried another source before a reader, or a peer, that waits for it gives up.
     assert!(ms(PATIENCE) < ms(NODE_PATIENCE));
     assert!(ms(PATIENCE) < ms(PEER_PATIENCE));

@@ -15,6 +15,7 @@ mod patches;
 mod peers;
 mod planning;
 mod pull;
+mod quiet;
 mod repairs;
 mod slots;
 mod spill;

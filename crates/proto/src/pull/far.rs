@@ -11,7 +11,7 @@ use std::time::Duration;
 use reshard_base::timing::FAR_PATIENCE;
 
 use super::{
-    scheduler::{MAX_ROUNDS, REQUEST_PARCELS, Request, Scheduler, Windows},
+    scheduler::{MAX_ROUNDS, REQUEST_PARCELS, Request, RequestId, Scheduler, Windows},
     source::Source,
 };
 use crate::{Time, message::Tier};
@@ -129,6 +129,17 @@ impl Scheduler {
         let own = self.requests.iter().filter(|(_, it)| it.source == last && !it.is_cancelled);
         let late = Vec::from_iter(own.filter(|(_, request)| is_late(request)).map(|(id, _)| *id));
         self.leave(now, last, &late);
+    }
+
+    /// For a request to another site, the store whose answer would show that the link works. There is one only if each
+    /// parcel has somewhere else to go, and none has been moved before.
+    pub fn rival(&self, now: Time, request: RequestId) -> Option<&str> {
+        let request = self.requests.get(&request).filter(|it| self.sources[it.source].is_far)?;
+        let other = |parcel: &u32| {
+            self.alternative(now, *parcel, request.source).filter(|_| self.parcels[parcel].cancels == 0)
+        };
+        let others: Vec<_> = request.parcels.iter().map(other).collect::<Option<_>>()?;
+        others.into_iter().map(|id| &self.sources[id]).find(|it| it.is_far).map(|it| it.address.as_str())
     }
 
     /// Whether no holder of the parcel is at this host's site.

@@ -81,6 +81,8 @@ pub enum Ending {
     Declined,
     /// It was cancelled.
     Cancelled,
+    /// The source was silent while its [rival](Scheduler::rival) answered. It is asked again if the others fail.
+    Quiet,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -295,8 +297,9 @@ impl Scheduler {
             state.state = State::Unrouted;
             state.tried.extend(matches!(ending, Ending::Answered | Ending::Failed).then_some(id));
             state.lacking += u8::from(ending == Ending::Answered && source.tier == Tier::Store);
+            state.cancels += u32::from(ending == Ending::Quiet);
         }
-        if ending == Ending::Failed {
+        if matches!(ending, Ending::Failed | Ending::Quiet) {
             self.shun(now, id, SHUN_FAILED_FOR);
         }
         if ending == Ending::Declined {

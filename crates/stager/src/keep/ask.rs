@@ -1,5 +1,7 @@
 //! Asking one source for one parcel, outside any transfer.
 
+use std::sync::Arc;
+
 use reshard_base::{
     Error, Result,
     timing::{FAR_PATIENCE, PATIENCE},
@@ -9,7 +11,9 @@ use reshard_proto::{
     Located,
     message::{Ask, DataRequest, DataResponse, Goal, Head, Order, Tier},
 };
-use reshard_session::{Session, exchange, unexpected_answer};
+use reshard_session::{Session, unexpected_answer};
+
+use crate::quiet::UnlessQuiet;
 
 /// Who is asked, and as what.
 #[derive(Clone, Copy)]
@@ -26,14 +30,28 @@ impl Source<'_> {
     }
 
     /// Gives the parcel's head, and the connection on which its bytes follow. A store that declines gives `Full`.
-    pub async fn ask(self, session: &Session, goal: &Goal, order: Order) -> Result<(Head, Connection)> {
-        let Self { tier, address, is_optional } = self;
+    pub async fn ask(self, session: &Arc<Session>, goal: &Goal, order: Order) -> Result<(Head, Connection)> {
+        let answer = self.ask_unless(UnlessQuiet { session, rival: None }, goal, order).await?;
+        Ok(answer.expect("a source is left only for a rival"))
+    }
+
+    /// The same, or `None` if it is left for the rival.
+    pub async fn ask_unless(
+        self,
+        unless_quiet: UnlessQuiet<'_>,
+        goal: &Goal,
+        order: Order,
+    ) -> Result<Option<(Head, Connection)>> {
+        let (Self { tier, address, is_optional }, session) = (self, unless_quiet.session);
         let is_far = self.is_far(session, &order.extent);
         let patience = if is_far { FAR_PATIENCE } else { PATIENCE };
-        let mut connection = session.connect_for(&goal.model, address, patience).await?;
+        let connect = session.connect_for(&goal.model, address, patience);
+        let Some(mut connection) = unless_quiet.sign(connect).await? else { return Ok(None) };
         let crossing = is_far.then(|| session.crossing(&connection));
         let ask = Ask { tier, is_optional, goal: goal.clone(), orders: vec![order], crossing };
-        match exchange(&mut connection, &DataRequest::Ask(ask)).await? {
+        connection.send(&DataRequest::Ask(ask)).await?;
+        let Some(response) = unless_quiet.response(&mut connection).await? else { return Ok(None) };
+        match response {
             DataResponse::Parcel { head: Head::Lacking, .. } => {
                 connection.recycle();
                 Err(Error::not_found(format!("{address} can't give the extent")))
@@ -44,7 +62,7 @@ impl Source<'_> {
             }
             DataResponse::Parcel { head, is_coded, .. } => {
                 is_coded.then(|| connection.expect_coded());
-                Ok((head, connection))
+                Ok(Some((head, connection)))
             }
             _ => Err(unexpected_answer()),
         }

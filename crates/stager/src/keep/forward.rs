@@ -1,13 +1,14 @@
 //! Passing an order on as it is, for what a keeper doesn't cut itself. Equal orders still cross only once.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, timing::KEEPER_LINGERS, wire};
+use reshard_net::Connection;
 use reshard_proto::{
     PublishId,
     message::{Form, Head, Order, Tier},
@@ -20,7 +21,7 @@ use tokio::{
 };
 
 use super::{Job, Keep, ask::Source, room::Charge};
-use crate::patches::longest_patches;
+use crate::{patches::longest_patches, quiet::UnlessQuiet};
 
 /// How many orders are being passed on to stores at a time.
 const ORDERS_AT_ONCE: usize = 48;
@@ -90,19 +91,9 @@ impl Keep {
             entries.insert(key, Entry { publish, extent, asked: Instant::now(), fetched: fetched.clone() });
             fetched
         };
-        let stores = Vec::from_iter(job.extent.addresses_for(job.goal.base.is_some()));
         let fetch = || async {
             let _turn = turns.acquire().await;
-            for address in stores {
-                match self
-                    .fetch_parcel(Source { tier: Tier::Store, address, is_optional: false }, job, form)
-                    .await
-                {
-                    Ok(fetched) => return Ok(fetched),
-                    Err(error) => self.session.note(&error),
-                }
-            }
-            Err(Error::not_found("no store gives this keeper the parcel"))
+            self.fetch_parcel(job, form).await
         };
         let parcel = fetched.get_or_try_init(fetch).await?.parcel(job, form);
         if !self.room.fits_whole(0) {
@@ -117,12 +108,38 @@ impl Keep {
     /// The parcel as another keeper gives it.
     pub(super) async fn pass_on(&self, address: &str, job: &Job, form: &Form) -> Result<Parcel> {
         let keeper = Source { tier: Tier::Keeper, address, is_optional: true };
-        self.fetch_parcel(keeper, job, form).await?.parcel(job, form)
+        let order = Order { extent: job.extent.clone(), form: form.clone() };
+        let answer = keeper.ask(&self.session, &job.goal, order).await?;
+        self.read_parcel(keeper, job, form, answer).await?.parcel(job, form)
     }
 
-    async fn fetch_parcel(&self, source: Source<'_>, job: &Job, form: &Form) -> Result<Fetched> {
-        let order = Order { extent: job.extent.clone(), form: form.clone() };
-        let (head, mut connection) = source.ask(&self.session, &job.goal, order).await?;
+    /// Asks the stores in turn. If the first is quiet while the second answers, the first goes last.
+    async fn fetch_parcel(&self, job: &Job, form: &Form) -> Result<Fetched> {
+        let mut stores = VecDeque::from_iter(job.extent.addresses_for(job.goal.base.is_some()));
+        let mut rival = stores.get(1).copied();
+        while let Some(address) = stores.pop_front() {
+            let store = Source { tier: Tier::Store, address, is_optional: false };
+            let order = Order { extent: job.extent.clone(), form: form.clone() };
+            let unless_quiet = UnlessQuiet { session: &self.session, rival: rival.take() };
+            let Some(answer) = store.ask_unless(unless_quiet, &job.goal, order).await.transpose() else {
+                stores.push_back(address);
+                continue;
+            };
+            match async { self.read_parcel(store, job, form, answer?).await }.await {
+                Ok(fetched) => return Ok(fetched),
+                Err(error) => self.session.note(&error),
+            }
+        }
+        Err(Error::not_found("no store gives this keeper the parcel"))
+    }
+
+    async fn read_parcel(
+        &self,
+        source: Source<'_>,
+        job: &Job,
+        form: &Form,
+        (head, mut connection): (Head, Connection),
+    ) -> Result<Fetched> {
         let bytes = match (&head, form) {
             (Head::Packed { .. }, Form::Packed(_, gather)) => gather.check(job.len())?.into(),
             (Head::Patches(head), Form::Patches(_, stencils) | Form::Fingerprints(_, stencils))

@@ -16,6 +16,7 @@ use reshard_session::expect;
 use tokio::{sync::mpsc, time::Instant};
 
 use super::{Sink, Transfer};
+use crate::quiet::UnlessQuiet;
 
 /// A parcel that is in the sink.
 pub(super) struct Arrival {
@@ -36,6 +37,8 @@ pub(super) struct Request<S> {
     pub address: String,
     /// Whether the source is at another site.
     pub is_far: bool,
+    /// The store there for which it is left if it falls silent.
+    pub rival: Option<String>,
     pub parcels: Vec<(u32, Arc<Located>)>,
     pub patience: Duration,
     pub arrivals: mpsc::UnboundedSender<Arrival>,
@@ -89,7 +92,9 @@ impl<S: Sink> Request<S> {
     async fn exchange(&self, span: &mut Span<'_, S>) -> Result<Ending> {
         let Transfer { session, goal, tally, weights, .. } = &*self.transfer;
         tally.iter().for_each(|tally| tally.asked(&self.address));
-        let mut connection = session.connect_for(&goal.model, &self.address, self.patience).await?;
+        let unless_quiet = UnlessQuiet { session, rival: self.rival.as_deref() };
+        let connect = session.connect_for(&goal.model, &self.address, self.patience);
+        let Some(mut connection) = unless_quiet.sign(connect).await? else { return Ok(Ending::Quiet) };
         let order = |(parcel, extent): &(u32, Arc<Located>)| Order {
             extent: extent.clone(),
             form: self.sink.form(*parcel, extent.digest, self.tier),
@@ -112,7 +117,9 @@ impl<S: Sink> Request<S> {
         let (mut unanswered, mut lacks_some) = (Vec::from_iter(self.parcels.iter().map(Some)), false);
         let (has_crossed_link, mut ending) = (!connection.is_local(), Ending::Answered);
         for _ in 0..self.parcels.len() {
-            let response = connection.recv::<Result<DataResponse>>().await??;
+            let Some(response) = unless_quiet.response(&mut connection).await? else {
+                return Ok(Ending::Quiet);
+            };
             if self.is_optional && matches!(response, DataResponse::Declined) {
                 ending = Ending::Declined;
                 break;

@@ -295,6 +295,7 @@ impl<S: Sink> Puller<S> {
                     is_optional,
                     address,
                     is_far,
+                    rival: self.scheduler.rival(self.now(), id).map(str::to_owned),
                     parcels: parcels
                         .into_iter()
                         .map(|parcel| (parcel, self.extent_of(parcel).clone()))

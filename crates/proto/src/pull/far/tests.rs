@@ -111,6 +111,28 @@ fn a_far_store_is_left_for_trickling_but_not_for_an_unfair_share() {
 }
 
 #[test]
+fn a_quiet_store_is_left_once_and_asked_again_if_its_rival_lacks_the_parcel() {
+    let mut scheduler = Scheduler::new(1.0, 0);
+    far_stores(0).into_iter().for_each(|store| scheduler.set_far(store));
+    scheduler.route(Time::ZERO, 0, MIB, far_stores(0).into_iter().map(|store| (Tier::Store, store)));
+    scheduler.set_eager(true);
+    let windows = Routes::direct(false).windows(1, 1);
+    let circumstances = Circumstances { windows, has_room: true, is_all_located: true, takes_patches: false };
+    let turns = [
+        (0, "far0", Some("far1"), Ending::Quiet),
+        (10, "far1", None, Ending::Answered),
+        (20, "far0", None, Ending::Answered),
+    ];
+    for (seconds, store, rival, ending) in turns {
+        let now = Duration::from_secs(seconds);
+        let actions = scheduler.poll(now, circumstances);
+        let [Action::Ask { request, address, .. }] = &actions[..] else { panic!("{actions:?}") };
+        assert_eq!((address.as_str(), scheduler.rival(now, *request)), (store, rival));
+        scheduler.ended(now, *request, ending);
+    }
+}
+
+#[test]
 fn a_keeper_that_waits_for_the_link_is_not_left_for_its_second() {
     let route =
         |parcel| vec![if parcel < 20 { "slow keeper" } else { "quick keeper" }, "second keeper", "far0"];
