@@ -39,6 +39,7 @@ Holds needed no change, since a cut-off site's lease already yields to a publish
 
 [Takeover](takeover.md) supposes that another source brings more bandwidth. Behind one link it doesn't, and what is cancelled crosses twice. So a host never leaves a near source for a far one to gain time.
 It leaves a far store only for 4 s of silence, or if that store is the last and has taken eight times as long as the slowest other. The cost is that a slow keeper delays its site.
+A [later rule](the-worst-sync.md) leaves a silent store sooner, if another one answers.
 
 Heartbeats share the link's queue, and no option of a socket gives them priority at a router. So the queue must stay short. A host's window opens only while its requests come as fast as on an idle link, and every connection's patience grows by three measured round trips.
 With 32 hosts behind 10 Mbit/s and 150 ms, a whole version of 17 MB took 11.6 s, against 13.4 s for its plain bytes. Changes of 0.75 MB took 0.9 to 1.2 s, against 0.6 s of link time. The leader still calls a node dead after 3 s of silence, so a queue of over 2 s would unsettle the rosters.

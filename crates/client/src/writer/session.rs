@@ -159,8 +159,12 @@ async fn commit(
                 replica_sums = Some(replicas.boxes.clone());
                 continue;
             }
-            let (lost, durability, needs_chains) = expect!(response, CatalogResponse::Redo { lost, durability, needs_chains } => (lost, durability, needs_chains))?;
-            upload.redo(lost, durability, needs_chains);
+            let (lost, durability, needs_chains) = expect!(
+                response,
+                CatalogResponse::Redo { lost, also_lost, durability, needs_chains } =>
+                    ([lost.as_slice(), &also_lost].concat(), durability, needs_chains)
+            )?;
+            upload.redo(&lost, durability, needs_chains);
             sleep(PAUSE_PER_REDO * redos).await;
         }
         Error::unavailable("the catalog's leader can't reach the stores that this rank can")

@@ -64,7 +64,7 @@ impl Upload {
     }
 
     /// Forgets the copies that the leader won't accept.
-    pub fn redo(&mut self, lost: Option<NodeId>, durability: Durability, needs_chains: bool) {
+    pub fn redo(&mut self, lost: &[NodeId], durability: Durability, needs_chains: bool) {
         let all_are_lost = durability > self.durability;
         self.durability = self.durability.max(durability);
         let mut outlook = self.rank.outlook.lock();
@@ -73,11 +73,11 @@ impl Upload {
             if all_are_lost {
                 *takers = Takers::default();
             }
-            lost.inspect(|lost| takers.forget(*lost));
+            lost.iter().for_each(|lost| takers.forget(*lost));
             racks.as_ref().inspect(|racks| takers.keep_chains(outlook.copies, racks));
         }
         outlook.needs_chains |= needs_chains;
-        if let Some(lost) = lost {
+        for &lost in lost {
             outlook.shun(lost);
             outlook.pace.note_unconfirmed(lost);
         }

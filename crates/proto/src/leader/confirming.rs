@@ -15,6 +15,8 @@ use crate::{Durability, Peer, Placed, PublishId, Time, message::Occasion};
 
 /// How many times as long as all other holders one may take, beyond what it would cost to store its extents elsewhere.
 const LAG_FACTOR: u32 = 4;
+/// How often one publish passes laggards by. If a rack falls silent while its stores answer, the next round finds the rest.
+const MAX_PASSES: usize = 2;
 
 /// One round of questions, with one for each store and role.
 #[derive(Debug)]
@@ -69,13 +71,27 @@ impl Confirmation {
         belongs
     }
 
-    /// The one holder that is far behind two or more others. It is judged against them, since all disks may be slow.
-    pub fn laggard(&self, now: Time) -> Option<NodeId> {
-        let (others, took) = self.answered;
-        let store =
-            self.awaited().next().filter(|first| others >= 2 && self.awaited().all(|it| it == *first))?;
-        let cost = if self.dear.contains(&store) { PUT_SLOW_ON_A_CHAIN } else { HOLDER_LATE_AT_LEAST };
-        (now > self.began + cost + took * LAG_FACTOR).then_some(store)
+    /// The holders that are far behind two or more others. They are judged against those, since all disks may be slow.
+    /// There are none until each extent has a store that has answered, as it has if one store or one rack is silent.
+    ///
+    /// The publish's `earlier` laggards are waited for if they are asked again, since the ranks had nowhere else to go.
+    pub fn laggards<'a>(
+        &self,
+        now: Time,
+        mut extents: impl Iterator<Item = &'a Placed>,
+        earlier: &[BTreeSet<NodeId>],
+    ) -> Option<BTreeSet<NodeId>> {
+        let ((others, took), late) = (self.answered, BTreeSet::from_iter(self.awaited()));
+        let cost = if self.dear.is_disjoint(&late) {
+            HOLDER_LATE_AT_LEAST
+        } else {
+            // Whole extents are sent in the place of one store at most.
+            (late.len() == 1 && earlier.is_empty()).then_some(PUT_SLOW_ON_A_CHAIN)?
+        };
+        let are_far_behind = others >= 2 && now > self.began + cost + took * LAG_FACTOR;
+        let are_new = earlier.len() < MAX_PASSES && earlier.iter().all(|stores| stores.is_disjoint(&late));
+        let has_another = |placed: &Placed| placed.takers().iter().any(|store| !late.contains(store));
+        (are_far_behind && are_new && extents.all(has_another)).then_some(late)
     }
 
     /// The holders that have yet to answer.

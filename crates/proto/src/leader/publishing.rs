@@ -32,8 +32,8 @@ pub(super) struct OpenPublish {
     closed: Option<Time>,
     /// When the holders were last asked to confirm it.
     confirming_since: Time,
-    /// Whether a holder has been passed by for being slow to confirm.
-    has_passed_by: bool,
+    /// For each time that holders have been passed by for being slow to confirm, which they were.
+    passed_by: Vec<BTreeSet<NodeId>>,
     /// Whether the ranks have been sent back to put copies in different racks. They may not reach those, so it happens once.
     has_spread: bool,
     /// Whether a holder is absent or misplaced, or has said that it must read something back before the version is saved.
@@ -86,7 +86,8 @@ impl OpenPublish {
     }
 
     /// Sends ranks back to store extents again.
-    fn redo(&mut self, step: &mut Step, group: &NewGroup, lost: Option<NodeId>) {
+    fn redo(&mut self, step: &mut Step, group: &NewGroup, lost: impl IntoIterator<Item = NodeId>) {
+        let lost = Vec::from_iter(lost);
         let durability = durability(step.catalog, &group.model);
         let (extents, needs_chains) = (&self.extents, self.needs_chains(step.catalog, group));
         let needs_holders = self.needs_holders(step, group);
@@ -94,7 +95,7 @@ impl OpenPublish {
         let needs_chains = needs_chains || needs_holders;
         let on_lost = |index| {
             let placed: &Placed = &extents[&index];
-            placed.stores().any(|id| Some(id) == lost)
+            placed.stores().any(|id| lost.contains(&id))
                 || needs_chains && placed.stand_in.is_some()
                 || needs_holders && !step.is_well_placed(&group.model, placed.holders)
         };
@@ -102,7 +103,8 @@ impl OpenPublish {
             closing.durability >= durability && !group.extents[*rank as usize].clone().any(on_lost)
         });
         for (call, _) in self.calls.extract_if(.., |_, rank| !self.closings.contains_key(rank)) {
-            step.reply(call, Ok(CatalogResponse::Redo { lost, durability, needs_chains }));
+            let (lost, also_lost) = (lost.first().copied(), lost.iter().skip(1).copied().collect());
+            step.reply(call, Ok(CatalogResponse::Redo { lost, also_lost, durability, needs_chains }));
         }
         self.phase = Phase::Collecting;
     }
@@ -334,15 +336,14 @@ impl Publishes {
         }
     }
 
-    /// Sends ranks away from a store that is silent, or far slower than the others. That happens once in a publish, since they
-    /// may have nowhere else to go.
+    /// Sends ranks away from stores that are silent, or far slower than the others.
     pub fn pass_laggards_by(&mut self, step: &mut Step) {
-        for (id, publish) in self.open.iter_mut().filter(|(_, publish)| !publish.has_passed_by) {
+        for (id, publish) in &mut self.open {
             if let (Phase::Confirming(round), Ok(group)) = (&publish.phase, step.catalog.group(id.group))
-                && let Some(store) = round.laggard(step.now)
+                && let Some(stores) = round.laggards(step.now, publish.extents.values(), &publish.passed_by)
             {
-                publish.has_passed_by = true;
-                publish.redo(step, &group.sealed, Some(store));
+                publish.passed_by.push(stores.clone());
+                publish.redo(step, &group.sealed, stores);
             }
         }
     }

@@ -187,6 +187,9 @@ pub enum CatalogResponse {
         #[serde(default)]
         needs_chains: bool,
         lost: Option<NodeId>,
+        /// Further stores that are treated like `lost`, such as the rest of its rack.
+        #[serde(default)]
+        also_lost: Vec<NodeId>,
         durability: Durability,
     },
     /// The opening would decide the fate of the rank that waits with this token. Its sender must ask again with that, which

@@ -21,9 +21,11 @@ fn close(rank: u32, holders: [u64; 2]) -> CatalogRequest {
     closing(FIRST, rank, holders, PublishOptions::default())
 }
 
-fn redo(lost: Option<u64>) -> Option<Result<CatalogResponse>> {
+fn redo(lost: impl IntoIterator<Item = u64>) -> Option<Result<CatalogResponse>> {
+    let mut lost = lost.into_iter().map(NodeId);
     Some(Ok(CatalogResponse::Redo {
-        lost: lost.map(NodeId),
+        lost: lost.next(),
+        also_lost: lost.collect(),
         durability: Durability::Disk,
         needs_chains: false,
     }))
@@ -204,6 +206,24 @@ fn a_holder_that_is_far_slower_to_confirm_than_the_others_is_passed_by_once() {
     rig.pass(10, &beats);
     rig.answer(3, Ok(()));
     assert_eq!([rig.reply(calls[0]), rig.reply(again)], [COMMITTED, COMMITTED]);
+}
+
+#[test]
+fn slow_holders_are_passed_by_together_only_if_stand_ins_can_cover_them() {
+    let cases = [([1, 3], true, redo([2, 4])), ([1, 2], true, None), ([1, 3], false, None)];
+    for (quick, is_delta, reply) in cases {
+        let mut rig = Rig::with_group(2);
+        let beats = [1, 2, 3, 4].map(|store| heartbeat(store, store, None));
+        rig.pass(2, &beats);
+        let calls = [close(0, [1, 2]), close(1, [3, 4])].map(|request| {
+            let CatalogRequest::Receipt(mut receipt) = request else { unreachable!() };
+            receipt.extents[0].1.is_delta = is_delta;
+            rig.send(CatalogRequest::Receipt(receipt))
+        });
+        quick.into_iter().for_each(|store| rig.answer(store, Ok(())));
+        rig.pass(10, &beats);
+        assert_eq!(calls.map(|call| rig.reply(call)), [reply.clone(), reply]);
+    }
 }
 
 #[test]

@@ -7,6 +7,8 @@ mod keepers;
 #[cfg(test)]
 mod links;
 mod outages;
+#[cfg(test)]
+mod pauses;
 mod plan;
 #[cfg(test)]
 mod restless;
@@ -84,6 +86,9 @@ impl Fleet {
     pub const TRAINING_STEP: Duration = Duration::from_secs(3);
 
     pub(crate) async fn start(plan: Plan) -> Self {
+        for (machine, rack) in world().machines.iter().zip(&plan.racks) {
+            machine.place.borrow_mut().rack = Some((*rack).into());
+        }
         (0..plan.stores).for_each(node::start);
         until(100, || world().log.borrow().catalog.stores.len() == plan.stores).await;
         Self {

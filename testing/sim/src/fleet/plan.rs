@@ -20,6 +20,8 @@ pub struct Host {
 pub struct Plan {
     /// How many stores there are. The first three vote.
     pub stores: usize,
+    /// The racks of the first stores. The others name none.
+    pub racks: Vec<&'static str>,
     /// The far sites.
     pub sites: Vec<Site>,
     /// The reader hosts. None runs until it [joins](super::Fleet::join).
@@ -40,6 +42,7 @@ impl Default for Plan {
         let (sites, hosts, link_bytes_per_s, keep_memory) = Default::default();
         Self {
             stores: 4,
+            racks: Vec::new(),
             sites,
             hosts,
             shape: [1024, 1024],
