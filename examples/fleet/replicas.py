@@ -162,10 +162,10 @@ class Replica:
             process.wait()
 
 
-def leave_the_network(checkpoint: str) -> None:
+def leave_the_network(checkpoint: str | None) -> None:
     """Download the model, and start this program again with only loopback, which SGLang gets."""
     if "FLEET_IS_ALONE" not in os.environ:
-        if not Path(checkpoint).is_dir():
+        if checkpoint and not Path(checkpoint).is_dir():
             huggingface_hub.snapshot_download(
                 checkpoint, allow_patterns=["*.json", "*.jinja", "*.txt", "*.safetensors"]
             )

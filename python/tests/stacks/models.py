@@ -142,8 +142,12 @@ def _random(config, seed: int, kind=transformers.AutoModelForCausalLM) -> torch.
 
 
 def save(model: torch.nn.Module, folder) -> None:
-    """Save it with a tokenizer whose words are the numbers of its tokens."""
     model.save_pretrained(folder)
+    save_tokenizer(folder)
+
+
+def save_tokenizer(folder) -> None:
+    """Its words are the numbers of its tokens."""
     words = tokenizers.models.WordLevel({str(it): it for it in range(SIZES["vocab_size"])}, unk_token="0")
     tokenizer = tokenizers.Tokenizer(words)
     tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.WhitespaceSplit()
