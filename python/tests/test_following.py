@@ -67,6 +67,28 @@ def test_a_replica_is_unready_until_it_has_a_version_and_then_takes_each(store, 
     assert server.applied == [1, 2]
 
 
+def test_a_version_has_its_figures_though_a_poll_overtakes_the_answer_to_its_load(store, model, replica):
+    follower = store.follow(model, (server := replica()).url)
+    answer, errors, since_load = server._answer, [], []
+
+    def answer_the_load_late(request):
+        if request.path == "/reshard/status":
+            errors.append(follower.status().error)
+            if server.version:
+                since_load.append(follower.status())
+        reply = answer(request)
+        if request.path == "/reshard/apply":
+            # The second poll shows that the follower has taken in the answer to the first.
+            until(lambda: since_load[1:])
+        return reply
+
+    server._answer = answer_the_load_late
+    assert follower.wait(publish(store, model, 7)) == 1
+    for status in [*until(lambda: since_load[1:]), follower.status()]:
+        # A follower gives up the load of an engine that has stalled for 10 s, and so gets no figures.
+        assert status.version is None or status.last_update or any(errors)
+
+
 def test_an_engine_that_restarts_gets_its_version_again(store, model, replica):
     publish(store, model, 7)
     store.follow(model, (server := replica()).url).wait()
