@@ -73,6 +73,8 @@ mod slab;
 #[forbid(unsafe_code)]
 mod snapshot;
 #[forbid(unsafe_code)]
+mod sorting;
+#[forbid(unsafe_code)]
 mod stencil;
 #[forbid(unsafe_code)]
 mod sums;
@@ -104,6 +106,7 @@ pub use plan::{Parcel, Plan};
 pub use replicas::ReplicaSums;
 pub use shard::Shard;
 pub use snapshot::{Load, SnapshotPlan, Updated};
+pub use sorting::{Seams, Sorting};
 pub use stencil::Stencil;
 pub use sums::Sum;
 pub use translation::{Excerpt, Translation};

@@ -177,7 +177,7 @@ fn blocks(layout: &Layout) -> usize {
 }
 
 /// Sorts the wanted tensors into groups, clipping their boxes to their shapes.
-fn group(layout: &Layout, demand: &Demand, whole_tensors: bool) -> Vec<Group> {
+pub(crate) fn group(layout: &Layout, demand: &Demand, whole_tensors: bool) -> Vec<Group> {
     let mut find = layout.names.finder();
     let known = demand.entries().filter_map(|(name, number)| Some((layout.slots[find(name)?], number)));
     let mut wanted: Vec<(Slot, u32)> = known.collect();

@@ -12,6 +12,7 @@ use crate::{
 };
 
 /// One box of some of a take's tensors, which is row-major and unbroken in the staging buffer.
+#[derive(Clone)]
 pub(crate) struct Slab<'a> {
     pub take: &'a Take,
     pub positions: Range<u32>,
@@ -25,6 +26,20 @@ impl Slab<'_> {
     /// The bytes of one tensor's box.
     pub fn box_bytes(&self) -> u64 {
         self.region.volume() * self.take.element_bytes
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.positions.len() as u64 * self.box_bytes()
+    }
+
+    /// Its part that has a run of its tensors.
+    pub fn of_tensors(&self, run: Range<usize>) -> Self {
+        Self {
+            positions: self.positions.start + run.start as u32..self.positions.start + run.end as u32,
+            staged: self.staged + run.start as u64 * self.box_bytes(),
+            members: &self.members[run],
+            ..self.clone()
+        }
     }
 
     /// The staging buffer's strides along the box's axes, and where `inner` starts for the first tensor.
@@ -105,8 +120,7 @@ impl Plan {
             }
             // An extent's slabs are in the order of their blocks.
             let theirs = from.slabs(theirs);
-            let is_inside =
-                |slab: &Slab<'_>| slab.staged + slab.positions.len() as u64 * slab.box_bytes() <= window.end;
+            let is_inside = |slab: &Slab<'_>| slab.staged + slab.bytes() <= window.end;
             if !theirs.last().is_none_or(is_inside) {
                 return Err(Error::invalid("a window of a staging buffer splits an element"));
             }
@@ -124,7 +138,12 @@ impl Plan {
 
 /// Copies the elements that two slabs of one block have in common, and returns their bytes.
 /// Each buffer comes with where it starts among its plan's bytes.
-fn copy_common(from: &Slab<'_>, to: &Slab<'_>, source: (Buffer<'_>, u64), target: (Buffer<'_>, u64)) -> u64 {
+pub(crate) fn copy_common(
+    from: &Slab<'_>,
+    to: &Slab<'_>,
+    source: (Buffer<'_>, u64),
+    target: (Buffer<'_>, u64),
+) -> u64 {
     let Some(common) = from.region.intersect(&to.region) else { return 0 };
     let number = |(member, ours): (&u32, u64)| Some([from.members.binary_search(member).ok()? as u64, ours]);
     let numbers: Vec<_> = to.members.iter().zip(0..).filter_map(number).collect();

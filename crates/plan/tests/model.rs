@@ -58,6 +58,31 @@ fn elements(view: &[Shard]) -> BTreeSet<(&str, Vec<u64>)> {
         .collect()
 }
 
+/// Sorted parcels give all of their bytes back, and give each view its own from only the ranges that it reads.
+fn check_sorting(layout: &Layout, (plan, staged): (&Plan, &[u8]), seams: &Seams, views: &[Demand]) {
+    let spoil = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|byte| !byte));
+    let own_plans = Vec::from_iter(views.iter().map(|view| Plan::new(layout, view)));
+    for own in own_plans.iter().chain([plan]) {
+        let mut unsorted = spoil(staged);
+        for index in 0..plan.parcel_count() {
+            let (parcel, mut sorting) = (plan.parcel(index), Sorting::new(plan, seams, index));
+            let place = parcel.offset as usize..parcel.offset as usize + parcel.len as usize;
+            let mut sorted = vec![0; place.len()];
+            sorting.sort(&staged[place.clone()], &mut sorted);
+            assert!(!sorting.is_in_order() || sorted == staged[place.clone()]);
+            sorting.narrow_to(own);
+            let mut read = spoil(&sorted);
+            sorting.ranges().for_each(|range| read[range.clone()].copy_from_slice(&sorted[range]));
+            sorting.unsort(&read, &mut unsorted[place]);
+        }
+        let [found, expected] = [&unsorted[..], staged].map(|bytes| {
+            let mut repacked = vec![0; own.bytes() as usize];
+            own.repack(layout, plan, bytes, &mut repacked).map(|()| repacked).unwrap()
+        });
+        assert!(found == expected, "wrong bytes from sorted parcels");
+    }
+}
+
 fn check_whole_path(seed: u64, side: u64, extent_bytes: &[usize]) {
     let random = &mut Rng::with_seed(seed);
     let model = Model::random(random, side);
@@ -83,6 +108,8 @@ fn check_whole_path(seed: u64, side: u64, extent_bytes: &[usize]) {
         assert_eq!(plan.bytes(), needed_bytes);
         let staged = common::stage(&layout, &plan, &snapshots);
         views.iter().for_each(|view| read(random, &layout, &plan, &staged, view));
+        // The first view has opened too late to be sorted by.
+        check_sorting(&layout, (&plan, &staged), &Seams::of(&layout, &demands[1..]), &demands);
         for demand in &demands {
             let own = Plan::new(&layout, demand);
             let (mut repacked, expected) = (vec![0; staged.len()], common::stage(&layout, &own, &snapshots));

@@ -27,6 +27,11 @@ pub trait Audience: Sync {
     /// What is staged if the waiter takes the version whole. If it `is_dense`, so do those with other bases.
     fn whole_with(&self, waiter: Waiter, publish: PublishId, is_dense: bool) -> Option<Demand>;
 
+    /// The views by which a spill file is sorted.
+    fn views(&self) -> Vec<Demand> {
+        Vec::new()
+    }
+
     /// Hears that patches of an open publish are on their way.
     fn note_patches_ahead(&self, _: PublishId) {}
 }
@@ -169,7 +174,7 @@ impl Stagings {
             Some(staging) => staging,
             None => {
                 let Some(demand) = audience.whole_with(waiter, publish, is_dense) else { return Ok(()) };
-                self.open(publish, &layout, &demand, Need::Speculative)?
+                self.open_for(publish, &layout, (&demand, &audience.views()), Need::Speculative)?
             }
         };
         let first_new = if ahead.want.is_some() { ahead.batches.len() - 1 } else { 0 };

@@ -16,7 +16,7 @@ use reshard_proto::{
 };
 use reshard_session::{Environment, expect};
 
-use crate::{pull::Sink, spill::SpillFile};
+use crate::{pull::Sink, spill::SpillFile, spilled::Record};
 
 /// A parcel that is in its slot, verified.
 #[derive(Clone, Copy)]
@@ -92,12 +92,9 @@ impl Slots {
     }
 
     /// Reads a filled parcel back from the spill file, and blocks meanwhile.
-    pub fn read_back(&self, parcel: u32) -> Result<Vec<u8>> {
-        let (Space::File(file), parcel) = (&self.space, self.plan.parcel(parcel)) else {
-            unreachable!("a parcel in memory isn't read back")
-        };
-        let mut bytes = vec![0; parcel.len as usize];
-        file.read(parcel.offset, &mut bytes).map(|()| bytes)
+    pub fn read_back(&self, name: ParcelName) -> Result<Vec<u8>> {
+        let Space::File(file) = &self.space else { unreachable!("a parcel in memory isn't read back") };
+        Record::new(&self.plan, &file.seams, name).read_back(file)
     }
 
     fn name(&self, index: u32, digest: Hash) -> ParcelName {
@@ -124,14 +121,20 @@ impl Slots {
     /// A write goes on if the request is cancelled. That does no harm, since only a checked parcel is written.
     async fn read_into_file(
         self: &Arc<Self>,
+        file: &SpillFile,
         name: ParcelName,
         sum: u64,
         connection: &mut Connection,
     ) -> Result<()> {
-        let Parcel { offset, len, .. } = self.plan.parcel(name.index);
-        let mut bytes = vec![0; len as usize];
-        read_checked(connection, &mut bytes, name.begin_checksum(), sum).await?;
-        self.on_disk(move |file| file.write(offset, &bytes)).await
+        let (plan, len) = (self.plan.clone(), self.plan.parcel(name.index).len as usize);
+        let mut bytes = file.spares.take();
+        read_checked(connection, &mut bytes[..len], name.begin_checksum(), sum).await?;
+        let write = move |file: &SpillFile| {
+            Record::new(&plan, &file.seams, name)
+                .write(file, &bytes[..len])
+                .map(|()| file.spares.give_back(bytes))
+        };
+        self.on_disk(write).await
     }
 
     /// Runs `work` on the spill file, if there is one. The staging fails with it, and if the disk hangs.
@@ -173,7 +176,7 @@ impl Sink for Slots {
         let (name, sum) = (self.name(parcel, extent.digest), expect!(head, Head::Packed { sum } => sum)?);
         match &self.space {
             Space::Memory(buffer) => self.read_into_buffer(buffer, name, sum, connection).await?,
-            Space::File(_) => self.read_into_file(name, sum, connection).await?,
+            Space::File(file) => self.read_into_file(file, name, sum, connection).await?,
         }
         let filled = Filled { digest: extent.digest, sum };
         assert!(self.filled[parcel as usize].set(filled).is_ok(), "a parcel is staged once");

@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File},
     os::{
-        fd::{AsFd, BorrowedFd, OwnedFd},
+        fd::{AsFd, BorrowedFd},
         unix::fs::{FileExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
@@ -16,16 +16,17 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Context, Error, Hash, Result};
+use reshard_base::{Context, Error, Result};
 use reshard_memory::Budget;
-use reshard_plan::Plan;
-use reshard_proto::message::ParcelName;
+use reshard_plan::{Plan, Seams};
 use reshard_session::Environment;
 use rustix::{
     fs::{FallocateFlags, fallocate, fstatvfs},
     io::Errno,
 };
 use tokio::time::{Instant, timeout};
+
+use crate::spilled::{Spares, file_len};
 
 /// The most that a spill file leaves free on its disk, for the catalog's log and the store's next deltas.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
@@ -35,8 +36,6 @@ const RESERVE_SHARE: u64 = 20;
 const HUNG_AFTER: Duration = Duration::from_secs(15);
 /// A file's name is a random number, in this many hexadecimal digits.
 const NAME_DIGITS: usize = 16;
-/// A reader checksums each this many bytes while they are in its core's cache.
-const READ_BYTES: usize = 256 << 10;
 
 /// Where a node keeps spill files, and how much they may take.
 pub struct SpillFolder {
@@ -59,12 +58,27 @@ impl SpillFolder {
         Self { dir, budget, calls: Mutex::new((0, Instant::now())) }
     }
 
-    /// Claims `len` bytes for a file that is made at its first use, so this never waits for the disk. `unique` is a
+    /// Claims room for a plan's file, which is made at its first use, so this never waits for the disk. `unique` is a
     /// random number, and `no_memory` says why a file is needed.
-    pub(crate) fn claim(self: &Arc<Self>, len: u64, unique: u64, no_memory: Error) -> Result<SpillFile> {
+    pub(crate) fn claim(
+        self: &Arc<Self>,
+        plan: &Plan,
+        seams: Seams,
+        unique: u64,
+        no_memory: Error,
+    ) -> Result<SpillFile> {
+        let len = file_len(plan);
         self.time_left()?;
         self.budget.claim(len).map_err(|error| no_room(&no_memory, &error))?;
-        Ok(SpillFile { id: unique, folder: self.clone(), len, no_memory, files: OnceLock::new() })
+        Ok(SpillFile {
+            id: unique,
+            folder: self.clone(),
+            seams,
+            spares: Spares::default(),
+            len,
+            no_memory,
+            files: OnceLock::new(),
+        })
     }
 
     /// The folder, if its disk counts as hung.
@@ -150,6 +164,8 @@ impl Drop for Call {
 pub(crate) struct SpillFile {
     pub id: u64,
     pub folder: Arc<SpillFolder>,
+    pub seams: Seams,
+    pub spares: Spares,
     len: u64,
     no_memory: Error,
     /// For writing, and for reading.
@@ -159,7 +175,7 @@ pub(crate) struct SpillFile {
 impl SpillFile {
     /// Makes the file, unless that has been tried.
     pub fn files(&self) -> Result<&(File, File)> {
-        let Self { id, folder, len, no_memory, files } = self;
+        let Self { id, folder, len, no_memory, files, .. } = self;
         let create = || {
             let files = folder.create(*len, *id);
             let files = files.context(|| format!("cannot stage {len} bytes in {:?}", folder.dir));
@@ -185,60 +201,5 @@ impl SpillFile {
 impl Drop for SpillFile {
     fn drop(&mut self) {
         self.folder.budget.give_back(self.len);
-    }
-}
-
-/// A reader's side of one spill file.
-pub struct Spilled {
-    file: File,
-    /// The checksum that a store gave each parcel.
-    sums: Vec<u64>,
-    demand: Hash,
-    digests: Vec<Hash>,
-    plan: Arc<Plan>,
-}
-
-impl Spilled {
-    /// Takes what the node said of the file. `digests` are those of all the version's extents.
-    pub fn new(file: OwnedFd, sums: Vec<u64>, demand: Hash, digests: Vec<Hash>, plan: Arc<Plan>) -> Self {
-        Self { file: file.into(), sums, demand, digests, plan }
-    }
-
-    /// Gives each of an extent's parcels its part of `buffer`, which must have exactly their length.
-    pub fn parcels<'a>(
-        &self,
-        extent: u32,
-        mut buffer: &'a mut [u8],
-    ) -> impl Iterator<Item = (u32, &'a mut [u8])> {
-        self.plan.parcels_of(extent).map(move |index| {
-            let len = self.plan.parcel(index).len as usize;
-            (index, buffer.split_off_mut(..len).expect("the parcels make up the buffer"))
-        })
-    }
-
-    /// Checks what the file has of one extent, and keeps none of it.
-    pub fn check(&self, extent: u32) -> Result<()> {
-        let mut buffer = vec![0; READ_BYTES];
-        self.plan.parcels_of(extent).try_for_each(|index| self.read_through(index, &mut buffer, |_| 0))
-    }
-
-    /// Reads a parcel, and checks it.
-    pub fn read(&self, index: u32, bytes: &mut [u8]) -> Result<()> {
-        self.read_through(index, bytes, |start| start)
-    }
-
-    /// `place` says where in the buffer each part of the parcel goes.
-    fn read_through(&self, index: u32, buffer: &mut [u8], place: fn(usize) -> usize) -> Result<()> {
-        let (parcel, damaged) =
-            (self.plan.parcel(index), || Error::unavailable(format!("parcel {index} is damaged")));
-        let digest = *self.digests.get(parcel.extent as usize).ok_or_else(damaged)?;
-        let mut sum =
-            ParcelName { digest, demand: self.demand, order: self.plan.order(), index }.begin_checksum();
-        for start in (0..parcel.len as usize).step_by(READ_BYTES) {
-            let part = &mut buffer[place(start)..][..READ_BYTES.min(parcel.len as usize - start)];
-            self.file.read_exact_at(part, parcel.offset + start as u64)?;
-            sum.update(part);
-        }
-        (self.sums.get(index as usize) == Some(&sum.finish())).then_some(()).ok_or_else(damaged)
     }
 }

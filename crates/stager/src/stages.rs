@@ -8,7 +8,7 @@ use std::sync::{
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_memory::Pool;
-use reshard_plan::{Demand, Layout, Plan};
+use reshard_plan::{Demand, Layout, Plan, Seams};
 use reshard_proto::{Manifest, PublishId, message::Goal};
 use reshard_session::{Recent, Session};
 use tokio::sync::{Notify, watch};
@@ -213,6 +213,17 @@ impl Stagings {
         demand: &Demand,
         need: Need,
     ) -> Result<Loan> {
+        self.open_for(publish, layout, (demand, &[]), need)
+    }
+
+    /// [`Self::open`] for the demand of several views, by which a spill file is sorted.
+    pub(crate) fn open_for(
+        &self,
+        publish: PublishId,
+        layout: &Arc<Layout>,
+        (demand, views): (&Demand, &[Demand]),
+        need: Need,
+    ) -> Result<Loan> {
         let mut stagings = self.stagings.lock();
         stagings.retain(|staging| is_sound(staging));
         let name = |staging: &Staging| (staging.publish(), staging.layout(), staging.slots.demand);
@@ -238,7 +249,7 @@ impl Stagings {
             publish,
             layout: layout.hash(),
             demand: demand.hash(),
-            space: self.space(plan.bytes(), need)?,
+            space: self.space(&plan, || Seams::of(layout, views), need)?,
             filled: (0..plan.parcel_count()).map(|_| OnceLock::new()).collect(),
             failure: OnceLock::new(),
             environment: self.session.environment.clone(),
@@ -248,7 +259,8 @@ impl Stagings {
     }
 
     /// Memory if there is some. Otherwise a file, unless memory may still come back in time.
-    fn space(&self, len: u64, need: Need) -> Result<Space> {
+    fn space(&self, plan: &Plan, seams: impl FnOnce() -> Seams, need: Need) -> Result<Space> {
+        let len = plan.bytes();
         // A reader keeps the buffers that it has mapped, also after its credential is revoked.
         self.pool.retire_before(self.session.endpoint.revoked().borrow().len() as u64);
         // Other models' idle buffers needn't go for a demand that wouldn't fit anyway.
@@ -266,7 +278,7 @@ impl Stagings {
             Err(full) => full,
         };
         let Some(spill) = spill else { return Err(full) };
-        let file = spill.claim(len, self.session.environment.random_u64(), full.clone())?;
+        let file = spill.claim(plan, seams(), self.session.environment.random_u64(), full.clone())?;
         tracing::info!("model {:?} is staged in a file, since {}", self.model, full.message);
         Ok(Space::File(file))
     }

@@ -10,7 +10,7 @@ use std::{
 
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Buffer;
-use reshard_plan::{Demand, Plan};
+use reshard_plan::{Demand, Plan, Seams};
 use reshard_proto::{
     HoldId, Located, Manifest, PublishId, Selector,
     message::{Head, ParcelName, Resolved},
@@ -18,7 +18,12 @@ use reshard_proto::{
 use reshard_session::Session;
 use reshard_source::Parcel;
 
-use crate::{Tally, pull::Pull, repairs::await_completion, slots::Slots};
+use crate::{
+    Tally,
+    pull::Pull,
+    repairs::await_completion,
+    slots::{Slots, Space},
+};
 
 /// One demand of one publish. Dropping it stops its pulls.
 pub struct Staging {
@@ -66,10 +71,9 @@ impl Staging {
         self.slots.space.buffer().expect("it is staged in memory")
     }
 
-    /// Each parcel's checksum, if the parcels are in a spill file.
-    pub(crate) fn spilled_sums(&self) -> Option<Vec<u64>> {
-        let sum = |parcel| self.slots.get(parcel).expect("it is complete").sum;
-        self.slots.space.buffer().is_none().then(|| (0..self.slots.plan.parcel_count()).map(sum).collect())
+    /// What the parcels are sorted by, if they are in a spill file.
+    pub(crate) fn seams(&self) -> Option<Seams> {
+        if let Space::File(file) = &self.slots.space { Some(file.seams.clone()) } else { None }
     }
 }
 
@@ -143,7 +147,7 @@ impl Loan {
             return Ok(Parcel::pooled(head, InBuffer(self, name.index)).yielding(is_for_joiner));
         }
         let slots = self.slots.clone();
-        let bytes = self.session.environment.blocking(move || slots.read_back(name.index)).await?;
+        let bytes = self.session.environment.blocking(move || slots.read_back(name)).await?;
         Ok(Parcel::new(head, vec![bytes.into()]))
     }
 }

@@ -171,3 +171,26 @@ async fn a_large_spill_file_is_checked_first_and_mended_in_mid_write() {
     assert!(worker.arrays[0] == model["w"].bytes && worker.reader.version() == Some(1));
     assert!(worker.reader.last_read().unwrap().received_bytes < BYTES + 33 * MIB);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_reader_of_a_spill_file_reads_only_its_own_bytes() {
+    if !is_alone() {
+        return;
+    }
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "1MiB"]).await;
+    let (model, mut workers) = (sized(1, 64 * MIB), Vec::new());
+    // Quarters of the columns, a half that overlaps two of them, and some rows.
+    let quarters = (0..4).map(|quarter| [(0, 1), (quarter, 4)]);
+    for view in quarters.chain([[(0, 1), (1, 2)], [(1, 3), (0, 1)]]) {
+        workers.push((Worker::open(&rig, 2, &model, &view).await, view));
+    }
+    rig.publish(&model).await.unwrap();
+    for (worker, view) in &mut workers {
+        let (staged, before) = (worker.reader.stage(Selector::Latest, WAIT).await.unwrap(), bytes_read());
+        staged.apply(&mut destinations(&mut worker.arrays)).unwrap();
+        // It reads them twice, with the rest of the pages at their ends.
+        let (read, own) = (bytes_read() - before, worker.arrays[0].len() as u64);
+        assert!(read < 3 * own, "it read {read} bytes for a view of {own}");
+        tensors::assert_filled(&worker.arrays, &cut(&model, view));
+    }
+}

@@ -123,8 +123,8 @@ impl ByNode<'_> {
         check_order(&planned.plan, order)?;
         let contents = Contents::new(&held.version, digests.clone());
         let buffer = match spilled {
-            Some(sums) => Buffer::spilled(
-                Spilled::new(descriptor, sums, demand.hash(), digests, planned.plan.clone()),
+            Some(seams) => Buffer::spilled(
+                Spilled::new(descriptor, seams, demand.hash(), digests, planned.plan.clone()),
                 buffer,
             ),
             None => Buffer::Shared(self.mappings.open(buffer, descriptor, &live)?),

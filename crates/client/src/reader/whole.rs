@@ -65,7 +65,8 @@ impl Whole {
     pub fn missing(&self, pieces: &[usize]) -> Result<Missing> {
         let Buffer::Spilled(spill) = &self.buffer else { return Ok(Missing::new()) };
         self.places(pieces)?;
-        let check = |&piece: &usize| _ = self.gives(spill, piece, |extent| spill.file.check(extent));
+        let own = self.hold.bound.own_plan();
+        let check = |&piece: &usize| _ = self.gives(spill, piece, |extent| spill.file.check(extent, own));
         self.hold.bound.threads.for_each(pieces.iter(), check);
         let damaged = spill.damaged.lock();
         Ok(pieces.iter().copied().filter(|piece| damaged.get(piece).is_some_and(Option::is_none)).collect())
@@ -233,12 +234,13 @@ impl Whole {
         Ok(missing)
     }
 
-    /// Reads a piece's extent from the spill file, and tells whether that worked.
+    /// Reads a piece from the spill file to its places in its extent's part of the buffer, and tells whether that worked.
     fn read(&self, spill: &Spill, piece: usize, buffer: &mut [u8]) -> bool {
         self.gives(spill, piece, |extent| {
-            let (threads, failure) = (self.hold.bound.threads.for_reading(buffer.len()), OnceLock::new());
+            let (bound, failure) = (&self.hold.bound, OnceLock::new());
+            let threads = bound.threads.for_reading(bound.bytes_of([piece]) as usize);
             threads.for_each(spill.file.parcels(extent, buffer), |(parcel, bytes)| {
-                _ = spill.file.read(parcel, bytes).map_err(|error| failure.set(error));
+                _ = spill.file.read(parcel, bound.own_plan(), bytes).map_err(|error| failure.set(error));
             });
             failure.into_inner().map_or(Ok(()), Err)
         })

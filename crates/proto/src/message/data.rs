@@ -191,8 +191,8 @@ pub enum DataResponse {
         buffer: u64,
         live: Vec<u64>,
         digests: Vec<Hash>,
-        /// Each parcel's checksum, if the descriptor is of a spill file and not of memory.
-        spilled: Option<Vec<u64>>,
+        /// What the parcels are sorted by, if the descriptor is of a spill file and not of memory.
+        spilled: Option<reshard_plan::Seams>,
         /// Whether no extent of the version is stored as a delta.
         is_dense: bool,
         /// Why it doesn't come as patches.

@@ -85,7 +85,7 @@ async fn lend(
         buffer: staging.slots.space.id(),
         live: model.stages.buffer_ids(),
         digests: extents.iter().map(|entry| entry.digest).collect(),
-        spilled: staging.spilled_sums(),
+        spilled: staging.seams(),
         is_dense: !extents.iter().any(|entry| entry.is_delta),
         reason: reason.to_owned(),
     };
@@ -396,6 +396,7 @@ impl Read<'_> {
         // A reader that opened late gets what the others haven't pulled.
         let mut rest = views.whole_with(*waiter, *lag, publish, is_dense);
         rest.retain(|other| other.hash() == view.hash() || covering(other).is_none());
-        stages.open(publish, layout, &views.demand_of(&rest).expect("the view is among them"), need)
+        let demand = views.demand_of(&rest).expect("the view is among them");
+        stages.open_for(publish, layout, (&demand, &rest), need)
     }
 }

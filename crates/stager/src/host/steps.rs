@@ -86,6 +86,10 @@ impl Audience for Waiting<'_> {
         views.demand_of(&joining)
     }
 
+    fn views(&self) -> Vec<Demand> {
+        self.0.views.lock().all().cloned().collect()
+    }
+
     fn note_patches_ahead(&self, publish: PublishId) {
         self.0.steps.0.lock()[self.1].iter().for_each(|caller| _ = caller.ahead.send(Some(publish)));
     }

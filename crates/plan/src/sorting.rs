@@ -1,0 +1,160 @@
+//! The order of a parcel's bytes in a spill file, in which each reader's bytes lie together.
+//! See `journal/sorted-spills.md`.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use reshard_base::{checksum, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Demand, Layout, Plan,
+    kernel::Buffer,
+    region::{Region, Span},
+    selection,
+    slab::{Slab, copy_common},
+};
+
+/// It bounds the message that has them. Without a seam, readers only read more of their neighbours' bytes.
+const MAX_SEAMS: usize = 1 << 16;
+/// A slab may be cut into this many cells, or into one for each [`BYTES_PER_CELL`]. Otherwise it stays whole.
+const CELLS_PER_SLAB: u64 = 64;
+const BYTES_PER_CELL: u64 = 1 << 10;
+/// A view with more slabs than this in one block takes all of the block's cells, and doesn't compare them.
+const MAX_COMPARED: usize = 256;
+
+/// The places where a host's views begin or end: each is a class of tensors, an axis, and an index on that.
+/// Any set of them gives a valid order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seams(BTreeSet<(u32, u8, u64)>);
+
+impl Seams {
+    /// Those of these views.
+    pub fn of(layout: &Layout, views: &[Demand]) -> Self {
+        let mut seams = BTreeSet::new();
+        for group in views.iter().flat_map(|view| selection::group(layout, view, false)) {
+            let shape = &layout.class(group.class).shape;
+            for (axis, span) in group.boxes.boxes().iter().flat_map(|region| region.0.iter().enumerate()) {
+                let inner = [span.start, span.end].into_iter().filter(|at| (1..shape[axis]).contains(at));
+                seams.extend(inner.map(|at| (group.class, axis as u8, at)).take(MAX_SEAMS - seams.len()));
+            }
+        }
+        Self(seams)
+    }
+
+    /// The boxes into which they cut a slab's region.
+    fn cut(&self, class: u32, slab: &Slab<'_>) -> Vec<Region> {
+        let limit = CELLS_PER_SLAB.max(slab.bytes() / BYTES_PER_CELL) as usize;
+        let mut cells = vec![Region::default()];
+        for (span, axis) in slab.region.0.iter().zip(0..) {
+            let inner = self.0.range((class, axis, span.start + 1)..(class, axis, span.end)).take(limit);
+            let edges =
+                Vec::from_iter([span.start].into_iter().chain(inner.map(|it| it.2)).chain([span.end]));
+            if cells.len() * (edges.len() - 1) > limit {
+                return vec![slab.region.clone()];
+            }
+            let extend = |cell: &Region, pair: &[u64]| {
+                cell.0.iter().copied().chain([Span { start: pair[0], end: pair[1] }]).collect()
+            };
+            cells =
+                cells.iter().flat_map(|cell| edges.windows(2).map(move |pair| extend(cell, pair))).collect();
+        }
+        cells
+    }
+}
+
+/// One parcel's slabs, cut at the seams into *cells*, each of which is unbroken in the sorted parcel.
+pub struct Sorting<'a> {
+    /// They are placed from the parcel's start.
+    slabs: Vec<Slab<'a>>,
+    /// Each with the number of its slab. They are placed in the sorted parcel, and in that order.
+    cells: Vec<(usize, Slab<'a>)>,
+    is_in_order: bool,
+    order: u64,
+    extent: u32,
+}
+
+impl<'a> Sorting<'a> {
+    /// # Panics
+    /// If `index` is not below [`Plan::parcel_count`].
+    pub fn new(plan: &'a Plan, seams: &Seams, index: u32) -> Self {
+        let parcel = plan.parcel(index);
+        let mut slabs = plan.slabs(parcel.offset..parcel.offset + u64::from(parcel.len));
+        slabs.iter_mut().for_each(|slab| slab.staged -= parcel.offset);
+        let mut regions = Vec::new();
+        for (number, slab) in slabs.iter().enumerate() {
+            let cut = seams.cut(plan.selection.groups[slab.take.group as usize].class, slab);
+            regions.extend(cut.into_iter().enumerate().map(|(place, region)| (place, number, region)));
+        }
+        // A tensor-parallel rank takes the same cell of each slab.
+        regions.sort_unstable_by_key(|&(place, number, _)| (place, number));
+        let (order, mut end) = (checksum(&encode(&regions)), 0);
+        let place = |(_, number, region): (usize, usize, Region)| {
+            let cell = Slab { region, staged: end, ..slabs[number].clone() };
+            end += cell.bytes();
+            (number, cell)
+        };
+        let cells: Vec<_> = regions.into_iter().map(place).collect();
+        assert_eq!(end, u64::from(parcel.len), "the cells make up the parcel");
+        Self { is_in_order: cells.len() == slabs.len(), slabs, cells, order, extent: parcel.extent }
+    }
+
+    /// Names the sorted order, so that a build that sorts otherwise can tell.
+    pub fn order(&self) -> u64 {
+        self.order
+    }
+
+    /// Whether sorting moves no byte.
+    pub fn is_in_order(&self) -> bool {
+        self.is_in_order
+    }
+
+    /// Leaves out the cells, and the tensors in them, of which a view with this plan takes nothing.
+    pub fn narrow_to(&mut self, view: &Plan) {
+        let parcels = view.parcels_of(self.extent);
+        if parcels.is_empty() {
+            return self.cells.clear();
+        }
+        let (first, last) = (view.parcel(parcels.start), view.parcel(parcels.end - 1));
+        // An extent's slabs are in the order of their blocks.
+        let wanted = view.slabs(first.offset..last.offset + u64::from(last.len));
+        for (number, cell) in std::mem::take(&mut self.cells) {
+            let block = cell.take.block_offset;
+            let wanted = &wanted[wanted.partition_point(|slab| slab.take.block_offset < block)..];
+            let wanted = &wanted[..wanted.partition_point(|slab| slab.take.block_offset == block)];
+            let is_wanted = |member| {
+                let takes = |slab: &Slab<'_>| {
+                    slab.region.overlaps(&cell.region) && slab.members.binary_search(member).is_ok()
+                };
+                wanted.len() > MAX_COMPARED || wanted.iter().any(takes)
+            };
+            let mut start = 0;
+            for run in Vec::from_iter(cell.members.iter().map(is_wanted)).chunk_by(bool::eq) {
+                if run[0] {
+                    self.cells.push((number, cell.of_tensors(start..start + run.len())));
+                }
+                start += run.len();
+            }
+        }
+    }
+
+    /// Where the cells lie in the sorted parcel, in order.
+    pub fn ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        self.cells.iter().map(|(_, cell)| cell.staged as usize..(cell.staged + cell.bytes()) as usize)
+    }
+
+    /// Copies the cells from the parcel to their sorted places.
+    pub fn sort(&self, parcel: &[u8], sorted: &mut [u8]) {
+        let (source, target) = ((Buffer::of(parcel), 0), (Buffer::of_mut(sorted), 0));
+        for (number, cell) in &self.cells {
+            copy_common(&self.slabs[*number], cell, source, target);
+        }
+    }
+
+    /// Copies the cells back, and leaves the rest of the parcel as it is.
+    pub fn unsort(&self, sorted: &[u8], parcel: &mut [u8]) {
+        let (source, target) = ((Buffer::of(sorted), 0), (Buffer::of_mut(parcel), 0));
+        for (number, cell) in &self.cells {
+            copy_common(cell, &self.slabs[*number], source, target);
+        }
+    }
+}
