@@ -14,7 +14,7 @@ from torch.distributed.tensor.placement_types import _StridedShard
 
 import reshard
 from reshard.torch import Part, Publisher
-from reshard.torch._quantising import buffers, scheme
+from reshard.torch._quantising import buffers, kernels, scheme
 
 from .families import assert_same, build, logits, saved, stored, under_fsdp
 from .ranks import mesh
@@ -76,9 +76,19 @@ def sharded(seed: int, cut: str) -> dict[str, torch.Tensor]:
     }
 
 
+def test_the_host_quantises_a_few_megabytes_at_a_time(store, model):
+    source = {
+        "large.weight": torch.randn(2000, 1024),
+        **{f"{it}.weight": torch.randn(400, 1024) for it in "abc"},
+    }
+    with mock.patch.object(kernels, "quantise", wraps=kernels.quantise) as quantise:
+        Publisher(store, model, source, quantize="fp8-channel").publish().wait()
+    assert max(call.args[0].nbytes for call in quantise.call_args_list) <= 4 << 20
+
+
 def _publish_all_formats(store, model, cut):
     source = sharded(1, cut)
-    with mock.patch.object(buffers, "BATCH_ELEMENTS", 4000):
+    with mock.patch.object(buffers, "HOST_BATCH_ELEMENTS", 4000):
         publishers = [Publisher(store, f"{model}-{it}", source, quantize=it) for it in (None, *PRESETS)]
     for step in (1, 2):
         source.update(sharded(step, cut))

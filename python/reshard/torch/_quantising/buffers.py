@@ -26,6 +26,8 @@ from .weights import Totals
 
 #: About this many elements are quantised at once, which takes up to 16 bytes of the device's memory for each.
 BATCH_ELEMENTS = 1 << 23
+#: On the host, larger temporaries would miss the cache, and each would be fresh pages from the kernel.
+HOST_BATCH_ELEMENTS = 1 << 20
 
 
 class _Tile(NamedTuple):
@@ -199,7 +201,7 @@ class Buffers:
             for local, (position, cut) in enumerate(entry.locals):
                 tensor, block = scan.tensors[position], self._scheme.block_of(cut.shape)
                 for number, box in enumerate(cut.boxes):
-                    for start, stop in _runs(box, block[0]):
+                    for start, stop in _runs(box, block[0], _batch_elements(tensor.device)):
                         offset, size = (box.offset[0] + start, *box.offset[1:]), (stop - start, *box.size[1:])
                         spans = tuple(map(Span.of, offset, size, block))
                         kind = _Kind(
@@ -207,7 +209,7 @@ class Buffers:
                         )
                         alike.setdefault(kind, []).append(_Tile(name, local, number, start, offset))
         for kind, tiles in alike.items():
-            count = max(1, BATCH_ELEMENTS // math.prod(kind.size()))
+            count = max(1, _batch_elements(kind.device) // math.prod(kind.size()))
             yield from (_Batch(kind, tiles[at : at + count]) for at in range(0, len(tiles), count))
 
     def _allocate(self, role: str, dtype: torch.dtype, shape_of: Callable[[_Kind], tuple[int, ...]]) -> None:
@@ -272,9 +274,13 @@ def _blocks(batch: _Batch, tiles: list[torch.Tensor]) -> torch.Tensor:
     return kernels.in_blocks(stacked.to(batch.kind.dtype), *batch.kind.spans[-2:])
 
 
-def _runs(box: Box, step: int) -> Iterator[tuple[int, int]]:
+def _batch_elements(device: torch.device) -> int:
+    return HOST_BATCH_ELEMENTS if device.type == "cpu" else BATCH_ELEMENTS
+
+
+def _runs(box: Box, step: int, elements: int) -> Iterator[tuple[int, int]]:
     """Runs of a box's first axis that fit a batch, and meet only where blocks do."""
-    length = max(1, BATCH_ELEMENTS // (step * math.prod(box.size[1:]))) * step
+    length = max(1, elements // (step * math.prod(box.size[1:]))) * step
     return itertools.pairwise([0, *range(length - box.offset[0] % step, box.size[0], length), box.size[0]])
 
 
