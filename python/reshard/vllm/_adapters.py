@@ -24,6 +24,8 @@ class Adapters:
         #: By vLLM's id.
         self._kept: dict[int, AdapterFiles] = {}
         self._staged: AdapterFiles | None = None
+        #: vLLM's form of the staged one. The engine doesn't serve while that is made, so it is made once.
+        self._loaded: Any = None
         self._load_folder, manager._load_adapter = manager._load_adapter, self._load
 
     def fetching(self, request: Any) -> Steps[None]:
@@ -44,7 +46,8 @@ class Adapters:
                 self._engine._run(self.fetching(request))
                 assert self._staged is not None
                 self._staged.check_settings([it.name for it in dataclasses.fields(PEFTHelper)])
-                unplaced = _check_layers(self._manager._adapter_manager, self._from(self._staged, request))
+                self._loaded = self._from(self._staged, request)
+                unplaced = _check_layers(self._manager._adapter_manager, self._loaded)
             if nowhere := set.intersection(*of_all_ranks(unplaced)):
                 raise reshard.InvalidArgument(
                     f"the engine has no layer that takes a LoRA for {min(nowhere)!r}"
@@ -55,7 +58,7 @@ class Adapters:
             for files in (old, self._staged):
                 if files is not None and files is not self._kept.get(number):
                     files.close()
-            self._staged = None
+            self._staged = self._loaded = None
 
     def forget(self, number: int) -> None:
         if files := self._kept.pop(number, None):
@@ -81,6 +84,8 @@ class Adapters:
     def _load(self, request: Any) -> Any:
         if not is_version(request.lora_path):
             return self._load_folder(request)
+        if self._loaded is not None and self._loaded.id == request.lora_int_id:
+            return self._loaded
         # Only a request for an adapter that was removed finds none.
         if request.lora_int_id not in self._kept:
             self._kept[request.lora_int_id] = self._fetch(request.lora_path)

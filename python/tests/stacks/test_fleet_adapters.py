@@ -1,6 +1,7 @@
 """A real `vllm serve` of an FP8 base model with slots for adapters, on two tensor-parallel ranks."""
 
 import asyncio
+import contextlib
 import functools
 import json
 import os
@@ -22,8 +23,9 @@ from vllm.entrypoints.serve.lora.protocol import LoadLoRAAdapterRequest
 from vllm.lora.request import LoRARequest
 
 import reshard
+from reshard._engines.errand import Errand
 from reshard.torch import Publisher, iter_weights
-from reshard.vllm import _adapter_calls
+from reshard.vllm import _adapter_calls, _adapters
 
 from . import trainers
 from .models import save
@@ -200,6 +202,20 @@ def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
         assert generate(1, path, load_inplace=True) == first
     finally:
         llm.llm_engine.engine_core.shutdown()
+
+
+def test_a_worker_loads_each_version_of_an_adapter_once(store, model, monkeypatch):
+    monkeypatch.setattr(_adapters, "on_all_ranks", contextlib.nullcontext)
+    monkeypatch.setattr(_adapters, "of_all_ranks", lambda it: [it])
+    manager, loaded, added = mock.MagicMock(), [], []
+    manager._load_adapter = lambda _: loaded.append(mock.MagicMock(id=1)) or loaded[-1]
+    manager.add_adapter = lambda request: added.append(manager._load_adapter(request))
+    adapters = _adapters.Adapters(
+        manager, SimpleNamespace(cluster=lambda: (None, None), _run=lambda it: Errand(it).finish())
+    )
+    for seed in (1, 2):
+        adapters.add(LoRARequest("a", 1, publish(store, model, lora(seed)), load_inplace=True))
+    assert added == loaded and len(loaded) == 2
 
 
 def test_an_async_engine_loads_an_earlier_path_again():
