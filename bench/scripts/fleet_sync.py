@@ -35,7 +35,7 @@ from stacks.models import nudge, save_tokenizer  # noqa: E402
 STEP = 0.002
 #: The options of the follower on each path.
 PATHS = {"newest": {}, "rolling": {"max_paused": 1}, "pin": {"pin": "live"}}
-#: Llamas with random weights, which need no download. They have the shapes of SmolLM2-135M and SmolLM2-1.7B.
+#: Llamas with random weights, which need no download. The first has the shape of SmolLM2-135M.
 SIZES = (
     "hidden_size",
     "intermediate_size",
@@ -43,7 +43,7 @@ SIZES = (
     "num_attention_heads",
     "num_key_value_heads",
 )
-RANDOM = {"random-135m": (576, 1536, 30, 9, 3), "random-1.7b": (2048, 8192, 24, 32, 32)}
+RANDOM = {"random-135m": (576, 1536, 30, 9, 3), "random-1.6b": (2048, 8192, 24, 32, 8)}
 Cost = dict[str, float]
 
 
