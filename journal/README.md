@@ -72,7 +72,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [reader-on-a-device](reader-on-a-device.md) | A GPU sums and patches its own tensors, by a few flat operations in torch. | |
 | [writer-on-a-device](writer-on-a-device.md) | A GPU compares its own tensors with the snapshot, and only the changes come down. | |
 | [many-tensors](many-tensors.md) | A call compares each tensor's fields with those that passed the last close look. | |
-| [spill](spill.md) | A whole version that doesn't fit in memory goes through a file. | |
+| [spill](spill.md) | A whole version that doesn't fit in memory goes through a file. | [sorted-spills](sorted-spills.md) changes its order and its checksums. |
+| [sorted-spills](sorted-spills.md) | The node sorts each spilled parcel by view, and a reader reads only its own pages. | |
 | [short-calls](short-calls.md) | A call that times out keeps its work for the next call. | Its overruns of the timeout are superseded by [watches](watches.md). |
 | [watches](watches.md) | Calls with the same `after=` count as one, and none overruns its timeout. | Calls by number [count as one too](checking-launches-holds-and-watches.md#polls-by-number). |
 | [moving-on](moving-on.md) | A read that named no number leaves a version that can't be read. | |
@@ -166,6 +167,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core. |
 | [rehearsed-loads](rehearsed-loads.md) | Where vLLM has no load plan, a rehearsal of its loader finds a rank's boxes. | |
 | [sglang](sglang.md) | SGLang's HTTP server takes its ranks through an update in steps, and a rehearsal refuses what doesn't fit. | |
+| [jax](jax.md) | A JAX worker patches host arrays, and makes a new tree from them. | |
 | [adapter-slots](adapter-slots.md) | vLLM takes a version as an adapter's path, and its workers keep it in nameless files. | |
 | [frozen-parts](frozen-parts.md) | A version names the modules that it leaves out, and a reload passes them over. | |
 | [vllm-core](vllm-core.md) | vLLM's core sets the label, clears the caches, and serves while an update waits. | |

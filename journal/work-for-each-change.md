@@ -99,7 +99,7 @@ In that run the reader's sum alone took 0.106, 0.107 and 0.077. So two thirds of
 
 ## A spilled first version
 
-This is traced, and not fixed. Eight column readers of one spill file use 4.5 CPU-s for each GB, with the file in the page cache. For 8.75 GB on four cores that is 9.9 s, which is the pause that the twelve machines had.
+This was traced here, and [fixed later](sorted-spills.md). Eight column readers of one spill file use 4.5 CPU-s for each GB, with the file in the page cache. For 8.75 GB on four cores that is 9.9 s, which is the pause that the twelve machines had.
 So cores bind it, and not the disk. Of the 4.5, `pread` takes 2.85 and the CRC 0.47, since each reader passes over the whole file twice.
 
 | Option | Why it wasn't built |

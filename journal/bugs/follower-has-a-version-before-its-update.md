@@ -18,4 +18,4 @@ A poll doesn't move the version while a load's answer is awaited. If the engine 
 
 ## Test
 
-None forces that order yet.
+`test_a_version_has_its_figures_though_a_poll_overtakes_the_answer_to_its_load` in `python/tests/test_following.py`. Its engine keeps back the answer to the load until the follower has polled twice more.

@@ -199,3 +199,44 @@ impl Spilled {
         Ok(record)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reshard_memory::Budget;
+    use reshard_plan::{DType, Declaration, Demand, Layout, Shard};
+
+    use super::*;
+    use crate::SpillFolder;
+
+    #[tokio::test]
+    async fn a_relay_gets_the_parcel_back_and_damage_fails_only_the_reader_whose_page_it_is() {
+        let shape = [64, 1024];
+        let declaration = Declaration::new(&[Shard::whole("w", DType::U8, &shape)], &[], 1).unwrap();
+        let layout = Layout::seal(&[declaration]).unwrap();
+        let half =
+            |start| Demand::of(&[Shard::part("w", DType::U8, &shape, &[0, start], &[64, 512])]).unwrap();
+        let views = [0, 512].map(half);
+        let (demand, seams) = (Demand::of_host(&views), Seams::of(&layout, &views));
+        let (plan, own) =
+            (Arc::new(Plan::new(&layout, &demand)), views.map(|view| Plan::new(&layout, &view)));
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(SpillFolder::open(dir.path().into(), Budget::new("the disk", u64::MAX)));
+        let file = folder.claim(&plan, seams.clone(), 1, Error::full("no memory")).unwrap();
+
+        let name =
+            ParcelName { digest: Hash::of(b"one"), demand: demand.hash(), order: plan.order(), index: 0 };
+        let (record, parcel) =
+            (Record::new(&plan, &seams, name), Vec::from_iter((0..251).cycle().take(64 << 10)));
+        record.write(&file, &parcel).unwrap();
+        assert!(record.read_back(&file).unwrap() == parcel);
+
+        let are_sound = |digest| {
+            let fd = file.fd().try_clone_to_owned().unwrap();
+            let spilled = Spilled::new(fd, seams.clone(), name.demand, vec![digest], plan.clone());
+            own.each_ref().map(|own| spilled.check(0, own).is_ok())
+        };
+        assert_eq!((are_sound(name.digest), are_sound(Hash::of(b"another"))), ([true; 2], [false; 2]));
+        file.write(60 << 10, &[255]).unwrap();
+        assert_eq!(are_sound(name.digest), [true, false]);
+    }
+}
