@@ -34,7 +34,7 @@ In CI, each of those two lanes now also has an ext4 of its own in memory. `scrip
 **The couriers' two counts** failed in about one run of twenty under load. Their limit was five manifests of 2.4 kB, and they used 9.8 to 13.6 kB, since 20 hosts' own requests had grown to three manifests and more.
 We blamed the 64 open ranks for the spread, and closing those changed nothing. It fits each host's first renewal, which may or may not arrive before the count.
 The manifest now has 8.5 kB, and the limit is 3.5 of them. Of 60 counts, 59 had one copy. One had two, which we didn't trace and the limit allows. Three would fail.
-An independent check (a model) found this looser than before, when a second copy just failed. An exact count needs the simulation.
+An independent check (a model) found this looser than before, when a second copy just failed. An exact count needs the simulation, which [now has one](many-hosts.md#how-ci-counts).
 
 **Four runs of chaos** didn't recover within 90 s, though their clients' calls kept succeeding. That was while they ran at once beside all other lanes, two compilers and three more clusters. A mutex was meant to keep them apart, but nextest gives each test a process.
 Now two run at a time. The logs fit starvation and show no stuck node, but don't prove it.
