@@ -230,6 +230,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [returns-on-twelve-machines](returns-on-twelve-machines.md) | Stores that get their chains back, and keepers, with the real job's bytes on each host | |
 | [the-real-job](the-real-job.md) | 140 GB on 96 machines at default settings, with faults | |
 | [near-the-roofline](near-the-roofline.md) | A sync uses the cores that a fast host has, and deltas are announced as they come. | |
+| [timing-the-fleet](timing-the-fleet.md) | vLLM, FP8, adapters and SGLang beside their own reloads, and reshard beside three other systems. | |
 | [work-for-each-change](work-for-each-change.md) | The writer derives old checksums and asks for memory ahead, and a store checks deltas within its cache. | |
 | [what-the-rules-cost](what-the-rules-cost.md) | What the eight rules, the tagged wire and the moves cost together | |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.4.0 cost together | The referee and the voters' copies of the list of readers are gone. |

@@ -31,7 +31,7 @@ DeepSeek's loaders copy in a pool of threads, and a dispatch mode sees only its 
 
 ## What it costs
 
-`bench/scripts/fleet_sync.py --only SGLang` with SmolLM2-135M: a step that changes 2% pulls 3.6 MB, where a join and SGLang's own reload each read 269 MB. It hasn't been timed on an idle machine.
+`bench/scripts/fleet_sync.py --only SGLang` with SmolLM2-135M: a step that changes 2% pulls 3.6 MB, where a join and SGLang's own reload each read 269 MB. It was [timed later](timing-the-fleet.md).
 
 The pause still runs SGLang's loaders over every tensor, so it can't be much shorter than a reload from a checkpoint in memory.
 Replaying the rehearsal's plain copies would leave only the copying. That wasn't built, since it would skip whatever a loader does in Python beside its copy, and so could serve wrong weights in silence.
