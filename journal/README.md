@@ -145,6 +145,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [credentials-and-tls](credentials-and-tls.md) | A credential is a key that the cluster has signed, and is checked offline. | |
 | [tls-records](tls-records.md) | What TLS costs for each byte, and the record layer that lowered it. | |
 | [scopes](scopes.md) | A credential's models are signed into it. | |
+| [quotas](quotas.md) | A quota is on a credential's models, and counts each kept version at its whole size. | |
 | [revocations](revocations.md) | Every reply carries a fingerprint of the revoked list. | |
 
 ## Python, PyTorch and engines

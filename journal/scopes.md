@@ -51,4 +51,4 @@ A lower `retain` deletes versions. Writers for the whole cluster were issued on 
 
 ## Not done
 
-There are no quotas, and a `Full` error gives a store's totals. The status page isn't narrowed for a team: a shared node refuses its token.
+[Quotas](quotas.md) came later. A `Full` error gives a store's totals. The status page isn't narrowed for a team: a shared node refuses its token.

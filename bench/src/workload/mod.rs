@@ -88,6 +88,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "replicas",
     "site-outage",
     "small-version",
+    "target-counts",
     "tiny-tensors",
     "tp2-and-tp4",
     "two-sites"

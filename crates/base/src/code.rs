@@ -53,6 +53,8 @@ codes! {
     NotArchived = "not_archived",
     /// The catalog is older than one that this process has seen, or has forked from it.
     OlderCatalog = "older_catalog",
+    /// The version would take its models over their quota.
+    OverQuota = "over_quota",
     /// A rank's tensors are no longer those that it declared. The other ranks of its group get this code too.
     TensorsChanged = "tensors_changed",
     /// A message or a record is sound, but needs a later release.

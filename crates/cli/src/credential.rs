@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use bytesize::ByteSize;
 use reshard_base::{Error, Result, Scope};
 use reshard_net::Role;
 use serde_json::json;
@@ -17,6 +18,9 @@ pub enum CredentialCommand {
         /// Only for the models that fit one of these patterns, such as 'team-a/*'. `*` stands for any text
         #[arg(long, value_name = "PATTERN,...", value_delimiter = ',')]
         models: Option<Vec<String>>,
+        /// Also set the quota of those models, as `reshard quota` does
+        #[arg(long, value_name = "SIZE", requires = "models")]
+        quota: Option<ByteSize>,
         /// Write the URL to this file, which only you can read, rather than printing it. It must have no credential yet
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
@@ -40,8 +44,8 @@ pub enum CredentialCommand {
 
 pub async fn credential(command: CredentialCommand) -> Result<()> {
     match command {
-        CredentialCommand::Issue { role, models, out, client } => {
-            issue(role, models.map_or(Ok(Scope::ALL), Scope::of)?, out.as_deref(), &client).await
+        CredentialCommand::Issue { role, models, quota, out, client } => {
+            issue(role, models.map_or(Ok(Scope::ALL), Scope::of)?, quota, out.as_deref(), &client).await
         }
         CredentialCommand::Token { client } => {
             let token = client.connect().await?.url().status_token();
@@ -51,12 +55,22 @@ pub async fn credential(command: CredentialCommand) -> Result<()> {
     }
 }
 
-async fn issue(role: Role, scope: Scope, out: Option<&Path>, client: &Client) -> Result<()> {
+async fn issue(
+    role: Role,
+    scope: Scope,
+    quota: Option<ByteSize>,
+    out: Option<&Path>,
+    client: &Client,
+) -> Result<()> {
     // It may be the cluster's key, or the only record of an id that `revoke` needs.
     if let Some(path) = out.filter(|path| path.is_file() && files::read_url(path).is_ok()) {
         return Err(Error::conflict(format!("{path:?} already has a credential; choose another file")));
     }
-    let url = client.connect().await?.url().issue_for(role, scope)?;
+    let store = client.connect().await?;
+    let url = store.url().issue_for(role, scope.clone())?;
+    if let Some(size) = quota {
+        store.set_quota(scope, Some(size.as_u64()), client.timeout()).await?;
+    }
     let id = output::id(url.credential_id());
     let mut json = json!({ "id": id, "role": role.to_string(), "models": url.scope().patterns() });
     let limit = if url.scope().is_limited() { format!(" for {}", url.scope()) } else { String::new() };

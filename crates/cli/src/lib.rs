@@ -17,6 +17,7 @@ mod node;
 mod output;
 mod parked;
 mod paths;
+mod quota;
 mod rescue;
 mod restore;
 mod runtime;
@@ -100,6 +101,8 @@ enum Command {
     /// Issue or revoke a credential, or print a status token
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
+    /// List or set limits on the bytes that a team's models keep
+    Quota(quota::QuotaArgs),
     /// Show which release each node and client runs, or finish a rolling upgrade
     Upgrade(upgrade::UpgradeArgs),
     /// Move every copy off a store
@@ -187,6 +190,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Export(args) => runtime::run(safetensors::export(args)),
         Command::Archive(command) => runtime::run(archive::archive(command)),
         Command::Credential(command) => runtime::run(credential::credential(command)),
+        Command::Quota(args) => runtime::run(quota::quota(args)),
         Command::Upgrade(args) => runtime::run(upgrade::upgrade(args)),
         Command::Drain(args) => runtime::run(members::drain(args)),
         Command::RemoveNode(args) => runtime::run(members::remove_node(args)),

@@ -33,6 +33,7 @@ mod keeper;
 mod local;
 mod memory;
 mod moving_on;
+mod quota;
 mod reader;
 mod rescue;
 mod revert;
@@ -54,7 +55,7 @@ pub use reshard_proto::launch::LaunchId;
 pub use reshard_proto::{
     Among, ArchiveSettings, ArchiveState, ArchiveStatus, ClusterStatus, Durability, Fleet, Footprint,
     GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats, NodeStatus, PublishOptions,
-    ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus, Usage, VersionInfo,
+    Quota, ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus, Usage, VersionInfo,
     VersionState, VoterStatus,
 };
 pub use store::{ConnectOptions, Info, Store};

@@ -37,7 +37,7 @@ impl Needs {
         match request {
             Ping | Lifeline(_) | ChangesMade => needs(Reader, []),
             // The leader leaves other scopes' models and holds out of these.
-            Models | Names | Fleets | Status | SilentHolds | Timeline { .. } | Renew { .. } => {
+            Models | Names | Quotas | Fleets | Status | SilentHolds | Timeline { .. } | Renew { .. } => {
                 needs(Reader, [])
             }
             // The request inside is checked in its place, and the leader refuses one that is wrapped twice.
@@ -94,7 +94,7 @@ impl Needs {
             Configure { model, .. } | Remove { model, .. } | Discard { model, .. } => {
                 needs(Role::Admin, [named(model)])
             }
-            Drain { .. } | DrainSpare(_) | RemoveNode(_) | Revoke(_) => {
+            Drain { .. } | DrainSpare(_) | RemoveNode(_) | Revoke(_) | Quota { .. } => {
                 needs(Role::Admin, [Subject::Cluster])
             }
         }

@@ -65,6 +65,7 @@ async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration
 /// Adds to the stores' `Full` which publishes of the model, besides that of `own_run`, may have taken the room.
 pub async fn explain(store: &Store, model: &str, own_run: &str, error: Error) -> Error {
     if error.kind == ErrorKind::Full
+        && error.code != reshard_base::ErrorCode::OverQuota
         && let Ok(status) = store.status(EXPLAINED_WITHIN).await
     {
         return name_publishes(error, open_publishes(&status, model).filter(|group| group.run != own_run));

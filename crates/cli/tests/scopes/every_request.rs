@@ -64,7 +64,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
     use CatalogRequest::*;
     match request {
         Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
-        Names | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
+        Names | Quotas | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
         Revocations { .. } | Revoke { .. } | Promote { .. } => Gets::Refusal,
         Report(_) | Readers { .. } | WaitApplied { .. } | Follow(_) => Gets::Refusal,
         Census | Clients(_) | FinishUpgrade => Gets::Refusal,
@@ -184,6 +184,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Revoke { credential: 1, warrant: Default::default() },
         Readers { model: model() },
         Fleets,
+        Quotas,
         WaitApplied { model: model(), version: 1, among: reshard_proto::Among::count(1), within_ms: 0 },
         Follow(message::FollowerReport {
             site: None,
@@ -207,7 +208,7 @@ fn forged_reader() -> message::ReaderReport {
     message::ReaderReport { model, name, host, ranks: 1, version: Some(1), ..Default::default() }
 }
 
-fn changes(store: NodeId) -> [Change; 14] {
+fn changes(store: NodeId) -> [Change; 15] {
     let (model, name) = (|| OTHER.to_owned(), || "pin".to_owned());
     [
         Change::Pin { model: model(), version: 1, name: name() },
@@ -220,6 +221,7 @@ fn changes(store: NodeId) -> [Change; 14] {
         Change::Fence { model: model() },
         Change::RemoveNode(store),
         Change::Revoke(1),
+        Change::Quota { models: Scope::of([OWN]).unwrap(), limit_bytes: None },
         Change::Archive { model: model(), version: 1 },
         // Not even for its own model, since the stores would write with their credentials.
         Change::Configure {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
-use reshard_base::{Error, FeatureLevel, Hash, NodeId};
+use reshard_base::{Error, FeatureLevel, Hash, NodeId, Scope};
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
@@ -133,6 +133,8 @@ pub enum Change {
     Archive { model: String, version: u64 },
     /// Ends a model's writer groups, and so aborts their open publishes.
     Fence { model: String },
+    /// Limits the bytes that these models keep between them, or ends that limit.
+    Quota { models: Scope, limit_bytes: Option<u64> },
 }
 
 /// What is fixed when a group is sealed.

@@ -13,6 +13,7 @@ mod model;
 mod numbering;
 mod parked;
 mod pins;
+mod quotas;
 mod requests;
 mod reverts;
 mod saving;
@@ -111,6 +112,9 @@ pub struct Catalog {
     /// The commits that a forced majority had doubts about.
     #[serde(default)]
     pub parked: BTreeMap<PublishId, Parked>,
+    /// The most bytes that each of these sets of models may keep.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    quotas: BTreeMap<Scope, u64>,
     /// By publish, the model and the number of the oldest version that has its extents.
     published: BTreeMap<PublishId, (String, u64)>,
     last_group: u64,
@@ -349,6 +353,7 @@ impl Catalog {
             let world_size = processes.len() as u32;
             (0..).zip(processes).try_for_each(|(rank, process)| members.check(rank, world_size, *process))?;
         }
+        self.check_quotas_at_opening(&sealed.model, sealed.bytes)?;
         self.last_group += 1;
         let id = self.last_group;
         let model = self.models.entry(sealed.model.clone()).or_insert_with(|| Model::new(&sealed.model));
@@ -413,6 +418,7 @@ impl Catalog {
         {
             return Err(Error::unavailable("the extents aren't stored as the model asks"));
         }
+        let room = self.check_quotas(&name, sealed.bytes, &commit.options);
         let model = self.models.get_mut(&name).expect("an open group has a model");
         // Its ranks have compared it with their own last version, which after a revert isn't the one before.
         if let Some(footprint) = &mut commit.footprint
@@ -423,7 +429,7 @@ impl Catalog {
         }
         let unpinned = commit.options.pin.as_ref().and_then(|pin| model.pins.get(pin));
         let kept_from = model.oldest_retained();
-        let number = match model.add(sealed, commit, self.numbering.floor(&name)) {
+        let number = match room.and_then(|()| model.add(sealed, commit, self.numbering.floor(&name))) {
             Ok(number) => number,
             Err(error) => {
                 self.end_group(publish.group, error.clone());
@@ -515,6 +521,7 @@ impl Catalog {
             Change::Archive { model, version } => {
                 self.edit(&model, |it| it.archive_now(version).map(|()| None))?
             }
+            Change::Quota { models, limit_bytes } => self.set_quota(models, limit_bytes)?,
             Change::DrainSpare(node) => self.drain_spare(node)?,
             Change::RemoveNode(node) => {
                 let held = self.extents().filter(|(_, placed)| placed.stores().any(|id| id == node)).count();

@@ -438,6 +438,7 @@ impl State {
             | IsLost(_)
             | Models
             | Names
+            | Quotas
             | Fleets
             | Status => {
                 let ticket = step.start(Pending::Read(call, Box::new(request), scope), Action::Barrier);
@@ -513,6 +514,7 @@ impl State {
                 models.map(|(name, model)| model.summary(catalog.parked_in(name))).collect(),
             ),
             Names => CatalogResponse::Names(models.map(|(name, _)| name.clone()).collect()),
+            Quotas => CatalogResponse::Quotas(catalog.quotas_within(scope)),
             Fleets => self.fleets.summaries(step, scope),
             IsLost(extent) => CatalogResponse::Lost(self.repair.is_beyond_repair(step, &self.nodes, *extent)),
             Status => CatalogResponse::Status(self.status(step, scope, None)),

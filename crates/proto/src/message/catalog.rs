@@ -103,6 +103,8 @@ pub enum CatalogRequest {
     Models,
     /// Answered with `Names`: those of the models, without the versions that make `Models` long.
     Names,
+    /// Answered with `Quotas`.
+    Quotas,
     /// Answered with `Status`.
     Status,
     /// Answered with `Numbers`: the one that a new [`RequestId`] comes after.
@@ -219,6 +221,7 @@ pub enum CatalogResponse {
     Archive(Box<crate::ArchiveStatus>, Option<crate::ArchiveState>),
     Models(Vec<ModelSummary>),
     Names(Vec<String>),
+    Quotas(Vec<crate::Quota>),
     Status(ClusterStatus),
     Settings(Settings),
     Guidance(Guidance),

@@ -5,6 +5,7 @@
 mod archive;
 mod health;
 mod narrowing;
+mod quota;
 mod readers;
 mod report;
 mod timeline;
@@ -12,6 +13,7 @@ mod upgrade;
 mod version;
 
 pub use archive::*;
+pub use quota::*;
 pub use readers::*;
 pub use report::*;
 pub use timeline::*;

@@ -1,0 +1,94 @@
+//! Limits on the bytes that some models keep between them.
+//!
+//! A publish is refused if its model is under a quota that would be exceeded once the version is saved. A version counts
+//! at its whole size, however it is stored, while it is retained, pinned or held. `journal/quotas.md` has the reasons.
+
+use reshard_base::{Error, ErrorCode, Result, Scope};
+
+use super::{Catalog, Model, Version};
+use crate::{PublishOptions, Quota, Tenure};
+
+/// A version that is about to be committed.
+#[derive(Clone, Copy)]
+struct Coming<'a> {
+    bytes: u64,
+    /// The pin that it takes from whichever version has it.
+    moved_pin: Option<&'a String>,
+}
+
+impl Catalog {
+    /// The quotas that count only models of this scope.
+    pub fn quotas_within(&self, scope: &Scope) -> Vec<Quota> {
+        let describe = |(models, limit_bytes): (&Scope, &u64)| Quota {
+            models: models.clone(),
+            limit_bytes: *limit_bytes,
+            used_bytes: self.counted_bytes_of(|name| models.has(name)),
+        };
+        self.quotas.iter().filter(|(models, _)| scope.contains(models)).map(describe).collect()
+    }
+
+    pub(super) fn set_quota(&mut self, models: Scope, limit_bytes: Option<u64>) -> Result<()> {
+        match limit_bytes {
+            Some(bytes) => _ = self.quotas.insert(models, bytes),
+            None if self.quotas.remove(&models).is_some() => {}
+            None => {
+                return Err(Error::not_found(format!(
+                    "there is no quota for just {models}; `reshard quota` lists the quotas"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a version of so many bytes if it would take its model over a quota.
+    pub(super) fn check_quotas(&self, name: &str, bytes: u64, options: &PublishOptions) -> Result<()> {
+        let coming = Coming { bytes, moved_pin: options.pin.as_ref().filter(|_| options.move_pin) };
+        self.check_room(name, bytes, || self.counted_bytes(&self.models[name], Some(coming)))
+    }
+
+    /// Refuses a writer whose versions can't fit even if they replace all of its model's, before it stores anything.
+    pub(super) fn check_quotas_at_opening(&self, name: &str, bytes: u64) -> Result<()> {
+        self.check_room(name, bytes, || bytes)
+    }
+
+    fn check_room(&self, name: &str, bytes: u64, own_bytes: impl Fn() -> u64) -> Result<()> {
+        for (models, limit) in self.quotas.iter().filter(|(models, _)| models.has(name)) {
+            let total = self.counted_bytes_of(|it| it != name && models.has(it)).saturating_add(own_bytes());
+            if total > *limit {
+                return Err(Error::full(format!(
+                    "a version of model {name:?} has {bytes} bytes, and with it {models} would keep {total}, over the \
+                     quota of {limit}, so nothing was committed; `unpin` or `rm` versions, close holds, lower `retain`, \
+                     or have an admin raise it with `reshard quota`, and then open a new writer"
+                ))
+                .with_code(ErrorCode::OverQuota));
+            }
+        }
+        Ok(())
+    }
+
+    fn counted_bytes_of(&self, is_counted: impl Fn(&str) -> bool) -> u64 {
+        let models = self.models.iter().filter(|(name, _)| is_counted(name));
+        models.map(|(_, model)| self.counted_bytes(model, None)).fold(0, u64::saturating_add)
+    }
+
+    /// What the system keeps for its own sake, for a lease, for saving or for an archive, goes by itself and doesn't count.
+    fn counted_bytes(&self, model: &Model, coming: Option<Coming>) -> u64 {
+        let retained = model.settings.retain as usize - usize::from(coming.is_some());
+        let is_pinned = |number| {
+            let mut pins = model.pins.on(number).chain(model.saving.pin_for(number));
+            pins.any(|pin| {
+                Some(pin) != coming.and_then(|it| it.moved_pin)
+                    && model.saving.heir_of(pin).is_none_or(|heir| heir == number)
+            })
+        };
+        let is_held = |number| {
+            let mut lasting = self.holds.values().filter(|hold| hold.tenure > Tenure::Lease);
+            lasting.any(|hold| hold.version == number && hold.model == model.name)
+        };
+        let counts = |&(newer, it): &(usize, &Version)| {
+            newer < retained || is_pinned(it.info.number) || it.holds > 0 && is_held(it.info.number)
+        };
+        let kept = model.visible().rev().enumerate().filter(counts).map(|(_, it)| it.info.bytes);
+        kept.chain(coming.map(|it| it.bytes)).fold(0, u64::saturating_add)
+    }
+}
