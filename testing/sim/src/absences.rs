@@ -44,6 +44,7 @@ pub enum Absence {
     Awaited,
     OutlastsTheTrail,
     AfterARevert,
+    Full,
 }
 
 impl Absence {
@@ -62,6 +63,7 @@ impl Absence {
             Self::StandInIsAway => job.wait_for_the_stand_in().await,
             Self::Awaited => job.wait_for_saving().await,
             Self::OutlastsTheTrail => job.fill_the_trail().await,
+            Self::Full => job.publish_past_a_full_disk(other).await,
             Self::AfterARevert => job.publish_after_a_revert().await,
         }
     }
@@ -215,6 +217,12 @@ impl Job {
         end();
         check_time(self.sync(2).await, UNDISTURBED, "a commit while the holder catches up");
         self.recover().await;
+    }
+
+    async fn publish_past_a_full_disk(&mut self, holder: usize) {
+        world().machines[holder].disk.borrow_mut().full = true;
+        self.commit().await;
+        check(chains().is_subset(&self.chains), "the publish copied a chain");
     }
 
     async fn overtake(&mut self) {

@@ -64,6 +64,13 @@ fn no_stand_in_counts_on_a_version_that_is_not_kept_for_it() {
     play(Absence::AfterARevert);
 }
 
+/// An open bug, which `journal/bugs/publish-copies-a-full-holders-chains.md` describes.
+#[test]
+#[should_panic(expected = "the publish copied a chain")]
+fn a_sync_costs_its_change_when_a_holder_is_full() {
+    play(Absence::Full);
+}
+
 /// Most of these stories need five hosts, which only some seeds have.
 fn play_in_racks(story: RackStory) {
     let trace = env::var_os("RESHARD_SIM_TRACE").is_some();
