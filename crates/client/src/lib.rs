@@ -55,8 +55,8 @@ pub use reshard_proto::launch::LaunchId;
 pub use reshard_proto::{
     Among, ArchiveSettings, ArchiveState, ArchiveStatus, ClusterStatus, Durability, Fleet, Footprint,
     GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats, NodeStatus, PublishOptions,
-    Quota, ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus, Usage, VersionInfo,
-    VersionState, VoterStatus,
+    Quota, ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus, Usage,
+    VersionInfo, VersionState, VoterStatus,
 };
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{

@@ -166,9 +166,9 @@ impl NewGroup {
         self.members.as_ref().map(|members| members.launch)
     }
 
-    /// How many extents a version has.
+    /// How many extents a version has. The ranks' ranges follow each other.
     pub fn extent_count(&self) -> u32 {
-        self.extents.iter().map(|range| range.len() as u32).sum()
+        self.extents.last().map_or(0, |range| range.end)
     }
 }
 

@@ -563,7 +563,11 @@ impl Catalog {
                 Some(heir) => self.published.insert(publish, (name.to_owned(), heir.info.number)),
                 None => self.published.remove(&publish),
             };
-            self.drop_unused_layout(version.info.layout);
+            // The usual case needs no look at other models.
+            let newest = self.models[name].versions.values().next_back();
+            if newest.is_none_or(|newest| newest.info.layout != version.info.layout) {
+                self.drop_unused_layout(version.info.layout);
+            }
         }
     }
 

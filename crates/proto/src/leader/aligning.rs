@@ -7,7 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::Result;
 
-use super::{Call, Step};
+use super::{
+    Call, Step,
+    metered::{Metered, note_scan},
+};
 use crate::{
     VersionInfo,
     catalog::{Catalog, NewGroup},
@@ -25,13 +28,16 @@ pub(super) struct Alignment {
     /// The ranks that are level with it. A late copy of a request can't set one back.
     ready: BTreeSet<u32>,
     /// The calls that wait for their answers, with their steps.
-    pub calls: BTreeMap<Call, i64>,
+    pub calls: Metered<Call, i64>,
+    /// Whether any of those may be behind.
+    is_uneven: bool,
 }
 
 impl Alignment {
     /// Fails if the ranks began at different steps. Skipping would then pair steps that only have one number.
     pub fn ask(&mut self, call: Call, rank: u32, first_step: i64, training_step: i64) -> Result<()> {
         self.calls.insert(call, training_step);
+        self.is_uneven |= Some(training_step) != self.ahead;
         let first = *self.first.get_or_insert((rank, first_step));
         if first.1 != first_step {
             return Err(unequal_first_steps(first, (rank, first_step)));
@@ -55,15 +61,21 @@ impl Alignment {
     /// closed gave no step, or was let go on by an earlier leader, so it won't ask.
     pub fn answer(&mut self, step: &mut Step, group: &NewGroup, closings: &BTreeMap<u32, Closing>) {
         let Some(ahead) = self.ahead.filter(|_| !self.calls.is_empty()) else { return };
-        let newest = newest_of_launch(step.catalog, group);
-        for (call, training_step) in self.calls.extract_if(.., |_, training_step| *training_step < ahead) {
-            let committed_as = newest
-                .filter(|info| info.step == Some(training_step))
-                .map(|info| (info.number, info.publish));
-            step.reply(call, Ok(CatalogResponse::Behind { ahead, committed_as }));
+        if std::mem::take(&mut self.is_uneven) {
+            let newest = newest_of_launch(step.catalog, group);
+            for (call, training_step) in self.calls.scan_mut().extract_if(.., |_, it| *it < ahead) {
+                let committed_as = newest
+                    .filter(|info| info.step == Some(training_step))
+                    .map(|info| (info.number, info.publish));
+                step.reply(call, Ok(CatalogResponse::Behind { ahead, committed_as }));
+            }
         }
+        if self.ready.len() + closings.len() < group.tokens.len() {
+            return;
+        }
+        note_scan(group.tokens.len());
         if (0..group.tokens.len() as u32).all(|rank| self.is_ready(rank) || closings.contains_key(&rank)) {
-            for call in std::mem::take(&mut self.calls).into_keys() {
+            for call in std::mem::take(self.calls.scan_mut()).into_keys() {
                 step.reply(call, Ok(CatalogResponse::Done));
             }
         }

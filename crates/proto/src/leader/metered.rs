@@ -15,13 +15,18 @@ pub fn entries_scanned() -> u64 {
     SCANNED.get()
 }
 
+/// Counts a scan of something that isn't a [`Metered`] map, such as one of the catalog's.
+pub(super) fn note_scan(entries: usize) {
+    SCANNED.set(SCANNED.get() + entries as u64);
+}
+
 /// For each map that has an entry for every host or call. Looking one key up isn't counted.
 #[derive(Debug)]
 pub(super) struct Metered<K, V>(BTreeMap<K, V>);
 
 impl<K: Ord, V> Metered<K, V> {
     fn scan(&self) -> &BTreeMap<K, V> {
-        SCANNED.set(SCANNED.get() + self.0.len() as u64);
+        note_scan(self.0.len());
         &self.0
     }
 

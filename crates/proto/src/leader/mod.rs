@@ -26,6 +26,7 @@ mod opening;
 mod predecessor;
 mod presence;
 mod publishing;
+mod reach;
 mod repair;
 mod reverting;
 mod rollouts;
@@ -42,6 +43,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 pub use metered::entries_scanned;
 pub use opening::SealJob;
+use reach::Reach;
 use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, Scope};
 pub use rosters::Rosters;
 pub use status::Answers;
@@ -169,6 +171,8 @@ struct Outbox {
     pending: metered::Metered<Ticket, Pending>,
     /// The tickets of the pending reads.
     reads: BTreeMap<Call, Ticket>,
+    /// That of each proposal on its way through the log.
+    reaches: BTreeMap<Ticket, Reach>,
     last_ticket: u64,
 }
 
@@ -202,7 +206,9 @@ impl Step<'_> {
     }
 
     fn propose(&mut self, pending: Pending, command: Command) {
-        self.start(pending, |ticket| Action::Propose(ticket, command));
+        let reach = Reach::of(self.catalog, &command);
+        let ticket = self.start(pending, |ticket| Action::Propose(ticket, command));
+        self.outbox.reaches.insert(ticket, reach);
     }
 }
 
@@ -301,6 +307,9 @@ impl Leader {
                     }
                     self.state.finish(step, pending, event);
                 }
+                if let Some(reach) = step.outbox.reaches.remove(&ticket) {
+                    self.state.end_waits(step, reach);
+                }
             }
         }
         std::mem::take(&mut self.outbox.actions)
@@ -337,8 +346,11 @@ impl State {
             }
             Receipt(receipt) => {
                 self.timeline.note_receipt(step, &receipt);
+                let group = step.catalog.groups.get(&receipt.publish.group);
                 self.publishes.receive(step, call, receipt)?;
-                self.watchers.answer(step, &self.publishes);
+                if let Some(group) = group {
+                    self.watchers.answer_model(step, &self.publishes, &group.sealed.model);
+                }
             }
             Resolve { .. }
             | Keep { .. }
@@ -523,7 +535,6 @@ impl State {
     }
 
     fn finish(&mut self, step: &mut Step, pending: Pending, event: Event) {
-        let applied = matches!(event, Event::Applied(..));
         match (pending, event) {
             (Pending::Nothing, _) => {}
             (Pending::Read(call, request, scope), _) => match *request {
@@ -599,11 +610,26 @@ impl State {
             (Pending::Surplus, _) => self.surplus.approve(),
             (pending, event) => unreachable!("{event:?} doesn't report on {pending:?}"),
         }
-        if applied {
-            self.publishes.settle(step);
-            self.reverts.settle(step, &self.nodes, &self.repair);
-            self.watchers.answer(step, &self.publishes);
-            self.saves.advance(step, &self.nodes);
+    }
+
+    /// Answers those for whom an entry has brought news.
+    fn end_waits(&mut self, step: &mut Step, reach: Reach) {
+        self.reverts.settle(step, &self.nodes, &self.repair);
+        let models = match reach {
+            Reach::Publish(publish, model) => {
+                self.publishes.settle(step, publish..=publish);
+                vec![model]
+            }
+            Reach::Models(models) => models,
+            Reach::All => {
+                self.publishes.settle(step, ..);
+                self.watchers.answer(step, &self.publishes);
+                return self.saves.advance(step, &self.nodes);
+            }
+        };
+        for model in models {
+            self.watchers.answer_model(step, &self.publishes, &model);
+            self.saves.advance_model(step, &self.nodes, &model);
         }
     }
 
@@ -633,6 +659,7 @@ impl State {
         self.openings.tick(step, &self.nodes);
         self.presence.tick(step, &self.nodes, &self.publishes, &self.repair.levelling);
         self.watchers.answer(step, &self.publishes);
+        self.publishes.settle(step, ..);
         self.publishes.pass_laggards_by(step);
         self.holds.tick(step);
         self.fleets.tick(step, &self.holds);

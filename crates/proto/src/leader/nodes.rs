@@ -9,7 +9,13 @@ use reshard_base::{
     timing::{INVENTORY_TRAILS, NODE_DEAD_AFTER, ROSTERS_SETTLE, STORE_LOST_AFTER, STORES_REPORT_WITHIN},
 };
 
-use super::{Pending, Step, metered::Metered, predecessor, repair::placement, rosters::Rosters};
+use super::{
+    Pending, Step,
+    metered::{Metered, note_scan},
+    predecessor,
+    repair::placement,
+    rosters::Rosters,
+};
 use crate::{
     DiskTrouble, Durability, ExtentId, FeatureLevels, Holders, Inventory, Peer, Place, PublishId, Standing,
     Time, Usage, WholeRead,
@@ -122,6 +128,8 @@ pub(super) struct Nodes {
     started: Time,
     /// How long earlier leaders hadn't heard from each silent store, by the word of the others.
     earlier_silences: BTreeMap<NodeId, Duration>,
+    /// The stores that counted as dead at the last tick, so that no heartbeat has to look at all.
+    silent: Vec<NodeId>,
     /// The process of each store on trial, and when this leader first heard from it.
     on_trial: BTreeMap<NodeId, (u64, Time)>,
     /// The last few commits, and the last few copies that repair has made. Inventories may not have them yet.
@@ -136,6 +144,7 @@ impl Nodes {
         let (heard, earlier_silences, committed, copied, rosters, keepers) = Default::default();
         Self {
             on_trial: BTreeMap::new(),
+            silent: Vec::new(),
             heard,
             started: now,
             earlier_silences,
@@ -224,8 +233,9 @@ impl Nodes {
 
     /// The stores that count as dead, or that did for an earlier leader and haven't been heard since.
     fn silences(&self, step: &Step) -> BTreeMap<NodeId, Duration> {
-        let all =
-            step.catalog.stores.keys().map(|id| (*id, self.silence(step, *id) + self.earlier_silence(*id)));
+        let suspects = self.silent.iter().chain(self.earlier_silences.keys());
+        let known = suspects.filter(|id| step.catalog.stores.contains_key(id));
+        let all = known.map(|id| (*id, self.silence(step, *id) + self.earlier_silence(*id)));
         all.filter(|(_, silence)| *silence > NODE_DEAD_AFTER).collect()
     }
 
@@ -272,6 +282,8 @@ impl Nodes {
     }
 
     pub fn tick(&mut self, step: &Step) {
+        let stores = step.catalog.stores.keys().copied();
+        self.silent = stores.filter(|id| self.silence(step, *id) > NODE_DEAD_AFTER).collect();
         self.committed.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);
         self.copied.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);
         self.heard.retain(|id, node| {
@@ -296,6 +308,8 @@ impl Nodes {
 
     /// How long this leader hasn't heard from the node as a store.
     pub fn silence(&self, step: &Step, id: NodeId) -> Duration {
+        // Every walk over the stores asks this.
+        note_scan(1);
         let heard = self.heard.get(&id).and_then(|node| node.heard_as_store);
         step.now.saturating_sub(heard.unwrap_or(self.started))
     }

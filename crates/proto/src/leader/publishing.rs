@@ -1,11 +1,17 @@
 //! Turning receipts into one commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeSet, ops::RangeBounds};
 
 use reshard_base::{Error, NodeId, Result};
 use reshard_plan::{Layout, ReplicaSums};
 
-use super::{Call, Pending, Step, Ticket, aligning::Alignment, confirming::Confirmation, durability};
+use super::{
+    Call, Pending, Step, Ticket,
+    aligning::Alignment,
+    confirming::Confirmation,
+    durability,
+    metered::{Metered, note_scan},
+};
 use crate::{
     Durability, Placed, PublishId, PublishOptions, Time, VersionState,
     catalog::{Catalog, Command, Commit, NewGroup},
@@ -38,12 +44,12 @@ pub(super) struct OpenPublish {
     has_spread: bool,
     /// Whether a holder is absent or misplaced, or has said that it must read something back before the version is saved.
     is_unproven: bool,
-    pub extents: BTreeMap<u32, Placed>,
+    pub extents: Metered<u32, Placed>,
     /// Extents in the order of their first receipts.
     pub arrivals: Vec<(u32, Time)>,
-    closings: BTreeMap<u32, Closing>,
+    closings: Metered<u32, Closing>,
     /// The ranks that wait for the outcome.
-    calls: BTreeMap<Call, u32>,
+    calls: Metered<Call, u32>,
     alignment: Alignment,
 }
 
@@ -240,7 +246,7 @@ impl OpenPublish {
 
 #[derive(Debug, Default)]
 pub(super) struct Publishes {
-    open: BTreeMap<PublishId, OpenPublish>,
+    open: Metered<PublishId, OpenPublish>,
 }
 
 impl Publishes {
@@ -338,7 +344,7 @@ impl Publishes {
 
     /// Sends ranks away from stores that are silent, or far slower than the others.
     pub fn pass_laggards_by(&mut self, step: &mut Step) {
-        for (id, publish) in &mut self.open {
+        for (id, publish) in self.open.scan_mut() {
             if let (Phase::Confirming(round), Ok(group)) = (&publish.phase, step.catalog.group(id.group))
                 && let Some(stores) = round.laggards(step.now, publish.extents.values(), &publish.passed_by)
             {
@@ -356,15 +362,17 @@ impl Publishes {
         }
     }
 
-    /// Tells the ranks of each publish that has an outcome.
-    pub fn settle(&mut self, step: &mut Step) {
-        self.open.retain(|id, publish| {
-            let Some(response) = outcome(step.catalog, *id) else { return true };
+    /// Tells the ranks of each of these publishes that has an outcome.
+    pub fn settle(&mut self, step: &mut Step, among: impl RangeBounds<PublishId>) {
+        let is_settled = |id: &PublishId, publish: &mut OpenPublish| {
+            note_scan(1);
+            let Some(response) = outcome(step.catalog, *id) else { return false };
             for call in publish.calls.keys().chain(publish.alignment.calls.keys()) {
                 step.reply(*call, response.clone());
             }
-            false
-        });
+            true
+        };
+        self.open.extract_if(among, is_settled).for_each(drop);
     }
 
     pub fn hangup(&mut self, call: Call) {

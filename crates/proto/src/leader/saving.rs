@@ -6,13 +6,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeBounds},
     sync::Arc,
     time::Duration,
 };
 
 use reshard_base::{NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
 
-use super::{Action, Call, Pending, Step, Ticket, absences::Urge, nodes::Nodes, repair::Repair};
+use super::{
+    Action, Call, Pending, Step, Ticket,
+    absences::Urge,
+    metered::{Metered, note_scan},
+    nodes::Nodes,
+    repair::Repair,
+};
 use crate::{
     ExtentId, Peer, Placed, PublishId, Time, UnsavedStatus, VersionState,
     catalog::{Catalog, Command, Model, Version},
@@ -178,14 +185,14 @@ impl Saver {
 
 #[derive(Debug, Default)]
 pub(super) struct Saves {
-    savers: BTreeMap<String, Saver>,
-    waiting: BTreeMap<SaveQuery, Vec<Call>>,
+    savers: Metered<String, Saver>,
+    waiting: Metered<SaveQuery, Vec<Call>>,
 }
 
 impl Saves {
     pub fn wait(&mut self, step: &mut Step, call: Call, query: SaveQuery) {
-        self.waiting.entry(query).or_default().push(call);
-        self.answer(step);
+        self.waiting.entry(query.clone()).or_default().push(call);
+        self.answer(step, &query..=&query);
     }
 
     pub fn hangup(&mut self, call: Call) {
@@ -194,13 +201,26 @@ impl Saves {
 
     /// Answers the callers whose versions are settled, and starts the rounds that are due.
     pub fn advance(&mut self, step: &mut Step, nodes: &Nodes) {
-        self.answer(step);
-        let models = &step.catalog.models;
+        self.answer(step, ..);
+        note_scan(step.catalog.models.len());
+        for (name, model) in &step.catalog.models {
+            self.advance_saver(step, nodes, name, model);
+        }
+    }
+
+    /// [`Self::advance`] for one model.
+    pub fn advance_model(&mut self, step: &mut Step, nodes: &Nodes, name: &str) {
+        self.answer(step, queries_about(name));
+        self.advance_saver(step, nodes, name, &step.catalog.models[name]);
+    }
+
+    fn advance_saver(&mut self, step: &mut Step, nodes: &Nodes, name: &str, model: &Model) {
         // A round outlasts its versions, so that no store gets a second pass while it is busy with one.
-        self.savers
-            .retain(|name, it| models[name].unsaved().len() + it.round.awaited.len() + it.laggards.len() > 0);
-        for (name, model) in models.iter().filter(|(_, model)| model.unsaved().len() > 0) {
-            self.savers.entry(name.clone()).or_default().advance(step, nodes, name, model);
+        let is_idle = |saver: &Saver| saver.round.awaited.is_empty() && saver.laggards.is_empty();
+        if model.unsaved().len() > 0 {
+            self.savers.entry(name.to_owned()).or_default().advance(step, nodes, name, model);
+        } else if self.savers.get(name).is_some_and(is_idle) {
+            self.savers.remove(name);
         }
     }
 
@@ -224,7 +244,8 @@ impl Saves {
         saver.note_answer(step.now, ticket, store, failed);
         saver.save_passed(step, nodes, model);
         if saver.round.awaited.is_empty() {
-            self.tick(step, nodes, repair);
+            saver.lose_hopeless(step, nodes, repair);
+            self.advance_model(step, nodes, model);
         }
     }
 
@@ -232,7 +253,7 @@ impl Saves {
     pub fn urge(&self, catalog: &Catalog, publish: PublishId) -> Urge {
         match catalog.model_of(publish) {
             Some(model) if catalog.models[model].trail_share() >= 0.5 => Urge::Commit,
-            Some(model) if self.waiting.keys().any(|query| query.model == model) => Urge::Caller,
+            Some(model) if self.waiting.range(queries_about(model)).next().is_some() => Urge::Caller,
             _ => Urge::None,
         }
     }
@@ -245,7 +266,7 @@ impl Saves {
     /// The stores that keep an awaited version from being saved, since they are down, fail, or read far too slowly.
     pub fn obstacles(&self, step: &Step, nodes: &Nodes) -> BTreeSet<(PublishId, NodeId)> {
         let (catalog, mut found) = (step.catalog, BTreeSet::new());
-        for (name, saver) in &self.savers {
+        for (name, saver) in self.savers.iter() {
             for &store in catalog.stores.keys().filter(|id| saver.is_an_obstacle(step, nodes, **id)) {
                 let unsaved = catalog.models[name].unsaved().map(|it| (it.info.publish, store));
                 found.extend(
@@ -269,14 +290,21 @@ impl Saves {
         step.catalog.unsaved().filter(|(model, _)| scope.has(model)).map(status).collect()
     }
 
-    fn answer(&mut self, step: &mut Step) {
-        self.waiting.retain(|query, calls| {
+    fn answer(&mut self, step: &mut Step, among: impl RangeBounds<SaveQuery>) {
+        let is_over = |query: &SaveQuery, calls: &mut Vec<Call>| {
+            note_scan(1);
             let is_saved = step.catalog.is_saved(&query.model, query.version, query.publish);
             if is_saved != Ok(false) {
                 let response = is_saved.map(|_| CatalogResponse::Done);
                 calls.drain(..).for_each(|call| step.reply(call, response.clone()));
             }
-            !calls.is_empty()
-        });
+            calls.is_empty()
+        };
+        self.waiting.extract_if(among, is_over).for_each(drop);
     }
+}
+
+fn queries_about(model: &str) -> Range<SaveQuery> {
+    let first = |model| SaveQuery { model, version: 0, publish: None };
+    first(model.to_owned())..first(format!("{model}\0"))
 }

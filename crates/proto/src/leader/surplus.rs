@@ -217,7 +217,7 @@ fn missing(step: &Step, publishes: &Publishes, store: NodeId, inventory: &Invent
     let catalog = step.catalog;
     let open = catalog.groups.iter().flat_map(|(&group, state)| {
         let publish = PublishId { group, sequence: state.committed };
-        let extents = publishes.open_in(catalog, group).into_iter().flat_map(|open| &open.extents);
+        let extents = publishes.open_in(catalog, group).into_iter().flat_map(|open| open.extents.iter());
         extents.map(move |(&index, placed)| (ExtentId { publish, index }, placed))
     });
     let expected = catalog.extents().chain(open).filter(|(_, placed)| placed.stores().any(|id| id == store));

@@ -13,6 +13,7 @@ mod groups;
 mod holds;
 mod levelling;
 mod many_hosts;
+mod many_writers;
 mod racks;
 mod reopening;
 mod repairs;

@@ -194,11 +194,13 @@ impl Rig {
 
     /// Commits all that waits.
     pub fn resume(&mut self) {
-        self.stalled = false;
+        // Or each proposal would take a frame of the stack.
+        self.stalled = true;
         while let Some((ticket, command)) = self.proposals.pop_front() {
             let outcome = self.catalog.apply(command);
             ticket.into_iter().for_each(|ticket| self.handle(Event::Applied(ticket, outcome.clone())));
         }
+        self.stalled = false;
         while let Some(ticket) = self.barriers.pop() {
             self.handle(Event::Passed(ticket));
         }
