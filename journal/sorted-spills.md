@@ -41,7 +41,7 @@ One host's readers took 2.17 GB in 31 matrices of 8,192 by 4,272 from 32 writers
 The readers use 0.96 CPU-s for each GB, where we had expected 0.9. We hadn't expected the lone reader's gain, and didn't trace it.
 
 We had also guessed that sorting would cost the node 0.2 CPU-s for each GB. It cost 0.9, and 0.7 even where nothing had to move, since that build put each sorted parcel in fresh memory.
-The node now keeps up to eight buffers for a file, and writes a parcel that has no seam as it came.
+The node now keeps up to eight buffers for a file, and writes a parcel that has no seam as it came. That hasn't been timed.
 
 ## What is left
 

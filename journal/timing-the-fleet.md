@@ -35,15 +35,17 @@ A model of 1.7 billion parameters gave no figure, since vLLM didn't start. By ar
 
 ## The gaps
 
+The two changes below came after that run, and haven't been timed on an idle machine.
+
 **Quantising blocked the trainer seven times as long as bf16 did,** and was nearly three quarters of an FP8 sync. On one thread, a publish had 64,000 page faults: each batch of 8M elements made temporaries of 32 MB, which the allocator takes from the kernel each time.
-With batches of 1M on the host it had 1,100. The bits are the same. Accelerators keep the large batches, since they pay for each kernel and cache their memory.
+With batches of 1M on the host it had 1,100, and the two took 0.57 and 0.48 CPU-s, in turn in one process on a busy machine. The bits are the same. Accelerators keep the large batches, since they pay for each kernel and cache their memory.
 
 **An adapter's load took five times the engine's own.** The worker made vLLM's form of it twice, once to check it and once for the slot, and served during neither. It now does so once.
 The rest passes while the engine serves: a new connection, the node's 50 ms of waiting for other ranks, the pull, and writing the file.
 
 **A pin costs half a second more,** because it moves only once the version is [saved](committed-then-saved.md). That is the rule, and stays.
 
-**SGLang's pause varied from 0.12 to 0.74 s,** though the engine does the same on each path.
+**SGLang's pause varied from 0.12 to 0.74 s,** though the engine does the same on each path. That wasn't traced. Our guess is that its threads, one for each core, wait for each other while the stores use some cores.
 
 ## Other systems on that VM
 
