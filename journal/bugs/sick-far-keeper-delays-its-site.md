@@ -24,8 +24,30 @@ The keeper's heartbeats still arrive, so it keeps its share, and the next sync w
 
 ## Fix
 
-None yet. A keeper that left the table whenever its fetches fail would empty the table in every outage of the link. The leader could instead compare a site's keepers, and drop one that fails while most others succeed.
+Once a host misses only one keeper's extents, that keeper has the link between the sites to itself. If it then takes as long again as the others did, the host asks the second keeper (`pull/last_keeper.rs`).
+Parcels count for their extent's keeper even when they come through a relay, or a trickle through relays would look like other keepers at work.
 
-## Test
+| Option | Why not |
+|---|---|
+| A keeper leaves the table when its fetches fail. | Every outage of the link would empty the table, and a slow link fails no fetch. |
+| The leader compares a site's keepers, and drops one. | It learns and tells by heartbeats, so the first sync, which is the worst, gains least. Each verdict moves bases, and a return needs a trial. Not built. |
+| The host leaves the last keeper, and remembers nothing. | With frozen layers, a hot extent would cross twice in every sync. |
+| The host waits twice as long as its last transfer took. | One sync behind a sick keeper would teach it to wait for that keeper for ever. Not built. |
+| **The host leaves the last keeper, and remembers whether the second was quicker.** | Chosen. Patience grows only by such a trial, is kept apart for whole versions and patches, and always fades. |
 
-`a_far_keeper_that_reaches_only_the_leader_holds_up_one_sync_at_most`, in `testing/sim/src/fleet/keepers.rs`, which is expected to fail.
+These are virtual seconds of the slowest neighbour, behind a link of 1 MB/s and 80 ms. Each row is three syncs in a row, from the fault's first.
+
+| Far hosts | The sick keeper | 20% changed | 20% again | Whole |
+|---|---|---|---|---|
+| 2 | Reaches only the leader | 2.0 | 1.3 | 2.1 |
+| 12 | The same | 2.3 | 1.3 | 2.1 |
+| 2 | Has a link of 4 kB/s | 1.9 | 1.4 | 3.0 |
+| 4 | The same | 2.3 | 1.9 | 4.5 |
+| 12 | The same | 1.9 | 1.4 | 3.0 |
+
+Two sick keepers at once still look like a full link. The three faults weren't run again on real processes.
+
+## Tests
+
+`a_far_keeper_that_reaches_only_the_leader_holds_up_one_sync_at_most`, which was expected to fail, and `a_sick_far_keeper_is_left_in_every_sync_and_taken_back_once_it_is_well`, in `testing/sim/src/fleet/keepers.rs`.
+In `pull/far/tests.rs`, the test that a waiting keeper isn't left had one keeper take 100 s and the other 20 ms, which is this very bug. It now has two late keepers of five.

@@ -7,7 +7,7 @@ use reshard_base::{Hash, encode};
 use reshard_plan::Layout;
 use reshard_proto::{
     message::{PullTime, Roster},
-    pull::{Owners, Routes},
+    pull::{Hindsight, Owners, Routes},
 };
 use reshard_session::{Environment, Recent};
 use tokio::sync::watch;
@@ -28,14 +28,15 @@ pub(crate) struct Peers {
     pub roster: watch::Sender<Arc<Roster>>,
     pub depot: Depot,
     pub keep: Arc<Keep>,
+    pub hindsight: Mutex<Hindsight>,
     plans: Recent<Arc<Owners>, PLANS_KEPT>,
     last_pull: Mutex<Option<PullTime>>,
 }
 
 impl Peers {
     pub fn new(environment: Environment, me: String, depot: Depot, keep: Arc<Keep>) -> Self {
-        let (roster, plans, last_pull) = Default::default();
-        Self { environment, me, roster, depot, keep, plans, last_pull }
+        let (roster, hindsight, plans, last_pull) = Default::default();
+        Self { environment, me, roster, depot, keep, hindsight, plans, last_pull }
     }
 
     pub fn note_pull(&self, pull: PullTime) {

@@ -38,14 +38,18 @@ pub struct Carried {
 
 /// One direction of a link.
 struct Pipe {
-    bytes_per_s: Option<u64>,
+    bytes_per_s: Cell<Option<u64>>,
     busy_until: Cell<Instant>,
     carried: Cell<Carried>,
 }
 
 impl Pipe {
     fn pair(bytes_per_s: Option<u64>) -> [Self; 2] {
-        [IN, OUT].map(|_| Self { bytes_per_s, busy_until: Instant::now().into(), carried: Cell::default() })
+        [IN, OUT].map(|_| Self {
+            bytes_per_s: bytes_per_s.into(),
+            busy_until: Instant::now().into(),
+            carried: Cell::default(),
+        })
     }
 
     /// Gives the time at which the bytes have passed.
@@ -54,7 +58,7 @@ impl Pipe {
             Lane::Data => Carried { data: data + bytes, catalog },
             _ => Carried { data, catalog: catalog + bytes },
         });
-        let time = self.bytes_per_s.map_or(0.0, |rate| bytes as f64 / rate as f64);
+        let time = self.bytes_per_s.get().map_or(0.0, |rate| bytes as f64 / rate as f64);
         self.busy_until.update(|until| until.max(Instant::now()) + Duration::from_secs_f64(time));
         self.busy_until.get()
     }
@@ -81,6 +85,12 @@ impl Geography {
     /// Absent for the stores' site.
     pub fn site_of(&self, machine: usize) -> Option<usize> {
         self.machines[machine].0
+    }
+
+    /// Changes the rate of one machine's link.
+    #[cfg(test)]
+    pub fn set_rate(&self, machine: usize, bytes_per_s: Option<u64>) {
+        self.machines[machine].1.iter().for_each(|pipe| pipe.bytes_per_s.set(bytes_per_s));
     }
 
     pub fn has_far_sites(&self) -> bool {
@@ -120,7 +130,7 @@ impl Geography {
 
     /// What the slowest link between two machines carries in one [`TURN`].
     pub fn turn_bytes(&self, from: usize, to: usize) -> usize {
-        let slowest = self.path(from, to).filter_map(|pipe| pipe.bytes_per_s).min();
+        let slowest = self.path(from, to).filter_map(|pipe| pipe.bytes_per_s.get()).min();
         slowest.map_or(usize::MAX, |rate| (rate as f64 * TURN.as_secs_f64()).ceil() as usize)
     }
 

@@ -5,6 +5,7 @@
 
 mod deal;
 mod far;
+mod last_keeper;
 mod loss;
 mod meter;
 mod routes;
@@ -16,6 +17,7 @@ mod tests;
 
 pub use deal::deal;
 pub use far::FarWindow;
+pub use last_keeper::Hindsight;
 pub use loss::LossCheck;
 pub use meter::Meter;
 pub use routes::{Owners, Routes};

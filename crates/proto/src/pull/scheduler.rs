@@ -10,6 +10,7 @@ use std::{
 
 use super::{
     far::{FAR_REQUEST_BYTES, FarPace, FarWindow},
+    last_keeper::{Hindsight, KeeperPace},
     source::{Source, SourceId, Ticket},
     takeover::Pace,
 };
@@ -138,6 +139,9 @@ pub struct Scheduler {
     /// Bounds the requests to other sites, in the place of the [`Windows`].
     pub far_window: FarWindow,
     pub(super) far_pace: FarPace,
+    /// What the host's last transfer has shown of the keepers.
+    pub hindsight: Hindsight,
+    pub(super) keeper_pace: KeeperPace,
     /// Whether this host wants every parcel, or only those that others wait for.
     pub(super) is_eager: bool,
     /// This host as an owner and as a keeper.
@@ -164,6 +168,8 @@ impl Scheduler {
             pace: Pace::default(),
             far_window: FarWindow::default(),
             far_pace: FarPace::default(),
+            hindsight: Hindsight::default(),
+            keeper_pace: KeeperPace::default(),
             is_eager: false,
             own: Vec::new(),
             source_ids: Default::default(),
@@ -268,6 +274,7 @@ impl Scheduler {
 
     /// Reports a parcel that has come and is verified.
     pub fn arrived(&mut self, now: Time, request: RequestId, parcel: u32, bytes: u64) {
+        self.credit_keeper(now, parcel);
         let request = self.requests.get_mut(&request).expect("only a request that is out brings parcels");
         request.parcels.retain(|other| *other != parcel);
         request.bytes += bytes;

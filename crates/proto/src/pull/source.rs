@@ -32,6 +32,8 @@ pub(super) struct Source {
     pub assigned: u64,
     total: u64,
     first_asked: Option<Time>,
+    /// When it last got a request while it had none.
+    busy_since: Time,
     /// It has failed or been left, and is tried last until then.
     pub shunned_until: Time,
     /// It is offered no optional work until then.
@@ -56,6 +58,7 @@ impl Source {
             assigned: 0,
             total: 0,
             first_asked: None,
+            busy_since: Time::ZERO,
             shunned_until: Time::ZERO,
             declines_until: Time::ZERO,
             delivered: 0.0,
@@ -66,6 +69,10 @@ impl Source {
 
     pub fn since_first_asked(&self, now: Time) -> Duration {
         self.first_asked.map_or(Duration::ZERO, |first| now.saturating_sub(first))
+    }
+
+    pub fn busy_for(&self, now: Time) -> Duration {
+        if self.requests == 0 { Duration::ZERO } else { now.saturating_sub(self.busy_since) }
     }
 
     /// How much of what it was assigned it has delivered itself.
@@ -81,7 +88,7 @@ impl Source {
     pub fn note_asked(&mut self, now: Time) {
         self.first_asked.get_or_insert(now);
         if self.requests == 0 {
-            self.heard = Some(now);
+            (self.heard, self.busy_since) = (Some(now), now);
         }
         self.requests += 1;
     }

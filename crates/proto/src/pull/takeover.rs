@@ -16,7 +16,7 @@ use super::{
 use crate::{Time, message::Tier};
 
 /// How often the sources are compared.
-const REVIEW_EVERY: Duration = Duration::from_millis(40);
+pub(super) const REVIEW_EVERY: Duration = Duration::from_millis(40);
 /// How many finished requests are remembered.
 const SAMPLES: usize = 64;
 /// While others still deliver, a source lags if it has done less than this share of what they have.
@@ -64,6 +64,7 @@ impl Scheduler {
     pub(super) fn take_over(&mut self, now: Time, circumstances: Circumstances) {
         self.leave_mute_hosts(now);
         self.leave_last_far_store(now);
+        self.leave_last_keeper(now, circumstances);
         // Until a request has finished, there is nothing to compare a source with.
         if now < self.pace.next_review || self.pace.took.is_empty() {
             return;

@@ -113,7 +113,10 @@ impl<S: Sink> Puller<S> {
 
     pub async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
         let mut roster = match &self.transfer.reach {
-            Reach::Peers { peers, .. } => Some(peers.roster.subscribe()),
+            Reach::Peers { peers, .. } => {
+                self.scheduler.hindsight = peers.hindsight.lock().clone();
+                Some(peers.roster.subscribe())
+            }
             Reach::Stores(_) | Reach::Keepers(_) => None,
         };
         self.link.far_window.lock().share_among(*self.transfer.session.roster_size.lock());
@@ -154,6 +157,9 @@ impl<S: Sink> Puller<S> {
         } else if let Reach::Peers { peers, .. } = &self.transfer.reach {
             let (publish, busy_ms) = (self.transfer.goal.publish, self.busy.as_millis() as u64);
             peers.note_pull(PullTime { publish, bytes: self.bytes, busy_ms });
+            if let Some(hindsight) = self.scheduler.next_hindsight() {
+                *peers.hindsight.lock() = hindsight;
+            }
         }
         // Let go of the sink first: whoever hears of the end may want to reuse its buffer at once.
         while self.requests.join_next().await.is_some() {}

@@ -34,6 +34,12 @@ fn kept_bytes() -> u64 {
     total(|stats| stats.usage.keep_memory_bytes)
 }
 
+fn cut_from_all_stores_but_the_leader(machine: usize) {
+    let leader = world().log.borrow().leader.as_ref().unwrap().process.machine;
+    let stores = (0..Plan::default().stores).filter(|store| *store != leader);
+    world().network.edit_cuts(|cuts| cuts.extend(stores.flat_map(|it| [(machine, it), (it, machine)])));
+}
+
 /// What the stores send during a story: in models, and in copies of what is published meanwhile.
 #[derive(Debug)]
 struct Sent {
@@ -127,16 +133,11 @@ fn beside_keepers_a_sync_costs_the_stores_one_copy_and_a_host_that_sleeps_nothin
     });
 }
 
-/// An open bug, which `journal/bugs/sick-far-keeper-delays-its-site.md` describes.
 #[test]
-#[should_panic(expected = "a neighbour's sync took")]
 fn a_far_keeper_that_reaches_only_the_leader_holds_up_one_sync_at_most() {
     run_fleet(far_away(4, 2), 0, async |fleet| {
         fleet.warm(0..4).await;
-        let (keeper, leader) =
-            (fleet.machine(0), world().log.borrow().leader.as_ref().unwrap().process.machine);
-        let stores = (0..fleet.plan.stores).filter(|store| *store != leader);
-        world().network.edit_cuts(|cuts| cuts.extend(stores.flat_map(|it| [(keeper, it), (it, keeper)])));
+        cut_from_all_stores_but_the_leader(fleet.machine(0));
         fleet.sync(SPARSE, 1..4).await;
         sleep(SETTLES).await;
         for _ in 0..3 {
@@ -144,6 +145,30 @@ fn a_far_keeper_that_reaches_only_the_leader_holds_up_one_sync_at_most() {
             crate::absences::check_time(took, Duration::from_secs(2), "a neighbour's sync");
         }
     });
+}
+
+#[test]
+fn a_sick_far_keeper_is_left_in_every_sync_and_taken_back_once_it_is_well() {
+    for (hosts, width, is_cut) in [(2, 1, true), (4, 1, false), (12, 4, false)] {
+        run_fleet(far_away(hosts, width), 0, async move |fleet| {
+            fleet.warm(0..hosts).await;
+            let keeper = fleet.machine(0);
+            match is_cut {
+                true => cut_from_all_stores_but_the_leader(keeper),
+                false => world().geography.set_rate(keeper, Some(4000)),
+            }
+            for (share, limit_s) in [(0.2, 3), (0.2, 2), (1.0, 5)] {
+                let took = fleet.sync(share, 1..hosts).await.into_iter().max().unwrap();
+                println!("{hosts} hosts, cut {is_cut}, {share} changed: {took:?}");
+                crate::absences::check_time(took, Duration::from_secs(limit_s), "a neighbour's sync");
+            }
+            fleet.heal();
+            world().geography.set_rate(keeper, None);
+            fleet.sent_during(fleet.read([0], Selector::Latest)).await;
+            fleet.sent_during(fleet.sync(SPARSE, 0..hosts)).await;
+            assert!(fleet.sent_during(fleet.sync(SPARSE, 0..hosts)).await.copies < 1.01);
+        });
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use super::*;
-use crate::pull::{Action, Circumstances, Ending, Routes};
+use crate::pull::{Action, Circumstances, Ending, Hindsight, Routes};
 
 const MIB: u64 = 1 << 20;
 const ROUND_TRIP_MS: u64 = 150;
@@ -13,16 +13,27 @@ struct Outcome {
     most_requests: usize,
     /// How many parcels each source has delivered.
     parcels: BTreeMap<String, usize>,
+    hindsight: Hindsight,
 }
 
 /// Pulls equal parcels, where each request takes `took(source, requests that are out)` ms. Stores are named "far" or
 /// "near" and a number, and any other source is an owner unless it is called a keeper.
 fn pull(
+    parcels: (u32, u64),
+    route: impl Fn(u32) -> Vec<&'static str>,
+    took: impl Fn(&str, u64) -> u64,
+) -> Outcome {
+    pull_with(Hindsight::default(), parcels, route, took)
+}
+
+fn pull_with(
+    hindsight: Hindsight,
     (count, weight): (u32, u64),
     route: impl Fn(u32) -> Vec<&'static str>,
     took: impl Fn(&str, u64) -> u64,
 ) -> Outcome {
     let mut scheduler = Scheduler::new(1.0, 0);
+    scheduler.hindsight = hindsight;
     scheduler.far_window.round_trip = Duration::from_millis(ROUND_TRIP_MS);
     ["far0", "far1"].into_iter().for_each(|store| scheduler.set_far(store));
     let tier = |name: &str| {
@@ -49,7 +60,7 @@ fn pull(
             *outcome.parcels.entry(source).or_default() += parcels.len();
         }
         if scheduler.missing().next().is_none() {
-            return outcome;
+            return Outcome { hindsight: scheduler.next_hindsight().unwrap_or_default(), ..outcome };
         }
         for action in scheduler.poll(now, circumstances) {
             match action {
@@ -110,6 +121,17 @@ fn a_far_store_is_left_for_trickling_but_not_for_an_unfair_share() {
     assert!(trickling.cancels == 1 && trickling.ms < 30_000, "{trickling:?}");
 }
 
+fn five_keepers(parcel: u32) -> Vec<&'static str> {
+    let keepers = ["a keeper", "b keeper", "c keeper", "d keeper", "e keeper"];
+    vec![keepers[parcel as usize % 5], "second keeper", "far0"]
+}
+
+/// A transfer after the `last`, in which some keepers take 100 s.
+fn pull_after(last: &Outcome, slow: &[&str]) -> Outcome {
+    let took = |source: &str, _| if slow.contains(&source) { 100_000 } else { 20 };
+    pull_with(last.hindsight.clone(), (10, MIB), five_keepers, took)
+}
+
 #[test]
 fn a_quiet_store_is_left_once_and_asked_again_if_its_rival_lacks_the_parcel() {
     let mut scheduler = Scheduler::new(1.0, 0);
@@ -134,10 +156,27 @@ fn a_quiet_store_is_left_once_and_asked_again_if_its_rival_lacks_the_parcel() {
 
 #[test]
 fn a_keeper_that_waits_for_the_link_is_not_left_for_its_second() {
-    let route =
-        |parcel| vec![if parcel < 20 { "slow keeper" } else { "quick keeper" }, "second keeper", "far0"];
-    let outcome = pull((60, MIB), route, |source, _| if source == "slow keeper" { 100_000 } else { 20 });
-    assert_eq!(Vec::from_iter(outcome.parcels), [("quick keeper".into(), 40), ("slow keeper".into(), 20)]);
+    let outcome = pull_after(&Outcome::default(), &["a keeper", "b keeper"]);
+    assert!(outcome.cancels == 0 && !outcome.parcels.contains_key("second keeper"), "{outcome:?}");
+}
+
+#[test]
+fn the_last_keeper_is_left_and_sooner_the_next_time_until_it_keeps_up() {
+    let first = pull_after(&Outcome::default(), &["a keeper"]);
+    let next = pull_after(&first, &["a keeper"]);
+    assert!((1200..1400).contains(&first.ms) && next.ms < 450, "{first:?} {next:?}");
+    let well = pull_after(&next, &[]);
+    assert_eq!((well.parcels["a keeper"], well.hindsight), (2, Hindsight::default()));
+}
+
+#[test]
+fn the_last_keeper_is_not_left_again_if_its_second_was_no_quicker() {
+    let hot = ["a keeper", "second keeper"];
+    let first = pull_after(&Outcome::default(), &hot);
+    let next = pull_after(&first, &hot);
+    assert_eq!([first.cancels, next.cancels, pull_after(&next, &hot).cancels], [2, 0, 0]);
+    let cooled = (0..8).fold(next, |last, _| pull_after(&last, &[]));
+    assert!(pull_after(&cooled, &["a keeper"]).ms < 1400);
 }
 
 #[test]
