@@ -53,9 +53,8 @@ impl Stager {
 
 impl Model {
     /// Only a host that makes the same kind of transfer serves any of it. Otherwise one reader could make a fleet pull.
-    async fn own_readers_want(&self, goal: &Goal) -> Result<()> {
-        let (began, patience) =
-            (Instant::now(), OWNER_WAITS_FOR_READERS + self.stages.session.way_to_leader());
+    async fn own_readers_want(&self, goal: &Goal, more_patience: Duration) -> Result<()> {
+        let (began, patience) = (Instant::now(), OWNER_WAITS_FOR_READERS + more_patience);
         while !self.stages.is_pulling(goal) {
             if self.stages.patchings.has(goal.publish) || began.elapsed() >= patience {
                 return Err(Error::unavailable("no reader of this host wants that transfer"));
@@ -70,7 +69,7 @@ impl Model {
         if let Some(intake) = depot.find(goal) {
             return Ok(intake);
         }
-        self.own_readers_want(goal).await?;
+        self.own_readers_want(goal, self.stages.session.way_to_leader()).await?;
         Ok(depot.open(goal, &self.stages.session.layout(goal.layout, None).await?))
     }
 
@@ -89,7 +88,10 @@ impl Model {
     }
 
     async fn staging_to_relay(&self, goal: &Goal, name: ParcelName) -> Result<Loan> {
-        self.own_readers_want(goal).await?;
+        // A refusal sends the asker to a keeper, so nothing crosses twice and a far leader's news isn't worth waiting for.
+        let has_keepers = self.stages.peers.as_ref().is_some_and(|peers| peers.keep.table().serve(true));
+        let more_patience = if has_keepers { Duration::ZERO } else { self.stages.session.way_to_leader() };
+        self.own_readers_want(goal, more_patience).await?;
         let wanted = (goal.publish, goal.layout, name.demand);
         self.stages
             .find(|staging| (staging.publish(), staging.layout(), staging.demand().hash()) == wanted)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use futures::future::join;
-use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY};
+use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS};
 
 use super::*;
 use crate::{Site, run_fleet};
@@ -169,6 +169,18 @@ fn a_sick_far_keeper_is_left_in_every_sync_and_taken_back_once_it_is_well() {
             assert!(fleet.sent_during(fleet.sync(SPARSE, 0..hosts)).await.copies < 1.01);
         });
     }
+}
+
+#[test]
+fn twins_that_sleep_cost_a_far_host_no_round_trips() {
+    let mut plan = far_away(4, 1);
+    (plan.sites[0].bytes_per_s, plan.sites[0].round_trip) = (None, Duration::from_millis(150));
+    run_fleet(plan, 0, async |fleet| {
+        fleet.warm(0..4).await;
+        let [usual, alone] = [fleet.sync(1.0, 0..4).await[0], fleet.sync(1.0, 0..1).await[0]];
+        println!("{usual:?} with its twins, and {alone:?} alone");
+        assert!(alone < usual + 3 * OWNER_WAITS_FOR_READERS);
+    });
 }
 
 #[test]
