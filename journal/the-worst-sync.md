@@ -73,8 +73,26 @@ The tests in `testing/sim/src/fleet/pauses.rs` pause stores at each tenth of a s
 | A sync 80 ms away, with a paused store | 0.6 to 0.8 | 4.47 | 1.53 |
 | A commit, with a paused rack | 0.18 | 2.69 | 1.36 |
 
+## The second run
+
+The first 162 versions, which have every kind of event, ran once more with a6b764c6. The rolling restart was now an upgrade to the pretended next release. That commit has other changes too.
+The readers checked 65 GB, and all was right. [The manual](../docs/reference/performance.md#the-worst-sync-of-a-long-run) has each event.
+
+| The worst of those versions, s | Before | After |
+|---|---|---|
+| A store is paused | 4.42 | 1.33 |
+| The leader is paused | 5.27 | 2.67 |
+| A rack is paused | 4.91 | 1.35 |
+| A rolling restart, or upgrade | 2.27 | 2.27 |
+| Undisturbed | 1.05 | 1.14 |
+
+The undisturbed median rose from 0.60 to 0.64 s, and at home from about 0.07 to 0.10. This VM's cores waited 458 s for its host's, against 24 s in the first run, which may explain that.
+The pause of a rack that has the leader, which was the worst sync of all, comes at version 260, and was not timed again.
+
 ## What is left
 
-The next worst syncs are at the farthest site, when hosts there are restarted or replaced: up to 2.3 s against 0.6. That misses the aim of twice the undisturbed time for a rolling restart.
-They were not traced. A new keeper must open connections to the leader and the stores, at three round trips each, and a replaced one fetches its bases over the same link.
-At home the worst sync of the rolling restart took 0.25 s, against about 0.07.
+A paused leader is still the worst, but within the aim of 3 s more than usual. Next come syncs at the farthest site when hosts there are restarted or replaced: up to 2.3 s against 0.6.
+That misses the aim of twice the undisturbed time for a rolling restart. So does the worst at home, with 0.24 s against 0.10.
+
+A trace of such a restart, on a busy machine, showed the two hosts that had come back one version earlier. Their keepers answered in two waves of 0.65 s, one after the other.
+Each is four round trips, as a new connection to a store and one request need. A node could dial the stores as soon as it becomes a keeper, which was not tried. Replaced hosts were not traced.
