@@ -65,7 +65,11 @@ Keepers held 1.5 models in `real-slice`, 2.25 in `doubling` and 4.4 in `laggards
 All keepers together spent 0.25 s on rebuilding and checking in `doubling`, and 0.17 s on folding in `laggards`.
 
 The newcomers miss the aim of 1.3 times their bound. I guessed that they waited for twins that had the version already, and left those out as relays. That further run took 2.07 s all the same, and its sync meanwhile took 1.19 s.
-I put that down to a newcomer being the courier, since a host gives couriers one second. So loading hosts are no longer couriers, and they pace what they relay. Neither change has been timed.
+I put that down to a newcomer being the courier, since a host gives couriers one second. So loading hosts are no longer couriers, and they pace what they relay. Three later runs had both changes, and a check after every parcel.
+The sync beside the newcomers then took 1.04, 1.37 and 1.15 times the usual, and the newcomers still 1.5 times their bound. Rebuilding and checking took 0.54 to 0.73 s in `doubling`, where it had taken 0.25.
+
+Those runs are in [the manual](../docs/reference/performance.md#joiners-laggards-and-far-sites). They miss two more aims. A change of 3 MB sends 0.12 of its size back, against 0.05, and a whole version 0.03, so I take most of that for heartbeats.
+And the trainer's site took 1.3 to 1.5 times as long with far readers, against 1.1. Those readers' 32 hosts share its cores, as other workloads did, and no run told that cause from others. Nor is the one run of `real-slice` with 139 CPU-seconds explained.
 
 ## What each rule gains
 
