@@ -100,15 +100,44 @@ fn check_lifeline(request: &CatalogRequest, from: &str) -> Result<()> {
 }
 
 /// Some names are checked only when their entry is applied, which is too late to keep a huge one out of the log.
-/// A request that holds a list, or any other part without a small bound, must be named here.
+/// Every request is named here, so that a new one with a list can't be taken for a small one.
 fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
     use CatalogRequest::*;
-    match request {
-        Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => Ok(()),
-        WaitApplied { .. } | Revocations { .. } => Ok(()),
-        _ if bytes <= MAX_SMALL_REQUEST_BYTES => Ok(()),
-        _ => Err(Error::invalid(format!(
+    let has_long_part = match request {
+        Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => true,
+        WaitApplied { .. } | Revocations { .. } | Clients(_) => true,
+        Attend { .. } | Align { .. } | AwaitSaved(_) | Archiving { .. } | Awaited { .. } => false,
+        Resolve { .. } | Keep { .. } | MakeRoom { .. } | Lifeline(_) | ReleaseSilent { .. } => false,
+        SilentHolds | Ping | Release(_) | Watch { .. } | WatchPin { .. } | Upcoming { .. } => false,
+        Layout(_) | Latest { .. } | Versions { .. } | NextNumber { .. } | Info { .. } | IsLost(_) => false,
+        Models | Names | Quotas | Status | ChangesMade | Change { .. } | Revert { .. } => false,
+        Promote { .. } | Revoke { .. } | Census | FinishUpgrade | Timeline { .. } | ByHash(_) => false,
+        Answer(_) | Vet { .. } | AwaitRoll { .. } | Readers { .. } | Fleets | Follow(_) => false,
+    };
+    match has_long_part || bytes <= MAX_SMALL_REQUEST_BYTES {
+        true => Ok(()),
+        false => Err(Error::invalid(format!(
             "a name has at most {MAX_NAME_BYTES} bytes, and this request has {bytes}"
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshard_base::{NodeId, Release, wire::encode};
+    use reshard_proto::{ClientRelease, message::ClientList};
+
+    use super::*;
+
+    #[test]
+    fn a_list_of_clients_may_be_long_and_a_name_may_not() {
+        let check = |request| check_size(&request, encode(&request).len() as u64).map_err(|error| error.kind);
+        let client =
+            |id| ClientRelease { name: format!("host:{id}"), release: Release::own(), roles: [].into() };
+        let clients = (0..1000).map(client).collect();
+        let list = ClientList { census: Default::default(), node: NodeId(1), clients };
+        assert_eq!(check(CatalogRequest::Clients(list)), Ok(()));
+        let model = "m".repeat(5000);
+        assert_eq!(check(CatalogRequest::Latest { model }), Err(ErrorKind::InvalidArgument));
     }
 }
