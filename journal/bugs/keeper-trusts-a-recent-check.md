@@ -38,3 +38,5 @@ The same check there would put up to 16 more passes on every dense sync. The gua
 No test flips a delta in the middle of its cutting.
 
 The new timing also made `keepers_stay_within_their_memory` fail, with too little kept. Parcels that a keeper had passed on for the last version filled its room, so it declined the next deltas, and their bases were then of no use. Those parcels now go first.
+
+At first every check waited for a thread, which takes up to 40 ms in the simulation. A whole version then added 3.8 round trips in one seed, where its test allows 3.75. A check of up to a parcel's length now runs at once, and that seed gives 3.3.

@@ -7,7 +7,7 @@ use std::{
 
 use futures::StreamExt;
 use reshard_base::{Error, Result};
-use reshard_plan::{Layout, Stencil};
+use reshard_plan::{Layout, MAX_PARCEL_BYTES, Stencil};
 use reshard_proto::{
     Located, PublishId,
     message::{Form, Goal, Head, Order, Patch, Tier},
@@ -174,8 +174,10 @@ impl Keep {
     /// Checks the bytes that a parcel was made of, once the parcel has its checksum. Earlier damage fails here, and later
     /// damage at the asker.
     async fn check(&self, job: &Job, whole: &Arc<Base>, span: Range<usize>) -> Result<(), Miss> {
-        let check = job.kept.check(&self.model, whole, span);
-        self.room.work(|_| check()).await.map_err(|_| Miss::Damaged)
+        // A short check costs about what the parcel's checksum did, so it waits for no thread, and behind no rebuild.
+        let (is_short, check) = (span.len() <= MAX_PARCEL_BYTES, job.kept.check(&self.model, whole, span));
+        let checked = if is_short { check() } else { self.room.work(|_| check()).await };
+        checked.map_err(|_| Miss::Damaged)
     }
 
     /// The cuts from `base`, or `None` if the pieces must go whole.
