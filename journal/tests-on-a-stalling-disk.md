@@ -38,3 +38,11 @@ An independent check (a model) found this looser than before, when a second copy
 
 **Four runs of chaos** didn't recover within 90 s, though their clients' calls kept succeeding. That was while they ran at once beside all other lanes, two compilers and three more clusters. A mutex was meant to keep them apart, but nextest gives each test a process.
 Now two run at a time. The logs fit starvation and show no stuck node, but don't prove it.
+
+## Starvation, seen again
+
+One run of chaos later missed its 90 s in the same way, again with other work beside CI. This time we read its record. Calls for the latest version took 0.15 s at the median before any fault, and up to 8 s.
+Every client went on succeeding, and the leader never changed. A look for recovery makes a call for each version, twice over, so only two or three looks fitted into the 90 s.
+
+Linux's autogroups share the cores among sessions first, and `nice` counts only inside a session. So each other session weighed as much as all of CI. So did each vLLM server of the tests, which we had believed to be niced,
+since it was started in a session of its own. The servers now get only a process group. The test's limits are as they were.

@@ -127,7 +127,7 @@ class Replica:
                 ["reshard", "follow", kind.model, f"--engine={self.url}", f"--name={name}", "--max-paused=1"]
             )
         with self._log.open("a") as log:
-            options = {"stdout": log, "stderr": log, "start_new_session": True}
+            options = {"stdout": log, "stderr": log, "process_group": 0}
             self._processes = [subprocess.Popen(it, **options) for it in commands]
 
     def __str__(self) -> str:
