@@ -67,3 +67,5 @@ That relaunch read the chains that repair had moved over the link. It now [uses 
 It still took [9.5 to 11.0 s](../returns-on-twelve-machines.md), and gets slower as the chains grow.
 
 That fill had two threads, beside four that were saving. It now has eight, and [saving waits for it](../quicker-fills.md).
+
+[On 96 machines](../the-real-job.md) that relaunch then took 3.7 s, and no sparse sync took 10 s. A first version and a relaunch on other hosts still do.
