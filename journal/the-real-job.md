@@ -39,7 +39,7 @@ Release 0.4.0 took 2.5, 4.8 and 9.0 s with `--trust-disk`, on other VMs with slo
 
 The slowest link can't have stayed that slow, since the syncs of 30% were quicker. At 30% the median host is near its link's time plus its pause, 5.8 s.
 At 2%, the median host ends 0.8 s after the commit, which is about the pause. The commit follows the slowest trainer, whose comparing takes nearly three times its cores' bound, beside a store that is saving.
-Then the slowest of 64 hosts comes 0.3 to 1.4 s after the median. Three hosts were the slowest in 13 of those 20 syncs, so that is probably their VMs.
+Then the slowest of 64 hosts comes 0.4 to 1.4 s after the median. Three hosts were the slowest in 13 of those 20 syncs, so that is probably their VMs.
 
 So 1.5 s needs a shorter pause and a shorter block, and [both are passes over all of the memory](work-for-each-change.md). A reader host also receives a fifth more than in 0.4.0, which is the uncut deltas that it keeps.
-The keepers held 97 GB by version 6, and 119 GB of the 140 at the end. We didn't trace why they stop there.
+The keepers held 97 GB by version 6, and 119 GB of the 140 at the end. Each may use only an eighth of its 16 GiB.

@@ -60,5 +60,5 @@ These are the seconds for the densest step, of 10%. The stages partly overlap, s
 | A trainer is blocked under 0.45 s | Met if quantising takes under 0.25 s | The same |
 | An engine pauses under 0.1 s | Missed: 0.6 s at least | Missed: 2.5 s at least |
 
-So **at default settings the target is missed,** mostly since a sync still passes over a reader's whole view. [Patching on the device](../docs/guides/pytorch.md) would remove the two readers' rows, and leave 9.3 s for replicas of 16 with a fault.
+So **at default settings the target is missed,** mostly since a sync still passes over a reader's whole view. [Patching on the device](../docs/guides/pytorch.md#working-on-the-gpu) would remove the two readers' rows, and leave 9.3 s for replicas of 16 with a fault.
 It is built, but has never run on a GPU, and is off by default. Joiners need a quicker intake.

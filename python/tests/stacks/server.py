@@ -126,7 +126,7 @@ def launched(kind: type[Server], command: list[str], environment: dict[str, str]
     reserved.bind(("127.0.0.1", 0))
     port = reserved.getsockname()[1]
     command = [*command, "--host", "127.0.0.1", "--port", str(port)]
-    # In a session of its own the server would escape `nice`, since Linux shares the cores among sessions first.
+    # A session of its own would escape `nice`, since Linux shares the cores among sessions first.
     with reserved, subprocess.Popen(command, env=environment, process_group=0) as process:
         try:
             server = kind(f"http://127.0.0.1:{port}", process.pid)
