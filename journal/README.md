@@ -202,7 +202,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [slow-parts](slow-parts.md) | A seccomp filter makes disks slow or hung. | |
 | [running-the-recipes](running-the-recipes.md) | A script runs the manual's recipes as they are written. | |
 | [checks](checks.md) | A test that can't run says so, and fails in CI. | Its lanes are superseded by [quick checks](quick-checks.md). |
-| [quick-checks](quick-checks.md) | Everything is built side by side, and then all tests run side by side, on one wheel. | |
+| [quick-checks](quick-checks.md) | Everything is built side by side, and then all tests run side by side, on one wheel. | The engines' tests [now come later](tests-on-a-stalling-disk.md#starvation-seen-again). |
 | [checking-the-window](checking-the-window.md) | The checkers join the stores' files for an unsaved version, and want two whole chains from its acknowledgement on. | [A later check](check-of-saving-and-stand-ins.md) made the simulation's rules stricter. |
 | [checking-the-fleet](checking-the-fleet.md) | An independent check of followers, FP8, frozen parts, adapters, `assume=` and JAX. | |
 | [timing-the-saving](timing-the-saving.md) | The benchmark looks for a saving and doesn't wait for it, and reports by event. | |

@@ -46,3 +46,6 @@ Every client went on succeeding, and the leader never changed. A look for recove
 
 Linux's autogroups share the cores among sessions first, and `nice` counts only inside a session. So each other session weighed as much as all of CI. So did each vLLM server of the tests, which we had believed to be niced,
 since it was started in a session of its own. The servers now get only a process group. The test's limits are as they were.
+
+In the same minutes Ray, which was niced, didn't start within its own 30 s. All three suites began with their heaviest tests, and the load average passed 400 on 32 cores.
+So the engines' tests now follow the other Python tests, and meet only the last of Rust's.
