@@ -227,6 +227,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [sparse-deadline](sparse-deadline.md) | The last second of a sparse sync, and lost packets | |
 | [tests-on-a-stalling-disk](tests-on-a-stalling-disk.md) | Two tests failed by chance, and only a disk that stalls often showed why. | |
 | [syncs-on-one-machine](syncs-on-one-machine.md) | Each kind of fault at default settings, and the gain over a commit that read chains back | |
+| [three-versions-in-turn](three-versions-in-turn.md) | The first working version, release 0.4.0 and the present code at default settings, and what became slower | |
 | [the-worst-sync](the-worst-sync.md) | 300 versions with faults at three sites. A far site leaves a quiet store, and a commit passes a silent rack by. | |
 | [syncs-on-twelve-machines](syncs-on-twelve-machines.md) | Saving, stand-ins and relaunches with the real job's bytes on each host | |
 | [quicker-fills](quicker-fills.md) | Saving gives way to a relaunched trainer's fill, and both read past the page cache | |
