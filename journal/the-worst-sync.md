@@ -76,7 +76,21 @@ The tests in `testing/sim/src/fleet/pauses.rs` pause stores at each tenth of a s
 ## The second run
 
 The first 162 versions, which have every kind of event, ran once more with a6b764c6. The rolling restart was now an upgrade to the pretended next release. That commit has other changes too.
-The readers checked 65 GB, and all was right. [The manual](../docs/reference/performance.md#the-worst-sync-of-a-long-run) has each event.
+The readers checked 65 GB, and all was right.
+
+| Event | Versions | Median, s | Worst, s | Worst beside the trainer, s |
+|---|---|---|---|---|
+| Undisturbed | 100 | 0.64 | 1.14 | 0.32 |
+| The version after a fault | 12 | 0.75 | 1.10 | 0.23 |
+| A replica is replaced at each site | 27 | 1.60 | 2.03 | 0.91 |
+| A store, a rack or a stager is killed, or a store loses its disk | 5 | | 0.80 | 0.34 |
+| A store or a rack is paused | 2 | | 1.35 | 1.35 |
+| The leader is killed | 1 | | 1.98 | 1.43 |
+| The leader is paused | 2 | | 2.67 | 1.74 |
+| The trainer is relaunched | 1 | | 0.74 | 0.08 |
+| The trainer is relaunched with another mesh | 1 | | 1.66 | 0.09 |
+| Every node is upgraded in turn | 10 | 1.20 | 2.27 | 0.24 |
+| All but the first version | 161 | 0.74 | 2.67 | 1.74 |
 
 | The worst of those versions, s | Before | After |
 |---|---|---|
@@ -87,7 +101,23 @@ The readers checked 65 GB, and all was right. [The manual](../docs/reference/per
 | Undisturbed | 1.05 | 1.14 |
 
 The undisturbed median rose from 0.60 to 0.64 s, and at home from about 0.07 to 0.10. This VM's cores waited 458 s for its host's, against 24 s in the first run, which may explain that.
-The pause of a rack that has the leader, which was the worst sync of all, comes at version 260, and was not timed again.
+The pause of a rack that has the leader, which was the worst sync of all, comes at version 260, and was not in this run.
+
+## The third run
+
+All 300 versions ran once with 544b6e43, the upgrade included. The readers checked 121 GB, and all was right. [The manual](../docs/reference/performance.md#the-worst-sync-of-a-long-run) has each event.
+Against the first run, the median stayed at 0.64 s, the 99th percentile fell from 5.12 to 2.51, and the worst from 5.97 to 2.73. These five were the worst, and none was traced.
+
+| Version | Event | Commit, s | At home | 40 ms away | 150 ms away |
+|---|---|---|---|---|---|
+| 20 | The leader is paused | 1.54 | 1.79 | 1.89 | 2.73 |
+| 284 | The same | 1.14 | 1.58 | 1.64 | 2.59 |
+| 140 | The same | 1.38 | 1.41 | 1.80 | 2.51 |
+| 161 | Six stagers are upgraded | 0.07 | 0.08 | 0.53 | 2.42 |
+| 260 | A rack is paused | 0.95 | 2.37 | 1.03 | 1.34 |
+
+Some events' worst syncs rose since the first run: a killed rack from 1.43 to 1.67 s (and its median of three from 0.63 to 1.65), a killed leader from 2.05 to 2.27, replaced replicas from 2.12 to 2.32,
+the roll from 2.27 to 2.42, and a relaunch from 0.78 to 0.93. The worst `sync_s`, which counts the hosts that a fault hit, was 4.0 s, when replicas were replaced.
 
 ## What is left
 

@@ -84,3 +84,20 @@ A sparse version is also saved later. The release had saved it before the sync e
 | 71393d6c | 1.99, 1.83, 2.63, 7.08, 2.49, 5.10, 3.36 |
 
 So an earlier run's single sync of 6.16 s was nothing new. Each version writes 3.4 GB to the one virtual disk, and no sync over 3 s came before the fifth. That suggests the disk, which was not measured alone.
+
+## Against the first working version
+
+That version is ed3696f. It took turns with 544b6e43, which has two small fixes more than 71393d6c, on another VM. The cores waited for 294, 123 and 63 s in the old code's runs, and for 121, 13 and at most 75 s in the new code's.
+These runs were short, so the table has every version, with semicolons between runs. Each commit ran its own benchmark program and its own copy of the workload.
+
+| Workload | Commit | First sync, s | Later syncs, s | Their pauses, ms | Trainer blocked in them, ms |
+|---|---|---|---|---|---|
+| `halvard-delta --link-mbit 375 --versions 3` | ed3696f | 14.2; 10.5; 10.2 | 10.1, 10.4; 9.93, 10.0; 10.1, 9.99 | 31, 14; 85, 15; 58, 12 | 16, 23; 22, 4; 14, 35 |
+| | 544b6e43 | 7.80; 6.95; 6.89 | 1.53, 2.01; 1.05, 1.04; 1.23, 1.10 | 735, 926; 443, 498; 527, 483 | 21, 33; 23, 33; 49, 22 |
+| `columns --versions 2` | ed3696f | 3.63; 2.87; 2.80 | 2.99; 2.85; 2.74 | 262; 326; 360 | 17; 24; 15 |
+| | 544b6e43 | 3.64; 2.62; 2.01 | 1.90; 1.67; 1.55 | 799; 797; 752 | 23; 25; 27 |
+| `bulk --versions 2` | ed3696f | 2.04; 1.93; 1.92 | 1.68; 1.85; 1.65 | 78; 104; 89 | 63; 52; 49 |
+| | 544b6e43 | 1.91; 1.57; 1.65 | 1.93; 1.69; 1.54 | 188; 128; 128 | 101; 106; 96 |
+
+The sparse sync is about 9 times as fast, `columns` 1.7 times, and `bulk` no faster. **On all three, the slowest reader pauses longer and the trainer is blocked longer.**
+On the first two, 512 readers share 32 cores, so a shorter sync may make more of them apply at once. That guess was not tested. `halvard` did not run here, but the first version of `halvard-delta` is the same whole sync.
