@@ -78,3 +78,7 @@ So the catalog is not the cause. The next thing to try is to give whole puts and
 
 A version of the first took 120 CPU-s: 54 in stagers, 37 in readers, 23 in stores, 3.6 in writers and 2.3 in the leader. That is 3.7 s of all 32 cores, so the machine was the limit.
 A reader host's share is 0.36 CPU-s. The leader's 2.3 don't spread over more machines, and so are the figure to watch there, though they include its keepalives and heartbeats for as long as the starved version lasted.
+
+## The question for many machines
+
+Are the leader's and the stores' processor times still linear at 4,096 writers? One machine has too few thread ids to tell. Eight machines of eight cores each get 512 writers and 64 stores.
