@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorCode, Result};
 
 /// The levels of this release.
-const SUPPORTED: FeatureLevels = FeatureLevels { lowest: FeatureLevel(1), highest: FeatureLevel(1) };
+const SUPPORTED: FeatureLevels = FeatureLevels { lowest: FeatureLevel::FIRST, highest: FeatureLevel::SECOND };
 
 /// A feature level. Whatever doesn't name one is at the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct FeatureLevel(pub u32);
 impl FeatureLevel {
     /// The level of the first release that had levels.
     pub const FIRST: Self = Self(1);
+    /// The level that release 0.6 adds.
+    pub const SECOND: Self = Self(2);
     /// The level of the [pretended release](crate::pretend).
     #[cfg(feature = "pretend")]
     pub const PRETENDED: Self = Self(SUPPORTED.highest.0 + 1);
