@@ -28,7 +28,7 @@ def test_a_team_at_its_quota_is_refused_loses_nothing_and_gets_out(cluster, mode
             assert writer.publish().wait() == version
         store.pin(name, 3, "best")
         array[0] = 5
-        with pytest.raises(reshard.Full, match=r"over the quota of 2000.*unpin") as refused:
+        with pytest.raises(reshard.Full, match=r"over the quota.*unpin") as refused:
             writer.publish().wait()
         assert refused.value.code == "over_quota"
         writer.close()

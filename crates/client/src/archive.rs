@@ -61,9 +61,10 @@ impl Store {
     pub async fn archive(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
         self.check_role(reshard_net::Role::Writer)?;
         let work = async {
-            let version = self.info(model, selector, FOREVER).await?.version.number;
-            self.wait_saved(model, version, FOREVER).await?;
+            let (version, lease) = self.lease_named(model, selector).await?;
+            self.wait_read_back(model, version, FOREVER).await?;
             self.change(Change::Archive { model: model.to_owned(), version }, FOREVER).await?;
+            lease.release().await;
             self.archived(model, version).await.map(|()| version)
         };
         self.session().within(timeout, || format!("archiving a version of model {model:?}"), work).await
@@ -94,7 +95,7 @@ impl Store {
     async fn due_once_saved(&self, model: &str) -> Result<Vec<u64>> {
         let mut due = Vec::new();
         for unsaved in self.status(FOREVER).await?.unsaved.iter().filter(|it| it.model == model) {
-            self.wait_saved(model, unsaved.version, FOREVER).await?;
+            self.wait_read_back(model, unsaved.version, FOREVER).await?;
             due.extend(self.archiving(model, unsaved.version).await?.1.map(|_| unsaved.version));
         }
         Ok([self.archiving(model, 0).await?.0.waiting, due].concat())
@@ -103,7 +104,7 @@ impl Store {
     async fn archived(&self, model: &str, version: u64) -> Result<()> {
         if self.archiving(model, version).await?.1.is_none() {
             // It may become due in the entry that saves it.
-            self.wait_saved(model, version, FOREVER).await?;
+            self.wait_read_back(model, version, FOREVER).await?;
         }
         let why = loop {
             let (status, state) = self.archiving(model, version).await?;

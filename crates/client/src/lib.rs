@@ -33,6 +33,7 @@ mod keeper;
 mod local;
 mod memory;
 mod moving_on;
+mod pin;
 mod quota;
 mod reader;
 mod rescue;

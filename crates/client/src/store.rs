@@ -336,80 +336,20 @@ impl Store {
 
     /// Waits until a committed version is saved. It fails with `Lost` if the version never will be.
     pub async fn wait_saved(&self, model: &str, version: u64, timeout: Duration) -> Result<()> {
-        self.await_saved(SaveQuery { model: model.to_owned(), version, publish: None }, timeout).await
+        self.await_saved(SaveQuery::new(model, version, None), timeout).await
+    }
+
+    /// [`Self::wait_saved`], whichever racks the copies are in. That is all that the archive needs.
+    #[doc(hidden)]
+    pub async fn wait_read_back(&self, model: &str, version: u64, timeout: Duration) -> Result<()> {
+        self.await_saved(SaveQuery { ignores_racks: true, ..SaveQuery::new(model, version, None) }, timeout)
+            .await
     }
 
     pub(crate) async fn await_saved(&self, query: SaveQuery, timeout: Duration) -> Result<()> {
         let what = || format!("waiting for version {} of model {:?} to be saved", query.version, query.model);
         let request = CatalogRequest::AwaitSaved(query.clone());
         self.session.within(timeout, what, self.session.call(&request)).await.map(drop)
-    }
-
-    /// Names a version once it is saved, and keeps it until [`Self::unpin`]. A name that is on another version is a conflict.
-    pub async fn pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
-        let change = Change::Pin { model: model.to_owned(), version, name: name.to_owned() };
-        self.change_once_saved(model, version, change, timeout).await
-    }
-
-    /// Like [`Self::pin`], but takes the name from the version that has it, in one step.
-    pub async fn move_pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
-        let change = Change::MovePin { model: model.to_owned(), version, name: name.to_owned() };
-        self.change_once_saved(model, version, change, timeout).await
-    }
-
-    async fn change_once_saved(
-        &self,
-        model: &str,
-        version: u64,
-        change: Change,
-        timeout: Duration,
-    ) -> Result<()> {
-        self.check_role(Role::Writer)?;
-        let began = tokio::time::Instant::now();
-        self.wait_saved(model, version, timeout).await?;
-        self.change(change, timeout.saturating_sub(began.elapsed())).await.map(drop)
-    }
-
-    /// [`Self::pin`] or [`Self::move_pin`], for a version that `selector` means during the call. Returns its number.
-    pub async fn pin_selected(
-        &self,
-        model: &str,
-        selector: Selector,
-        name: &str,
-        moving: bool,
-        timeout: Duration,
-    ) -> Result<u64> {
-        self.check_role(Role::Writer)?;
-        let resolve = async || match selector {
-            Selector::Number(number) => Ok(number),
-            _ => Ok::<_, Error>(self.info(model, selector.clone(), timeout).await?.version.number),
-        };
-        let attempts = async {
-            let mut version = resolve().await?;
-            loop {
-                let pinned = match moving {
-                    true => self.move_pin(model, version, name, timeout).await,
-                    false => self.pin(model, version, name, timeout).await,
-                };
-                let Err(error) = pinned else { return Ok(version) };
-                // A pin that has moved on may have taken its last version with it.
-                let last = version;
-                if error.kind == ErrorKind::NotFound {
-                    version = resolve().await?;
-                }
-                if version == last {
-                    return Err(error);
-                }
-            }
-        };
-        self.session
-            .within(timeout, || "asking the catalog, which may still make the change".into(), attempts)
-            .await
-    }
-
-    /// Removes a pin.
-    pub async fn unpin(&self, model: &str, name: &str, timeout: Duration) -> Result<()> {
-        self.change(Change::Unpin { model: model.to_owned(), name: name.to_owned() }, timeout).await.map(drop)
     }
 
     /// Removes a version, or a whole model. Pinned versions are refused, and held ones go when released.

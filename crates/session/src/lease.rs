@@ -17,7 +17,7 @@ use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use reshard_base::{
     Error, ErrorKind, Hash, Result, checksum, encode,
-    timing::{HOLD_LEASE, HOLD_OVERDUE_AFTER, HOLD_RENEWAL, RENEWAL_ROUND},
+    timing::{HOLD_LEASE, HOLD_OVERDUE_AFTER, HOLD_RENEWAL, PATIENCE, RENEWAL_ROUND},
 };
 use reshard_net::Connection;
 use reshard_proto::{
@@ -228,6 +228,14 @@ impl Lease {
     /// [`Renewal::keep`].
     pub async fn keep(&self, tenure: Tenure) -> Result<()> {
         self.renewal.keep(tenure).await
+    }
+
+    /// Drops it, and waits a little for the catalog to hear of that, in case the process exits next.
+    pub async fn release(mut self) {
+        let (session, request) = (&self.renewal.session, CatalogRequest::Release(self.id()));
+        if self.renewal.own && matches!(timeout(PATIENCE, session.call(&request)).await, Ok(Ok(_))) {
+            self.renewal.own = false;
+        }
     }
 
     /// The tenure that the catalog has granted.

@@ -155,7 +155,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Latest { model: model() },
         Versions { model: model() },
         NextNumber { model: model() },
-        AwaitSaved(reshard_proto::message::SaveQuery { model: model(), version: 1, publish: None }),
+        AwaitSaved(reshard_proto::message::SaveQuery::new(model(), 1, None)),
         Archiving { model: model(), version: 1 },
         Info { model: model(), selector: selector() },
         IsLost(ExtentId { publish, index: 0 }),

@@ -103,8 +103,7 @@ impl Saves {
     }
 
     fn ask(&self, session: Arc<Session>, save: &Save) {
-        let query =
-            SaveQuery { model: self.model.clone(), version: save.version, publish: Some(save.publish) };
+        let query = SaveQuery::new(self.model.clone(), save.version, Some(save.publish));
         let (request, verdict) = (CatalogRequest::AwaitSaved(query), save.verdict.clone());
         session.environment.clone().spawn(async move {
             tokio::select! {

@@ -234,9 +234,9 @@ impl Catalog {
         })
     }
 
-    /// Deletes all that only archives keep, for a publish that needs the room.
-    pub(super) fn yield_archives(&mut self) {
-        for name in Vec::from_iter(self.models.keys().cloned()) {
+    /// Deletes all that only these models' archives keep, for a publish that needs the room.
+    pub(super) fn yield_archives(&mut self, models: Vec<String>) {
+        for name in models {
             _ = self.edit(&name, |model| {
                 let kept = Vec::from_iter(model.kept_only_for_archive());
                 kept.iter().for_each(|number| model.skip_archiving(*number, "a publish needed its room"));

@@ -59,6 +59,10 @@ pub enum Command {
     SkipArchiving { model: String, version: u64, reason: String },
     /// Deletes the versions that only archives keep.
     YieldArchives,
+    /// The same for these models alone.
+    YieldArchivesOf(Vec<String>),
+    /// Notes for later leaders which holds' holders are proven dead, and which have spoken again after all.
+    NoteDeaths { dead: Vec<HoldId>, alive: Vec<HoldId> },
     /// Notes that a store is stopping cleanly, until it is registered again.
     AnnounceRestart(NodeId),
     /// Replaces one holder of an extent with a store that has made a copy, which may be the same store. Either way that
@@ -95,7 +99,23 @@ impl Command {
         if let Self::PretendToCount(_) = self {
             return FeatureLevel::PRETENDED;
         }
-        FeatureLevel::FIRST
+        match self {
+            Self::YieldArchivesOf(_) | Self::NoteDeaths { .. } => FeatureLevel::SECOND,
+            _ => FeatureLevel::FIRST,
+        }
+    }
+
+    /// Whether it may change a version's holders, or the racks that have stores.
+    pub(super) fn may_spread_copies(&self) -> bool {
+        use Change::{Drain, DrainSpare, RemoveNode};
+        matches!(
+            self,
+            Self::RegisterStore { .. }
+                | Self::Move { .. }
+                | Self::AddHolder { .. }
+                | Self::DropHolders(_)
+                | Self::Change { change: Drain { .. } | DrainSpare(_) | RemoveNode(_), .. }
+        )
     }
 }
 

@@ -70,8 +70,9 @@ impl Catalog {
 
     /// Gives a pin in doubt to its parked commit, or to its version. Moving it would be a removal from another.
     fn keep_pin(&mut self, supposed: &Self, name: &str, number: u64, pin: String) {
+        let level = self.feature_level();
         match self.models.get_mut(name).filter(|model| model.versions.contains_key(&number)) {
-            Some(model) => _ = model.pin(number, pin),
+            Some(model) => _ = model.pin(number, pin, level),
             None => self.pin_parked(supposed.models[name].versions[&number].info.publish, pin),
         }
     }

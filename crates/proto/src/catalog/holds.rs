@@ -41,7 +41,18 @@ impl Catalog {
         Ok(version)
     }
 
+    /// Whether a leader has seen proof that the hold's holder is dead.
+    pub fn is_orphaned(&self, id: HoldId) -> bool {
+        self.orphaned_holds.contains(&id)
+    }
+
+    pub(super) fn note_deaths(&mut self, dead: &[HoldId], alive: &[HoldId]) {
+        self.orphaned_holds.extend(dead.iter().filter(|id| self.holds.contains_key(id)));
+        alive.iter().for_each(|id| _ = self.orphaned_holds.remove(id));
+    }
+
     pub(super) fn release(&mut self, ids: &[HoldId]) {
+        self.note_deaths(&[], ids);
         for hold in ids.iter().filter_map(|id| self.holds.remove(id)).collect::<Vec<_>>() {
             self.models.get_mut(&hold.model).expect("models stay").release(hold.version);
             self.collect(&hold.model, [hold.version]);

@@ -14,6 +14,7 @@ mod numbering;
 mod parked;
 mod pins;
 mod quotas;
+mod racks;
 mod requests;
 mod reverts;
 mod saving;
@@ -40,6 +41,7 @@ pub use size::check_size;
 
 use crate::{
     ExtentId, FeatureLevel, HoldId, Manifest, ManifestEntry, ManifestStore, Place, Placed, PublishId,
+    VersionState,
     launch::{LaunchId, Members},
     limits::{check_name, check_pin},
     message::Resolved,
@@ -98,6 +100,9 @@ pub struct Catalog {
     pub layouts: BTreeMap<Hash, Bytes>,
     /// Holds.
     pub holds: BTreeMap<HoldId, Hold>,
+    /// Those whose holders are proven dead.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    orphaned_holds: BTreeSet<HoldId>,
     /// Stores.
     pub stores: BTreeMap<NodeId, Store>,
     /// The stores to whose address another, known store has moved. They may well be about to come back at another.
@@ -127,6 +132,15 @@ pub struct Catalog {
 impl Catalog {
     /// Applies a committed command. An error means that it was refused.
     pub fn apply(&mut self, command: Command) -> Result<Outcome> {
+        let may_spread = command.may_spread_copies();
+        let outcome = self.carry_out(command);
+        if may_spread {
+            self.review_racks();
+        }
+        outcome
+    }
+
+    fn carry_out(&mut self, command: Command) -> Result<Outcome> {
         match command {
             Command::RegisterStore { peer, host, place } => {
                 let draining = self.stores.get(&peer.id).is_some_and(|store| store.draining);
@@ -163,7 +177,9 @@ impl Catalog {
             Command::SkipArchiving { model, version, reason } => {
                 self.skip_archiving(&model, version, &reason)?
             }
-            Command::YieldArchives => self.yield_archives(),
+            Command::YieldArchives => self.yield_archives(self.models.keys().cloned().collect()),
+            Command::YieldArchivesOf(models) => self.yield_archives(models),
+            Command::NoteDeaths { dead, alive } => self.note_deaths(&dead, &alive),
             Command::NoteLoss => self.numbering.note_loss(),
             Command::Release(ids) => self.release(&ids),
             Command::Move { extent, from, to } => self.move_copy(extent, from, to)?,
@@ -419,6 +435,10 @@ impl Catalog {
             return Err(Error::unavailable("the extents aren't stored as the model asks"));
         }
         let room = self.check_quotas(&name, sealed.bytes, &commit.options);
+        let is_crowded = commit.state == VersionState::Saved && self.is_crowded(&commit.extents);
+        if is_crowded {
+            commit.state = VersionState::Committed;
+        }
         let model = self.models.get_mut(&name).expect("an open group has a model");
         // Its ranks have compared it with their own last version, which after a revert isn't the one before.
         if let Some(footprint) = &mut commit.footprint
@@ -442,6 +462,9 @@ impl Catalog {
         self.numbering.note(number);
         self.published.insert(publish, (name.clone(), number));
         self.collect(&name, self.models[&name].unretained_since(kept_from).into_iter().chain(unpinned));
+        if is_crowded {
+            self.save(publish);
+        }
         Ok(number)
     }
 
@@ -475,14 +498,15 @@ impl Catalog {
     }
 
     fn change(&mut self, change: Change) -> Result<Outcome> {
+        let level = self.feature_level();
         match change {
             Change::Pin { model, version, name } => {
                 check_pin(&name)?;
-                self.edit(&model, |model| model.pin(version, name).map(|()| None))?;
+                self.edit(&model, |model| model.pin(version, name, level).map(|()| None))?;
             }
             Change::MovePin { model, version, name } => {
                 check_pin(&name)?;
-                self.edit(&model, |model| model.move_pin(version, name))?;
+                self.edit(&model, |model| model.move_pin(version, name, level))?;
             }
             Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name).map(Some))?,
             Change::Discard { model, publish } => self.discard(&model, publish)?,
@@ -553,7 +577,8 @@ impl Catalog {
     /// Deletes those of the model's `doubtful` versions that nothing keeps.
     fn collect(&mut self, name: &str, doubtful: impl IntoIterator<Item = u64>) {
         let skipped = self.models.get_mut(name).map(Model::bound_archive).unwrap_or_default();
-        let doubtful = doubtful.into_iter().chain(skipped);
+        let for_racks = self.models.get(name).map(Model::kept_for_racks).unwrap_or_default();
+        let doubtful = for_racks.into_iter().chain(doubtful).chain(skipped);
         for version in self.models.get_mut(name).map(|model| model.take_unkept(doubtful)).unwrap_or_default()
         {
             let publish = version.info.publish;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Commit, NewGroup, pins::Pins, saving::Saving};
 use crate::{
-    Copies, Durability, Footprint, ModelSummary, Placed, PublishId, Selector, Settings, VersionInfo,
-    VersionState, limits::MAX_VERSION,
+    Copies, Durability, FeatureLevel, Footprint, ModelSummary, Placed, PublishId, Selector, Settings,
+    VersionInfo, VersionState, limits::MAX_VERSION,
 };
 
 /// A committed version. Its large parts are shared, so that a snapshot can start from a quick copy of the catalog.
@@ -135,6 +135,7 @@ impl Model {
             run: info.run.clone(),
             pins,
             archive,
+            state: if self.awaits_racks(info.number) { VersionState::Committed } else { info.state },
             lost_count: self.lost_count(),
             ..**info
         }
@@ -255,15 +256,22 @@ impl Model {
         self.versions.get_mut(&number).expect("a held version exists").holds -= 1;
     }
 
-    pub(super) fn pin(&mut self, number: u64, pin: String) -> Result<()> {
+    pub(super) fn pin(&mut self, number: u64, pin: String, level: FeatureLevel) -> Result<()> {
         self.resolve(&Selector::Number(number))?;
         self.check_pin_is_free(number, &pin)?;
-        self.move_pin(number, pin).map(drop)
+        self.move_pin(number, pin, level).map(drop)
     }
 
-    /// Returns the version that had the pin.
-    pub(super) fn move_pin(&mut self, number: u64, pin: String) -> Result<Option<u64>> {
+    /// Returns the version that had the pin. One that isn't acknowledged yet is kept, and gets the pin when it is.
+    pub(super) fn move_pin(&mut self, number: u64, pin: String, level: FeatureLevel) -> Result<Option<u64>> {
         self.resolve(&Selector::Number(number))?;
+        if level >= FeatureLevel::SECOND && (self.check_saved(number).is_err() || self.awaits_racks(number)) {
+            self.saving.promise_pin(number, pin);
+            if self.awaits_racks(number) {
+                self.give_pins(number);
+            }
+            return Ok(None);
+        }
         self.check_saved(number)?;
         Ok(self.set_pin(number, pin))
     }
@@ -271,7 +279,7 @@ impl Model {
     /// Returns the version that had the pin.
     pub(super) fn unpin(&mut self, pin: &str) -> Result<u64> {
         let heir = self.saving.heir_of(pin);
-        self.saving.cancel_pin(pin, u64::MAX);
+        self.saving.cancel_pin(pin, ..);
         self.pins.remove(pin).or(heir).ok_or_else(|| self.no_pin(pin))
     }
 
@@ -307,7 +315,9 @@ impl Model {
     }
 
     fn check_unpinned(&self, number: u64) -> Result<()> {
-        let Some(pin) = self.pins.on(number).next().or(self.saving.pin_for(number)) else { return Ok(()) };
+        let Some(pin) = self.pins.on(number).chain(self.saving.pins_for(number)).next() else {
+            return Ok(());
+        };
         let obstacle = match self.pins.get(pin).filter(|now| *now != number) {
             // Unpinning could let the version that has the pin now be deleted.
             Some(now) => format!(
@@ -347,7 +357,10 @@ impl Model {
                 && !self.is_kept_for_archive(number)
                 && version.holds == 0
                 && self.pins.on(number).next().is_none();
-            is_unkept.then(|| self.versions.remove(&number))?
+            is_unkept.then(|| {
+                self.saving.crowded.remove(&number);
+                self.versions.remove(&number)
+            })?
         };
         doubtful.into_iter().filter_map(take).collect()
     }
@@ -366,7 +379,7 @@ impl Model {
 
     /// Returns the version that had the pin. No version that is saved later takes it back.
     fn set_pin(&mut self, number: u64, pin: String) -> Option<u64> {
-        self.saving.cancel_pin(&pin, u64::MAX);
+        self.saving.cancel_pin(&pin, ..);
         self.insert_pin(pin, number)
     }
 

@@ -70,8 +70,9 @@ impl Catalog {
         self.once_if_confirmed(request, self.promotable(name, publish).cloned(), |catalog, old| {
             let number = catalog.commit_again(name, &old, time_ms)?;
             catalog.parked.remove(&publish);
+            let level = catalog.feature_level();
             let model = catalog.models.get_mut(name).expect("models stay");
-            old.info.pins.iter().for_each(|pin| _ = model.pin(number, pin.clone()));
+            old.info.pins.iter().for_each(|pin| _ = model.pin(number, pin.clone(), level));
             Ok(Outcome::Version(number))
         })
     }

@@ -3,10 +3,12 @@
 //! A publish is refused if its model is under a quota that would be exceeded once the version is saved. A version counts
 //! at its whole size, however it is stored, while it is retained, pinned or held. `journal/quotas.md` has the reasons.
 
+use std::collections::BTreeMap;
+
 use reshard_base::{Error, ErrorCode, Result, Scope};
 
 use super::{Catalog, Model, Version};
-use crate::{PublishOptions, Quota, Tenure};
+use crate::{FeatureLevel, PublishOptions, Quota, Tenure};
 
 /// A version that is about to be committed.
 #[derive(Clone, Copy)]
@@ -47,20 +49,53 @@ impl Catalog {
     }
 
     /// Refuses a writer whose versions can't fit even if they replace all of its model's, before it stores anything.
+    ///
+    /// A publish is on the disks before its commit is checked. So one version of each open writer must fit as well.
     pub(super) fn check_quotas_at_opening(&self, name: &str, bytes: u64) -> Result<()> {
-        self.check_room(name, bytes, || bytes)
+        self.check_room(name, bytes, || bytes)?;
+        let is_exceeded =
+            |(models, limit): (&Scope, &u64)| self.bytes_in_flight(models, name, bytes) > *limit;
+        if self.feature_level() >= FeatureLevel::SECOND && self.quotas_of(name).any(is_exceeded) {
+            return Err(over_quota(format!(
+                "a version of model {name:?} has {bytes} bytes, and with one version of each other open writer under its \
+                 quota that is more than the quota; close or `fence` other writers, or have an admin raise it with \
+                 `reshard quota`"
+            )));
+        }
+        Ok(())
     }
 
+    fn quotas_of(&self, name: &str) -> impl Iterator<Item = (&Scope, &u64)> {
+        self.quotas.iter().filter(move |(models, _)| models.has(name))
+    }
+
+    /// One version for each open group of these models, with a new group of model `name`. A model's group counts together
+    /// with those that are to replace it.
+    fn bytes_in_flight(&self, models: &Scope, name: &str, bytes: u64) -> u64 {
+        let mut by_model = BTreeMap::from([(name, (0, bytes))]);
+        for (id, group) in
+            self.groups.iter().filter(|(_, it)| it.ended.is_none() && models.has(&it.sealed.model))
+        {
+            let (present, successors) = by_model.entry(&group.sealed.model).or_default();
+            let sum = if self.models[&group.sealed.model].group == Some(*id) { present } else { successors };
+            *sum = group.sealed.bytes.saturating_add(*sum);
+        }
+        by_model
+            .into_values()
+            .map(|(present, successors)| present.max(successors))
+            .fold(0, u64::saturating_add)
+    }
+
+    /// A quota may cover other teams' models, so the error tells only of this one.
     fn check_room(&self, name: &str, bytes: u64, own_bytes: impl Fn() -> u64) -> Result<()> {
-        for (models, limit) in self.quotas.iter().filter(|(models, _)| models.has(name)) {
-            let total = self.counted_bytes_of(|it| it != name && models.has(it)).saturating_add(own_bytes());
-            if total > *limit {
-                return Err(Error::full(format!(
-                    "a version of model {name:?} has {bytes} bytes, and with it {models} would keep {total}, over the \
-                     quota of {limit}, so nothing was committed; `unpin` or `rm` versions, close holds, lower `retain`, \
-                     or have an admin raise it with `reshard quota`, and then open a new writer"
-                ))
-                .with_code(ErrorCode::OverQuota));
+        for (models, limit) in self.quotas_of(name) {
+            let own_bytes = own_bytes();
+            if self.counted_bytes_of(|it| it != name && models.has(it)).saturating_add(own_bytes) > *limit {
+                return Err(over_quota(format!(
+                    "a version of model {name:?} has {bytes} bytes, and with it the model would keep {own_bytes}, over the \
+                     quota or what other models leave of it, so nothing was committed; `unpin` or `rm` versions, close \
+                     holds, lower `retain`, or have an admin raise it with `reshard quota`, and then open a new writer"
+                )));
             }
         }
         Ok(())
@@ -75,7 +110,7 @@ impl Catalog {
     fn counted_bytes(&self, model: &Model, coming: Option<Coming>) -> u64 {
         let retained = model.settings.retain as usize - usize::from(coming.is_some());
         let is_pinned = |number| {
-            let mut pins = model.pins.on(number).chain(model.saving.pin_for(number));
+            let mut pins = model.pins.on(number).chain(model.saving.pins_for(number));
             pins.any(|pin| {
                 Some(pin) != coming.and_then(|it| it.moved_pin)
                     && model.saving.heir_of(pin).is_none_or(|heir| heir == number)
@@ -88,7 +123,15 @@ impl Catalog {
         let counts = |&(newer, it): &(usize, &Version)| {
             newer < retained || is_pinned(it.info.number) || it.holds > 0 && is_held(it.info.number)
         };
-        let kept = model.visible().rev().enumerate().filter(counts).map(|(_, it)| it.info.bytes);
+        let visible = model.visible().rev().enumerate().filter(counts).map(|(_, it)| it);
+        let hidden = model.versions.values().filter(|it| {
+            it.removed && self.feature_level() >= FeatureLevel::SECOND && is_held(it.info.number)
+        });
+        let kept = visible.chain(hidden).map(|it| it.info.bytes);
         kept.chain(coming.map(|it| it.bytes)).fold(0, u64::saturating_add)
     }
+}
+
+fn over_quota(message: String) -> Error {
+    Error::full(message).with_code(ErrorCode::OverQuota)
 }

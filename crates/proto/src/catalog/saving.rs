@@ -1,7 +1,8 @@
 //! What becomes of a version that was committed before its copies were read back: an entry saves it, or loses it.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeBounds,
     sync::Arc,
 };
 
@@ -41,6 +42,12 @@ impl Loss {
 pub(super) struct Saving {
     /// By number, those that still may be. Each has the pin that it will then get.
     unsaved: BTreeMap<u64, Option<String>>,
+    /// The other pins that versions will get once they are acknowledged.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    heirs: BTreeSet<(u64, String)>,
+    /// Those that have been read back, and wait for a rack.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub crowded: BTreeSet<u64>,
     /// The last versions that were saved after their commit. Retention may delete one in the very entry that saves it.
     #[serde(default)]
     saved: VecDeque<u64>,
@@ -57,19 +64,33 @@ impl Saving {
         self.unsaved.insert(number, pin);
     }
 
-    /// The pin that a version will get.
-    pub fn pin_for(&self, number: u64) -> Option<&String> {
-        self.unsaved.get(&number)?.as_ref()
+    /// Has a version get a pin once it is acknowledged, and no later version that was to get it.
+    pub fn promise_pin(&mut self, number: u64, pin: String) {
+        self.cancel_pin(&pin, number..);
+        self.heirs.insert((number, pin));
+    }
+
+    /// The pins that a version will get.
+    pub fn pins_for(&self, number: u64) -> impl Iterator<Item = &String> {
+        let others = self.heirs.range((number, String::new())..(number + 1, String::new()));
+        self.unsaved.get(&number).into_iter().flatten().chain(others.map(|(_, pin)| pin))
+    }
+
+    fn take_pins(&mut self, number: u64) -> Vec<String> {
+        self.heirs.extract_if(.., |(heir, _)| *heir == number).map(|(_, pin)| pin).collect()
     }
 
     /// The newest version that will get this pin.
     pub fn heir_of(&self, pin: &str) -> Option<u64> {
-        self.unsaved.iter().rfind(|(_, name)| name.as_deref() == Some(pin)).map(|(number, _)| *number)
+        let by_publish = self.unsaved.iter().rfind(|(_, name)| name.as_deref() == Some(pin));
+        let other = self.heirs.iter().rfind(|(_, name)| name == pin);
+        by_publish.map(|(number, _)| *number).max(other.map(|(number, _)| *number))
     }
 
-    /// Keeps the versions below `number` from taking a pin, since a later call has decided on it.
-    pub fn cancel_pin(&mut self, pin: &str, number: u64) {
-        self.unsaved.range_mut(..number).for_each(|(_, name)| _ = name.take_if(|name| name == pin));
+    /// Keeps these versions from taking a pin, since a later call has decided on it.
+    pub fn cancel_pin(&mut self, pin: &str, numbers: impl RangeBounds<u64>) {
+        self.heirs.retain(|(number, name)| name != pin || !numbers.contains(number));
+        self.unsaved.range_mut(numbers).for_each(|(_, name)| _ = name.take_if(|name| name == pin));
     }
 }
 
@@ -108,9 +129,12 @@ impl Model {
     }
 
     /// Whether a version is unsaved, or the next one is. Stores may need its files to save that, even if it was removed.
+    /// It also goes for one that will get a pin, and for the last that is in enough racks.
     pub(super) fn is_needed_for_saving(&self, number: u64) -> bool {
         let mut later = self.versions.range(number + 1..).map(|(_, version)| version.info.state);
         self.check_saved(number).is_err()
+            || self.saving.pins_for(number).next().is_some()
+            || self.is_last_acknowledged(number)
             || later.find(|state| *state != VersionState::Lost) == Some(VersionState::Committed)
     }
 
@@ -143,23 +167,53 @@ impl Model {
         }
     }
 
-    /// Gives an unsaved version its last state. Returns the pin that it was to get, or `None` if it wasn't unsaved.
-    fn settle(&mut self, number: u64, state: VersionState) -> Option<Option<String>> {
-        let pin = self.saving.unsaved.remove(&number)?;
+    /// The versions that go once the unsaved ones are saved, unless a hold or the archive keeps them.
+    pub fn kept_only_for_saving(&self) -> impl Iterator<Item = u64> {
+        let oldest =
+            self.visible().nth_back(self.settings.retain as usize - 1).map_or(0, |it| it.info.number);
+        let unsaved = self.saving.unsaved.keys().flat_map(|number| self.with_those_beneath(*number));
+        let saved =
+            self.newest_saved().into_iter().flat_map(|from| self.versions.range(from..).map(|(it, _)| *it));
+        BTreeSet::from_iter(unsaved.chain(saved)).into_iter().filter(move |number| {
+            (*number < oldest || self.versions[number].removed)
+                && !self.is_pinned(*number)
+                && self.saving.pins_for(*number).next().is_none()
+        })
+    }
+
+    /// Gives a saved version the pins that wait for it, and returns the versions that had them. One that is crowded only
+    /// overtakes their earlier heirs, and becomes due for the archive.
+    pub(super) fn give_pins(&mut self, number: u64) -> Vec<u64> {
+        let pins = Vec::from_iter(self.saving.pins_for(number).cloned());
+        pins.iter().for_each(|pin| self.saving.cancel_pin(pin, ..number));
+        if self.saving.crowded.contains(&number) {
+            if !pins.is_empty() {
+                _ = self.archive_now(number);
+            }
+            return Vec::new();
+        }
+        self.saving.take_pins(number).into_iter().filter_map(|pin| self.insert_pin(pin, number)).collect()
+    }
+
+    /// Gives an unsaved version its last state. Tells whether it was unsaved.
+    fn settle(&mut self, number: u64, state: VersionState) -> bool {
+        let Some(pin) = self.saving.unsaved.remove(&number) else { return false };
+        self.saving.heirs.extend(pin.map(|pin| (number, pin)));
         Arc::make_mut(&mut self.versions.get_mut(&number).expect("an unsaved version stays").info).state =
             state;
         (state == VersionState::Saved).then(|| self.archive_in_turn(number));
         let saved = &mut self.saving.saved;
         saved.extend((state == VersionState::Saved).then_some(number));
         saved.drain(..saved.len().saturating_sub(OUTCOMES_KEPT));
-        Some(pin)
+        true
     }
 
     /// Hides a version from new readers and records why, unless it has been saved.
     pub(super) fn lose(&mut self, number: u64, reason: &str) {
-        if self.settle(number, VersionState::Lost).is_none() {
+        if !self.settle(number, VersionState::Lost) && !self.saving.crowded.remove(&number) {
             return;
         }
+        self.saving.take_pins(number);
         let version = self.versions.get_mut(&number).expect("just settled");
         version.removed = true;
         let Saving { losses, forgotten, .. } = &mut self.saving;
@@ -179,6 +233,11 @@ impl Catalog {
     /// Whether a version has been saved, or why it never will be. With the `publish` that made it, the answer outlasts the
     /// version.
     pub fn is_saved(&self, name: &str, number: u64, publish: Option<PublishId>) -> Result<bool> {
+        Ok(self.is_read_back(name, number, publish)? && !self.models[name].awaits_racks(number))
+    }
+
+    /// [`Self::is_saved`], whichever racks the copies are in.
+    pub fn is_read_back(&self, name: &str, number: u64, publish: Option<PublishId>) -> Result<bool> {
         let model = self.model(name)?;
         if let Some(loss) = model.losses().find(|loss| loss.number == number) {
             return Err(loss.error(name));
@@ -204,43 +263,59 @@ impl Catalog {
     pub fn trail(&self, id: u64) -> Trail {
         let Some(group) = self.groups.get(&id) else { return Trail::default() };
         let model = &self.models[&group.sealed.model];
-        let end = PublishId { group: id, sequence: group.committed };
+        let mut end = PublishId { group: id, sequence: group.committed };
         let mut losses = model.losses().rev().filter(|loss| loss.publish.group == id);
         let lost = losses.by_ref().take(MAX_UNSAVED_VERSIONS + 1).cloned().collect();
         let last_unlisted = losses.map(|loss| loss.publish).chain(model.saving.forgotten).max();
         let from = last_unlisted.filter(|it| it.group >= id).map_or(0, |it| it.min(end).sequence + 1);
-        Trail { from, end, unsaved: model.saving.unsaved.keys().copied().collect(), lost }
+        let Saving { unsaved, crowded, .. } = &model.saving;
+        // No list has the crowded versions that were deleted.
+        if !crowded.is_empty() {
+            let newest = model.acknowledged().next_back().map(|version| version.info.publish);
+            end.sequence = newest.filter(|it| it.group == id).map_or(0, |it| it.sequence + 1);
+        }
+        Trail { from, end, unsaved: unsaved.keys().chain(crowded).copied().collect(), lost }
     }
 
     pub(super) fn save(&mut self, publish: PublishId) {
+        let is_crowded = self.version_of(publish).is_some_and(|version| self.is_crowded(&version.extents));
         self.edit_unsaved(publish, |model, number| {
-            let pin = model.settle(number, VersionState::Saved)??;
-            model.saving.cancel_pin(&pin, number);
-            model.insert_pin(pin, number)
+            if !model.settle(number, VersionState::Saved) {
+                return Vec::new();
+            }
+            model.saving.crowded.extend(is_crowded.then_some(number));
+            model.give_pins(number)
         });
     }
 
     pub(super) fn lose(&mut self, publish: PublishId, reason: &str) {
         self.edit_unsaved(publish, |model, number| {
-            model.saving.failures += u64::from(model.check_saved(number).is_err());
-            model.lose(number, reason);
-            None
+            if model.check_saved(number).is_err() {
+                model.saving.failures += 1;
+                model.lose(number, reason);
+            }
+            Vec::new()
         });
     }
 
     /// A save that is in doubt may have been acknowledged, so it counts. It frees nothing, and takes no pin away.
     pub(super) fn salvage_save(&mut self, publish: PublishId) {
+        let is_crowded = self.version_of(publish).is_some_and(|version| self.is_crowded(&version.extents));
         if let Some((name, number)) = self.name_of(publish).cloned()
             && let Some(model) = self.models.get_mut(&name)
-            && let Some(Some(pin)) = model.settle(number, VersionState::Saved)
-            && model.pins.get(&pin).is_none()
+            && model.settle(number, VersionState::Saved)
         {
-            model.insert_pin(pin, number);
+            model.saving.crowded.extend(is_crowded.then_some(number));
+            for pin in model.saving.take_pins(number) {
+                if model.pins.get(&pin).is_none() {
+                    model.insert_pin(pin, number);
+                }
+            }
         }
     }
 
-    /// `edit` returns the version that it has unpinned.
-    fn edit_unsaved(&mut self, publish: PublishId, edit: impl FnOnce(&mut Model, u64) -> Option<u64>) {
+    /// `edit` returns the versions that it has unpinned.
+    fn edit_unsaved(&mut self, publish: PublishId, edit: impl FnOnce(&mut Model, u64) -> Vec<u64>) {
         let Some((name, number)) = self.name_of(publish).cloned() else { return };
         let model = self.models.get_mut(&name).expect("models stay");
         let kept_from = model.oldest_retained();

@@ -293,7 +293,8 @@ impl Saves {
     fn answer(&mut self, step: &mut Step, among: impl RangeBounds<SaveQuery>) {
         let is_over = |query: &SaveQuery, calls: &mut Vec<Call>| {
             note_scan(1);
-            let is_saved = step.catalog.is_saved(&query.model, query.version, query.publish);
+            let test = if query.ignores_racks { Catalog::is_read_back } else { Catalog::is_saved };
+            let is_saved = test(step.catalog, &query.model, query.version, query.publish);
             if is_saved != Ok(false) {
                 let response = is_saved.map(|_| CatalogResponse::Done);
                 calls.drain(..).for_each(|call| step.reply(call, response.clone()));
@@ -305,6 +306,6 @@ impl Saves {
 }
 
 fn queries_about(model: &str) -> Range<SaveQuery> {
-    let first = |model| SaveQuery { model, version: 0, publish: None };
+    let first = |model| SaveQuery::new(model, 0, None);
     first(model.to_owned())..first(format!("{model}\0"))
 }

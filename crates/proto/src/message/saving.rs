@@ -14,6 +14,16 @@ pub struct SaveQuery {
     pub version: u64,
     /// A writer names its publish, and then gets an answer even if the version has been deleted since.
     pub publish: Option<PublishId>,
+    /// Whether it is enough that the version has been read back, whichever racks its copies are in.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub ignores_racks: bool,
+}
+
+impl SaveQuery {
+    /// Asks for a version's acknowledgement.
+    pub fn new(model: impl Into<String>, version: u64, publish: Option<PublishId>) -> Self {
+        Self { model: model.into(), version, publish, ignores_racks: false }
+    }
 }
 
 /// What has become of a writer group's versions. It comes with each commit, so a rank that never waits needn't ask.

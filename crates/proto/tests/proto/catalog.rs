@@ -1,6 +1,7 @@
 //! Retention, pins, holds, removal and retries, on the replicated state alone.
 
 mod quotas;
+mod racks;
 mod saving;
 
 use bytes::Bytes;
@@ -53,6 +54,11 @@ impl Subject {
         subject.catalog.apply(open("a", &[1])).unwrap();
         (0..count).for_each(|_| _ = subject.publish(PublishOptions::default()).unwrap());
         subject
+    }
+
+    fn at_second_level(mut self) -> Self {
+        self.catalog.apply(Command::RaiseLevel { to: reshard_proto::FeatureLevel::SECOND }).unwrap();
+        self
     }
 
     fn publish(&mut self, options: PublishOptions) -> Result<Outcome> {

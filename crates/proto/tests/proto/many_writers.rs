@@ -68,7 +68,7 @@ impl Jobs {
         for (_, ticket) in std::mem::take(&mut self.rig.asked) {
             self.rig.handle(Event::Unproven(ticket));
         }
-        calls.extend(self.each_model(|_, model| AwaitSaved(SaveQuery { model, version, publish: None })));
+        calls.extend(self.each_model(|_, model| AwaitSaved(SaveQuery::new(model, version, None))));
         calls.extend(self.each_model(|at, model| Resolve {
             model,
             selector: Selector::Number(version),

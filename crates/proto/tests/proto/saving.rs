@@ -47,7 +47,7 @@ impl Rig {
     }
 
     fn await_first(&mut self) -> Call {
-        self.send(CatalogRequest::AwaitSaved(SaveQuery { model: MODEL.into(), version: 1, publish: None }))
+        self.send(CatalogRequest::AwaitSaved(SaveQuery::new(MODEL, 1, None)))
     }
 
     fn unsaved(&mut self) -> Vec<u64> {

@@ -126,7 +126,7 @@ fn a_caller_waits_for_an_announced_restart_under_a_new_leader_too() {
         let mut rig = with_stand_in();
         rig.ask(heartbeat_with(1, None, Standing { is_stopping, ..Default::default() })).unwrap();
         rig.change_leader();
-        rig.send(CatalogRequest::AwaitSaved(SaveQuery { model: MODEL.into(), version: 1, publish: None }));
+        rig.send(CatalogRequest::AwaitSaved(SaveQuery::new(MODEL, 1, None)));
         rig.pass(10, &present());
         assert_eq!(rig.asked_stores(), if is_stopping { vec![] } else { vec![3] });
         rig.send(report(1, false));
@@ -139,7 +139,7 @@ fn a_holder_that_is_stuck_in_filling_its_gap_is_replaced_for_a_caller() {
     let mut rig = with_stand_in();
     rig.pass(1, &with(report(1, false)));
     assert_eq!(rig.asked_stores(), [1]);
-    rig.send(CatalogRequest::AwaitSaved(SaveQuery { model: MODEL.into(), version: 1, publish: None }));
+    rig.send(CatalogRequest::AwaitSaved(SaveQuery::new(MODEL, 1, None)));
     rig.pass(5, &present());
     assert_eq!(rig.asked_stores(), [1, 3]);
     rig.answer(1, Ok(()));

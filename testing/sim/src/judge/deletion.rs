@@ -119,14 +119,14 @@ pub fn hold_dropped(hold: HoldId, tenure: Tenure) {
     world().judge.deletion.borrow_mut().held.remove(&(hold, tenure));
 }
 
-pub(super) fn applied(command: &Command, outcome: &Result<Outcome>) {
+pub(super) fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>) {
     let world = world();
     let mut record = world.judge.deletion.borrow_mut();
     match (command, outcome) {
         (Command::Change { request, change }, Ok(_)) if record.requests.insert(request.number) => {
             match change.clone() {
                 Change::Pin { model, version, name } | Change::MovePin { model, version, name } => {
-                    pins::set(&model, &name, Some(version))
+                    pins::ask(before, &model, &name, version)
                 }
                 Change::Unpin { model, name } => pins::set(&model, &name, None),
                 Change::Remove { model, version } => super::hide(&model, version),

@@ -148,7 +148,7 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     saving::applied(before, command, after);
     racks::applied(before, after);
     reading::applied(command, outcome);
-    deletion::applied(command, outcome);
+    deletion::applied(before, command, outcome);
     for (model, version) in versions(after) {
         match state_in(before, model, version.info.number) {
             None => appears(model, version, command, before),
@@ -161,6 +161,7 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     for (model, version) in versions(before).filter(is_deleted) {
         settled_by(command, version).inspect(|it| leaves_window(model, it, version.info.state));
     }
+    pins::settle(after);
     for (model, version) in versions(before).filter(is_deleted) {
         note("version deleted", (model, version.info.number));
         refusals::deleted(version);
@@ -188,9 +189,6 @@ fn appears(model: &str, version: &Version, command: &Command, before: &Catalog) 
     deletion::committed(model, &version.info, command);
     let record = Committed { info: (*version.info).clone(), time: now(), hidden: None };
     world().judge.history.borrow_mut().insert((model.into(), number), record);
-    if state == VersionState::Saved {
-        pins::saved(model, number);
-    }
 }
 
 /// An unsaved version as it was for an instant, in an entry that has saved or lost it and then deleted it.
@@ -217,7 +215,6 @@ fn leaves_window(model: &str, version: &Version, before: VersionState) {
     note("version saved", (model, number));
     saving::saved(version);
     refusals::saved(version.info.publish);
-    pins::saved(model, number);
 }
 
 /// A rank was told whether its version is saved.

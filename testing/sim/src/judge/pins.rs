@@ -1,8 +1,11 @@
 //! Where each pin has been, which tells what a call that names it may be answered with.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use reshard_proto::{Time, VersionInfo, VersionState, catalog::Model};
+use reshard_proto::{
+    Time, VersionInfo, VersionState,
+    catalog::{Catalog, Model},
+};
 
 use super::Question;
 use crate::world::{note, now, world};
@@ -14,18 +17,45 @@ type Place = (Time, Option<u64>);
 pub(super) struct Record {
     /// By model and name, oldest first.
     places: BTreeMap<(String, String), Vec<Place>>,
-    /// The pin that each version's publish has asked for, by model and number, until the version is saved.
-    promised: BTreeMap<(String, u64), String>,
+    /// The pins that publishes and users have asked for, with their models and numbers, until those are acknowledged.
+    promised: BTreeSet<(String, u64, String)>,
 }
 
 pub(super) fn promise(model: &str, name: &str, version: u64) {
-    world().judge.pins.borrow_mut().promised.insert((model.into(), version), name.into());
+    let world = world();
+    let promised = &mut world.judge.pins.borrow_mut().promised;
+    promised.retain(|(of, number, pin)| of != model || pin != name || *number < version);
+    promised.insert((model.into(), version, name.into()));
 }
 
-/// A publish's pin moves when its version is saved, unless a user or a later publish has moved it since the commit.
-pub(super) fn saved(model: &str, version: u64) {
-    let name = world().judge.pins.borrow_mut().promised.remove(&(model.into(), version));
-    name.inspect(|name| put(model, name, Some(version), version));
+/// A pin moves when its version is saved in its racks, unless a user or a later version has taken it since.
+pub(super) fn settle(catalog: &Catalog) {
+    let world = world();
+    let promised = world.judge.pins.borrow().promised.clone();
+    for (model, version, name) in promised {
+        if is_acknowledged(catalog, &model, version) {
+            put(&model, &name, Some(version), version + 1);
+        } else if is_read_back(&model, version) {
+            let promised = &mut world.judge.pins.borrow_mut().promised;
+            promised.retain(|(of, number, pin)| *of != model || *pin != name || *number >= version);
+        }
+    }
+}
+
+fn is_read_back(model: &str, version: u64) -> bool {
+    super::committed(model, version).is_some_and(|it| it.info.state == VersionState::Saved)
+}
+
+fn is_acknowledged(catalog: &Catalog, model: &str, version: u64) -> bool {
+    is_read_back(model, version) && !catalog.models[model].awaits_racks(version)
+}
+
+/// A user has pinned a version.
+pub(super) fn ask(catalog: &Catalog, model: &str, name: &str, version: u64) {
+    match is_acknowledged(catalog, model, version) {
+        true => set(model, name, Some(version)),
+        false => promise(model, name, version),
+    }
 }
 
 pub(super) fn check_saved(model: &Model, VersionInfo { number, state, .. }: &VersionInfo) {
@@ -42,7 +72,7 @@ pub(super) fn set(model: &str, name: &str, version: Option<u64>) {
 fn put(model: &str, name: &str, version: Option<u64>, overtaken: u64) {
     let world = world();
     let Record { places: record, promised } = &mut *world.judge.pins.borrow_mut();
-    promised.retain(|(of, number), pin| of != model || pin != name || *number >= overtaken);
+    promised.retain(|(of, number, pin)| of != model || pin != name || *number >= overtaken);
     let places = record.entry((model.into(), name.into())).or_insert_with(|| vec![(Time::ZERO, None)]);
     if places.last().and_then(|(_, last)| *last).zip(version).is_some_and(|(from, to)| to < from) {
         note("pin moved back", (model, name));

@@ -59,7 +59,7 @@ fn every_way_out_that_the_refusal_names_works() {
     for way in ways {
         let mut subject = Subject::at_its_quota();
         subject.pin(1, "best").unwrap();
-        assert_refused(subject.publish(Default::default()), Full, "would keep 24, over the quota of 16");
+        assert_refused(subject.publish(Default::default()), Full, "would keep 24, over the quota");
         assert!(subject.catalog.is_dead(PublishId { group: 1, sequence: 2 }), "the stores free its files");
         assert!(!subject.fits());
         way(&mut subject).unwrap();
@@ -68,7 +68,7 @@ fn every_way_out_that_the_refusal_names_works() {
 }
 
 #[test]
-fn a_hold_counts_until_its_version_is_removed_and_a_lease_never_does() {
+fn a_hold_counts_and_a_lease_never_does() {
     for (tenure, fits) in [(Tenure::Lease, true), (Tenure::Hour, false), (Tenure::UntilClosed, false)] {
         let mut subject = Subject::at_its_quota();
         let (id, model, selector) = (HoldId(1), MODEL.into(), Selector::Number(1));
@@ -76,6 +76,10 @@ fn a_hold_counts_until_its_version_is_removed_and_a_lease_never_does() {
         subject.catalog.apply(hold).unwrap();
         assert_eq!(subject.fits(), fits);
         subject.remove(Some(1)).unwrap();
+        assert!(subject.fits(), "an entry of the first level keeps its effect");
+        let mut subject = subject.at_second_level();
+        assert_eq!(subject.fits(), fits);
+        subject.release(1);
         assert!(subject.fits());
     }
 }
@@ -83,7 +87,7 @@ fn a_hold_counts_until_its_version_is_removed_and_a_lease_never_does() {
 #[test]
 fn models_share_every_quota_that_they_fit_and_no_other() {
     let mut subject = Subject::at_its_quota();
-    assert_refused(subject.open("m2"), Full, "the models \"m*\"");
+    assert_refused(subject.open("m2"), Full, "would keep 8, over the quota");
     assert!(subject.catalog.model("m2").is_err());
     subject.open("other").and_then(|_| subject.publish(Default::default())).unwrap();
     assert!(subject.fits());
@@ -93,4 +97,24 @@ fn models_share_every_quota_that_they_fit_and_no_other() {
     assert_eq!(Vec::from_iter(seen.iter().map(|it| (it.used_bytes, it.limit_bytes))), [(16, 16)]);
     assert_refused(subject.limit("x", None), NotFound, "no quota");
     assert_eq!(Catalog::from_stored(&subject.catalog.to_stored()), Ok(subject.catalog));
+}
+
+#[test]
+fn one_version_of_each_open_writer_must_fit() {
+    let mut subject = Subject::with_versions(0).at_second_level();
+    subject.limit("m*", Some(16)).unwrap();
+    subject.open("m2").unwrap();
+    assert_refused(subject.open("m3"), Full, "each other open writer");
+    subject.open("m2").expect("a relaunch takes its predecessor's place");
+    subject.change(Change::Fence { model: "m2".into() }).unwrap();
+    subject.open("m3").unwrap();
+}
+
+#[test]
+fn a_refusal_tells_nothing_of_the_quotas_other_models() {
+    let mut subject = Subject::with_versions(3);
+    let models = Scope::of([MODEL, "secret", "team/*"]).unwrap();
+    subject.change(Change::Quota { models, limit_bytes: Some(25) }).unwrap();
+    let message = subject.open("team/a").unwrap_err().message;
+    assert!(["secret", "24", "25", "32"].iter().all(|word| !message.contains(word)), "{message}");
 }

@@ -10,7 +10,7 @@ fn publish_of(number: u64) -> PublishId {
 }
 
 impl Subject {
-    fn commit_unsaved(&mut self, pin: Option<&str>) {
+    pub(super) fn commit_unsaved(&mut self, pin: Option<&str>) {
         let options = PublishOptions { pin: pin.map(Into::into), move_pin: true, ..Default::default() };
         let next = commit(1, self.catalog.groups[&1].committed);
         self.catalog
@@ -18,7 +18,7 @@ impl Subject {
             .unwrap();
     }
 
-    fn save(&mut self, number: u64) {
+    pub(super) fn save(&mut self, number: u64) {
         self.catalog.apply(Command::Save(vec![publish_of(number)])).unwrap();
     }
 
@@ -27,7 +27,7 @@ impl Subject {
     }
 
     /// What its writer is told.
-    fn is_saved(&self, number: u64) -> Result<bool> {
+    pub(super) fn is_saved(&self, number: u64) -> Result<bool> {
         self.catalog.is_saved(MODEL, number, Some(publish_of(number)))
     }
 
@@ -35,7 +35,7 @@ impl Subject {
         self.catalog.models[MODEL].resolve(&selector)
     }
 
-    fn best(&self) -> Option<u64> {
+    pub(super) fn best(&self) -> Option<u64> {
         self.resolve(Selector::Pin("best".into())).ok()
     }
 }
@@ -158,4 +158,24 @@ fn one_large_version_can_fill_the_trail() {
     let large = Commit { footprint, state: VersionState::Committed, ..commit(1, 1) };
     subject.catalog.apply(Command::Commit(large)).unwrap();
     assert!(subject.catalog.models[MODEL].trail_share() >= 1.0);
+}
+
+#[test]
+fn pins_keep_an_unsaved_version_and_name_it_once_it_is_saved() {
+    let mut subject = Subject::with_versions(1).at_second_level();
+    subject.retain(1).unwrap();
+    (0..4).for_each(|_| subject.commit_unsaved(None));
+    subject
+        .pin(2, "best")
+        .and_then(|_| subject.pin(2, "other"))
+        .and_then(|_| subject.pin(3, "doomed"))
+        .unwrap();
+    assert_refused(subject.pin(4, "best"), Conflict, "is on version 2");
+    assert_eq!(subject.best(), None);
+    assert_eq!(Catalog::from_stored(&subject.catalog.to_stored()).as_ref(), Ok(&subject.catalog));
+    subject.lose(3);
+    [2, 4, 5].into_iter().for_each(|number| subject.save(number));
+    assert_eq!((subject.stored(), subject.best()), (vec![2, 5], Some(2)));
+    assert_eq!(subject.resolve(Selector::Pin("other".into())), Ok(2));
+    subject.pin(5, "doomed").unwrap();
 }

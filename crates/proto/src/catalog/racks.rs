@@ -1,0 +1,81 @@
+//! Versions that have been read back, and aren't acknowledged until their copies are in different racks.
+//!
+//! Such a version is *crowded*. It counts as saved for the trail, for retention and for the archive, so a lost rack stops
+//! no commit. Callers are told that it is only committed. `journal/racks.md` has the reasons.
+
+use super::{Catalog, Model, Version};
+use crate::{
+    FeatureLevel, Peer, Placed, VersionState,
+    placement::{Racks, StoreEntry, Stores},
+};
+
+impl Model {
+    /// Whether a version is crowded. One that retention has deleted meanwhile stays so until a later one is acknowledged.
+    pub fn awaits_racks(&self, number: u64) -> bool {
+        match self.versions.contains_key(&number) {
+            true => self.saving.crowded.contains(&number),
+            false => {
+                self.saving.crowded.last() > Some(&number)
+                    && self.acknowledged().next_back().is_none_or(|newest| newest.info.number < number)
+            }
+        }
+    }
+
+    /// The saved versions that aren't crowded, oldest first.
+    pub(super) fn acknowledged(&self) -> impl DoubleEndedIterator<Item = &Version> {
+        self.visible().filter(|it| {
+            it.info.state == VersionState::Saved && !self.saving.crowded.contains(&it.info.number)
+        })
+    }
+
+    /// Whether all saved versions after this one are crowded, so that they may be lost with their rack.
+    pub(super) fn is_last_acknowledged(&self, number: u64) -> bool {
+        self.saving.crowded.last() > Some(&number)
+            && !self.saving.crowded.contains(&number)
+            && self.acknowledged().next_back().is_some_and(|newest| newest.info.number == number)
+    }
+
+    /// The versions that an acknowledgement, or the move of a pin, may have let go.
+    pub(super) fn kept_for_racks(&self) -> Vec<u64> {
+        let crowded = &self.saving.crowded;
+        let superseded = crowded.first().and_then(|_| self.acknowledged().nth_back(1));
+        crowded.iter().copied().chain(superseded.map(|version| version.info.number)).collect()
+    }
+}
+
+impl Catalog {
+    /// Whether two copies share a rack, although their site has a rack with none. Silent and full stores count too.
+    pub(super) fn is_crowded(&self, extents: &[Placed]) -> bool {
+        if self.feature_level() < FeatureLevel::SECOND
+            || self.stores.values().all(|it| it.place.rack.is_none())
+        {
+            return false;
+        }
+        let entries = self.stores.iter().map(|(id, store)| StoreEntry {
+            peer: Peer { id: *id, address: String::new() },
+            host: store.host.clone(),
+            place: store.place.clone(),
+            alive: !store.draining,
+            process: 0,
+        });
+        let racks = Racks::new(&Stores(entries.collect()), |_| true);
+        extents.iter().any(|placed| racks.crowded(&placed.holders).is_some())
+    }
+
+    /// Acknowledges the versions that a change of holders or of stores has left in enough racks.
+    pub(super) fn review_racks(&mut self) {
+        let mut spread = Vec::new();
+        for (name, model) in &self.models {
+            let numbers =
+                model.saving.crowded.iter().filter(|it| !self.is_crowded(&model.versions[it].extents));
+            spread.extend(numbers.map(|number| (name.clone(), *number)));
+        }
+        for (name, number) in spread {
+            _ = self.edit(&name, |model| {
+                model.saving.crowded.remove(&number);
+                model.give_pins(number);
+                Ok(Vec::from_iter(model.versions.keys().copied()))
+            });
+        }
+    }
+}

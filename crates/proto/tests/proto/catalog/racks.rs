@@ -1,0 +1,75 @@
+//! Versions whose copies are in rack "a", on stores 1 and 2, while store 3 is in rack "b".
+
+use reshard_proto::{Place, VersionState};
+
+use super::*;
+use crate::rig::peer;
+
+/// With version 1, which was acknowledged before the racks had names.
+fn with_racks() -> Subject {
+    let mut subject = Subject::with_versions(1).at_second_level();
+    subject.retain(1).unwrap();
+    for (store, rack) in [(1, "a"), (2, "a"), (3, "b")] {
+        let (host, place) = (format!("host{store}"), Place::new(None, Some(rack)).unwrap());
+        subject.catalog.apply(Command::RegisterStore { peer: peer(store), host, place }).unwrap();
+    }
+    subject
+}
+
+fn pinned() -> PublishOptions {
+    PublishOptions { pin: Some("best".into()), move_pin: true, ..Default::default() }
+}
+
+/// Whether the version is saved, on which a wait and the news that comes with a commit must agree.
+fn is_acknowledged(subject: &Subject, number: u64) -> bool {
+    let is_saved = subject.is_saved(number).unwrap();
+    let publish = PublishId { group: 1, sequence: number - 1 };
+    assert_eq!(subject.catalog.trail(1).outcome(number, publish).is_some(), is_saved);
+    is_saved
+}
+
+#[test]
+fn only_the_acknowledgement_and_the_pin_wait_for_a_rack() {
+    let mut subject = with_racks();
+    subject.commit_unsaved(Some("best"));
+    subject.save(2);
+    (3..=40).for_each(|_| _ = subject.publish(pinned()).unwrap());
+    assert_eq!((subject.stored(), subject.best()), (vec![1, 40], None));
+    assert_eq!(subject.catalog.models[MODEL].trail_share(), 0.0);
+    assert_eq!([1, 2, 40].map(|it| is_acknowledged(&subject, it)), [true, false, false]);
+    assert_eq!(subject.catalog.describe(MODEL, 40).unwrap().version.state, VersionState::Committed);
+    assert_eq!(subject.catalog.is_read_back(MODEL, 40, None), Ok(true));
+    assert_eq!(Catalog::from_stored(&subject.catalog.to_stored()).as_ref(), Ok(&subject.catalog));
+
+    let extent = ExtentId { publish: PublishId { group: 1, sequence: 39 }, index: 0 };
+    subject.catalog.apply(Command::Move { extent, from: NodeId(2), to: NodeId(3) }).unwrap();
+    assert_eq!((subject.stored(), subject.best()), (vec![40], Some(40)));
+    assert_eq!([1, 2, 40].map(|it| is_acknowledged(&subject, it)), [true; 3]);
+}
+
+#[test]
+fn a_version_in_two_racks_lets_the_last_acknowledged_one_go() {
+    let mut subject = with_racks();
+    subject.publish(Default::default()).unwrap();
+    subject.catalog.apply(Command::Commit(Commit { extents: vec![placed([1, 3])], ..commit(1, 2) })).unwrap();
+    assert_eq!((subject.stored(), is_acknowledged(&subject, 2)), (vec![3], true));
+}
+
+#[test]
+fn a_rack_that_is_removed_no_longer_counts() {
+    let mut subject = with_racks();
+    subject.publish(pinned()).unwrap();
+    subject.change(Change::RemoveNode(NodeId(3))).unwrap();
+    assert_eq!((is_acknowledged(&subject, 2), subject.best()), (true, Some(2)));
+}
+
+#[test]
+fn a_revert_waits_for_the_rack_too_and_is_lost_if_it_is_removed() {
+    let mut subject = with_racks();
+    let revert = Command::Revert { request: 99.into(), model: MODEL.into(), version: 1, time_ms: 1 };
+    assert_eq!(subject.catalog.apply(revert), Ok(Outcome::Version(2)));
+    assert_eq!(subject.catalog.is_saved(MODEL, 2, None), Ok(false));
+    subject.remove(Some(2)).unwrap();
+    assert_refused(subject.catalog.is_saved(MODEL, 2, None), Lost, "it was removed");
+    assert_eq!(subject.stored(), [1]);
+}
