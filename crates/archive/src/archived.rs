@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use reshard_base::{Context, ErrorKind, Hash, Result};
+use reshard_base::{Context, Error, ErrorKind, Hash, Result, checksum};
 use reshard_memory::Memory;
 use reshard_objects::{Bucket, Payload};
 use reshard_plan::Layout;
@@ -14,8 +14,10 @@ use crate::{Header, Manifest, damaged, extent::MAX_HEADER_BYTES, names::Key};
 
 /// How many objects of one chain are fetched at a time.
 const LINKS_AT_ONCE: usize = 8;
-/// An object counts as damaged once it has been wrong this many times.
-const MAX_READS: usize = 3;
+/// An object counts as damaged once it has been wrong in the same way this many times in a row.
+const EQUAL_READS: usize = 3;
+/// The most downloads of an object that comes wrong in different ways.
+const MAX_READS: usize = 12;
 
 /// One version's place in an archive. It shares its objects with the other versions of its series.
 #[derive(Clone)]
@@ -155,8 +157,8 @@ impl Archived {
 
     /// Reads an object, or its first `len` bytes, until `check` accepts them: they may have been damaged only on their way.
     async fn read<T>(&self, key: String, len: Option<u64>, check: impl Fn(Bytes) -> Result<T>) -> Result<T> {
-        let mut rereads = 1..MAX_READS;
-        loop {
+        let (mut last_sum, mut equal_reads) = (None, 0);
+        for _ in 0..MAX_READS {
             let bytes = match len {
                 Some(len) => self.bucket.get_start(&key, len).await,
                 None => self.bucket.get(&key).await,
@@ -164,10 +166,19 @@ impl Archived {
             // A script takes `NotFound` for an empty archive, and starts from scratch. So a missing object must not give that.
             let bytes =
                 bytes.map_err(|it| if it.kind == ErrorKind::NotFound { damaged(&it.message) } else { it })?;
-            let checked = check(bytes);
-            if checked.is_ok() || rereads.next().is_none() {
-                return checked.context(|| self.bucket.location().join(&key));
+            let error = match check(bytes.clone()) {
+                Ok(checked) => return Ok(checked),
+                Err(error) => error,
+            };
+            let sum = checksum(&bytes);
+            equal_reads = if last_sum.replace(sum) == Some(sum) { equal_reads + 1 } else { 1 };
+            if equal_reads == EQUAL_READS {
+                return Err(error).context(|| self.bucket.location().join(&key));
             }
+            // A gateway's page is the same each time too, but it can't pass for a listing.
+            self.bucket.list(&key).await?;
         }
+        let url = self.bucket.location().join(&key);
+        Err(Error::unavailable(format!("{MAX_READS} downloads of {url} were damaged on their way")))
     }
 }

@@ -1,7 +1,7 @@
 //! Finding the versions in an archive, and the one that a user means.
 
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
-use reshard_base::{Error, ErrorKind, Result};
+use reshard_base::{Error, Result};
 use reshard_objects::{Bucket, Variables};
 use reshard_proto::message::ManifestName;
 
@@ -53,11 +53,7 @@ impl Archive {
 
     /// The versions of one model or of all, by model, series and number.
     pub async fn list(&self, model: Option<&str>) -> Result<Vec<Archived>> {
-        // A bucket that is missing must not pass for an archive that is empty.
-        let objects = self.bucket.list(&manifests_folder(model)).await.map_err(|error| match error.kind {
-            ErrorKind::NotFound => Error::invalid(error.message),
-            _ => error,
-        })?;
+        let objects = self.bucket.list(&manifests_folder(model)).await?;
         let mut keys = Vec::from_iter(objects.iter().filter_map(|object| Key::parse(&object.key)));
         keys.sort();
         Ok(keys.into_iter().map(|key| Archived { bucket: self.bucket.clone(), key }).collect())

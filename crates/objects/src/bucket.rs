@@ -69,7 +69,16 @@ impl Bucket {
 
     /// Describes an object, if it is there.
     pub async fn head(&self, key: &str) -> Result<Option<Object>> {
-        match self.request("find", key, |path| async move { self.store.head(&path).await }).await {
+        let find = |path| async move {
+            match self.store.head(&path).await {
+                // That answer has no body, and so doesn't say who found what missing.
+                Err(object_store::Error::NotFound { .. }) => {
+                    Ok(self.store.get_opts(&path, GetOptions::default()).await?.meta)
+                }
+                found => found,
+            }
+        };
+        match self.request("find", key, find).await {
             Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
             found => Ok(Some(self.object(found?))),
         }

@@ -6,6 +6,7 @@
 mod bucket;
 mod hub;
 mod location;
+mod pages;
 mod ranges;
 mod retry;
 mod settings;

@@ -106,6 +106,10 @@ fn refusal(status: StatusCode, body: &str) -> Error {
     let kind = match &*code {
         "ExpiredToken" | "InvalidToken" => ErrorKind::Denied,
         code if PASSING_CODES.contains(&code) => ErrorKind::Unavailable,
+        // Only S3's own word shows that something is absent. A gateway may answer 404 while it has no server.
+        "NoSuchKey" | "NoSuchUpload" => ErrorKind::NotFound,
+        "NoSuchBucket" => ErrorKind::InvalidArgument,
+        _ if status == StatusCode::NOT_FOUND => ErrorKind::Unavailable,
         _ => kind_of(status),
     };
     let detail = match format!("{code}: {message}") {

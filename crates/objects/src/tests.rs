@@ -74,7 +74,7 @@ async fn objects_are_written_listed_read_and_removed() {
     assert_eq!(bucket.get("f/one").await.unwrap_err().kind, ErrorKind::NotFound);
 
     let error = open("s3://absent", &[]).unwrap().list("").await.unwrap_err();
-    assert!(error.kind == ErrorKind::NotFound && error.message.contains("NoSuchBucket"), "{error}");
+    assert!(error.kind == ErrorKind::InvalidArgument && error.message.contains("NoSuchBucket"), "{error}");
     let error = open("s3://test", &[("AWS_SECRET_ACCESS_KEY", "hush")]).unwrap().list("").await.unwrap_err();
     assert!(error.kind == ErrorKind::Denied && error.message.contains("SignatureDoesNotMatch"), "{error}");
 }
@@ -126,6 +126,21 @@ async fn a_transfer_that_meets_a_fault_is_repeated_or_leaves_nothing() {
     s3.set_faults(|_| Fault::Status(403));
     let error = open("s3://test", &[("AWS_SESSION_TOKEN", "hush")]).unwrap().get("large").await.unwrap_err();
     assert!(error.message.contains("***") && !error.message.contains("hush"), "{error}");
+}
+
+#[tokio::test]
+async fn nothing_is_absent_on_a_gateways_word() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    open("s3://test", &[]).unwrap().put("key", "bytes").await.unwrap();
+    let bucket = open("s3://test", &[("AWS_MAX_ATTEMPTS", "1")]).unwrap();
+    s3.set_faults(|_| Fault::Status(404));
+    let errors =
+        [bucket.get("key").await.err(), bucket.head("key").await.err(), bucket.delete("key").await.err()];
+    assert_eq!(errors.map(|error| error.map(|it| it.kind)), [Some(ErrorKind::Unavailable); 3]);
+    for status in [200, 404] {
+        s3.set_faults(move |_| Fault::Status(status));
+        assert_eq!(bucket.list("").await.unwrap_err().kind, ErrorKind::Unavailable);
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ use reqwest::{Certificate, redirect::Policy};
 use reshard_base::{Error, Result};
 use tokio::{sync::Notify, time::timeout};
 
-use crate::retry::root_cause;
+use crate::{pages, retry::root_cause};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request fails when none of its bytes has moved for this long.
@@ -127,7 +127,10 @@ impl fmt::Debug for Transport {
 #[async_trait::async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        self.send(request).await
+        match pages::is_asked_for(&request) {
+            true => pages::check(self.send(request).await?).await,
+            false => self.send(request).await,
+        }
     }
 }
 

@@ -71,6 +71,8 @@ struct Calls {
     has_error: bool,
     /// Why the last probe failed.
     failure: Option<String>,
+    /// How many probes have failed after one that hadn't.
+    failure_count: u64,
 }
 
 /// Whether an error speaks against the disk. A full one is sound, and so is one from which a file was deleted.
@@ -141,6 +143,17 @@ impl Health {
         self.calls.lock().has_error = true;
     }
 
+    /// Whether a call has failed, and it isn't known whether the file or the whole disk is at fault.
+    pub fn has_unexplained_error(&self) -> bool {
+        let calls = self.calls.lock();
+        calls.has_error && calls.failure.is_none()
+    }
+
+    /// How often the disk has begun to fail.
+    pub fn failure_count(&self) -> u64 {
+        self.calls.lock().failure_count
+    }
+
     /// Why the disk fails, if it does.
     pub fn failure(&self) -> Option<String> {
         self.calls.lock().failure.clone()
@@ -161,7 +174,9 @@ impl Health {
         }
         let result = write();
         let calls = &mut *self.calls.lock();
-        calls.failure = result.err().filter(is_the_disks).map(|error| error.to_string());
+        let failure = result.err().filter(is_the_disks).map(|error| error.to_string());
+        calls.failure_count += u64::from(failure.is_some() && calls.failure.is_none());
+        calls.failure = failure;
         (calls.is_slow, calls.is_suspect) = (calls.has_late_write, false);
     }
 

@@ -51,6 +51,8 @@ pub enum Fault {
     CutAfter(u64),
     /// One bit of the body's first byte is flipped.
     Damage,
+    /// These bits of that byte are flipped.
+    Flip(u8),
     /// The body moves at this many bytes a second.
     Throttle(u64),
     /// The proxy answers with this status, and the server hears nothing.
@@ -147,6 +149,7 @@ fn copy(from: impl Read, mut to: &TcpStream, fault: Fault) -> io::Result<u64> {
         match fault {
             _ if length == 0 => return Ok(copied),
             Fault::Damage if copied == 0 => buffer[0] ^= 1,
+            Fault::Flip(bits) if copied == 0 => buffer[0] ^= bits,
             Fault::Throttle(rate) => thread::sleep(Duration::from_secs_f64(length as f64 / rate as f64)),
             _ => {}
         }

@@ -108,7 +108,7 @@ async fn a_prefix_gets_and_gives_the_same_files_as_a_folder() {
     let refusals: [(&[&str], _, &str); 6] = [
         (&["import", "m", "s3://test/run"], InvalidArgument, "has no .safetensors file"),
         (&["import", "m", "s3://test/none.safetensors"], NotFound, "s3://test/none.safetensors"),
-        (&["import", "m", "s3://absent/run"], NotFound, "NoSuchBucket"),
+        (&["import", "m", "s3://absent/run"], InvalidArgument, "NoSuchBucket"),
         (&["import", "m", &stray], InvalidArgument, "damaged"),
         (&["export", "m", &stray, "--shard-size", "1kB"], InvalidArgument, "loaders would take"),
         (&["export", "source", OUT, "--no-weights"], InvalidArgument, "without weights"),

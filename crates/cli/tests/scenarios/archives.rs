@@ -191,6 +191,19 @@ async fn no_delta_goes_on_a_base_that_the_bucket_has_expired() {
     rig.check(4, &model(3)).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn downloads_that_are_wrong_in_different_ways_show_no_damage() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let rig = archiving(&[BOTH, STORE], 1, &[]).await;
+    wait(&rig, rig.publish(&weights(1)).await.unwrap()).await;
+    let downloads = AtomicUsize::new(1);
+    s3.set_faults(move |request| match request.target.ends_with(".json") {
+        true => Fault::Flip(downloads.fetch_add(1, Relaxed) as u8),
+        false => Fault::None,
+    });
+    restore(&rig, &[]).fails(Unavailable, &["damaged on their way"]);
+}
+
 /// The three versions of the golden archive, which two ranks wrote. Each but the first is a delta in one rank's half.
 fn golden(version: u64) -> Model {
     let mut model = random_model(0, &[("w", Dtype::BF16, &[8, 64]), (".files/config.json", Dtype::U8, &[2])]);

@@ -47,6 +47,8 @@ pub(super) enum Has {
 pub(super) struct Source {
     pub store: NodeId,
     pub has: Has,
+    /// See [`Node::steady_since`]. What the store couldn't give before then proves nothing.
+    steady_since: Time,
 }
 
 #[derive(Debug, Default)]
@@ -66,6 +68,8 @@ pub(super) struct Node {
     pub standing: Standing,
     /// When this leader first heard from the store's present process.
     process_since: Time,
+    /// Since when it has had that process, and its disk has neither stopped working nor come back.
+    steady_since: Time,
     heard: Time,
     /// When that process was heard the time before. A node sends one heartbeat at a time, so its last is newer than this.
     heard_before: Option<Time>,
@@ -178,7 +182,11 @@ impl Nodes {
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
         node.whole_reads.clone_from(&beat.condition.whole_reads);
+        let before = (node.is_a_working_store(), node.standing.process, node.standing.disk_failures);
         node.disk_trouble = beat.condition.disk_trouble.map(|trouble| *trouble);
+        if before != (node.is_a_working_store(), beat.standing.process, beat.standing.disk_failures) {
+            node.steady_since = step.now;
+        }
         if node.is_a_working_store() {
             node.heard_as_store = Some(step.now);
         }
@@ -452,9 +460,12 @@ impl Nodes {
         step.catalog.stores.keys().all(|id| has_told_all(*id) || is_gone(*id))
     }
 
-    /// Whether a running store has files that it can't list. Any may be a copy, even if its id is new.
+    /// Whether a store has files that repair doesn't know of yet. Any may be a copy, even if the store is no holder.
     pub fn may_hide_copies(&self, step: &Step) -> bool {
-        self.heard.keys().any(|id| self.inventory(step, *id).is_some_and(|inventory| inventory.is_partial))
+        let stores = &step.catalog.stores;
+        let is_unlisted =
+            |id| self.inventory(step, id).is_some_and(|has| has.is_partial || !stores.contains_key(&id));
+        self.heard.keys().chain(stores.keys()).any(|id| self.is_awaited(step, *id) || is_unlisted(*id))
     }
 
     /// The running stores that may have some of an extent, best first. A copy that has moved away counts too.
@@ -478,9 +489,25 @@ impl Nodes {
                 Some(inventory) if inventory.asks_what_it_lacks && has_a_holders_disk() => Has::Nameless,
                 _ => return None,
             };
-            Some(Source { store, has })
+            Some(Source { store, has, steady_since: self.heard[&store].steady_since })
         };
         let mut sources: Vec<_> = holders.into_iter().chain(others).filter_map(source).collect();
+        // A delta that has lost its base can be mended from a store that an earlier version has moved to.
+        if !sources.is_empty() && sources.iter().all(|source| source.has != Has::Sound) {
+            let ancestors = predecessor::ancestors(step.catalog, extent);
+            for &store in step.catalog.stores.keys() {
+                let has_one = |has: &Inventory| ancestors.iter().any(|it| has.sound.contains(*it));
+                if self.inventory(step, store).is_some_and(has_one)
+                    && sources.iter().all(|it| it.store != store)
+                {
+                    sources.push(Source {
+                        store,
+                        has: Has::Part,
+                        steady_since: self.heard[&store].steady_since,
+                    });
+                }
+            }
+        }
         sources.sort_by_key(|source| (source.has, self.has_disk_trouble(source.store)));
         sources
     }

@@ -41,6 +41,17 @@ pub(super) fn other_holders(catalog: &Catalog, extent: ExtentId) -> impl Iterato
     })
 }
 
+/// The same extent in the versions before this one, on which its delta may rest.
+pub(super) fn ancestors(catalog: &Catalog, extent: ExtentId) -> Vec<ExtentId> {
+    let is_delta = catalog.placed(extent).is_some_and(|placed| placed.is_delta);
+    let Some(Chain { index, layout, model }) = Chain::of(catalog, extent).filter(|_| is_delta) else {
+        return Vec::new();
+    };
+    let infos = catalog.models[model].versions.values().rev().map(|version| &version.info);
+    let earlier = infos.filter(|info| info.layout == layout && info.publish < extent.publish);
+    earlier.take(VERSIONS_SEARCHED).map(|info| ExtentId { publish: info.publish, index }).collect()
+}
+
 /// The holders of the same extent in the model's newest version, if that has the same layout.
 pub(super) fn newest_holders(catalog: &Catalog, extent: ExtentId) -> Option<Holders> {
     let Chain { index, layout, model } = Chain::of(catalog, extent)?;

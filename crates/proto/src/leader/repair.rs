@@ -87,6 +87,8 @@ enum Need {
 #[derive(Debug)]
 struct Loss {
     sources: Vec<Source>,
+    /// When the first attempt with these sources ended, and the last.
+    since: Time,
     when: Time,
 }
 
@@ -145,18 +147,15 @@ impl Repair {
     /// Whether nothing that the running stores or an archive have can make up the extent.
     pub fn is_beyond_repair(&self, step: &Step, nodes: &Nodes, extent: ExtentId) -> bool {
         let Some(placed) = placement(step, extent) else { return true };
-        let sources = nodes.sources(step, extent, placed.holders);
         nodes.have_all_reported(step, extent, placed.holders)
-            && (sources.is_empty() && !step.catalog.is_archived(extent.publish)
-                || self.has_failed(extent, &sources))
+            && !self.may_mend(step, nodes, extent, placed.holders)
     }
 
-    /// Whether a holder has damaged files of the extent that repair has yet to try, or an archive has the extent.
+    /// Whether any store has files of the extent that repair has yet to try, or an archive has the extent.
     pub fn may_mend(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: Holders) -> bool {
         let sources = nodes.sources(step, extent, holders);
-        (sources.iter().any(|source| holders.contains(&source.store))
-            || step.catalog.is_archived(extent.publish))
-            && !self.has_failed(extent, &sources)
+        (!sources.is_empty() || step.catalog.is_archived(extent.publish))
+            && !self.has_failed(step, nodes, extent, &sources)
     }
 
     /// Whether the store's present process has failed to copy too often for chance.
@@ -164,8 +163,12 @@ impl Repair {
         self.strikes.last_of_several(store).is_some_and(|last| !nodes.has_started_since(store, last))
     }
 
-    fn has_failed(&self, extent: ExtentId, sources: &[Source]) -> bool {
-        self.losses.get(&extent).is_some_and(|loss| loss.sources == sources)
+    /// A failure is proof only once each source has said that its disk worked all the while.
+    fn has_failed(&self, step: &Step, nodes: &Nodes, extent: ExtentId, sources: &[Source]) -> bool {
+        self.losses.get(&extent).is_some_and(|loss| {
+            loss.sources == sources
+                && sources.iter().all(|it| nodes.has_stored_since(step, it.store, loss.since))
+        })
     }
 
     pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, urge: impl Fn(PublishId) -> Urge) {
@@ -422,7 +425,9 @@ impl Repair {
         match result {
             Ok(()) => {
                 self.last_success = step.now;
-                self.losses.remove(&extent);
+                // The chain's other versions may rest on this one.
+                let chain = Chain::of(step.catalog, extent);
+                self.losses.retain(|other, _| Chain::of(step.catalog, *other) != chain);
                 let placed = placement(step, extent);
                 let was_absent = placed.is_some_and(|placed| placed.is_absent(from));
                 let newest = predecessor::newest_holders(step.catalog, extent).unwrap_or_default();
@@ -449,7 +454,9 @@ impl Repair {
             }
             // With a sound source the inventories were out of date, so the failure proves nothing.
             Err(ErrorKind::NotFound) if sources.iter().all(|source| source.has != Has::Sound) => {
-                self.losses.insert(extent, Loss { sources: sources.clone(), when: step.now });
+                let same = self.losses.get(&extent).filter(|loss| loss.sources == *sources);
+                let since = same.map_or(step.now, |loss| loss.since);
+                self.losses.insert(extent, Loss { sources: sources.clone(), since, when: step.now });
             }
             Err(ErrorKind::Conflict) if need == Need::Levelling && self.strikes.rank(to, sources) > 0 => {
                 self.levelling.rest(step, nodes, to)

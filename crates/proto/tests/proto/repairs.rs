@@ -3,7 +3,7 @@
 use reshard_base::{Error, NodeId};
 use reshard_proto::{
     DiskTrouble, Durability, ExtentId, Inventory, Placed, Standing,
-    message::{CatalogRequest, Closing, Receipt},
+    message::{CatalogRequest, CatalogResponse, Closing, Receipt},
 };
 
 use crate::{
@@ -65,6 +65,7 @@ fn a_version_with_two_damaged_copies_is_called_unreadable_only_once_repair_has_f
     let status = rig.status();
     assert_eq!((status.extents_unreported, status.unreadable.len(), rig.asked_stores()), (1, 0, vec![1]));
     rig.answer(1, Err(Error::not_found("a chunk is in neither file")));
+    rig.pass(2, &beats);
     let status = rig.status();
     assert_eq!((status.extents_unreported, status.unreadable.len()), (0, 1));
 }
@@ -172,6 +173,68 @@ fn a_store_is_told_of_a_delta_that_it_lacks_under_a_new_id_too_and_for_as_long_a
 
     rig.pass(8, &[asking.clone(), report(2, false), report(3, false)]);
     rig.answer(2, Err(Error::not_found("no source has the delta")));
+    rig.pass(2, &[asking.clone(), report(2, false), report(3, false)]);
     assert_eq!(rig.status().unreadable.len(), 1);
     assert_eq!(guidance(&mut rig, asking).lacking, Some(vec![EXTENT]));
+}
+
+#[test]
+fn a_repair_that_fails_while_a_disk_does_proves_no_loss_and_is_tried_again_at_once() {
+    let has = Inventory { damaged: [EXTENT].into_iter().collect(), ..Default::default() };
+    let beats = |disk_failures, failure: Option<&str>| {
+        let second = heartbeat_with(2, Some(has.clone()), Standing { disk_failures, ..Default::default() });
+        let CatalogRequest::Heartbeat(mut second) = second else { unreachable!() };
+        let trouble =
+            |why: &str| DiskTrouble { folder: "extents".into(), hangs: false, failure: Some(why.into()) };
+        second.condition.disk_trouble = failure.map(|why| trouble(why).into());
+        [heartbeat(1, 1, Some(has.clone())), CatalogRequest::Heartbeat(second), report(3, false)]
+    };
+    // The second failure is over between two heartbeats.
+    for (during, after) in
+        [(beats(0, Some("Input/output error")), beats(0, None)), (beats(0, None), beats(1, None))]
+    {
+        let mut rig = Rig::with_version();
+        rig.pass(3, &during);
+        rig.answer(1, Err(Error::not_found("a chunk is in neither file")));
+        for _ in 0..3 {
+            assert_eq!(rig.ask(CatalogRequest::IsLost(EXTENT)), Ok(CatalogResponse::Lost(false)));
+            assert_eq!(rig.status().unreadable, []);
+            rig.pass(1, &after);
+        }
+        assert_eq!(rig.asked_stores(), [1]);
+    }
+}
+
+#[test]
+fn a_version_is_not_called_unreadable_while_a_store_that_is_no_holder_has_it() {
+    let mut rig = Rig::with_version();
+    for _ in 0..30 {
+        rig.pass(1, &[report(3, true)]);
+        assert_eq!(rig.status().unreadable, []);
+    }
+    assert_eq!(rig.asked_stores(), [3]);
+}
+
+#[test]
+fn a_holder_that_a_new_leader_has_yet_to_hear_leaves_no_other_with_last_copies() {
+    let mut rig = Rig::with_version();
+    rig.change_leader();
+    assert_eq!(Vec::from_iter(rig.status().nodes.iter().map(|node| node.last_copies)), [0, 0, 0]);
+}
+
+#[test]
+fn a_delta_is_not_lost_before_repair_has_asked_the_store_that_has_its_base() {
+    let (mut rig, next) = (Rig::with_version(), ExtentId::from((FIRST.group, 1, 0)));
+    let closing = Some(Closing { durability: Durability::Disk, ..Default::default() });
+    let extents = vec![(0, Placed { is_delta: true, ..placed([1, 2]) })];
+    rig.send(CatalogRequest::Receipt(Receipt { publish: next.publish, rank: 0, extents, closing }));
+    rig.confirm_all();
+    let has = Inventory { damaged: [EXTENT, next].into_iter().collect(), ..Default::default() };
+    let beats = |has_base| {
+        [heartbeat(1, 1, Some(has.clone())), heartbeat(2, 2, Some(has.clone())), report(3, has_base)]
+    };
+    rig.pass(3, &beats(false));
+    rig.answer(1, Err(Error::not_found("no source has the base")));
+    rig.pass(3, &beats(true));
+    assert_eq!(rig.ask(CatalogRequest::IsLost(next)), Ok(CatalogResponse::Lost(false)));
 }

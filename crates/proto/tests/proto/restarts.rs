@@ -103,6 +103,9 @@ fn a_new_leader_neither_counts_nor_misses_a_copy_before_its_store_has_reported()
     rig.pass(1, &[report(1, 1, &[]), heartbeat_with(2, None, Standing { process: 1, ..Default::default() })]);
     unknown(&mut rig);
     rig.pass(2, &[report(1, 1, &[]), report(2, 1, &[])]);
+    // A store that is no holder may have a copy too.
+    unknown(&mut rig);
+    rig.pass(2, &[1, 2, 3].map(|store| report(store, 1, &[])));
     assert_eq!(rig.status().unreadable, [(MODEL.into(), 1)]);
 }
 

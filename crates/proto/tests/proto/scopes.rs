@@ -91,7 +91,10 @@ fn a_stager_reports_only_on_its_own_scopes_syncs() {
 fn the_status_names_lost_and_refused_versions_only_to_their_own_scope() {
     let mut rig = Rig::with_version();
     let refusals = [(PublishId { sequence: 1, ..FIRST }, "no room".to_owned())].into();
-    rig.pass(100, &[heartbeat_with(3, None, Standing { refusals, ..Default::default() })]);
+    rig.pass(
+        100,
+        &[heartbeat_with(3, Some(Default::default()), Standing { refusals, ..Default::default() })],
+    );
     for (scope, count) in [(own(), 1), (other(), 0)] {
         rig.scope = scope;
         let status = rig.status();

@@ -29,6 +29,7 @@ impl Chains {
     }
 
     pub(crate) fn find_delta(&self, link: &Link) -> Result<Bytes, Fault> {
+        let _probe = self.probe_after_errors();
         for copy in self.copies_of_delta(link) {
             match copy.read_delta(&self.index) {
                 Ok((delta, true)) => return Ok(delta),
@@ -39,6 +40,7 @@ impl Chains {
     }
 
     pub(crate) fn find_chunk_scraps(&self, seal: &Seal, chunk: usize, skip: u32) -> Result<Scraps, Fault> {
+        let _probe = self.probe_after_errors();
         let whole = self.index.lock().candidates(State::of(seal)).find(|copy| copy.link.is_none()).cloned();
         match (whole, skip) {
             (Some(whole), 0) => whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, chunk)),
@@ -50,6 +52,7 @@ impl Chains {
     }
 
     pub(crate) fn find_scraps(&self, link: &Link, skip: u32) -> Result<Scraps, Fault> {
+        let _probe = self.probe_after_errors();
         let copies = self.copies_of_delta(link);
         if copies.is_empty() {
             return self
@@ -79,6 +82,7 @@ impl Chains {
     }
 
     pub(crate) fn remains(&self, id: ExtentId, digest: Hash) -> Result<Remains> {
+        let _probe = self.probe_after_errors();
         if let Ok(copy) = self.find_readable(id, digest) {
             return Ok(Remains::Seal(copy.seal.clone()));
         }
@@ -103,6 +107,7 @@ impl Chains {
     }
 
     pub(crate) fn find_chunk(&self, seal: &Seal, chunk: usize) -> Result<Vec<u8>, Fault> {
+        let _probe = self.probe_after_errors();
         let mut bytes = vec![0; chunk_len(seal, chunk)];
         if let Ok(copy) = self.find_readable(seal.id, seal.digest())
             && was_found(self.rebuild(&copy, Wanted::Again, |rebuilder| rebuilder.fill(chunk, &mut bytes)))?

@@ -41,7 +41,24 @@ impl LateReads {
     }
 }
 
+/// See [`Chains::probe_after_errors`].
+pub(super) struct ProbeAfterErrors<'a>(&'a Chains);
+
+impl Drop for ProbeAfterErrors<'_> {
+    fn drop(&mut self) {
+        if self.0.files.health.has_unexplained_error() {
+            self.0.probe();
+        }
+    }
+}
+
 impl Chains {
+    /// For reads whose failure may have an extent given up. If one fails, the disk is probed at once, so that the leader
+    /// hears even of an outage that is over before the next regular probe.
+    pub(super) fn probe_after_errors(&self) -> ProbeAfterErrors<'_> {
+        ProbeAfterErrors(self)
+    }
+
     /// What operators and the leader are told of a disk that is slow, hangs or fails.
     pub fn disk_trouble(&self) -> Option<DiskTrouble> {
         let (Verdict { is_slow, hangs, .. }, failure) =

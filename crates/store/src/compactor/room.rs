@@ -83,6 +83,7 @@ impl Compactor {
         Standing {
             process: index.process(),
             unchecked_files: index.all_sound().filter(|copy| !copy.checked.load(Relaxed)).count() as u64,
+            disk_failures: self.chains.files.health.failure_count(),
             capacity_bytes: disk.capacity_bytes(),
             room_bytes: disk.room_bytes(),
             is_short: [disk, memory].iter().any(|account| account.kept_bytes > 0 && account.is_short()),

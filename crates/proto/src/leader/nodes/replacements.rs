@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use reshard_base::{Error, NodeId, Result, Scope};
 
 use super::{Nodes, Step};
-use crate::message::Heartbeat;
+use crate::{ExtentId, message::Heartbeat};
 
 impl Nodes {
     /// Refuses a store on trial that would replace one with last copies.
@@ -34,7 +34,7 @@ impl Nodes {
         for (extent, placed) in step.catalog.extents() {
             let Some(replaced) = placed.stores().find(|id| is_replaced(*id)) else { continue };
             let others = || placed.holders.into_iter().filter(|id| !is_replaced(*id));
-            if !others().any(|id| self.serves(step, id, extent) || self.is_awaited(step, id)) {
+            if !others().any(|id| self.may_have(step, id, extent)) {
                 return Err(Error::denied(format!(
                     "this empty store would replace store {replaced}, which has the last copies of some versions. Mount \
                      that store's disk, or bring back the store that has the other copies. If those are gone for good, \
@@ -49,12 +49,17 @@ impl Nodes {
         is_confirmed.then_some(()).ok_or_else(unconfirmed)
     }
 
-    /// For each store, how many extents it holds, or stands in for, that no other store is known to have now.
+    /// A store that this leader has yet to hear from doesn't count as absent.
+    fn may_have(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
+        self.serves(step, id, extent) || self.is_awaited(step, id)
+    }
+
+    /// For each store, how many extents it holds, or stands in for, that every other holder is known to be down for or to lack.
     pub fn last_copies(&self, step: &Step, scope: &Scope) -> BTreeMap<NodeId, u64> {
         let mut by_store = BTreeMap::new();
         for (extent, placed) in step.catalog.extents_in(scope) {
             for store in placed.stores() {
-                let has_it = |other: &NodeId| *other != store && self.serves(step, *other, extent);
+                let has_it = |other: &NodeId| *other != store && self.may_have(step, *other, extent);
                 *by_store.entry(store).or_default() += u64::from(!placed.holders.iter().any(has_it));
             }
         }
