@@ -252,6 +252,7 @@ class Store(ClosingAfterCommits):
             None if count is None else natural("count", count),
             None if match is None else text("match", match),
             None if names is None else [text("a reader's name", it) for it in names],
+            False,
         )
         number = self._number(model, version, deadline)
         return self._native.wait_applied(_model(model), number, among, deadline.left())
@@ -454,10 +455,18 @@ class Store(ClosingAfterCommits):
         ranks: int = 1,
         timeout: float | None = None,
         group: int = 0,
+        is_followed: bool = False,
     ) -> _native.Listing:
         """List a target that an adapter fills. Ranks that give one name and `group` are one reader."""
         wait = seconds(timeout, ASK_TIMEOUT)
-        return self._native.listing(_model(model), self._reader_name(name), (rank, ranks, group), wait)
+        return self._native.listing(
+            _model(model), self._reader_name(name), (rank, ranks, group, is_followed), wait
+        )
+
+    def _wait_for_replicas(self, model: str, version: int, count: int, timeout: float | None) -> list[str]:
+        """`wait_applied`, where only engines count that a follower drives."""
+        among = count, None, None, True
+        return self._native.wait_applied(_model(model), version, among, seconds(timeout, TRANSFER_TIMEOUT))
 
     def _unlisted_reader(self, model: str, shards: Iterable[Shard], timeout: float | None = None) -> Reader:
         """Open a reader for an adapter that has a `_listing`, or that serves no version."""

@@ -45,7 +45,9 @@ impl Needs {
             Watch { model, .. } | WatchPin { model, .. } | Upcoming { model } | Info { model, .. } => {
                 needs(Reader, [named(model)])
             }
-            Latest { model } | Versions { model } | NextNumber { model } => needs(Reader, [named(model)]),
+            Latest { model } | Versions { model } | History { model, .. } | NextNumber { model } => {
+                needs(Reader, [named(model)])
+            }
             Resolve { model, hold, .. } | Keep { model, hold, .. } => {
                 needs(Reader, [named(model), Subject::Hold(*hold)])
             }

@@ -148,11 +148,11 @@ impl Store {
         py: Python<'_>,
         model: &str,
         name: String,
-        place: (u32, u32, u64),
+        place: (u32, u32, u64, bool),
         timeout: f64,
     ) -> PyResult<Listing> {
-        let (rank, ranks, group) = place;
-        let options = ListingOptions { name: Some(name.clone()), rank, ranks, group };
+        let (rank, ranks, group, is_followed) = place;
+        let options = ListingOptions { name: Some(name.clone()), rank, ranks, group, is_followed };
         let listing =
             self.handle.call(py, async |store| store.listing(model, options, seconds(timeout)).await)?;
         Ok(Listing { handle: self.handle.child("listing", listing.closing_with_its_store()), name })
@@ -176,10 +176,10 @@ impl Store {
         py: Python<'_>,
         model: &str,
         version: u64,
-        among: (Option<u64>, Option<String>, Option<Vec<String>>),
+        among: (Option<u64>, Option<String>, Option<Vec<String>>, bool),
         timeout: f64,
     ) -> PyResult<Vec<String>> {
-        let among = Among { count: among.0, pattern: among.1, names: among.2 };
+        let among = Among { count: among.0, pattern: among.1, names: among.2, only_followed: among.3 };
         let outcome = self
             .handle
             .call(py, async |store| Ok(store.wait_applied(model, version, among, seconds(timeout)).await))?;

@@ -71,6 +71,7 @@ impl Manner {
                 request,
                 Latest { .. }
                     | Versions { .. }
+                    | History { .. }
                     | Info { .. }
                     | Archiving { .. }
                     | Models

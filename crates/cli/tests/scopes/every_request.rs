@@ -80,7 +80,12 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         | ReleaseSilent { .. }
         | Change { .. }
         | Revert { .. } => Gets::Refusal,
-        Watch { .. } | WatchPin { .. } | Upcoming { .. } | Latest { .. } | Versions { .. } => Gets::Refusal,
+        Watch { .. }
+        | WatchPin { .. }
+        | Upcoming { .. }
+        | Latest { .. }
+        | Versions { .. }
+        | History { .. } => Gets::Refusal,
         NextNumber { .. } | Info { .. } | IsLost(_) | Heartbeat(_) | Vet { .. } => Gets::Refusal,
     }
 }
@@ -154,6 +159,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Layout(layout),
         Latest { model: model() },
         Versions { model: model() },
+        History { model: model(), pin: Some(SECRET.into()) },
         NextNumber { model: model() },
         AwaitSaved(reshard_proto::message::SaveQuery::new(model(), 1, None)),
         Archiving { model: model(), version: 1 },

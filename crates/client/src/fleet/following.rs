@@ -1,12 +1,39 @@
-//! What a replica's follower asks the catalog. Each call waits for as long as it takes.
+//! What a replica's follower asks the catalog. A call without a timeout waits for as long as it takes.
 
-use reshard_base::Result;
-use reshard_proto::message::{CatalogRequest, CatalogResponse, FollowerReport, RolloutOrder};
+use std::time::Duration;
+
+use reshard_base::{FeatureLevel, Result};
+use reshard_proto::message::{CatalogRequest, CatalogResponse, FollowerReport, History, RolloutOrder};
 use reshard_session::expect;
 
 use crate::Store;
 
 impl Store {
+    /// The model's versions and the pin's moves, as far back as the catalog remembers.
+    #[doc(hidden)]
+    pub async fn history(&self, model: &str, pin: Option<&str>, timeout: Duration) -> Result<History> {
+        let (session, pin) = (self.session(), pin.map(str::to_owned));
+        let remembers = || *session.feature_level().borrow() >= FeatureLevel::SECOND;
+        if !remembers() {
+            // Any answer tells the level.
+            self.versions(model, timeout).await?;
+        }
+        if remembers() {
+            let response =
+                self.ask(CatalogRequest::History { model: model.to_owned(), pin }, timeout).await?;
+            return expect!(response, CatalogResponse::History(history) => history);
+        }
+        let models = self.models(timeout).await?;
+        let Some(model) = models.iter().find(|it| it.name == model) else { return Ok(History::default()) };
+        let pinned = pin.and_then(|pin| model.versions.iter().find(|it| it.pins.contains(&pin)));
+        Ok(History {
+            listed: model.versions.iter().map(|it| (it.number, it.time_ms)).collect(),
+            forgotten: model.latest.unwrap_or(0),
+            pinned: pinned.iter().map(|it| it.number).collect(),
+            ..History::default()
+        })
+    }
+
     /// Waits until the pin names another version than `known`, or without a pin until there is a newer one.
     #[doc(hidden)]
     pub async fn await_news(&self, model: &str, pin: Option<&str>, known: u64) -> Result<()> {

@@ -30,11 +30,13 @@ pub struct ListingOptions {
     pub ranks: u32,
     /// The same on all those ranks. It keeps them apart from other groups that have their name.
     pub group: u64,
+    /// Whether it is a rank of an engine that a follower drives.
+    pub is_followed: bool,
 }
 
 impl Default for ListingOptions {
     fn default() -> Self {
-        Self { name: None, rank: 0, ranks: 1, group: 0 }
+        Self { name: None, rank: 0, ranks: 1, group: 0, is_followed: false }
     }
 }
 
@@ -141,6 +143,7 @@ impl Store {
             rank: options.rank,
             ranks: options.ranks,
             group: options.group,
+            is_followed: options.is_followed,
             ..ReaderReport::default()
         };
         report.check()?;

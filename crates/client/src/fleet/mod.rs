@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, fmt, time::Duration};
 pub use listing::{BeingWritten, Listing, ListingOptions};
 use reshard_base::{Error, Result, timing::ROLL_CALL_LASTS};
 use reshard_proto::{
-    Among, Fleet, ReaderState, ReaderStatus,
+    Among, FeatureLevel, Fleet, ReaderState, ReaderStatus,
     message::{CatalogRequest, CatalogResponse, Shortfall},
 };
 use reshard_session::{expect, unexpected_answer};
@@ -76,7 +76,9 @@ impl Store {
             while shortfall.is_none() || began.elapsed() < timeout {
                 let within = timeout.saturating_sub(began.elapsed()).max(MIN_WAIT);
                 let within_ms = u64::try_from(within.as_millis()).unwrap_or(u64::MAX);
-                let (model, among) = (model.to_owned(), among.clone());
+                let (model, mut among) = (model.to_owned(), among.clone());
+                // A node of the previous release doesn't pass on that a reader is followed.
+                among.only_followed &= *self.session().feature_level().borrow() >= FeatureLevel::SECOND;
                 match self
                     .session()
                     .call(&CatalogRequest::WaitApplied { model, version, among, within_ms })

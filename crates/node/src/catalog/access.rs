@@ -109,7 +109,13 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
         Attend { .. } | Align { .. } | AwaitSaved(_) | Archiving { .. } | Awaited { .. } => false,
         Resolve { .. } | Keep { .. } | MakeRoom { .. } | Lifeline(_) | ReleaseSilent { .. } => false,
         SilentHolds | Ping | Release(_) | Watch { .. } | WatchPin { .. } | Upcoming { .. } => false,
-        Layout(_) | Latest { .. } | Versions { .. } | NextNumber { .. } | Info { .. } | IsLost(_) => false,
+        Layout(_)
+        | Latest { .. }
+        | Versions { .. }
+        | History { .. }
+        | NextNumber { .. }
+        | Info { .. }
+        | IsLost(_) => false,
         Models | Names | Quotas | Status | ChangesMade | Change { .. } | Revert { .. } => false,
         Promote { .. } | Revoke { .. } | Census | FinishUpgrade | Timeline { .. } | ByHash(_) => false,
         Answer(_) | Vet { .. } | AwaitRoll { .. } | Readers { .. } | Fleets | Follow(_) => false,

@@ -142,6 +142,9 @@ impl Model {
     /// Gives a saved version a pin, which makes it due. Returns the version that had the pin.
     pub(super) fn insert_pin(&mut self, pin: String, number: u64) -> Option<u64> {
         self.archive.iter_mut().for_each(|archive| archive.make_due(number));
+        if let (Some(past), Some(from)) = (&mut self.past, self.pins.get(&pin).filter(|it| *it != number)) {
+            past.note_move(&pin, from);
+        }
         self.pins.insert(pin, number)
     }
 

@@ -12,6 +12,7 @@ mod holds;
 mod model;
 mod numbering;
 mod parked;
+mod past;
 mod pins;
 mod quotas;
 mod racks;
@@ -374,6 +375,7 @@ impl Catalog {
         let id = self.last_group;
         let model = self.models.entry(sealed.model.clone()).or_insert_with(|| Model::new(&sealed.model));
         model.removed = false;
+        self.begin_past(&sealed.model);
         let waits = is_standby && !self.open_groups(&sealed.model).is_empty();
         self.layouts.insert(sealed.layout, layout);
         self.groups.insert(id, Group { sealed, committed: 0, last_version: 0, ended: None });
@@ -576,6 +578,7 @@ impl Catalog {
 
     /// Deletes those of the model's `doubtful` versions that nothing keeps.
     fn collect(&mut self, name: &str, doubtful: impl IntoIterator<Item = u64>) {
+        self.begin_past(name);
         let skipped = self.models.get_mut(name).map(Model::bound_archive).unwrap_or_default();
         let for_racks = self.models.get(name).map(Model::kept_for_racks).unwrap_or_default();
         let doubtful = for_racks.into_iter().chain(doubtful).chain(skipped);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Commit, NewGroup, pins::Pins, saving::Saving};
+use super::{Commit, NewGroup, past::Past, pins::Pins, saving::Saving};
 use crate::{
     Copies, Durability, FeatureLevel, Footprint, ModelSummary, Placed, PublishId, Selector, Settings,
     VersionInfo, VersionState, limits::MAX_VERSION,
@@ -50,6 +50,8 @@ pub struct Model {
     /// Where its versions are archived.
     #[serde(default)]
     pub archive: Option<super::Archive>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) past: Option<Past>,
 }
 
 impl Model {
@@ -63,6 +65,7 @@ impl Model {
             group: None,
             removed: false,
             saving: Saving::default(),
+            past: None,
             archive: None,
         }
     }
@@ -280,6 +283,7 @@ impl Model {
     pub(super) fn unpin(&mut self, pin: &str) -> Result<u64> {
         let heir = self.saving.heir_of(pin);
         self.saving.cancel_pin(pin, ..);
+        self.past.iter_mut().for_each(|past| past.forget_pin(pin));
         self.pins.remove(pin).or(heir).ok_or_else(|| self.no_pin(pin))
     }
 
@@ -309,6 +313,7 @@ impl Model {
             self.versions.get_mut(number).expect("just listed").removed = true;
         }
         if only.is_none() {
+            self.past.iter_mut().for_each(|past| *past = Past::default());
             (self.removed, self.settings, self.archive) = (true, Settings::default(), None);
         }
         Ok(only.map_or(doomed, |number| self.with_those_beneath(number).collect()))
@@ -357,10 +362,10 @@ impl Model {
                 && !self.is_kept_for_archive(number)
                 && version.holds == 0
                 && self.pins.on(number).next().is_none();
-            is_unkept.then(|| {
-                self.saving.crowded.remove(&number);
-                self.versions.remove(&number)
-            })?
+            let version = is_unkept.then(|| self.versions.remove(&number))??;
+            self.saving.crowded.remove(&number);
+            self.past.iter_mut().for_each(|past| past.note_deleted(&version));
+            Some(version)
         };
         doubtful.into_iter().filter_map(take).collect()
     }

@@ -27,7 +27,8 @@ impl Catalog {
                     + (BYTES_PER_EXTENT + further_holders * BYTES_PER_HOLDER) * version.extents.len() as u64
             });
             let pins = model.pins.by_name().keys().map(|pin| BYTES_PER_PIN + pin.len() as u64);
-            BYTES_PER_RECORD + name.len() as u64 + versions.chain(pins).sum::<u64>()
+            let past = model.past.iter().map(|past| past.bytes());
+            BYTES_PER_RECORD + name.len() as u64 + versions.chain(pins).chain(past).sum::<u64>()
         });
         models.chain(self.layouts.values().map(|layout| layout.len() as u64)).sum()
     }

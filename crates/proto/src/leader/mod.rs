@@ -444,6 +444,7 @@ impl State {
             | Archiving { .. }
             | Latest { .. }
             | Versions { .. }
+            | History { .. }
             | NextNumber { .. }
             | ChangesMade
             | Info { .. }
@@ -515,6 +516,9 @@ impl State {
             }
             ChangesMade => CatalogResponse::Numbers(vec![catalog.changes_made()]),
             NextNumber { model } => CatalogResponse::Numbers(vec![catalog.next_number(model)]),
+            History { model, pin } => CatalogResponse::History(
+                catalog.models.get(model).map(|model| model.history(pin.as_deref())).unwrap_or_default(),
+            ),
             Versions { model } => {
                 let versions = catalog.models.get(model).into_iter().flat_map(|model| model.visible());
                 CatalogResponse::Numbers(versions.map(|version| version.info.number).collect())

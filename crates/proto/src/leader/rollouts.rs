@@ -121,11 +121,14 @@ impl Rollout {
     }
 
     /// Keeps the version while a replica that serves is on its way to it. One that has none yet, has failed, or is far
-    /// slower than the others holds nobody up.
+    /// slower than the others holds nobody up. A pin that moves back ends the rollout.
     fn choose_version(&mut self, step: &Step, model: &str, pin: Option<&String>) {
         let resolve = |selector| step.catalog.models.get(model)?.resolve(&selector).ok();
-        if let Some(version) = self.version.and_then(|number| resolve(Selector::Number(number))) {
-            // Only a pin takes a replica back to an older version.
+        let next = resolve(pin.cloned().map_or(Selector::After(0), Selector::Pin));
+        if let Some(version) =
+            self.version.filter(|it| Some(*it) <= next).and_then(|number| resolve(Selector::Number(number)))
+        {
+            // Without a pin, a replica that has a later version may keep that.
             let lacks_it = |has: u64| if pin.is_some() { has != version } else { has < version };
             let replicas = self.followers.values().map(|follower| follower.report.replica);
             let mut awaited =
@@ -137,7 +140,6 @@ impl Rollout {
                 return;
             }
         }
-        let next = resolve(pin.cloned().map_or(Selector::After(0), Selector::Pin));
         if next != self.version {
             (self.version, self.moved_at) = (next, step.now);
         }

@@ -151,6 +151,8 @@ pub enum CatalogRequest {
     WaitApplied { model: String, version: u64, among: Among, within_ms: u64 },
     /// Takes part in a rolling update. Answered with `Rollout` once that differs from what the follower has heard, or after a while.
     Follow(super::FollowerReport),
+    /// Answered with `History`. It needs the second feature level.
+    History { model: String, pin: Option<String> },
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
@@ -245,6 +247,7 @@ pub enum CatalogResponse {
     Fleets(Vec<Fleet>),
     Shortfall(Shortfall),
     Rollout(super::RolloutOrder),
+    History(super::History),
 }
 
 /// One rank's wish to join a group.

@@ -43,6 +43,9 @@ pub struct ReaderReport {
     pub roll: Roll,
     /// Set by its node, once it has stopped reporting with its connection still open.
     pub is_silent: bool,
+    /// Whether it is a rank of an engine that a follower drives.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_followed: bool,
 }
 
 impl ReaderReport {

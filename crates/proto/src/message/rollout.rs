@@ -1,6 +1,6 @@
 //! Rolling updates: what a replica's follower and the leader tell each other.
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -44,4 +44,17 @@ pub struct RolloutOrder {
     pub version: Option<u64>,
     /// The attempt that may pause its replica.
     pub turn: Option<u64>,
+}
+
+/// What a follower judges its replica's version by.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The commit times of the versions that a reader can get, by their numbers.
+    pub listed: BTreeMap<u64, u64>,
+    /// The same for the last that retention has deleted. Those that were removed or lost are in neither.
+    pub retired: BTreeMap<u64, u64>,
+    /// Up to this number, `retired` may lack some.
+    pub forgotten: u64,
+    /// The last versions that the pin has named, ending with its present one.
+    pub pinned: Vec<u64>,
 }

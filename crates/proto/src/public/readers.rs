@@ -65,7 +65,7 @@ pub struct Fleet {
 impl Fleet {
     /// By how much the newest version's number exceeds the reader's.
     pub fn lag(&self, reader: &ReaderStatus) -> Option<u64> {
-        Some(self.newest?.saturating_sub(reader.version?))
+        self.newest?.checked_sub(reader.version?)
     }
 
     /// The counts in words, such as "2 behind, 510 current".
@@ -85,17 +85,25 @@ pub struct Among {
     pub pattern: Option<String>,
     /// Only readers count that have these names. A name that is given twice stands for two readers.
     pub names: Option<Vec<String>>,
+    /// Only replicas count that a follower drives. It has no effect before the second feature level.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_followed: bool,
 }
 
 impl Among {
     /// Any `count` readers.
     pub fn count(count: u64) -> Self {
-        Self { count: Some(count), pattern: None, names: None }
+        Self { count: Some(count), pattern: None, names: None, only_followed: false }
     }
 
     /// One reader for each of these names.
     pub fn names(names: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self { count: None, pattern: None, names: Some(names.into_iter().map(Into::into).collect()) }
+        Self {
+            count: None,
+            pattern: None,
+            names: Some(names.into_iter().map(Into::into).collect()),
+            only_followed: false,
+        }
     }
 
     /// How many readers must confirm.

@@ -142,8 +142,8 @@ fn a_wait_counts_the_readers_that_match_and_have_exactly_the_version() {
 fn a_wait_must_say_whom_it_is_for() {
     let (mut rig, named) = (Rig::with_version(), Among::names(["a"]));
     for (request, words) in [
-        (wait_for(1, Among { count: None, pattern: None, names: None }), "pass count=N, or names="),
-        (wait_for(1, Among { count: None, pattern: Some("*".into()), names: None }), "pass count=N"),
+        (wait_for(1, Among { count: None, ..Among::count(1) }), "pass count=N, or names="),
+        (wait_for(1, Among { count: None, pattern: Some("*".into()), ..Among::count(1) }), "pass count=N"),
         (wait_for(1, Among { pattern: Some("*".into()), ..named.clone() }), "either names, or match"),
         (wait_for(1, Among { count: Some(2), ..named }), "names has only 1"),
         (wait_for(1, Among::names([""])), "a reader name has"),

@@ -24,7 +24,8 @@ impl<'a> Tally<'a> {
             (Some(_), _) => places.contains_key(reader.name),
             (None, pattern) => pattern.as_ref().is_none_or(|pattern| pattern.matches(reader.name)),
         };
-        let matching = listed.iter().filter(matches).copied().collect();
+        let is_of_the_kind = |reader: &&Listed| reader.is_followed || !among.only_followed;
+        let matching = listed.iter().filter(is_of_the_kind).filter(matches).copied().collect();
         let tally = Self { version: *version, matching, answered: None };
 
         let mut have_it: Vec<_> = tally.confirmed(0).collect();

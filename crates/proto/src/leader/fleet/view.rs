@@ -12,6 +12,7 @@ pub(super) struct Listed<'a> {
     host: &'a str,
     pub version: Option<u64>,
     pub is_silent: bool,
+    pub is_followed: bool,
     /// The last roll call that all of it has answered.
     pub answered: u64,
 }
@@ -26,7 +27,7 @@ impl Listed<'_> {
         let state = match self.version {
             _ if self.is_silent => ReaderState::Silent,
             None => ReaderState::Empty,
-            version if version >= model.and_then(Model::newest) => ReaderState::Current,
+            version if version == model.and_then(Model::newest) => ReaderState::Current,
             Some(version) if model.is_some_and(|model| model.is_pinned(version)) => ReaderState::Pinned,
             Some(_) => ReaderState::Behind,
         };
@@ -53,6 +54,7 @@ fn merge_group<'a>(group: &[Member<'a>]) -> Listed<'a> {
         host: &first.host,
         version: first.version.filter(|_| agree && present == first.ranks as usize),
         is_silent: group.iter().any(|member| member.is_silent),
+        is_followed: group.iter().all(|member| member.report.is_followed),
         answered: group.iter().map(|member| member.answered).min().unwrap_or(0),
     }
 }
