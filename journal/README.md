@@ -176,6 +176,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [vllm-core](vllm-core.md) | vLLM's core sets the label, clears the caches, and serves while an update waits. | |
 | [trl-and-verl](trl-and-verl.md) | Each adapter is a subclass that chooses reshard's engine for vLLM. | |
 | [following](following.md) | A follower in Rust drives three routes that every engine's plugin serves, and the leader leases turns. | |
+| [ready-on-evidence](ready-on-evidence.md) | A follower judges its replica by the history in the catalog, and silent ranks lose their turn and their readiness. | |
+| [engine-token](engine-token.md) | An engine takes updates only from holders of its token, which by default is in a private file. | |
 
 ## Operating
 

@@ -18,6 +18,8 @@ The last was built. `crates/follow` decides, `reshard/serving.py` has the routes
 
 ## Readiness
 
+[Ready on evidence](ready-on-evidence.md) has since added to these rules, and [a token](engine-token.md) guards the routes.
+
 The first sketch had the follower send "ready" or "unready". That is wrong for up to a second after an engine restarts or a load tears, and late after each load. So the follower sends the *version* that is too old,
 and the engine compares that with what it has. vLLM's HTTP server may have several processes, so the note is kept in the engine's core.
 

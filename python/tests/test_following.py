@@ -14,7 +14,7 @@ from conftest import COMMAND, running
 from toy_engine import SIZE, ToyServer
 
 import reshard
-from reshard import serving
+from reshard._engines import readiness
 
 
 def until(condition):
@@ -248,7 +248,7 @@ def test_a_replica_is_unready_after_its_follower_has_died_but_not_after_it_was_s
     processes[0].terminate()
     assert processes[0].wait() == 0
     processes[1].kill()
-    monkeypatch.setattr(serving, "FOLLOWER_SILENT_S", 0)
+    monkeypatch.setattr(readiness, "FOLLOWER_SILENT_S", 0)
     assert "silent" in until(orphan.unready) and stopped.unready() is None
 
 
@@ -262,19 +262,6 @@ def test_a_second_follower_with_another_aim_waits_for_the_first(store, model, re
         second = store.follow(model, server.url, pin="old")
         assert "another follower" in until(lambda: second.status().error) and server.applied == [2]
     assert second.wait(1) == 1
-
-
-def test_a_follower_on_another_host_needs_the_token(store, model, replica, monkeypatch):
-    publish(store, model, 1)
-    (server := replica()).client = "192.0.2.1"
-    with pytest.raises(reshard.Denied, match="RESHARD_ENGINE_TOKEN"):
-        store.follow(model, server.url).wait()
-    monkeypatch.setenv("RESHARD_ENGINE_TOKEN", "one")
-    follower = store.follow(model, server.url)
-    assert follower.wait() == 1
-    monkeypatch.setenv("RESHARD_ENGINE_TOKEN", "two")
-    with pytest.raises(reshard.Denied):
-        follower.wait(2)
 
 
 def test_mistakes_are_named(store, model, replica, command):

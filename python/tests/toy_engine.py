@@ -19,18 +19,27 @@ SIZE = 1 << 16
 
 
 class ToyEngine:
-    """It loads only while `may_apply` is set. `applied` lists the versions that it began to load."""
+    """It loads only while `may_apply` is set, and tells its version only while `may_answer` is.
+
+    `applied` lists the versions that it began to load.
+    """
 
     def __init__(self, store: reshard.Store) -> None:
         self.weights, self._buffer = np.zeros(SIZE, np.int32), np.zeros(SIZE, np.int32)
         self.may_apply, self.is_paused = threading.Event(), False
         self.may_apply.set()
+        self.may_answer, self.unanswered = threading.Event(), 0
+        self.may_answer.set()
         self.asked, self.staged, self.applied = [], [], []
         self._store, self.buffers = store, None
         self.restart()
 
     def restart(self) -> None:
         self.version = self.note = None
+
+    def move_to(self, store: reshard.Store) -> None:
+        self.buffers.close()
+        self._store, self.buffers = store, None
 
     async def stage(self, update):
         self.asked.append(update.version)
@@ -54,6 +63,9 @@ class ToyEngine:
         self.weights[:], self.version, self.is_paused = self._buffer, (update.model, update.version), False
 
     async def loaded(self):
+        if not self.may_answer.is_set():
+            self.unanswered += 1
+            await asyncio.to_thread(self.may_answer.wait)
         return self.version
 
     async def remember(self, note):
@@ -69,12 +81,10 @@ async def _own_routes(scope, receive, send):
 
 
 class ToyServer(ToyEngine, serving.Followed):
-    """`client` is the address that it takes every request to come from."""
-
     def __init__(self, store: reshard.Store, optional: bool = False, address=("127.0.0.1", 0)) -> None:
         ToyEngine.__init__(self, store)
         serving.Followed.__init__(self, _own_routes, optional)
-        self.client, self._loop, outer = "127.0.0.1", asyncio.new_event_loop(), self
+        self.root_path, self._loop, outer = "", asyncio.new_event_loop(), self
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self) -> None:
@@ -109,6 +119,7 @@ class ToyServer(ToyEngine, serving.Followed):
 
     def close(self) -> None:
         self.may_apply.set()
+        self.may_answer.set()
         if self.buffers:
             self.buffers.close()
         self._listener.shutdown()
@@ -119,7 +130,11 @@ class ToyServer(ToyEngine, serving.Followed):
         body, sent = request.rfile.read(int(request.headers.get("content-length", 0))), []
         headers = [(name.lower().encode(), value.encode()) for name, value in request.headers.items()]
         scope = {"type": "http", "method": request.command, "path": request.path, "headers": headers}
-        scope |= {"client": (self.client, 1), "server": self._listener.server_address}
+        scope |= {
+            "root_path": self.root_path,
+            "client": request.client_address,
+            "server": self._listener.server_address,
+        }
 
         async def receive():
             return {"body": body}

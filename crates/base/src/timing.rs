@@ -176,8 +176,12 @@ const _: () = {
 
 /// How often a follower speaks to its engine, and to the leader if it takes turns.
 pub const FOLLOWER_REPORTS_EVERY: Duration = Duration::from_secs(1);
-/// An engine whose HTTP server is silent for this long counts as dead, and loses its turn.
+/// An engine whose HTTP server is silent for this long counts as dead. It loses its turn, as does one whose ranks are.
 pub const ENGINE_PATIENCE: Duration = Duration::from_secs(10);
+/// A replica whose version was removed or lost, or is another cluster's, stays ready for this long.
+pub const WITHDRAWN_SERVES: Duration = Duration::from_secs(30);
+/// The same, while another version is on its way to it and no try has failed.
+pub const WITHDRAWN_SERVES_AT_MOST: Duration = Duration::from_secs(300);
 /// A follower that is silent for this long loses its turn, and its rollout stops waiting for it.
 pub const TURN_LEASE: Duration = Duration::from_secs(10);
 /// For this long a new leader gives no turns, and hears who has one.

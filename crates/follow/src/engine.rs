@@ -4,11 +4,7 @@
 use std::{error::Error as _, time::Duration};
 
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{
-    Request, StatusCode, Uri,
-    body::Bytes,
-    header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue},
-};
+use hyper::{Request, StatusCode, Uri, body::Bytes, header::CONTENT_TYPE};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
@@ -18,20 +14,29 @@ use reshard_client::{Selector, VersionInfo};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use crate::Options;
+use crate::{Options, state::Verdict, token::proof};
 
 const MAX_ANSWER_BYTES: usize = 1 << 20;
-const TOKEN_VARIABLE: &str = "RESHARD_ENGINE_TOKEN";
 /// By how much an engine may overrun its own timeout, whose error says more than ours.
 const OVERRUN: Duration = Duration::from_secs(30);
 
 /// What an engine says of itself.
 #[derive(Deserialize)]
 pub struct Sighting {
-    /// It lives, but can't tell its version now, as during a long load.
-    pub busy: bool,
-    /// The version of the model that all its ranks have.
+    /// The version of the model that all its ranks had when they last answered.
     pub version: Option<u64>,
+    /// When that was committed, which tells it from another cluster's of that number.
+    pub time_ms: Option<u64>,
+    /// How long before this call the ranks were asked, if they have ever answered. A step or a load may take long.
+    pub age_ms: Option<u64>,
+    /// For how long they have left a question unanswered.
+    pub silent_ms: u64,
+    /// Whether that is so long that the replica is unready.
+    pub is_hung: bool,
+    /// The version that it is unready with, by this follower's word or an earlier one's.
+    pub stale: Option<u64>,
+    /// Its host's monotonic clock.
+    pub clock_ms: u64,
 }
 
 #[derive(Deserialize)]
@@ -52,7 +57,6 @@ struct Failure {
 pub struct Engine {
     client: Client<HttpConnector, Full<Bytes>>,
     url: String,
-    token: Option<HeaderValue>,
     options: Options,
 }
 
@@ -65,34 +69,40 @@ impl Engine {
                 "the engine's URL must be a replica's own plain HTTP address, such as http://127.0.0.1:8000",
             ));
         }
-        let token = std::env::var(TOKEN_VARIABLE).ok().map(|token| format!("Bearer {token}").parse());
-        let token =
-            token.transpose().map_err(|_| Error::invalid(format!("${TOKEN_VARIABLE} must be printable")))?;
         // A server may close an idle connection just as a request takes it, so none is kept.
         let client = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http();
-        Ok(Self { client, url, token, options: options.clone() })
+        Ok(Self { client, url, options: options.clone() })
     }
 
-    /// Shows the engine that its follower lives, and tells it which version is too old to be ready with.
-    pub async fn status(&self, stale: Option<u64>) -> Result<Sighting> {
-        self.call("status", json!({"stale": stale, "leaving": false}), ENGINE_PATIENCE).await
+    /// Shows the engine that its follower lives, or has it keep its readiness without one.
+    pub async fn status(&self, verdict: Verdict, leaving: bool) -> Result<Sighting> {
+        let stale = if let Verdict::Stale(version) = verdict { Some(version) } else { None };
+        let body = json!({"stale": stale, "judged": verdict != Verdict::Unknown, "leaving": leaving});
+        self.call("status", body, ENGINE_PATIENCE).await
     }
 
-    /// Has the engine keep its readiness without a follower.
-    pub async fn leave(&self, stale: Option<u64>) -> Result<Sighting> {
-        self.call("status", json!({"stale": stale, "leaving": true}), ENGINE_PATIENCE).await
+    pub async fn stage(&self, cluster: u64, version: &VersionInfo) -> Result<Staged> {
+        self.update("stage", cluster, version, None).await
     }
 
-    pub async fn stage(&self, version: &VersionInfo) -> Result<Staged> {
-        self.update("stage", version).await
+    /// The engine refuses a call that reaches it after `start_by_ms` on its own clock.
+    pub async fn apply(
+        &self,
+        cluster: u64,
+        version: &VersionInfo,
+        start_by_ms: Option<u64>,
+    ) -> Result<Applied> {
+        self.update("apply", cluster, version, start_by_ms).await
     }
 
-    pub async fn apply(&self, version: &VersionInfo) -> Result<Applied> {
-        self.update("apply", version).await
-    }
-
-    async fn update<T: DeserializeOwned>(&self, route: &str, version: &VersionInfo) -> Result<T> {
-        let Options { name, timeout, assume, .. } = &self.options;
+    async fn update<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        cluster: u64,
+        version: &VersionInfo,
+        start_by_ms: Option<u64>,
+    ) -> Result<T> {
+        let Options { timeout, assume, .. } = &self.options;
         let assume = match assume {
             Some(Selector::Number(number)) => json!(number),
             Some(Selector::Pin(pin)) => json!(pin),
@@ -100,13 +110,16 @@ impl Engine {
         };
         let body = json!({
             "version": version.number, "step": version.step, "run": version.run, "time_ms": version.time_ms,
-            "name": name, "assume": assume, "timeout": timeout.as_secs_f64(),
+            "cluster": format!("{cluster:016x}"), "assume": assume, "timeout": timeout.as_secs_f64(),
+            "start_by_ms": start_by_ms,
         });
         self.call(route, body, timeout.saturating_add(OVERRUN)).await
     }
 
     async fn call<T: DeserializeOwned>(&self, route: &str, mut body: Value, patience: Duration) -> Result<T> {
         (body["model"], body["pin"]) = (json!(self.options.model), json!(self.options.pin));
+        body["name"] = json!(self.options.name);
+        body["proof"] = json!(proof(&format!("/reshard/{route}"), &body.to_string())?);
         let url = &self.url;
         let (status, answer) = tokio::time::timeout(patience, self.post(route, &body))
             .await
@@ -129,11 +142,10 @@ impl Engine {
     }
 
     async fn post(&self, route: &str, body: &Value) -> Result<(StatusCode, Bytes), String> {
-        let mut request = Request::post(format!("{}/reshard/{route}", self.url))
+        let request = Request::post(format!("{}/reshard/{route}", self.url))
             .header(CONTENT_TYPE, "application/json")
             .body(Full::from(body.to_string()))
             .map_err(|error| error.to_string())?;
-        request.headers_mut().extend(self.token.clone().map(|token| (AUTHORIZATION, token)));
         let response = self.client.request(request).await;
         let (head, answer) = response.map_err(|it| it.source().unwrap_or(&it).to_string())?.into_parts();
         let answer = Limited::new(answer, MAX_ANSWER_BYTES).collect().await;

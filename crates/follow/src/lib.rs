@@ -6,7 +6,9 @@
 #![forbid(unsafe_code)]
 
 mod engine;
+mod lag;
 mod state;
+mod token;
 mod update;
 mod watching;
 
@@ -21,13 +23,13 @@ use reshard_base::{Error, Result};
 use reshard_client::{Selector, Store};
 use reshard_proto::limits::{check_name, check_pin};
 pub use state::{Status, Update};
-use tokio::{sync::watch, time::timeout};
-
-use crate::{
-    engine::Engine,
-    state::{MAX_COUNTED, State},
-    watching::unless_fatal,
+pub use token::{engine_token, proof};
+use tokio::{
+    sync::{Mutex, watch},
+    time::timeout,
 };
+
+use crate::{engine::Engine, lag::MAX_COUNTED, state::State, watching::unless_fatal};
 
 /// A model keeps four versions by default, so a replica whose own has just gone is unready.
 pub const DEFAULT_MAX_BEHIND: usize = 3;
@@ -64,6 +66,8 @@ pub struct Follower {
     options: Options,
     engine: Engine,
     state: watch::Sender<State>,
+    /// Held while the catalog is asked about the model.
+    looking: Mutex<()>,
     id: u64,
     reports: AtomicU64,
 }
@@ -82,7 +86,14 @@ impl Follower {
         }
         options.timeout = options.timeout.min(MAX_TIMEOUT);
         let (engine, state) = (Engine::new(&options)?, watch::Sender::new(State::new(&options)));
-        Ok(Self { options, engine, state, id: reshard_base::random_u64(), reports: AtomicU64::new(0) })
+        Ok(Self {
+            options,
+            engine,
+            state,
+            looking: Mutex::new(()),
+            id: reshard_base::random_u64(),
+            reports: AtomicU64::new(0),
+        })
     }
 
     /// Follows until `stop` resolves. It outwaits an engine or a cluster that is away, and fails only if one of them
@@ -113,13 +124,13 @@ impl Follower {
     }
 
     async fn leave(&self, store: Option<&Store>) {
-        let (stale, attempt, turn) = self.read(|it| (it.stale(), it.replica.attempt, it.order.turn));
+        let (verdict, attempt, turn) = self.read(|it| (it.verdict(), it.attempt, it.order.turn));
         let from_rollout = async {
             // An engine finishes its load by itself, so a turn that is in use is left to run out.
             let limit = self.options.max_paused.filter(|_| attempt.is_none() || attempt != turn)?;
             store?.report_follower(self.report(limit, Default::default(), Default::default())).await.ok()
         };
-        _ = tokio::join!(self.engine.leave(stale), from_rollout);
+        _ = tokio::join!(self.engine.status(verdict, true), from_rollout);
     }
 
     /// How the replica is doing.
@@ -129,7 +140,7 @@ impl Follower {
 
     /// Waits until the replica is ready, and has this version if one is given. Without a pin, a later one will do.
     pub async fn ready(&self, version: Option<u64>) -> u64 {
-        self.until(|state| state.replica.version.filter(|_| state.has_reached(version))).await
+        self.until(|state| state.version().filter(|_| state.has_reached(version))).await
     }
 
     /// Logs each change of the status.
@@ -155,7 +166,11 @@ impl Follower {
             (None, None) => format!("unready, with no version of model {model:?}"),
             (None, Some(pin)) => format!("unready, with no version for pin {pin:?} of model {model:?}"),
             (Some(version), _) if status.ready => format!("ready, with version {version}"),
-            (Some(version), _) => format!("unready, since version {version} is {} behind", status.behind),
+            (Some(version), _) if status.behind > self.options.max_behind => {
+                format!("unready, since version {version} is {} behind", status.behind)
+            }
+            (Some(version), _) if state.is_withdrawn() => format!("unready, since version {version} is gone"),
+            (Some(version), _) => format!("still unready, with version {version}"),
         };
         if let Some(error) = &status.error {
             line += &format!("; {error}");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshard_base::{Error, Result, timing::PATIENCE};
+use reshard_base::{Error, Result};
 use reshard_client::{Selector, Store, Tenure};
 use tokio::time::{Instant, timeout};
 
@@ -15,10 +15,10 @@ const RETRY_LAST: Duration = Duration::from_secs(30);
 impl Follower {
     pub(crate) async fn keep_updating(&self, store: &Store) -> Result<()> {
         let mut pause = RETRY_FIRST;
-        for attempt in 0.. {
+        loop {
             let version = self.until(State::target).await;
             let outcome = tokio::select! {
-                outcome = self.update(store, version, attempt) => outcome,
+                outcome = self.update(store, version) => outcome,
                 // An engine that has died or hangs must not keep its turn.
                 error = self.until(|state| state.engine_error.clone()) => Err(Error::unavailable(error)),
             };
@@ -30,41 +30,51 @@ impl Follower {
                 pause = RETRY_LAST.min(2 * pause);
             }
         }
-        Ok(())
     }
 
-    async fn update(&self, store: &Store, version: u64, attempt: u64) -> Result<Update> {
-        let (model, began) = (&self.options.model, Instant::now());
+    /// Also returns the version's commit time.
+    async fn update(&self, store: &Store, version: u64) -> Result<(Update, u64)> {
+        let (model, cluster, began) = (&self.options.model, store.url().cluster_id(), Instant::now());
         let held =
             store.hold_for(model, Selector::Number(version), Tenure::Lease, self.options.timeout).await?;
-        let received_bytes = self.engine.stage(held.version()).await?.received_bytes;
+        let received_bytes = self.engine.stage(cluster, held.version()).await?.received_bytes;
         let staged = Instant::now();
-        // A replica without a version is unready, so its pause takes nothing from the fleet.
-        if self.options.max_paused.is_some() && self.state.borrow().replica.version.is_some() {
-            self.state.send_modify(|state| state.replica.attempt = Some(attempt));
-            self.until(|state| (state.order.turn == Some(attempt)).then_some(())).await;
-            if store.versions(model, PATIENCE).await.is_ok_and(|versions| !versions.contains(&version)) {
-                return Err(Error::not_found(
-                    "it was removed or lost while this replica waited for its turn",
-                ));
-            }
-        }
+        let start_by_ms = self.clear_to_load(store, version).await?;
         let (stage_s, queued_s) = ((staged - began).as_secs_f64(), staged.elapsed().as_secs_f64());
         self.state.send_modify(|state| state.is_applying = true);
-        let pause_s = self.engine.apply(held.version()).await?.pause_s;
-        Ok(Update { version, received_bytes, stage_s, queued_s, pause_s })
+        let pause_s = self.engine.apply(cluster, held.version(), start_by_ms).await?.pause_s;
+        Ok((Update { version, received_bytes, stage_s, queued_s, pause_s }, held.version().time_ms))
     }
 
-    fn note_outcome(&self, version: u64, outcome: &Result<Update>) {
+    /// Waits for a turn, and then asks the catalog whether the version is still wanted. Returns when the turn ends.
+    async fn clear_to_load(&self, store: &Store, version: u64) -> Result<Option<u64>> {
+        // A replica without a version is unready, so its pause takes nothing from the fleet.
+        let needs_turn = self.options.max_paused.is_some() && self.read(State::version).is_some();
+        if needs_turn {
+            self.state.send_modify(State::ask_for_a_turn);
+        }
+        let may_start = |state: &State| !needs_turn || state.may_start(Instant::now());
+        loop {
+            self.until(|state| may_start(state).then_some(())).await;
+            self.look_at_model(store).await?;
+            if let Some(objection) = self.read(|state| state.objection(version)) {
+                return Err(Error::not_found(objection));
+            }
+            if self.read(may_start) {
+                return Ok(self.read(State::start_by_ms));
+            }
+        }
+    }
+
+    fn note_outcome(&self, version: u64, outcome: &Result<(Update, u64)>) {
         let model = &self.options.model;
         self.state.send_modify(|state| {
-            (state.replica.attempt, state.replica.failed) = (None, outcome.is_err().then_some(version));
+            (state.attempt, state.failed) = (None, outcome.is_err().then_some(version));
             state.is_applying = false;
             let describe = |error| format!("version {version} of model {model:?} wasn't loaded: {error}");
             state.update_error = outcome.as_ref().err().map(describe);
-            if let Ok(update) = outcome {
-                (state.replica.version, state.last_update) = (Some(version), Some(*update));
-                state.loads += 1;
+            if let Ok((update, time_ms)) = outcome {
+                state.note_load(*update, *time_ms, Instant::now());
             }
         });
     }

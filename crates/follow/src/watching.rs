@@ -6,11 +6,11 @@ use reshard_base::{
     ErrorKind, Result,
     timing::{FOLLOWER_REPORTS_EVERY, PEER_PATIENCE},
 };
-use reshard_client::{Selector, Store};
+use reshard_client::Store;
 use reshard_proto::message::{FollowerReport, ReplicaProgress, RolloutOrder};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::Follower;
+use crate::{Follower, state::State};
 
 /// How often the model is looked at while there is no news. That shows an outage, and versions that are gone.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -26,17 +26,10 @@ pub(crate) fn unless_fatal<T>(outcome: Result<T>) -> Result<Result<T, String>> {
 impl Follower {
     pub(crate) async fn watch_engine(&self) -> Result<()> {
         loop {
-            let (stale, loads) = self.read(|state| (state.stale(), state.loads));
-            let sighting = unless_fatal(self.engine.status(stale).await)?;
-            self.state.send_modify(|state| {
-                match &sighting {
-                    Ok(it) if it.busy || state.is_applying || state.loads != loads => {}
-                    Ok(it) => (state.engine_answers, state.replica.version) = (true, it.version),
-                    Err(_) => (state.engine_answers, state.replica.version) = (false, None),
-                }
-                state.engine_error = sighting.err();
-            });
-            let has_news = self.until(|state| (state.stale() != stale).then_some(()));
+            let (verdict, asked_at) = (self.read(State::verdict), Instant::now());
+            let sighting = unless_fatal(self.engine.status(verdict, false).await)?;
+            self.state.send_modify(|state| state.note_sighting(sighting, asked_at, Instant::now()));
+            let has_news = self.until(|state| (state.verdict() != verdict).then_some(()));
             _ = timeout(FOLLOWER_REPORTS_EVERY, has_news).await;
         }
     }
@@ -45,13 +38,15 @@ impl Follower {
         let (model, pin) = (&self.options.model, self.options.pin.as_deref());
         loop {
             let look = async {
-                let versions = self.candidates(store).await?;
-                self.state.send_modify(|state| {
-                    state.note_versions(&versions);
-                    state.cluster_error = None;
-                });
-                let news = store.await_news(model, pin, versions.last().copied().unwrap_or(0));
-                timeout(LOOK_EVERY, news).await.unwrap_or(Ok(()))
+                self.look_at_model(store).await?;
+                let (wanted, is_withdrawn) = self.read(|state| (state.wanted(), state.is_withdrawn()));
+                // The look before a load may find another version wanted, and the engine may have one that is newer than this look.
+                let is_outdated = |it: &State| (it.wanted(), it.is_withdrawn()) != (wanted, is_withdrawn);
+                tokio::select! {
+                    news = store.await_news(model, pin, wanted.unwrap_or(0)) => news,
+                    () = self.until(|state| is_outdated(state).then_some(())) => Ok(()),
+                    () = sleep(LOOK_EVERY) => Ok(()),
+                }
             };
             if let Err(error) = unless_fatal(look.await)? {
                 self.outwait(error).await;
@@ -59,26 +54,26 @@ impl Follower {
         }
     }
 
-    /// The model's versions, or the pin's one.
-    async fn candidates(&self, store: &Store) -> Result<Vec<u64>> {
-        let model = &self.options.model;
-        let Some(pin) = self.options.pin.clone() else { return store.versions(model, PEER_PATIENCE).await };
-        match store.info(model, Selector::Pin(pin), PEER_PATIENCE).await {
-            Err(error) if error.kind == ErrorKind::NotFound => Ok(Vec::new()),
-            info => Ok(vec![info?.version.number]),
-        }
+    /// Asks the catalog, one question at a time so that an older answer never replaces a newer one.
+    pub(crate) async fn look_at_model(&self, store: &Store) -> Result<()> {
+        let _alone = self.looking.lock().await;
+        let history = store.history(&self.options.model, self.options.pin.as_deref(), PEER_PATIENCE).await?;
+        self.state.send_modify(|state| state.note_history(history, Instant::now()));
+        Ok(())
     }
 
     pub(crate) async fn watch_rollout(&self, store: &Store) -> Result<()> {
         let Some(limit) = self.options.max_paused else { return Ok(()) };
         loop {
-            let (replica, heard) = self.read(|state| (state.replica, state.order));
+            let asked_at = Instant::now();
+            self.state.send_modify(|state| state.give_up_a_lapsed_turn(asked_at));
+            let (replica, heard) = self.read(|state| (state.progress(), state.order));
             let order = tokio::select! {
                 order = store.report_follower(self.report(limit, replica, heard)) => order,
-                () = self.until(|state| (state.replica != replica).then_some(())) => continue,
+                () = self.until(|state| (state.progress() != replica).then_some(())) => continue,
             };
             match unless_fatal(order)? {
-                Ok(order) => self.state.send_modify(|state| state.order = order),
+                Ok(order) => self.state.send_modify(|it| (it.order, it.ordered_at) = (order, Some(asked_at))),
                 Err(error) => self.outwait(error).await,
             }
         }

@@ -95,3 +95,13 @@ impl Follower {
         })
     }
 }
+
+#[pyfunction]
+pub fn engine_token() -> PyResult<String> {
+    follow::engine_token().map_err(raise)
+}
+
+#[pyfunction]
+pub fn engine_proof(route: &str, fields: &str) -> PyResult<String> {
+    follow::proof(route, fields).map_err(raise)
+}

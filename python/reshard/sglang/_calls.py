@@ -18,6 +18,8 @@ class ReshardCall(BaseReq):
     arguments: tuple[Any, ...] = ()
     #: A new note to keep.
     note: str | None = None
+    #: What its follower calls the replica. The inner None stands for the default.
+    name: tuple[str | None] | None = None
 
 
 class Outcome(msgspec.Struct):
@@ -30,7 +32,7 @@ class Report(msgspec.Struct):
 
     #: It tells the rank from all others, also those of another data-parallel engine.
     rank: str
-    loaded: tuple[str, int] | None
+    loaded: tuple[str, int, str] | None
     label: str
     #: Those of the last calls, by their ids.
     outcomes: dict[str, Outcome]

@@ -6,13 +6,12 @@ import logging
 from typing import Any
 
 import reshard
-from reshard import _native
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard._engines.assuming import start_from
 from reshard._engines.errand import Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Follower
-from reshard._fleet import group_name
+from reshard._engines.listing import RankListing
 from reshard.serving import Update
 
 from ._fit import Served
@@ -25,16 +24,17 @@ class Rank:
     """Only the scheduler's thread uses it.
 
     Attributes:
-        id: What tells it from every other rank.
-        loaded: The model and the version whose weights it has.
+        reported: The model, the number and the fingerprint of its version. A load counts only once its pause
+            has ended, so that a follower finishes one whose HTTP process has died.
     """
 
     def __init__(self, scheduler: Any) -> None:
-        self.id = group_name()
-        self.loaded: tuple[str, int] | None = None
+        self.listing = RankListing()
+        self.reported: tuple[str, int, str] | None = None
+        self._loaded: tuple[str, int, str] | None = None
         self._scheduler, self._served = scheduler, Served(scheduler.tp_worker.model_runner)
-        #: The model that the rank reads and the replica's name, with the connection and the listing.
-        self._session: tuple[tuple[str, str], reshard.Store, _native.Listing] | None = None
+        #: The model that the rank reads and the follower's cluster, with the connection.
+        self._session: tuple[tuple[str, str | None], reshard.Store] | None = None
         self._load: Load | None = None
         self._follower: Follower | None = None
         #: What the last `plan` has found. Another rank may yet refuse it.
@@ -88,6 +88,12 @@ class Rank:
         self._staged = info
         return follower.received_bytes()
 
+    def pause(self) -> None:
+        """SGLang's own request for that has come just before."""
+
+    def resume(self) -> None:
+        self.reported = self._loaded
+
     def clear(self, fields: list[Any]) -> None:
         """This comes before the load, so that a failure leaves old caches only beside old weights."""
         self._ready(Update(*fields))
@@ -103,11 +109,12 @@ class Rank:
         self._scheduler.wait_for_launched_forward()
         load.write()
         self._scheduler.record_weight_version_change(str(update.version))
-        self._list((update.model, update.version))
+        self._list((update.model, update.version, update.fingerprint))
 
     def forget_weights(self, *, are_gone: bool = False) -> None:
         """For when the model gets weights that are no version's."""
         self._served.is_void |= are_gone
+        self.reported = None
         self._list(None)
         self._scheduler.record_weight_version_change("unknown")
 
@@ -127,19 +134,20 @@ class Rank:
         if reason := self._served.obstacle():
             raise reshard.InvalidArgument(reason)
 
-    def _list(self, loaded: tuple[str, int] | None) -> None:
-        self.loaded = loaded
-        if self._session is not None:
-            self._session[2].set(None if loaded is None else loaded[1])
+    def _list(self, loaded: tuple[str, int, str] | None) -> None:
+        self._loaded = loaded
+        self.listing.set(None if loaded is None else loaded[1])
 
     def _connect(self, update: Update, ranks: list[str]) -> Steps[reshard.Store]:
-        names = update.model, update.name or ranks[0]
-        if self._session is None or self._session[0] != names:
+        self.listing.join(ranks)
+        self.listing.rename(update.name, is_followed=True)
+        source = update.model, update.cluster
+        if self._session is None or self._session[0] != source:
             store = yield from aside(reshard.connect)
-            listing = yield from aside(lambda: store._listing(*names, ranks.index(self.id), len(ranks)))
             yield from self._drop_load()
-            old, self._session = self._session, (names, store, listing)
-            self._list(self.loaded if self.loaded and self.loaded[0] == update.model else None)
+            old, self._session = self._session, (source, store)
+            self.reported = self._loaded = None
+            self.listing.read((store, update.model))
             if old is not None:
                 yield from aside(old[1].close)
         return self._session[1]

@@ -62,6 +62,8 @@ class Desk:
 
     def answer(self, call: ReshardCall) -> ReshardReports | None:
         self._note = call.note or self._note
+        if call.name is not None:
+            self.rank.listing.rename(*call.name, is_followed=True)
         is_free = self._errand is None or self._errand.advance(0)
         if call.method is not None and is_free:
             self._errand = Errand(self._make(call.id, call.method, call.arguments))
@@ -86,7 +88,9 @@ class Desk:
 
     def _post(self) -> None:
         self._outcomes = dict(list(self._outcomes.items())[-OUTCOMES_KEPT:])
-        report = Report(self.rank.id, self.rank.loaded, get_serving().weight_version, self._outcomes)
+        report = Report(
+            self.rank.listing.id, self.rank.reported, get_serving().weight_version, self._outcomes
+        )
         if (text := msgspec.json.encode(report).decode()) != self._posted:
             self._board.set(f"reshard/{dist.get_rank()}", text)
             self._posted = text

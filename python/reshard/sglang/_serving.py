@@ -3,22 +3,21 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import functools
 import sys
 import time
 import uuid
-from collections.abc import AsyncIterator
+from collections import deque
 from typing import Any
 
 from sglang.srt.managers.communicator import FanOutCommunicator
-from sglang.srt.managers.io_struct import ContinueGenerationReqInput, PauseGenerationReqInput
 from sglang.srt.runtime_context import get_parallel
 from sglang.srt.utils.common import TypeBasedDispatcher
 
 import reshard
 from reshard import serving
 from reshard._engines.polling import pause_after
+from reshard._engines.shared import SharedQuestion
 
 from ._calls import Report, ReshardCall, ReshardReports
 
@@ -43,6 +42,9 @@ class Followed(serving.Followed):
         replica: Replica = scope["app"].state.reshard
         return replica
 
+    async def rename(self, scope: serving.Scope, name: str | None) -> None:
+        await self.engine(scope).rename(name)
+
 
 class Replica:
     """A `serving.Engine` over all ranks of one server. No rank takes a step until all have done the last."""
@@ -52,15 +54,22 @@ class Replica:
         self._schedulers = FanOutCommunicator(manager._dispatch_to_scheduler, get_parallel().num_dp_ranks)
         manager._result_dispatcher += TypeBasedDispatcher([(ReshardReports, self._schedulers.handle_recv)])
         self._ranks: list[str] = []
+        #: The ranks answer one message a step, so each carries all that has come since the last.
+        self._messages = SharedQuestion[list[ReshardReports]]()
+        self._calls: deque[ReshardCall] = deque()
+        self._note: str | None = None
+        self._name: tuple[str | None] | None = None
 
     async def stage(self, update: serving.Update) -> int:
-        self._ranks = self._ranks or sorted(await self._reports(ReshardCall()))
+        self._ranks = self._ranks or sorted(await self._reports())
         spares = await self._on_all_ranks("plan", list(update), self._ranks)
         spare = functools.reduce(int.__and__, (int(it, 16) for it in spares))
         return sum(await self._on_all_ranks("fetch", list(update), hex(spare)))
 
     async def apply(self, update: serving.Update) -> None:
-        async with self._paused():
+        """Running requests go back to the queue, and keep their tokens."""
+        try:
+            await self._on_all_ranks("pause")
             await self._on_all_ranks("clear", list(update))
             if self._manager.mm_processor is not None:
                 self._manager.mm_processor.clear_preprocess_cache()
@@ -69,50 +78,50 @@ class Replica:
             except Exception:
                 await self._on_all_ranks("forget_weights")
                 raise
+        finally:
+            await self._on_all_ranks("resume")
 
-    async def loaded(self) -> tuple[str, int] | None:
-        first, *others = {it.loaded for it in (await self._reports(ReshardCall())).values()}
-        return None if others else first
+    async def loaded(self) -> serving.Loaded | None:
+        first, *others = {it.loaded for it in (await self._reports()).values()}
+        return None if others or first is None else serving.Loaded(*first)
 
     async def remember(self, note: str) -> None:
-        await self._ask(ReshardCall(note=note))
+        self._note = note
+        await self._ask()
+
+    async def rename(self, name: str | None) -> None:
+        self._name = (name,)
+        await self._ask()
 
     async def recall(self) -> str | None:
-        return (await self._ask(ReshardCall()))[0].note
-
-    @contextlib.asynccontextmanager
-    async def _paused(self) -> AsyncIterator[None]:
-        """Running requests go back to the queue, and keep their tokens. A caller's own pause stays."""
-        manager = self._manager
-        async with contextlib.AsyncExitStack() as stack:
-            if not manager.is_pause:
-                await manager.pause_generation(PauseGenerationReqInput(mode="retract"))
-                resume = ContinueGenerationReqInput(torch_empty_cache=False)
-                stack.push_async_callback(manager.continue_generation, resume)
-            # Nobody else ends the pause while this is held.
-            async with manager.is_pause_cond:
-                yield
+        return (await self._ask())[0].note
 
     async def _on_all_ranks(self, method: str, *arguments: Any) -> list[Any]:
         """Call a method of each `Rank`, and wait for all of them, even if one fails."""
         call, start = ReshardCall(id=uuid.uuid4().hex, method=method, arguments=arguments), time.monotonic()
-        reports = await self._reports(call)
+        self._calls.append(call)
+        reports = await self._reports()
         while not all(call.id in it.outcomes for it in reports.values()):
             await asyncio.sleep(pause_after(start))
-            reports = await self._reports(ReshardCall())
+            reports = await self._reports()
         outcomes = [it.outcomes[call.id] for it in reports.values()]
         if error := next((it.error for it in outcomes if it.error is not None), None):
             raise reshard.Error(error)
         return [it.result for it in outcomes]
 
-    async def _reports(self, call: ReshardCall) -> dict[str, Report]:
-        reports = {it.rank: it for answer in await self._ask(call) for it in answer.reports}
+    async def _reports(self) -> dict[str, Report]:
+        reports = {it.rank: it for answer in await self._ask() for it in answer.reports}
         label, *others = {it.label for it in reports.values()}
         if not others and label != self._manager.config_value("weight_version"):
             self._manager._update_weight_version_if_provided(label)
         return reports
 
-    async def _ask(self, call: ReshardCall) -> list[ReshardReports]:
+    async def _ask(self) -> list[ReshardReports]:
+        return await asyncio.shield(self._messages.ask(self._send))
+
+    async def _send(self) -> list[ReshardReports]:
+        call = self._calls.popleft() if self._calls else ReshardCall()
+        call.note, call.name, self._note, self._name = self._note, self._name, None, None
         self._manager.auto_create_handle_loop()
         answers: list[ReshardReports] = await self._schedulers(call)
         return answers

@@ -2,18 +2,21 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 from concurrent.futures import Future
+from http import HTTPStatus
 from typing import Any
 
-from vllm.entrypoints.openai.models.serving import OpenAIServingModels
+from vllm.entrypoints.openai.models.serving import OpenAIServingModels, create_error_response
 from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.engine.llm_engine import LLMEngine
 
+from reshard._engines.access import REFUSAL
 from reshard.torch._adapter_files import is_version
 
-from ._core import _updates
+from ._guard import is_called_by_a_stranger
 from ._patch import arguments_of, replace
 
 
@@ -35,28 +38,18 @@ def _add_in_turn(core: Any, call: functools.partial[Any]) -> Any:
         return call()
     answers = core.collective_rpc("reshard_add_adapter", args=(request,))
     if not isinstance(answers, Future):
-        return _note_added(core, request)
+        return True
     added: Future[bool] = Future()
 
     def end(answers: Future[Any]) -> None:
         try:
             answers.result()
-            added.set_result(_note_added(core, request))
+            added.set_result(True)
         except Exception as error:
             added.set_exception(error)
 
     answers.add_done_callback(end)
     return added
-
-
-def _note_added(core: Any, request: Any) -> bool:
-    """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's."""
-    paths = vars(core).setdefault("_reshard_paths", {}).setdefault(request.lora_name, [])
-    if request.lora_path in paths[:-1]:
-        _updates(core)._clear_caches()
-        paths.remove(request.lora_path)
-    paths += [] if request.lora_path in paths else [request.lora_path]
-    return True
 
 
 def _add(engine: Any, call: functools.partial[Any]) -> Any:
@@ -66,14 +59,24 @@ def _add(engine: Any, call: functools.partial[Any]) -> Any:
 
 
 async def _add_async(engine: Any, call: functools.partial[Any]) -> Any:
-    result = await call()
-    _note_path(engine, arguments_of(call)["lora_request"])
+    request = arguments_of(call)["lora_request"]
+    async with contextlib.AsyncExitStack() as stack:
+        # No data-parallel engine swaps until all have fetched and checked the version.
+        if is_version(request.lora_path) and len(engine.engine_core.core_engines) > 1:
+            fields = [getattr(request, it) for it in request.__struct_fields__]
+            stack.push_async_callback(engine.collective_rpc, "reshard_unprepare_adapter", args=(fields,))
+            await engine.collective_rpc("reshard_prepare_adapter", args=(fields,))
+        result = await call()
+        _note_path(engine, request)
     return result
 
 
 async def _load_served(models: Any, call: functools.partial[Any]) -> Any:
     """A request over HTTP names no version, so one that races with an update must not undo it."""
-    name = arguments_of(call)["request"].lora_name
+    request = arguments_of(call)["request"]
+    if is_version(request.lora_path) and is_called_by_a_stranger():
+        return create_error_response(REFUSAL, "PermissionDeniedError", HTTPStatus.FORBIDDEN)
+    name = request.lora_name
     looked_up = models.lora_requests.get(name)
     result = await call()
     if looked_up and (new := models.lora_requests.get(name)) and new.lora_int_id == looked_up.lora_int_id:

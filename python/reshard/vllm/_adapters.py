@@ -23,6 +23,8 @@ class Adapters:
         self._manager, self._engine = manager, engine
         #: By vLLM's id.
         self._kept: dict[int, AdapterFiles] = {}
+        #: Those that wait for other data-parallel engines, by id and path, each with vLLM's form of it.
+        self._prepared: dict[tuple[int, str], tuple[AdapterFiles, Any]] = {}
         self._staged: AdapterFiles | None = None
         #: vLLM's form of the staged one. The engine doesn't serve while that is made, so it is made once.
         self._loaded: Any = None
@@ -32,7 +34,9 @@ class Adapters:
         """All that `add` needs of the cluster."""
         number, path = request.lora_int_id, request.lora_path
         self._staged = kept = self._kept.get(number)
-        if request.load_inplace or not (kept or number in self._manager.list_adapters()):
+        if prepared := self._prepared.get((number, path)):
+            self._staged = prepared[0]
+        elif request.load_inplace or not (kept or number in self._manager.list_adapters()):
             self._staged = yield from aside(lambda: self._fetch(path))
         elif kept is None or kept.path != path:
             raise reshard.Conflict(f"another adapter has the id {number}; give a new id, or load_inplace")
@@ -42,27 +46,46 @@ class Adapters:
         number = request.lora_int_id
         old = self._kept.get(number)
         try:
-            with on_all_ranks():
-                self._engine._run(self.fetching(request))
-                assert self._staged is not None
-                self._staged.check_settings([it.name for it in dataclasses.fields(PEFTHelper)])
-                self._loaded = self._from(self._staged, request)
-                unplaced = _check_layers(self._manager._adapter_manager, self._loaded)
-            if nowhere := set.intersection(*of_all_ranks(unplaced)):
-                raise reshard.InvalidArgument(
-                    f"the engine has no layer that takes a LoRA for {min(nowhere)!r}"
-                )
-            self._replace(request, old, self._staged)
+            files, self._loaded = self._check(request)
+            self._prepared.pop((number, request.lora_path), None)
+            self._replace(request, old, files)
             return True
         finally:
-            for files in (old, self._staged):
-                if files is not None and files is not self._kept.get(number):
-                    files.close()
+            self._close_unused(old, self._staged)
             self._staged = self._loaded = None
 
+    def prepare(self, request: Any) -> None:
+        """Fetch and check the version, and keep it for `add`, which then needs nothing of the cluster."""
+        try:
+            self._prepared[request.lora_int_id, request.lora_path] = self._check(request)
+        finally:
+            self._close_unused(self._staged)
+            self._staged = None
+
+    def unprepare(self, request: Any) -> None:
+        if prepared := self._prepared.pop((request.lora_int_id, request.lora_path), None):
+            self._close_unused(prepared[0])
+
     def forget(self, number: int) -> None:
-        if files := self._kept.pop(number, None):
-            files.close()
+        self._close_unused(self._kept.pop(number, None))
+
+    def _check(self, request: Any) -> tuple[AdapterFiles, Any]:
+        with on_all_ranks():
+            self._engine._run(self.fetching(request))
+            assert self._staged is not None
+            self._staged.check_settings([it.name for it in dataclasses.fields(PEFTHelper)])
+            prepared = self._prepared.get((request.lora_int_id, request.lora_path))
+            loaded = prepared[1] if prepared else self._from(self._staged, request)
+            unplaced = _check_layers(self._manager._adapter_manager, loaded)
+        if nowhere := set.intersection(*of_all_ranks(unplaced)):
+            raise reshard.InvalidArgument(f"the engine has no layer that takes a LoRA for {min(nowhere)!r}")
+        return self._staged, loaded
+
+    def _close_unused(self, *candidates: AdapterFiles | None) -> None:
+        used = [*self._kept.values(), *(files for files, _ in self._prepared.values())]
+        for files in candidates:
+            if files is not None and files not in used:
+                files.close()
 
     def _replace(self, request: Any, old: AdapterFiles | None, new: AdapterFiles) -> None:
         self._kept[request.lora_int_id] = new

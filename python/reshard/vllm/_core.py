@@ -6,7 +6,6 @@ waits for the cluster, and change the weights, the caches and the label with no 
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import threading
 import time
@@ -22,6 +21,7 @@ from vllm.v1.engine.core import EngineCore, EngineCoreProc
 import reshard
 from reshard._engines.polling import pause_after
 
+from ._caches import clear_caches
 from ._patch import arguments_of, replace
 
 #: The workers' calls that may wait for the cluster.
@@ -32,11 +32,12 @@ ERRANDS = {
     "reshard_stage",
     "reshard_apply",
     "reshard_add_adapter",
+    "reshard_prepare_adapter",
 }
 #: Those that may change the weights.
 WRITES = {"finish_weight_update", "reshard_apply", "reload_weights", "reset_weights"}
 #: Those that run one at a time, in the order in which they came.
-IN_TURN = {*ERRANDS, *WRITES, "start_weight_update"}
+IN_TURN = {*ERRANDS, *WRITES, "start_weight_update", "reshard_unprepare_adapter"}
 
 
 @functools.cache
@@ -69,9 +70,21 @@ def _keep_label(core: Any, call: functools.partial[None]) -> None:
 async def _ask_every_engine(client: Any, call: functools.partial[Any]) -> Any:
     """vLLM's front end would ask all its data-parallel engines, and return only the first's answers."""
     given = arguments_of(call)
+    if given["method"] in ("init_weight_transfer_engine", "reshard_stage"):
+        await _join_ranks(client)
     if not (isinstance(given["method"], str) and given["method"].startswith("reshard_")):
         return await call()
-    question = given["method"], given["timeout"], given["args"], given["kwargs"]
+    return await _ask_all(client, given["method"], given["timeout"], given["args"], given["kwargs"])
+
+
+async def _join_ranks(client: Any) -> None:
+    """Have the server listed as one reader. Its data-parallel engines may know nothing of each other."""
+    if vars(client).get("_reshard_joined") != (engines := list(client.core_engines)):
+        await _ask_all(client, "reshard_join", None, [await _ask_all(client, "reshard_rank")])
+        client._reshard_joined = engines
+
+
+async def _ask_all(client: Any, *question: Any) -> list[Any]:
     engines = await client.call_utility_all_async("collective_rpc", *question)
     return [worker for workers in engines for worker in workers]
 
@@ -88,6 +101,10 @@ class Updates:
         self._note: str | None = None
         #: The workers' versions, if they were asked since their last update.
         self._loaded: list[Any] | None = None
+        #: The arguments of the last `reshard_rename`, which comes once a second, unless an update has since.
+        self._named: list[Any] | None = None
+        #: The paths that each adapter's name has had, ending with its present one.
+        self._adapter_paths: dict[str, list[str]] = {}
         #: The calls that haven't ended, each with the future that the caller waits for.
         self._calls: deque[tuple[Iterator[float], Future[Any]]] = deque()
         #: A core in its caller's process makes no step during a call, so its calls just wait.
@@ -109,6 +126,11 @@ class Updates:
         if method == "reshard_loaded":
             self._loaded = self._loaded or call()
             return self._loaded
+        if method == "reshard_rename":
+            if self._named != list(given["args"]):
+                call()
+                self._named = list(given["args"])
+            return []
         if method not in IN_TURN:
             return call()
         if not self._has_loop:
@@ -166,7 +188,9 @@ class Updates:
         future.set_result(self._make(method, call))
 
     def _make(self, method: str, call: functools.partial[Any]) -> Any:
-        self._loaded = None
+        self._loaded = self._named = None
+        if method == "reshard_add_adapter":
+            return self._add_adapter(call, *arguments_of(call)["args"])
         if method not in WRITES:
             return call()
         if method in ("finish_weight_update", "reshard_apply"):
@@ -178,22 +202,20 @@ class Updates:
                     "they run; pause the server for the update, as with /pause?mode=keep"
                 )
             if not (is_paused and self._paused_with_caches):
-                self._clear_caches()
+                clear_caches(self._core)
         try:
             return call()
         finally:
             self._relabel()
 
-    def _clear_caches(self) -> None:
-        """This comes before the load, so that a failure leaves old caches only beside old weights."""
-        with contextlib.suppress(RuntimeError):
-            if self._core.reset_prefix_cache(reset_running_requests=True, reset_connector=True):
-                self._core.reset_encoder_cache()
-                return
-        raise reshard.Unavailable(
-            "vLLM can't drop its KV cache now, as during a transfer of it, so it keeps its weights; pause it "
-            "for the update"
-        )
+    def _add_adapter(self, call: functools.partial[Any], request: Any) -> Any:
+        """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's."""
+        paths, path = self._adapter_paths.get(request.lora_name, []), request.lora_path
+        if path in paths[:-1]:
+            clear_caches(self._core)
+        answers = call()
+        self._adapter_paths[request.lora_name] = [*(it for it in paths if it != path), path]
+        return answers
 
     def _relabel(self) -> None:
         self._loaded = None

@@ -7,6 +7,7 @@ import math
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from typing import Any
 
 import requests
@@ -15,6 +16,7 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, R
 
 import reshard
 from reshard._arguments import seconds
+from reshard._engines.access import proved
 from reshard.torch._meeting import MIN_WAIT_S
 
 #: A balancer that picks one of two replicas at random hides the other from this many once in 65,536 times.
@@ -29,7 +31,7 @@ def patience(timeout: float | None) -> float | None:
 
 @contextlib.contextmanager
 def answered(outcome: str) -> Iterator[None]:
-    """Raise reshard's `Timeout` for a request's, and add the server's reason to a refusal.
+    """Raise reshard's `Timeout` and `Denied` for a request's, and add the server's reason to a refusal.
 
     `outcome` says what a timeout leaves on the server.
     """
@@ -39,6 +41,8 @@ def answered(outcome: str) -> Iterator[None]:
         raise reshard.Timeout(f"vLLM hasn't answered in time, and {outcome}: {error}") from error
     except requests.HTTPError as error:
         if error.response is not None:
+            if error.response.status_code == HTTPStatus.FORBIDDEN:
+                raise reshard.Denied(f"vLLM refuses this trainer: {error.response.text}") from error
             error.args = (f"{error}: {error.response.text}",)
         raise
 
@@ -108,7 +112,9 @@ def _ask(client: object, method: str, *arguments: str, timeout: float | None = N
     call = {"method": method, "args": list(arguments)}
     if isinstance(client, HTTPVLLMWeightSyncClient):
         limit = client.timeout if timeout is None else min(timeout, client.timeout or timeout)
-        response = requests.post(f"{client.base_url}/collective_rpc", json=call, timeout=limit)
+        response = requests.post(
+            f"{client.base_url}/collective_rpc", json=proved("/collective_rpc", call), timeout=limit
+        )
         response.raise_for_status()
         replicas = [response.json()["results"]]
     elif isinstance(client, RayVLLMWeightSyncClient):

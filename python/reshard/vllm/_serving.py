@@ -9,6 +9,7 @@ from typing import Any
 import reshard
 from reshard import serving
 
+from ._guard import Guard
 from ._patch import names_reshard, uses_reshard
 
 #: What a framework that embeds the server wants called before each load.
@@ -25,6 +26,9 @@ class Followed(serving.Followed):
                 """start vLLM with --weight-transfer-config '{"backend": "reshard"}'"""
             )
         return Replica(client)
+
+    async def rename(self, scope: serving.Scope, name: str | None) -> None:
+        await self.engine(scope).rename(name)
 
 
 class Replica:
@@ -51,9 +55,12 @@ class Replica:
             if pauses:
                 await client.resume_generation()
 
-    async def loaded(self) -> tuple[str, int] | None:
-        first, *others = {(model, version) for model, version in await self._ask("reshard_loaded")}
+    async def loaded(self) -> serving.Loaded | None:
+        first, *others = {serving.Loaded(*it) for it in await self._ask("reshard_loaded")}
         return None if others or None in first else first
+
+    async def rename(self, name: str | None) -> None:
+        await self._ask("reshard_rename", name)
 
     async def remember(self, note: str) -> None:
         await self._ask("reshard_note", note)
@@ -69,15 +76,19 @@ class Replica:
 
 @functools.cache
 def extend_server() -> None:
-    """Let a server be followed if it has vLLM's own routes for updates, and uses this back end."""
+    """Guard each server that uses this back end. Let it be followed if it has vLLM's routes for updates."""
     from vllm.entrypoints import serve
 
-    theirs = serve.register_vllm_dev_api_routers
+    def add_after(name: str, middleware: type[Any], **options: Any) -> None:
+        theirs = getattr(serve, name)
 
-    @functools.wraps(theirs)
-    def ours(app: Any) -> None:
-        theirs(app)
-        if names_reshard(app.state.args):
-            app.add_middleware(Followed, optional=True)
+        @functools.wraps(theirs)
+        def ours(app: Any) -> None:
+            theirs(app)
+            if names_reshard(app.state.args):
+                app.add_middleware(middleware, **options)
 
-    serve.register_vllm_dev_api_routers = ours
+        setattr(serve, name, ours)
+
+    add_after("register_vllm_serve_api_routers", Guard)
+    add_after("register_vllm_dev_api_routers", Followed, optional=True)

@@ -7,6 +7,7 @@ import functools
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from vllm.lora.request import LoRARequest
 from vllm.v1.executor.abstract import Executor
 from vllm.v1.executor.multiproc_executor import MultiprocExecutor
 from vllm.v1.worker.gpu_worker import Worker
@@ -43,6 +44,8 @@ def extend_worker() -> None:
     replace(Worker, "sleep", _sleep)
     replace(Worker, "wake_up", _wake_up)
     Worker.reshard_add_adapter = _add_adapter
+    Worker.reshard_prepare_adapter = _prepare_adapter
+    Worker.reshard_unprepare_adapter = lambda worker, it: adapters_of(worker).unprepare(LoRARequest(*it))
     Worker.reshard_format = lambda worker: worker.weight_transfer_engine.format()
     Worker.reshard_begin = _begin
     Worker.reshard_advance = _advance
@@ -50,6 +53,9 @@ def extend_worker() -> None:
     Worker.reshard_staging = _staging
     Worker.reshard_dtype = _dtype
     Worker.reshard_loaded = lambda worker: worker.weight_transfer_engine.served()
+    Worker.reshard_rank = lambda worker: worker.weight_transfer_engine.listing.id
+    Worker.reshard_join = lambda worker, ranks: worker.weight_transfer_engine.listing.join(ranks)
+    Worker.reshard_rename = _rename
     Worker.reshard_stage = _stage
     Worker.reshard_apply = _apply
 
@@ -90,6 +96,10 @@ def _add_adapter(worker: Worker, request: Any) -> bool | None:
     return _failing_last(worker, lambda: adapters_of(worker).add(request), fails_on_all=True)
 
 
+def _prepare_adapter(worker: Worker, fields: list[Any]) -> None:
+    _failing_last(worker, lambda: adapters_of(worker).prepare(LoRARequest(*fields)), fails_on_all=True)
+
+
 def _remove_adapter(worker: Worker, call: functools.partial[bool]) -> bool:
     removed = call()
     adapters_of(worker).forget(arguments_of(call)["lora_id"])
@@ -120,6 +130,8 @@ def _begin(worker: Worker, method: str, *arguments: Any) -> bool:
             engine.errand = Errand(engine.initialising(engine.parse_init_info(*arguments)))
         elif method == "reshard_add_adapter" and worker.vllm_config.lora_config is not None:
             engine.errand = Errand(adapters_of(worker).fetching(*arguments))
+        elif method == "reshard_prepare_adapter":
+            engine.errand = Errand(adapters_of(worker).fetching(LoRARequest(*arguments[0])))
         elif method == "update_weights" and is_updating:
             engine.errand = Errand(engine.receiving(engine.parse_update_info(_own(worker, *arguments))))
         elif method == "shutdown_weight_transfer_engine" and not is_updating:
@@ -140,6 +152,10 @@ def _own(worker: Worker, update_info: Any) -> Any:
 def _advance(worker: Worker) -> bool:
     errand = worker.weight_transfer_engine.errand
     return errand is None or errand.advance(PATIENCE_S)
+
+
+def _rename(worker: Worker, name: str | None) -> None:
+    worker.weight_transfer_engine.listing.rename(name, is_followed=True)
 
 
 def _stage(worker: Worker, update: list[Any]) -> int | None:

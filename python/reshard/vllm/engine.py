@@ -24,14 +24,13 @@ from vllm.distributed.weight_transfer.base import (
 from vllm.model_executor.model_loader.reload import start_reload
 
 import reshard
-from reshard import _native
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
 from reshard._engines.assuming import start_from
 from reshard._engines.errand import Errand, Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Ahead, Follower
 from reshard._engines.forms import Form, forms_in, quantisation_of
-from reshard._fleet import group_name
+from reshard._engines.listing import RankListing
 from reshard.serving import Update
 from reshard.torch._quantising.served import wanted
 from reshard.torch._team import describe
@@ -57,16 +56,20 @@ class InitInfo(WeightTransferInitInfo):
         ahead: What is done for a newer version before an update asks for it.
         pin: The pin that `reshard follow` takes its versions from.
         assume: A version or pin that the engine's checkpoint probably equals.
+        cluster: The id of the cluster that `reshard follow` uses.
+        proof: What lets a trainer's call through the HTTP server.
     """
 
     model: str
     url: str | None = field(default=None, repr=False)
     timeout: float | None = field(default=None, compare=False)
     version: int | None = field(default=None, compare=False)
-    name: str | None = None
+    name: str | None = field(default=None, compare=False)
     ahead: Ahead = field(default="fill", compare=False)
     pin: str | None = field(default=None, compare=False)
     assume: int | str | None = field(default=None, compare=False)
+    cluster: str | None = None
+    proof: str | None = field(default=None, compare=False, repr=False)
 
 
 @dataclass
@@ -80,6 +83,7 @@ class UpdateInfo(WeightTransferUpdateInfo):
     version: int
     model: str | None = None
     fingerprint: str | None = None
+    proof: str | None = field(default=None, repr=False)
 
 
 class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
@@ -98,15 +102,15 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     #: The waiting part of the next call, if the core has started it.
     errand: Errand | None = None
     _session: tuple[reshard.Store, InitInfo] | None = None
-    #: The replica is listed as one reader, with the version that the model holds, and not the buffers.
-    _listing: _native.Listing | None = None
     _loaded: int | None = None
+    #: That of the loaded version.
+    _fingerprint: str | None = None
     _load: Load | None = None
     #: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
     _known: dict[str, Form] | None = None
     _follower: Follower | None = None
     #: The version that `finish_weight_update` loads, and its hold if it has streamed tensors.
-    _pending: tuple[int, reshard.Held | None] | None = None
+    _pending: tuple[reshard.Info, reshard.Held | None] | None = None
 
     #: Whether the open update has lost its version, because the engine was told to read another model.
     _was_dropped = False
@@ -147,7 +151,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                     f"{self.label}; call update_weights with a version first"
                 )
             return
-        self._list(None)
+        self.listing.set(None)
         try:
             self._check_awake()
             _frozen.refuse_void(self._load.frozen, self.void)
@@ -157,31 +161,31 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self.void.clear()
             _reload.settle_heads_bias(self.model)
             _reload.outdate_derived(self.model)
-            self.torn, self._load.proven, self._loaded = False, True, self._pending[0]
+            self.torn, self._load.proven, self._loaded = False, True, self._pending[0].version
+            self._fingerprint = fingerprint_of(self._pending[0])
             self.label = str(self._loaded)
             self._known = self._known or self._load.forms
         finally:
             if self.torn:
                 self.forget_weights(but_for=self._load.frozen)
-            self._list(self._loaded)
+            self.listing.set(self._loaded)
             self._release()
 
     def shutdown(self) -> None:
         self.errand = None
         self._detach()()
 
-    def initialising(self, init: InitInfo) -> Steps[None]:
+    def initialising(self, init: InitInfo, *, is_followed: bool = False) -> Steps[None]:
         # This comes first, since what follows may fail on one rank alone.
-        names = dict(sorted(of_all_ranks((dist.get_rank(), group_name()))))
+        ranks = [it for _, it in sorted(of_all_ranks((dist.get_rank(), self.listing.id)))]
+        self.listing.join(self.listing.ranks or ranks)
+        self.listing.rename(init.name, is_followed=is_followed)
         if self._session is not None and self._session[1] == init:
             store = self._session[0]
         else:
             store = yield from aside(lambda: reshard.connect(init.url))
-            rank = list(names).index(dist.get_rank())
-            name = init.name or (names[min(names)] if len(names) > 1 else None)
-            listing = yield from aside(lambda: store._listing(init.model, name, rank, len(names)))
             yield from self.disconnecting()
-            self._listing = listing
+            self.listing.read((store, init.model))
         self._session = store, replace(init, version=None)
         if self._follower:
             self._follower.ahead = init.ahead
@@ -214,7 +218,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                 ahead=ahead,
                 pin=update.pin,
                 assume=update.assume,
-            )
+                cluster=update.cluster,
+            ),
+            is_followed=True,
         )
         yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint))
 
@@ -226,6 +232,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     def disconnecting(self) -> Steps[None]:
         yield from aside(self._detach())
+
+    @functools.cached_property
+    def listing(self) -> RankListing:
+        """It has the version that the model holds, and not the buffers."""
+        return RankListing()
 
     @functools.cached_property
     def void(self) -> set[str]:
@@ -252,11 +263,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         """For when the model gets weights that are no version's. The modules `but_for` keep theirs."""
         self.void.update(_frozen.outside(self.model, but_for))
         self._loaded, self.label = None, "unknown"
-        self._list(None)
+        self.listing.set(None)
 
     def served(self) -> list[str | int | None]:
-        """The model and the version whose weights the engine has."""
-        return [self._session[1].model if self._session else None, self._loaded]
+        """The model, the number and the fingerprint of the version whose weights the engine has."""
+        return [self._session[1].model if self._session else None, self._loaded, self._fingerprint]
 
     def progress(self, version: int) -> dict[str, str | int | None]:
         """The model that is planned for, the version that is loaded, and whether this one is on its way."""
@@ -294,7 +305,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
             load.check(version, self.void)
-            self._pending = version, None
+            self._pending = staged, None
             return
         held = yield from aside(lambda: store.lease(init.model, version, timeout=deadline.left()))
         try:
@@ -308,7 +319,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             raise
         if not load.streamed:
             yield from aside(held.close)
-        self._pending = version, held if load.streamed else None
+        self._pending = held.info, held if load.streamed else None
 
     def _prepare(self, info: reshard.Info) -> Steps[Load]:
         """Have a load and a follower for versions with these tensors."""
@@ -356,10 +367,6 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             _reload.keep_ties(self.model)
         self.torn = True
 
-    def _list(self, version: int | None) -> None:
-        if self._listing is not None:
-            self._listing.set(version)
-
     def _release(self) -> None:
         """Forget the pending version, and let the follower go on. That is idle, so nothing waits."""
         pending, self._pending = self._pending, None
@@ -385,7 +392,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if self._session:
             closing.callback(self._session[0].close)
         closing.callback(self._drop_load())
-        self._session, self._listing, self._loaded = None, None, None
+        self._session = self._loaded = None
+        self.listing.read(None)
         return closing.close
 
 

@@ -18,6 +18,7 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
+from reshard._engines.access import proved
 from reshard._engines.fingerprint import fingerprint_of
 from reshard._engines.polling import pause_after
 
@@ -67,6 +68,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._prepared: int | None = None
         #: What the workers said when the sender last staged.
         self._seen: list[dict[str, Any]] = []
+        #: The version that the sender has last loaded, and the engines that took it.
+        self._sent: tuple[int, frozenset[str]] | None = None
         self._publishing.call("connection to vLLM").agree(self._connect)
 
     @classmethod
@@ -117,7 +120,10 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         if self.is_sender:
             with _questions.answered("keeps its weights"):
                 self._survey(0)
-                self.client.init_weight_transfer_engine(self._workers)
+                self._initialise()
+
+    def _initialise(self, **more: Any) -> None:
+        self.client.init_weight_transfer_engine(proved("/init_weight_transfer_engine", self._workers | more))
 
     def _survey(self, version: int) -> list[dict[str, Any]]:
         """The workers' progress, if they are all that the client reaches. A balancer can gain replicas."""
@@ -147,7 +153,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         opening = self._publishing.openings
         # A server that has restarted, or that another trainer has used, reads no model or another.
         if self._prepared != opening or any(it["model"] != self._init.model for it in workers):
-            self.client.init_weight_transfer_engine({**self._workers, "version": version})
+            self._initialise(version=version)
             self._prepared, workers = opening, _questions.progress(self.client, version, self._init.timeout)
         while any(it["staging"] for it in workers):
             if not deadline.left():
@@ -159,7 +165,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     @_questions.answered("may still load the version, so send again")
     def _update(self, version: int) -> None:
-        update = {"version": version, "model": self._init.model, "fingerprint": self._fingerprint}
+        fields = {"version": version, "model": self._init.model, "fingerprint": self._fingerprint}
+        update = proved("/update_weights", fields)
         try:
             self.client.start_weight_update()
         except requests.Timeout:
@@ -179,6 +186,21 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             self._check_loaded(version, None, *(it["loaded"] for it in self._seen))
             raise
         self._check_loaded(version)
+        self._sent = version, _questions.engines_of(self._seen)
+
+    def _resend_if_lost(self) -> bool:
+        """On the sender alone: whether the server had lost the last version, as by a restart."""
+        if self._sent is None:
+            return False
+        version, engines = self._sent
+        with _questions.answered("may have answered with other weights"):
+            workers = _questions.progress(self.client, version, self._init.timeout)
+        if _questions.engines_of(workers) == engines and all(it["loaded"] is not None for it in workers):
+            self._check_ours(workers, version)
+            return False
+        self._stage(version)
+        self._update(version)
+        return True
 
     def _check_loaded(self, version: int, *or_else: int | None) -> None:
         """Raise unless the engines that staged a version have it, or one of the others."""
@@ -188,6 +210,9 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
                 f"other engines of vLLM answer than those that staged version {version}, as after a restart "
                 "or behind a balancer; send again"
             )
+        self._check_ours(workers, version, *or_else)
+
+    def _check_ours(self, workers: list[dict[str, Any]], version: int, *or_else: int | None) -> None:
         wanted = self._init.model, version
         if any((it["model"], it["loaded"]) != wanted and it["loaded"] not in or_else for it in workers):
             raise reshard.Conflict(

@@ -77,8 +77,11 @@ def test_an_engine_runs_beside_a_stager_and_keeps_its_own_settings():
     assert stager["nodeSelector"] == engine["nodeSelector"] == {"pool": "x"}
     assert stager["tolerations"] == engine["tolerations"]
     assert engine["volumes"][0] == {"name": "shm"} and engine["volumes"][1] in stager["volumes"]
-    names = [[it["name"] for it in container["env"]][-3:] for container in engine["containers"]]
-    assert names == [["RESHARD_URL", "RESHARD_SOCKET", "RESHARD_ENGINE_TOKEN"]] * 2
+    names = [[it["name"] for it in container["env"]][-4:] for container in engine["containers"]]
+    assert names == [["RESHARD_URL", "RESHARD_SOCKET", "RESHARD_RUNTIME_DIR", "RESHARD_ENGINE_TOKEN"]] * 2
+    assert engine["volumes"][2] == {"name": "reshard-engine", "emptyDir": {}}
+    shared = {"name": "reshard-engine", "mountPath": "/run/reshard-engine"}
+    assert all(shared in container["volumeMounts"] for container in engine["containers"])
 
 
 def test_a_starting_store_has_time_to_read_its_files_on_a_slow_disk():

@@ -1,8 +1,11 @@
 """A real SGLang on two tensor-parallel ranks, which starts with no weights and follows a trainer."""
 
+import asyncio
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import requests
@@ -10,6 +13,9 @@ import torch
 from conftest import COMMAND
 from test_following import until
 
+from reshard._engines.access import proved
+from reshard.sglang import _pauses
+from reshard.sglang._serving import Replica
 from reshard.torch import Publisher
 
 from . import models
@@ -151,7 +157,43 @@ def test_a_request_goes_on_with_the_new_version_and_a_callers_pause_stays(
     follower.wait(publish())
     assert server.versions_of_an_answer() == ["3"]
     server.post("abort_request", abort_all=True)
-    assert [it["version"] for it in list(infos)[-1]["weight_versions"]] == ["1", "2", "3"]
+    *chunks, last = infos
+    assert [it["version"] for it in last["weight_versions"]] == ["1", "2", "3"]
+    for chunk in chunks:
+        end = chunk["completion_tokens"]
+        spans = [it | {"end": min(it["end"], end)} for it in last["weight_versions"] if it["start"] < end]
+        assert (chunk["weight_versions"], chunk["weight_version"]) == (spans, spans[-1]["version"])
+
+
+def test_a_new_followers_name_lists_the_replica_without_a_load(server, store, model, publish):
+    publish()
+    for name in ("old", "new"):
+        with store.follow(model, server.url, name=name) as follower:
+            assert follower.wait() == 1 and (follower.status().last_update is None) == (name == "new")
+            store.wait_applied(model, 1, names=[name], timeout=120)
+
+
+@pytest.mark.parametrize("order", ["LUlu", "LUul", "ULlu", "ULul", "Lul"])
+def test_a_scheduler_runs_only_once_a_loads_pause_and_a_users_have_both_ended(order):
+    """A capital begins the load's or the user's pause, and a small letter ends it."""
+    scheduler, runs = SimpleNamespace(runs=True), []
+    for letter in order:
+        request = SimpleNamespace(rid=_pauses.LOAD if letter in "Ll" else None, ends=letter.islower())
+        hook = _pauses.resume if request.ends else _pauses.pause
+        hook(lambda it, asked: setattr(it, "runs", asked.ends), scheduler, request)
+        runs.append(scheduler.runs)
+    assert runs == [False] * (len(order) - 1) + [True]
+
+
+def test_all_questions_that_come_during_a_step_go_in_one_message():
+    async def ask() -> list:
+        with mock.patch("reshard.sglang._serving.get_parallel"):
+            replica = Replica(mock.MagicMock())
+        replica._schedulers = mock.AsyncMock(return_value=[mock.Mock()])
+        await asyncio.gather(*(replica.recall() for _ in range(50)), replica.remember("a note"))
+        return [it.args[0].note for it in replica._schedulers.call_args_list]
+
+    assert asyncio.run(ask()) == ["a note"]
 
 
 def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, store, model, publish):
@@ -167,10 +209,12 @@ def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, 
     }
     update |= dict.fromkeys(["pin", "name", "step"])
     with ThreadPoolExecutor() as pool, cluster.paused():
-        staging = pool.submit(server.post, "reshard/stage", **update)
+        staging = pool.submit(server.post, "reshard/stage", **proved("/reshard/stage", update))
         assert [server.versions_of_an_answer() for _ in range(5)] == [["1"]] * 5 and not staging.done()
     assert "received_bytes" in staging.result() and server.versions_of_an_answer() == ["1"]
-    server.post("reshard/apply", **update)
+    with pytest.raises(requests.HTTPError, match="403"):
+        server.post("reshard/apply", **update)
+    server.post("reshard/apply", **proved("/reshard/apply", update))
     assert server.versions_of_an_answer() == ["2"]
 
 

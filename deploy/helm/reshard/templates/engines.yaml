@@ -2,6 +2,9 @@
 {{- $mount := dict "name" $socket.name "mountPath" "/run/reshard" }}
 {{- $url := include "reshard.url" (dict "top" $ "role" "reader") | fromYaml }}
 {{- $env := list $url (dict "name" "RESHARD_SOCKET" "value" "/run/reshard/node.sock") }}
+{{- /* The engine and its follower keep their token in a folder that only they share. */}}
+{{- $shared := dict "name" "reshard-engine" "mountPath" "/run/reshard-engine" }}
+{{- $env = append $env (dict "name" "RESHARD_RUNTIME_DIR" "value" "/run/reshard-engine/private") }}
 {{- range $name, $engine := .Values.engines }}
 {{- $it := dict "top" $ "role" (print "engine-" $name) }}
 {{- $port := $engine.port | default 8000 | int }}
@@ -9,12 +12,12 @@
 {{- $container := dict "name" "engine" "readinessProbe" (dict "httpGet" (dict "path" "/health" "port" $port)) }}
 {{- range $key, $value := $engine.container }}{{ $_ := set $container $key $value }}{{ end }}
 {{- $_ := set $container "env" (concat $env ($container.env | default list)) }}
-{{- $_ := set $container "volumeMounts" (append ($container.volumeMounts | default list) $mount) }}
+{{- $_ := set $container "volumeMounts" (concat ($container.volumeMounts | default list) (list $mount $shared)) }}
 
 {{- $pod := dict "enableServiceLinks" false "imagePullSecrets" $.Values.image.pullSecrets "tolerations" $.Values.stagers.tolerations }}
 {{- $_ := set $pod "nodeSelector" (include "reshard.stagerMachines" $ | fromJson) }}
 {{- range $key, $value := $engine.pod }}{{ $_ := set $pod $key $value }}{{ end }}
-{{- $_ := set $pod "volumes" (append ($pod.volumes | default list) $socket) }}
+{{- $_ := set $pod "volumes" (concat ($pod.volumes | default list) (list $socket (dict "name" $shared.name "emptyDir" dict))) }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -42,7 +45,7 @@ spec:
             {{- range $container.env }}{{ if hasPrefix "RESHARD_" .name }}
             - {{ toJson . }}
             {{- end }}{{ end }}
-          volumeMounts: [{{ toJson $mount }}]
+          volumeMounts: {{ list $mount $shared | toJson }}
           securityContext: {{ $container.securityContext | default dict | toJson }}
           resources: { requests: { cpu: 100m, memory: 512Mi }, limits: { memory: 512Mi } }
 ---

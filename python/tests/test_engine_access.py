@@ -1,0 +1,97 @@
+"""Who may drive an engine. `stacks/test_fleet_access.py` has vLLM's own routes."""
+
+import contextlib
+import http.client
+import io
+import json
+import os
+import socket
+import stat
+
+import pytest
+from test_following import command, publish, replica  # noqa: F401
+
+from reshard import _native
+from reshard._engines import access
+
+# ruff: noqa: F811
+
+NOTE = {"model": "policy", "pin": None, "stale": None, "leaving": True}
+
+
+def post(server, route, body, headers=()) -> int:
+    with contextlib.closing(http.client.HTTPConnection(server.url.removeprefix("http://"))) as connection:
+        connection.request("POST", f"/reshard/{route}", json.dumps(body), dict(headers))
+        return connection.getresponse().status
+
+
+@pytest.mark.parametrize("optional", [False, True])
+def test_a_caller_on_the_engines_own_host_needs_the_token(replica, optional):
+    server, token = replica(optional=optional), _native.engine_token()
+    for route in ("status", "stage", "apply"):
+        for headers in ({}, {"X-Forwarded-For": "127.0.0.1"}, {"Authorization": "Bearer "}):
+            assert post(server, route, NOTE, headers) == 403
+    for headers in ({"X-Reshard-Token": token}, {"Authorization": f"Bearer {token}"}):
+        assert post(server, "status", NOTE, headers) == 200
+
+
+def test_a_proof_is_good_for_one_route_and_its_own_fields(replica):
+    server, call = replica(), access.proved("/reshard/status", NOTE)
+    assert post(server, "status", call) == 200 and post(server, "apply", call) == 403
+    for body in (call | {"stale": 1}, call | {"proof": "é"}, call | {"proof": 7}, [call]):
+        assert post(server, "status", body) == 403
+
+
+def test_a_follower_never_sends_the_token(store, model, replica):
+    server, sent = replica(), []
+    answer = server._answer
+
+    def record(request):
+        body = request.rfile.read(int(request.headers["content-length"]))
+        sent.append(f"{request.headers}{body}")
+        request.rfile.close()
+        request.rfile = io.BytesIO(body)
+        return answer(request)
+
+    server._answer = record
+    store.follow(model, server.url).wait(publish(store, model, 1))
+    assert sent and _native.engine_token() not in "".join(sent)
+
+
+def test_a_follower_with_another_token_is_refused_with_the_remedy(
+    store, model, replica, command, monkeypatch
+):
+    publish(store, model, 1)
+    server = replica()
+    server.die()
+    monkeypatch.setenv("RESHARD_ENGINE_TOKEN", "one")
+    process = command(model, "--engine", server.url)
+    monkeypatch.setenv("RESHARD_ENGINE_TOKEN", "two")
+    del server._listener.verify_request
+    assert "RESHARD_ENGINE_TOKEN" in process.stderr.read() and process.wait() != 0 and server.applied == []
+    assert store.follow(model, server.url).wait() == 1
+
+
+def test_the_token_is_made_once_in_a_private_file(tmp_path, monkeypatch):
+    monkeypatch.setenv("RESHARD_RUNTIME_DIR", str(tmp_path / "run"))
+    token = _native.engine_token()
+    (file,) = (tmp_path / "run").iterdir()
+    assert len(token) == 64 and file.read_text() == token == _native.engine_token()
+    assert stat.S_IMODE(file.stat().st_mode) == 0o600
+
+
+def test_only_an_open_socket_of_this_users_own_stands_for_its_token(monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        with socket.create_connection(server.getsockname()) as client:
+            scope = {"client": client.getsockname(), "server": server.getsockname(), "headers": []}
+            assert access.could_read_token(scope)
+            assert not access.could_read_token(scope | {"headers": [(b"x-forwarded-for", b"127.0.0.1")]})
+            assert not access.could_read_token(scope | {"client": ("127.0.0.2", scope["client"][1])})
+            assert not access.could_read_token(scope | {"client": None})
+            with monkeypatch.context() as patch:
+                patch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+                assert not access.could_read_token(scope)
+            with monkeypatch.context() as patch:
+                patch.setenv("RESHARD_ENGINE_TOKEN", "one")
+                assert not access.could_read_token(scope)
+        assert not access.could_read_token(scope)
