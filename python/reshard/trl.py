@@ -27,6 +27,7 @@ from reshard._arguments import natural, refuse
 from reshard.vllm._precision import Precision
 from reshard.vllm._publishing import Publishing
 from reshard.vllm._questions import patience, served_format
+from reshard.vllm._samples import insist_on_a_version, insist_on_the_last_sync
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 Trainer = TypeVar("Trainer")
@@ -133,6 +134,8 @@ class _Sender:
         # The model is wrapped and sharded only once training has begun.
         if self._engine is None:
             self._engine = self._connect()
+            if self._init.is_sender:
+                insist_on_the_last_sync(self._generation.vllm_client, self._engine)
         self._engine.send_weights(self._trainer.state.global_step)
 
     def _connect(self) -> TrainerEngine:
@@ -178,9 +181,7 @@ class _FleetSender(TrainerCallback):
         def wait() -> None:
             for fleet, version in zip(self._fleets, versions, strict=True):
                 if fleet.replicas and self._trainer.accelerator.is_main_process:
-                    first.store.wait_applied(
-                        fleet.model, version, count=fleet.replicas, timeout=self._timeout
-                    )
+                    first.store._wait_for_replicas(fleet.model, version, fleet.replicas, self._timeout)
 
         first.call("wait for the replicas").agree(wait)
 
@@ -218,6 +219,7 @@ def _taking_turns(trainer: type[Any], sender_of: Callable[[Any], _FleetSender]) 
             sender.send()
             if isinstance(client := getattr(generation, "vllm_client", None), _ClientToBe):
                 generation.vllm_client = VLLMClient(**client.keywords)
+                insist_on_a_version(generation.vllm_client, sender._timeout)
 
         generation.sync_weights = sync_weights
 

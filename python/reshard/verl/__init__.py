@@ -14,28 +14,31 @@ import sys
 from collections.abc import Sequence
 from types import ModuleType
 
-_ENGINES = "verl.checkpoint_engine"
+#: Modules of verl's, each with the one of ours that extends it.
+_EXTENSIONS = {
+    "verl.checkpoint_engine": "reshard.verl.engine",
+    "verl.workers.rollout.llm_server": "reshard.verl._rollouts",
+}
 
 
 class _Loader(importlib.machinery.SourceFileLoader):
     def exec_module(self, module: ModuleType) -> None:
         super().exec_module(module)
-        importlib.import_module("reshard.verl.engine")
+        importlib.import_module(_EXTENSIONS[self.name])
 
 
 class _Finder:
-    """Has verl's checkpoint engines loaded by `_Loader`."""
+    """Has those modules loaded by `_Loader`."""
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> importlib.machinery.ModuleSpec | None:
-        spec = importlib.machinery.PathFinder.find_spec(name, path) if name == _ENGINES else None
+        spec = importlib.machinery.PathFinder.find_spec(name, path) if name in _EXTENSIONS else None
         if spec is not None and spec.origin is not None:
             spec.loader = _Loader(name, spec.origin)
         return spec
 
 
-if _ENGINES in sys.modules:
-    importlib.import_module("reshard.verl.engine")
-else:
-    sys.meta_path.insert(0, _Finder())
+sys.meta_path.insert(0, _Finder())
+for _name in _EXTENSIONS.keys() & sys.modules.keys():
+    importlib.import_module(_EXTENSIONS[_name])

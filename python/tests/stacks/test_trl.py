@@ -38,6 +38,16 @@ def server(cluster, checkpoint):
         yield server
 
 
+def greedy(trainer) -> list[list[int]]:
+    return trainer.vllm_generation.vllm_client.generate([[5, 17, 400]], temperature=0)["completion_ids"]
+
+
+def lose_weights(server) -> None:
+    """It goes on with weights that are no version's, as after a restart."""
+    server.post("weight_checker", action="reset")
+    assert server.version() == "unknown"
+
+
 def test_a_trainer_finds_each_steps_weights_on_the_server(server, checkpoint):
     job = Path(__file__).with_name("trl_checked_job.py")
     command = [sys.executable, job, "--model", checkpoint, "--server", server.url, "--steps", "4"]
@@ -157,6 +167,40 @@ def test_a_sync_gives_up_on_a_server_that_stops_in_the_load_and_is_made_again(
     trainer.model.load_state_dict(llama(7).state_dict())
     trainer.vllm_generation.sync_weights()
     assert server.version() == str(store.latest(model)) and server.answers_as(llama(7), [5, 17, 400])
+
+
+def test_samples_of_a_server_that_has_lost_the_last_sync_are_made_again(server, checkpoint, model, tmp_path):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
+    trainer.model.load_state_dict(llama(8).state_dict())
+    trainer.vllm_generation.sync_weights()
+    expected = greedy(trainer)
+    lose_weights(server)
+    assert greedy(trainer) == expected and server.version() == "1"
+
+
+def test_a_fleet_waits_for_its_replica_and_not_for_an_evaluator(server, checkpoint, store, model, tmp_path):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "fleet", timeout=10)
+    evaluator = store._listing(model, "evaluator")
+    evaluator.set(1)
+    with pytest.raises(reshard.Timeout):
+        trainer.vllm_generation.sync_weights()
+
+
+def test_a_fleets_request_is_repeated_until_a_replica_with_a_version_answers(
+    server, checkpoint, store, model, tmp_path
+):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "fleet")
+    with store.follow(model, server.url):
+        trainer.vllm_generation.sync_weights()
+    expected, session, followers = greedy(trainer), trainer.vllm_generation.vllm_client.session, []
+    lose_weights(server)
+
+    def follow_again(*_, **__) -> None:
+        followers[:] = followers or [store.follow(model, server.url)]
+
+    session.hooks["response"].append(follow_again)
+    assert greedy(trainer) == expected
+    followers[0].wait()
 
 
 def test_a_trainer_that_cannot_sync_is_refused_with_the_remedy(server, checkpoint, model, tmp_path):

@@ -97,3 +97,15 @@ except ValueError as error:
     print(error)
 """
     assert "has no setting 'modle'" in subprocess.check_output([sys.executable, "-c", program], text=True)
+
+
+def test_a_partial_rollout_has_the_steps_of_its_first_and_last_tokens():
+    from verl.workers.rollout.llm_server import FullyAsyncLLMServerClient
+    from verl.workers.rollout.replica import TokenOutput
+
+    steps = {"global_steps": 3, "min_global_steps": 3, "max_global_steps": 5}
+    server, client = mock.Mock(), FullyAsyncLLMServerClient(mock.MagicMock(), mock.Mock())
+    server.generate.remote = mock.AsyncMock(return_value=TokenOutput(token_ids=[7, 8], extra_fields=steps))
+    client._acquire_server = mock.AsyncMock(return_value=("it", server))
+    answer = asyncio.run(client.generate("it", prompt_ids=[5], sampling_params={"max_tokens": 2}))
+    assert steps.items() <= answer.extra_fields.items()

@@ -17,7 +17,7 @@ def make(checkpoint, server, name, folder, kind, lora=False, timeout=None, froze
         (trl.RLOOTrainer, trl.RLOOConfig) if kind == "rloo" else (trl.GRPOTrainer, trl.GRPOConfig)
     )
     if kind == "fleet":
-        trainer = reshard.trl.published(trainer, reshard.trl.Fleet(name, replicas=1))
+        trainer = reshard.trl.published(trainer, reshard.trl.Fleet(name, replicas=1), timeout=timeout)
     else:
         trainer = reshard.trl.synced(trainer, name, timeout=timeout, frozen=frozen)
     options = {"use_vllm": True, "vllm_mode": "server", "vllm_server_base_url": server, "max_steps": 3}
