@@ -95,3 +95,10 @@ def test_a_starting_store_has_time_to_read_its_files_on_a_slow_disk():
 def test_a_stopping_store_has_time_to_save_all_its_memory_on_a_slow_disk():
     # That is 128 GB. A disk that writes less than 50 MB/s is called slow.
     assert pod("store")["terminationGracePeriodSeconds"] >= 128_000 / 50
+
+
+def test_a_follower_has_its_engines_whole_environment():
+    more = ["envFrom[0].secretRef.name=token", "env[0].name=PART", "env[0].value=x"]
+    engine, follower = pod("engine-a", ",engines.a.container.".join([ENGINE, *more]))["containers"]
+    assert follower["envFrom"] == engine["envFrom"]
+    assert all(it in follower["env"] for it in engine["env"])

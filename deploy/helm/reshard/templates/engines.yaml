@@ -40,9 +40,13 @@ spec:
           image: {{ quote $container.image }}
           command: [reshard, follow, {{ quote $engine.model }}, "--engine=http://127.0.0.1:{{ $port }}", --name=$(POD), --json]
           args: {{ $engine.follow | default list | toJson }}
+          # It gets the engine's whole environment, since a token may come from anywhere in that.
+          {{- with $container.envFrom }}
+          envFrom: {{ toJson . }}
+          {{- end }}
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-            {{- range $container.env }}{{ if hasPrefix "RESHARD_" .name }}
+            {{- range $container.env }}{{ if ne .name "POD" }}
             - {{ toJson . }}
             {{- end }}{{ end }}
           volumeMounts: {{ list $mount $shared | toJson }}
