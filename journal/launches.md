@@ -63,8 +63,8 @@ A single rank can't mix, so without a launch it may give any steps.
 
 ## Cost
 
-A rank that abandons its launch's very first publish gives no step for it. If it then moves on, its first step differs from the others', and the job must draw a
-new launch. Letting it through would mean guessing how many steps it had left out.
+A rank that abandons its launch's very first publish gives no step for it. At first the job then had to draw a new launch, for fear of guessing how many steps
+the rank had left out. [It counts them now](bugs/abandon-at-first-step-bricks-launch.md).
 
 Every group after a launch's first now compares steps before its first publish, also after a clean close. That is one round trip, and a wait for the slowest rank.
 Nothing was timed: a publish in an open group sends the same messages as before.

@@ -25,3 +25,4 @@ A store keeps one commit for each model and rank, so a later publish takes an ea
 ## Cost
 
 `close` says nothing of a collected writer's failure if its rank has published since.
+That lost versions in silence, and [another rule](../closing.md) has replaced it.

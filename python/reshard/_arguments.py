@@ -7,6 +7,7 @@ import reprlib
 import time
 from typing import Any, TypedDict
 
+from . import _native
 from ._errors import InvalidArgument
 
 # Default timeouts, in seconds.
@@ -82,14 +83,20 @@ def selector(version: object, after: object = None, changed_from: object = None)
     if changed_from is not None:
         if not isinstance(version, str) or after is not None:
             raise InvalidArgument("changed_from= follows a pin, so give the pin's name, and no after=")
-        return text("a pin's name", version), natural("changed_from", changed_from)
+        return _pin(version), natural("changed_from", changed_from)
     if after is not None:
         if version is not None:
             raise InvalidArgument("give a version or after=, not both")
         return (natural("after", after),)
     if version is None:
         return None
-    return text("a pin's name", version) if isinstance(version, str) else natural("version", version)
+    return _pin(version) if isinstance(version, str) else natural("version", version)
+
+
+def _pin(name: str) -> str:
+    """A name that no pin can have, such as "3", must not pass for a pin that isn't there."""
+    _native.check_pin(name := text("a pin's name", name))
+    return name
 
 
 def assumed(version: object) -> int | str | None:

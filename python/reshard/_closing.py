@@ -35,6 +35,9 @@ class ClosingAfterCommits(Closing):
         # Whoever has just given up on a wait doesn't want another. The commit goes on in the background.
         if isinstance(exception[1], KeyboardInterrupt | Timeout):
             with contextlib.suppress(Error):
-                self.close(timeout=0)
+                self._close_at_once()
         else:
             self.close()
+
+    def _close_at_once(self) -> None:
+        self.close(timeout=0)

@@ -22,6 +22,7 @@ __all__ = [
     "Version",
     "Writer",
     "check_cancelled",
+    "check_pin",
     "draw_launch",
     "hide_credentials",
     "main",
@@ -34,6 +35,7 @@ _T = TypeVar("_T")
 
 VERSION: str
 
+def check_pin(name: str) -> None: ...
 def draw_launch() -> str: ...
 def engine_proof(route: str, fields: str) -> str: ...
 def engine_token() -> str: ...
@@ -115,7 +117,7 @@ class Store:
         self,
         model: str,
         arrays: Arrays,
-        place: tuple[int, int, str | None, str | None],
+        place: tuple[int, int, str | None, str | None, str | None],
         aliases: Sequence[tuple[str, str]],
         timeout: float,
     ) -> Writer: ...
@@ -196,7 +198,7 @@ class Commit:
     def wait(self, timeout: float, saved: bool) -> int: ...
     def finish(self, timeout: float) -> None: ...
     def is_accounted_for(self) -> bool: ...
-    def has_troubled_caller(self) -> bool: ...
+    def finish_unless_given_up(self, timeout: float) -> None: ...
 
 @final
 class Reader:

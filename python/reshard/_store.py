@@ -3,7 +3,6 @@
 import os
 import weakref
 from collections.abc import Iterable, Mapping
-from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from . import _native
@@ -28,10 +27,15 @@ from ._following import Follower
 from ._info import Info, describe
 from ._reader import Held, Reader
 from ._shard import Shard, examine
-from ._writer import LastCommits, Writer
+from ._unfinished import Unfinished
+from ._writer import Writer
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
+
+
+#: What a new launch is to the last one that the store was in.
+Succession = Literal["takes over", "continues after a failure", "continues"]
 
 
 class _SettingsPair(NamedTuple):
@@ -97,7 +101,9 @@ class Store(ClosingAfterCommits):
         self._native = native
         self._options = options
         self._writers: weakref.WeakKeyDictionary[Writer, None] = weakref.WeakKeyDictionary()
-        self._last_commits = LastCommits()
+        self._unfinished = Unfinished()
+        #: Whether all its launches are one trainer's, and so never take a model back from another.
+        self._is_one_trainer = False
 
     def __repr__(self) -> str:
         return f"<reshard.Store {self._native.url}>"
@@ -135,7 +141,19 @@ class Store(ClosingAfterCommits):
             aliases: More names for tensors, as {alias: tensor}. Tied weights are stored once this way.
             timeout: Seconds to wait for the other ranks.
         """
-        place = _place(rank, world_size, launch, run)
+        return self._writer(model, shards, (rank, world_size, launch, run), aliases, timeout)
+
+    def _writer(
+        self,
+        model: str,
+        shards: Iterable[Shard],
+        seat: tuple[int | None, int | None, str | None, str | None],
+        aliases: Mapping[str, str] | None,
+        timeout: float | None,
+        succession: Succession | None = None,
+    ) -> Writer:
+        """For an adapter that draws its own launches. `seat` has the rank, world size, launch and run."""
+        place = (*_place(*seat), "continues" if self._is_one_trainer else succession)
         if not isinstance(aliases, Mapping | None):
             raise refuse("aliases", "a mapping from an alias to a tensor's name", aliases)
         pairs = [
@@ -143,8 +161,8 @@ class Store(ClosingAfterCommits):
         ]
         arrays = examine(shards, writable=False)
         native = self._native.writer(_model(model), arrays, place, pairs, seconds(timeout, TRANSFER_TIMEOUT))
-        self._last_commits.note_opening(model)
-        writer = Writer(self, (model, place[0]), native, arrays)
+        self._unfinished.forget_finished()
+        writer = Writer(self, native, arrays)
         self._writers[writer] = None
         return writer
 
@@ -424,24 +442,25 @@ class Store(ClosingAfterCommits):
     def close(self, timeout: float | None = None) -> None:
         """Close the store's writers, readers and holds. Like `Writer.close`, it waits for saving.
 
-        That includes the commits of writers that are no longer referenced.
+        That includes every commit of writers that are no longer referenced, and every `dcp.async_save`.
+        After a `Timeout`, another call waits again.
         """
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        self._unfinished.wait_for_tasks(deadline)
+        self._close(deadline)
 
-        def finish_commits(kind: object, *_: object) -> None:
-            # An error is on its way already, and after Ctrl-C nobody wants another wait.
-            if kind is None:
-                for commit in self._last_commits.all():
-                    commit.finish(deadline.left())
+    def _close_at_once(self) -> None:
+        self._close(Deadline(0, 0))
 
-        with ExitStack() as closing:
-            closing.callback(lambda: self._native.close(deadline.left()))
-            closing.push(finish_commits)
+    def _close(self, deadline: Deadline) -> None:
+        try:
+            # All ranks leave before any is waited for, since one's commit may be waiting for another.
             for reference in self._writers.keyrefs():
                 if (writer := reference()) is not None:
-                    # All ranks leave before any is waited for, since one's commit may be waiting for another.
                     writer._native.stop("its store was closed")
-                    closing.callback(lambda it: it._native.close(deadline.left()), writer)
+            self._unfinished.finish(deadline)
+        finally:
+            self._native.close(deadline.left())
 
     def _reader_name(self, name: str | None = None) -> str:
         """The name that was given, or else the default."""

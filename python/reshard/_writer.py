@@ -35,44 +35,13 @@ class Commit:
         return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT), flag("saved", saved))
 
 
-#: A model and a rank.
-Seat = tuple[str, int]
-
-
-class LastCommits:
-    """The last commit that a store's writers made as each rank of each model, for `close`.
-
-    It outlives a writer that is collected. A later one takes its place, since the job has then gone on.
-    """
-
-    def __init__(self) -> None:
-        # Any thread, and a signal's handler, may use it, so it is only ever copied or changed by one key.
-        self._commits: dict[Seat, _native.Commit] = {}
-
-    def note(self, seat: Seat, commit: _native.Commit) -> None:
-        self._commits[seat] = commit
-
-    def note_opening(self, model: str) -> None:
-        """Whoever opens again after an error has moved on from the commit that was under way."""
-        for seat, commit in self._commits.copy().items():
-            if commit.is_accounted_for() or (seat[0] == model and commit.has_troubled_caller()):
-                # Its writer may have published again meanwhile.
-                found = self._commits.pop(seat, None)
-                if found is not None and found is not commit:
-                    self._commits.setdefault(seat, found)
-
-    def all(self) -> list[_native.Commit]:
-        return list(self._commits.copy().values())
-
-
 class Writer(ClosingAfterCommits):
     """One rank of a writer group. The k-th publish of every rank forms one version."""
 
-    def __init__(self, store: "Store", seat: Seat, native: _native.Writer, arrays: _native.Arrays) -> None:
+    def __init__(self, store: "Store", native: _native.Writer, arrays: _native.Arrays) -> None:
         self._store = store  # Dropping the store would close this writer.
         self._native = native
         self._arrays = arrays
-        self._seat = seat
         self._last: _native.Commit | None = None
 
     def publish(
@@ -103,9 +72,9 @@ class Writer(ClosingAfterCommits):
             move_pin: Take `pin` from the version that has it, which is otherwise a `Conflict`.
             timeout: Seconds to wait for the previous commit.
         """
-        self._native.check_open()
         unnoted_step, commit = step, None
         try:
+            self._native.check_open()
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             arrays = self._arrays if shards is None else self._like_opened(shards)
             options = {
@@ -117,9 +86,9 @@ class Writer(ClosingAfterCommits):
             }
             # Waiting here lets the arrays be checked just before they are copied.
             self._native.ready(deadline.left())
-            unnoted_step = None
+            unnoted_step, earlier = None, self._last
             self._last = commit = self._native.publish(arrays, options, deadline.left())
-            self._store._last_commits.note(self._seat, commit)
+            self._store._unfinished.note_commit(commit, earlier)
             return Commit(commit)
         except BaseException as error:
             if commit is not None:

@@ -46,9 +46,8 @@ class Publisher(ClosingAfterCommits):
         with _together() as notes:
             shards = list(self._shards(like, has_values=False))
             notes.append(store.launch() if rank == 0 else "")
-        self._writer = store.writer(
-            model, shards, rank=rank, world_size=len(notes), launch=notes[0], run=run, timeout=timeout
-        )
+        seat = (rank, len(notes), notes[0], run)
+        self._writer = store._writer(model, shards, seat, None, timeout, "continues after a failure")
 
     def publish(self, tree: Any, **options: Any) -> Commit:
         """Copy this process's shards, and return. It takes the options of `Writer.publish`."""

@@ -1,11 +1,15 @@
 """What `close` waits for, and calls that meet on one handle."""
 
+import json
+import os
 import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from conftest import COMMAND, running
 
 import reshard
 from reshard import Shard
@@ -109,3 +113,66 @@ def test_a_failure_that_a_later_commit_has_overtaken_is_not_raised_at_the_end(cl
         unaware, failing = open_two([own, store], model)
         commits = [writer.publish(step=2) for writer in (unaware, failing)]
         assert [commit.wait(PATIENCE) for commit in commits] == [1, 1]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_new_writer_lets_its_stores_last_publish_commit(cluster, store, model, ranks):
+    array, pins = np.random.default_rng(0).integers(0, 2**62, 500_000), ["a", "b", "c", "d"]
+    launches = [store.launch() if ranks > 1 else None for _ in pins]
+
+    def job(rank):
+        with reshard.connect(cluster.url) as own:
+            for step, (pin, launch) in enumerate(zip(pins, launches, strict=True)):
+                shards = [Shard(f"w{rank}", array * (step + 1), shape=array.shape)]
+                own.writer(model, shards, rank=rank, world_size=ranks, launch=launch).publish(
+                    step=step, pin=pin
+                )
+
+    with ThreadPoolExecutor(ranks) as pool:
+        list(pool.map(job, range(ranks)))
+    assert [store.info(model, pin).step for pin in pins] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_failure_that_no_rank_has_seen_is_raised_despite_later_commits(cluster, store, model, ranks):
+    store.writer(model, [Shard("w", np.zeros(1))]).publish(pin="best").wait(PATIENCE)
+    own = reshard.connect(cluster.url)
+    for step, pin in enumerate(["best", "other"]):
+        for writer in (
+            open_two([own, own], model) if ranks > 1 else [own.writer(model, [Shard("w", np.ones(1))])]
+        ):
+            writer.publish(step=step, pin=pin)
+    with pytest.raises(reshard.Conflict, match="best"):
+        own.close(PATIENCE)
+    assert store.info(model, "other").saved
+    own.close()
+
+
+def test_closing_a_store_waits_for_an_earlier_writers_version(model):
+    with running(5) as cluster, reshard.connect(node=False) as store:
+        own, array = reshard.connect(node=False), np.arange(1000)
+        writer = own.writer(model, [Shard("w", array)])
+        writer.publish().wait(PATIENCE)
+        cluster.wait_until_healthy()
+        holder = json.loads(subprocess.check_output([*COMMAND, "show", model, "--json"]))["stores"][0]
+        (paused,) = (it["pid"] for it in cluster.nodes if it["address"] == holder["address"])
+        os.kill(paused, signal.SIGSTOP)
+        try:
+            array[5] += 1
+            best = writer.publish(pin="best").wait(PATIENCE, saved=False)
+            del writer
+            own.writer(model, [Shard("merged", np.ones(8))]).publish().wait(PATIENCE, saved=False)
+            own.close()
+            assert store.info(model, best).saved
+        finally:
+            os.kill(paused, signal.SIGCONT)
+
+
+def test_a_store_still_knows_its_versions_outcomes_after_many_writers(cluster, model):
+    array = np.arange(1000)
+    with reshard.connect(cluster.url) as own:
+        # That is more than the catalog remembers.
+        for step in range(300):
+            array[step] += 1
+            last = own.writer(model, [Shard("w", array)]).publish()
+    assert last.wait(0) == 300

@@ -306,3 +306,31 @@ def test_sync_goes_on_while_each_node_in_turn_is_killed(own_cluster, model):
             assert (out == version).all()
             own_cluster.restart(version - 1)
             own_cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("closed", ["writer", "store"])
+def test_close_in_an_exit_handler_after_reshards_own_waits_for_the_commit(own_cluster, model, closed):
+    script = f"""
+        import atexit
+        def close():
+            print("closing")
+            try:
+                {closed}.close()
+            except reshard.Conflict:
+                print("refused")
+        atexit.register(close)
+        atexit.register(reshard._native.shut_down)
+        writer = store.writer(model, shards)
+        writer.publish(pin="best").wait()
+        print()
+        sys.stdin.readline()
+        writer.publish(pin={"best" if closed == "store" else "last"!r})
+    """
+    process = start(script, model)
+    process.stdout.readline()
+    with own_cluster.paused():
+        print(file=process.stdin, flush=True)
+        assert process.stdout.readline() == "closing\n"
+    assert finish(process)[:2] == (0, "refused\n" * (closed == "store"))
+    with reshard.connect(own_cluster.url) as store:
+        assert closed == "store" or store.info(model, "last").saved

@@ -84,8 +84,7 @@ class Trainer:
             writer.abandon("out of memory")
             raise MemoryError
         if fault == "fence":
-            with reshard.connect(self.url) as other:
-                other.writer(self.model, [Shard("w", np.zeros(RANKS, np.int64))]).close()
+            subprocess.check_call([sys.executable, "-m", "reshard", "fence", self.model, "--url", self.url])
         commit = writer.publish(
             Interrupting() if fault == "Ctrl-C" else None,
             step=step,

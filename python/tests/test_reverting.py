@@ -6,6 +6,7 @@ import sys
 
 import numpy as np
 import pytest
+from conftest import COMMAND
 
 import reshard
 from reshard import Shard
@@ -77,3 +78,31 @@ def test_mistakes_are_named(store, model, writer, worker):
         store.revert(model, None)
     with pytest.raises(reshard.NotFound, match="no version 9"):
         store.revert(model, 9)
+
+
+def test_a_teams_publish_goes_whole_once_its_base_is_forgotten(cluster, store, model):
+    name, array = f"{model}/policy", np.arange(10_000)
+    for step in range(2):
+        array[step] += 1
+        with store.writer(name, [reshard.Shard("w", array)]) as writer:
+            writer.publish()
+    # That is more groups than the catalog remembers.
+    for _ in range(260):
+        store.writer(model, [reshard.Shard("w", np.zeros(1))]).close()
+    issue = [
+        *COMMAND,
+        "credential",
+        "issue",
+        "writer",
+        "--models",
+        f"{model}/*",
+        "--json",
+        "--url",
+        cluster.url,
+    ]
+    with reshard.connect(json.loads(subprocess.check_output(issue))["url"], node=False) as team:
+        writer = team.writer(name, [reshard.Shard("w", array)])
+        store.revert(name, 1)
+        store.remove(name, 2)
+        array[2] += 1
+        assert np.array_equal(store.get(name, "w", writer.publish().wait()), array)

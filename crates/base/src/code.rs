@@ -45,6 +45,8 @@ codes! {
     InvalidShards = "invalid_shards",
     /// The system reported an I/O error, as it does for a failing disk.
     IoError = "io_error",
+    /// A later launch has taken the model, so this one may open no writer again.
+    LaunchReplaced = "launch_replaced",
     /// A message or a record is damaged.
     MalformedMessage = "malformed_message",
     /// The peer's release and this one have no version of the protocol in common.

@@ -26,7 +26,7 @@ use reshard_stager::Stagings;
 
 use crate::{
     Held, HostMemory, ListingOptions, RankLayout, Reader, Tensor, Writer, WriterMemory, WriterOptions,
-    local::LocalNode, moving_on::MovingOn,
+    local::LocalNode, moving_on::MovingOn, writer::LastWriters,
 };
 
 const MAY_STILL_CHANGE: &str = "asking the catalog, which may still make the change";
@@ -63,6 +63,7 @@ pub struct Info {
 pub struct Store {
     session: Arc<Session>,
     node: Option<Arc<LocalNode>>,
+    last_writers: Arc<LastWriters>,
 }
 
 impl Store {
@@ -90,7 +91,7 @@ impl Store {
         timeout: Duration,
     ) -> Result<Self> {
         let node = socket.map(|socket| Arc::new(LocalNode::new(session.clone(), Address::Unix(socket))));
-        let store = Self { session, node };
+        let store = Self { session, node, last_writers: Arc::default() };
         store
             .session
             .within(timeout, || format!("connecting to {}", store.url()), store.greet(timeout))
@@ -431,7 +432,11 @@ impl Store {
     pub(crate) fn reconnect(&self) -> Self {
         let session = self.session.reconnect();
         let node = self.node().map(|node| Arc::new(LocalNode::new(session.clone(), node.address.clone())));
-        Self { session, node }
+        Self { session, node, last_writers: self.last_writers.clone() }
+    }
+
+    pub(crate) fn last_writers(&self) -> &LastWriters {
+        &self.last_writers
     }
 
     pub(crate) fn node(&self) -> Option<&LocalNode> {

@@ -5,7 +5,7 @@
 
 use std::{fmt, str::FromStr};
 
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, ErrorCode, Hash, Result};
 use serde::{Deserialize, Serialize};
 
 /// What an error tells the ranks of a launch that can't go on.
@@ -13,6 +13,8 @@ pub const RELAUNCH: &str = "start a new launch: draw `store.launch()` in rank 0 
                             a `Publisher(..., relaunch=True)` on every rank";
 
 const PREFIX: &str = "launch-";
+/// How many of its first steps a rank remembers.
+const EARLY_STEPS: usize = 17;
 
 /// A launch's random name. Rank 0 draws it, and sends it to the other ranks as text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +73,63 @@ pub(crate) fn newcomer(rank: u32, world_size: u32, launch: LaunchId) -> Error {
         "{launch} began without the process that is opening as rank {rank} of {world_size}, and a launch admits no \
          new process; {RELAUNCH}"
     ))
+}
+
+/// The error for a launch that opens again after a later one has.
+pub(crate) fn replaced(model: &str) -> Error {
+    Error::conflict(format!(
+        "a later launch has taken model {model:?} over, so this trainer should stop. To take the model back on purpose, \
+         give every rank's writer a new `store.launch()`, make a `Publisher(..., relaunch=True)`, or start the job again"
+    ))
+    .with_code(ErrorCode::LaunchReplaced)
+}
+
+/// A rank's last publish, which is no version though its caller has had no error for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unanswered {
+    /// The group in which it was made.
+    pub group: u64,
+    /// That group's size.
+    pub world_size: u32,
+    /// Its step, or its number among the rank's publishes if steps don't pair the ranks.
+    pub position: i64,
+}
+
+/// How a rank began its launch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beginning {
+    /// How many publishes it abandoned before it gave any step.
+    abandoned: u32,
+    /// The first few different steps that it gave.
+    steps: Vec<i64>,
+}
+
+impl Beginning {
+    /// Notes a publish that gave no step.
+    pub fn note_abandoned(&mut self) {
+        self.abandoned = self.abandoned.saturating_add(self.steps.is_empty().into());
+    }
+
+    /// Notes a publish's step.
+    pub fn note_step(&mut self, step: i64) {
+        if self.steps.len() < EARLY_STEPS && self.steps.last() != Some(&step) {
+            self.steps.push(step);
+        }
+    }
+
+    /// How many steps may have come before its first.
+    pub(crate) fn unnamed_steps(&self) -> usize {
+        (self.abandoned as usize).min(EARLY_STEPS - 1)
+    }
+
+    /// How many steps it gave below this one, as far as it remembers.
+    pub(crate) fn steps_below(&self, first_step: i64, step: i64) -> usize {
+        // Release 0.5 doesn't say.
+        match self.steps.is_empty() && first_step < step {
+            true => EARLY_STEPS,
+            false => self.steps.iter().filter(|it| **it < step).count(),
+        }
+    }
 }
 
 /// The error for two ranks, each with the first step that it gave in their launch.

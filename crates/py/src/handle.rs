@@ -32,20 +32,38 @@ impl<T: Send + Sync + 'static> Handle<T> {
         Self::until(process.exiting.child_token(), noun, process, value)
     }
 
+    /// A handle that an exit closes only for other threads, so that it works in any exit handler. The exit doesn't wait for
+    /// its value's end.
+    pub fn lasting(noun: &'static str, process: &'static Process, value: T) -> Self {
+        let (handle, own) = Self::with_owner(CancellationToken::new(), noun, process, value);
+        process.control.spawn(own);
+        handle
+    }
+
     /// A handle that closes with this one.
     pub fn child<C: Send + Sync + 'static>(&self, noun: &'static str, value: C) -> Handle<C> {
         Handle::until(self.closed.child_token(), noun, self.process, value)
     }
 
     fn until(closed: CancellationToken, noun: &'static str, process: &'static Process, value: T) -> Self {
+        let (handle, own) = Self::with_owner(closed, noun, process, value);
+        process.goodbyes.spawn_on(own, process.control.handle());
+        handle
+    }
+
+    fn with_owner(
+        closed: CancellationToken,
+        noun: &'static str,
+        process: &'static Process,
+        value: T,
+    ) -> (Self, impl Future<Output = ()>) {
         let (owner, closing) = (Arc::new(value), closed.clone());
         let value = Arc::downgrade(&owner);
         let own = async move {
             closing.cancelled().await;
             drop(owner);
         };
-        process.goodbyes.spawn_on(own, process.control.handle());
-        Self { noun, process, value, closed: ManuallyDrop::new(closed) }
+        (Self { noun, process, value, closed: ManuallyDrop::new(closed) }, own)
     }
 
     pub fn get(&self) -> PyResult<Arc<T>> {
@@ -88,7 +106,12 @@ impl<T: Send + Sync + 'static> Handle<T> {
         let work = Box::pin(work(self.get()?));
         let runtime = self.process.runtime_for(py, bytes)?;
         wait(py, self.process, runtime, async {
-            self.closed.run_until_cancelled(work).await.ok_or_else(|| self.closed_error())?.map_err(raise)
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.closed.run_until_cancelled(work) => outcome,
+                () = self.process.exiting.cancelled(), if !self.process.is_in_late_exit_handler() => None,
+            };
+            outcome.ok_or_else(|| self.closed_error())?.map_err(raise)
         })
     }
 

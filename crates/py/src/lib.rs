@@ -38,7 +38,7 @@ mod _native {
         marks::Marks,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},
-        store::Store,
+        store::{Store, check_pin},
         targets::{refuse_mapped_twice, refuse_overlap},
         wait::{Canceller, check_cancelled},
         writer::{Commit, Writer, draw_launch},

@@ -2,7 +2,11 @@
 
 use std::{
     ptr,
-    sync::atomic::{AtomicPtr, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicPtr, Ordering},
+    },
+    thread::{self, ThreadId},
     time::Duration,
 };
 
@@ -32,6 +36,8 @@ pub struct Process {
     bulk: PyOnceLock<Runtime>,
     /// The parent of every handle's token.
     pub exiting: CancellationToken,
+    /// The thread that runs the exit's handlers.
+    exiting_thread: OnceLock<ThreadId>,
     /// What an exit waits for.
     pub goodbyes: TaskTracker,
     pub logs: Logs,
@@ -53,6 +59,7 @@ impl Process {
             control: runtime("reshard", 1)?,
             bulk: PyOnceLock::new(),
             exiting: CancellationToken::new(),
+            exiting_thread: OnceLock::new(),
             goodbyes: TaskTracker::new(),
             logs: Logs::default(),
         }));
@@ -64,6 +71,11 @@ impl Process {
     /// False in a forked child, where the threads are gone and their locks may be held for ever.
     pub fn is_current(&self) -> bool {
         self.id == std::process::id()
+    }
+
+    /// Whether this thread runs an exit handler that comes after [`shut_down`].
+    pub fn is_in_late_exit_handler(&self) -> bool {
+        self.exiting_thread.get() == Some(&thread::current().id())
     }
 
     /// Where to run the tasks that move so many bytes.
@@ -87,6 +99,7 @@ fn runtime(name: &str, threads: usize) -> PyResult<Runtime> {
 #[pyfunction]
 pub fn shut_down(py: Python<'_>) -> PyResult<()> {
     let Some(process) = Process::current() else { return Ok(()) };
+    _ = process.exiting_thread.set(thread::current().id());
     process.exiting.cancel();
     process.goodbyes.close();
     let goodbyes = async { tokio::time::timeout(GOODBYES_WITHIN, process.goodbyes.wait()).await };

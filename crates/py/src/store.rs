@@ -33,6 +33,12 @@ pub enum Which {
     Changed((String, u64)),
 }
 
+/// Refuses a name that no pin can have.
+#[pyfunction]
+pub fn check_pin(name: &str) -> PyResult<()> {
+    client::check_pin(name).map_err(raise)
+}
+
 pub fn selector(which: Option<Which>) -> Selector {
     match which {
         None => Selector::Latest,
@@ -98,18 +104,24 @@ impl Store {
         py: Python<'_>,
         model: &str,
         arrays: &Arrays,
-        place: (u32, u32, Option<String>, Option<String>),
+        place: (u32, u32, Option<String>, Option<String>, Option<String>),
         aliases: Vec<(String, String)>,
         timeout: f64,
     ) -> PyResult<Writer> {
-        let ((rank, world_size, launch, run), shards) = (place, arrays.shards.clone());
+        let ((rank, world_size, launch, run, succession), shards) = (place, arrays.shards.clone());
+        let succession = succession.map(|name| match name.as_str() {
+            "takes over" => client::Succession::TakesOver,
+            "continues" => client::Succession::Continues,
+            _ => client::Succession::ContinuesAfterFailure,
+        });
         let writer = self.handle.call_moving(py, arrays.bytes, async |store| {
             let run = run.or_else(|| launch.clone()).unwrap_or_else(|| WriterOptions::default().run);
             let launch = launch.as_deref().map(str::parse).transpose()?;
-            let options = WriterOptions { rank, world_size, launch, run, aliases };
+            let options = WriterOptions { rank, world_size, launch, run, aliases, succession };
             store.writer_in(|rank| arrays.snapshot(rank), model, shards, options, seconds(timeout)).await
         })?;
-        Ok(Writer(self.handle.child("writer", Some(writer).into())))
+        let steps = Handle::new("writer", self.handle.process, writer.step_log());
+        Ok(Writer(self.handle.child("writer", Some(writer).into()), steps))
     }
 
     /// Whether this rank has met a failure in a launch, and whether it would continue in its old group.

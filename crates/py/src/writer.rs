@@ -31,7 +31,7 @@ pub fn draw_launch() -> String {
 /// Empty while it is being closed. No call keeps the lock while it waits, since a signal's handler may close the
 /// writer from inside that wait.
 #[pyclass(frozen, module = "reshard._native")]
-pub struct Writer(pub Handle<Mutex<Option<client::Writer<Snapshot>>>>);
+pub struct Writer(pub Handle<Mutex<Option<client::Writer<Snapshot>>>>, pub Handle<client::StepLog>);
 
 #[pymethods]
 impl Writer {
@@ -54,7 +54,7 @@ impl Writer {
             }
         })?;
         // A commit can be waited for after its writer and store are closed.
-        Ok(Commit(Handle::new("commit", self.0.process, commit)))
+        Ok(Commit(Handle::lasting("commit", self.0.process, commit)))
     }
 
     fn ready(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
@@ -72,7 +72,11 @@ impl Writer {
 
     /// The call has an error already. If this step ends the launch, the next writer says so.
     fn note_failed_step(&self, step: i64) {
-        self.tell(move |writer| _ = writer.note_failed_step(step));
+        let Ok(log) = self.1.get() else { return };
+        self.visit(move |writer| match writer {
+            Some(writer) => _ = writer.note_failed_step(step),
+            None => log.note(step),
+        });
     }
 
     fn note_lost_commit(&self) {
@@ -108,18 +112,17 @@ impl Writer {
 }
 
 impl Writer {
-    /// It never waits, so that it works in a call that was cancelled.
     fn tell(&self, news: impl FnOnce(&mut client::Writer<Snapshot>) + Send + 'static) {
-        let Ok(writer) = self.0.get() else { return };
-        let tell = move |writer: &mut Option<client::Writer<Snapshot>>| {
-            if let Some(writer) = writer {
-                news(writer);
-            }
-        };
+        self.visit(|writer| writer.map_or((), news));
+    }
+
+    /// `visitor` gets the writer unless it is closed. It never waits, so that it works in a call that was cancelled.
+    fn visit(&self, visitor: impl FnOnce(Option<&mut client::Writer<Snapshot>>) + Send + 'static) {
+        let Ok(writer) = self.0.get() else { return visitor(None) };
         if let Ok(mut writer) = writer.try_lock() {
-            return tell(&mut writer);
+            return visitor(writer.as_mut());
         }
-        self.0.process.control.spawn(async move { tell(&mut *writer.lock().await) });
+        self.0.process.control.spawn(async move { visitor(writer.lock().await.as_mut()) });
     }
 }
 
@@ -139,19 +142,23 @@ impl Commit {
         })
     }
 
-    /// What `close` does about a commit. That is nothing in a forked child.
+    /// What a writer's `close` does about a commit. That is nothing in a forked child.
     fn finish(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
-        if self.is_accounted_for() {
+        if !self.0.process.is_current() {
             return Ok(());
         }
         self.0.call(py, async |commit| commit.finish(seconds(timeout)).await)
     }
 
-    fn is_accounted_for(&self) -> bool {
-        self.0.get().map_or(true, |commit| commit.is_accounted_for())
+    /// What a store's `close` does about it.
+    fn finish_unless_given_up(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+        if self.is_accounted_for()? {
+            return Ok(());
+        }
+        self.0.call(py, async |commit| commit.finish_unless_given_up(seconds(timeout)).await)
     }
 
-    fn has_troubled_caller(&self) -> bool {
-        self.0.get().is_ok_and(|commit| commit.has_troubled_caller())
+    fn is_accounted_for(&self) -> PyResult<bool> {
+        Ok(!self.0.process.is_current() || self.0.get()?.is_accounted_for())
     }
 }

@@ -156,14 +156,9 @@ class Publisher(ClosingAfterCommits):
         _agreed[key] = _Agreed(launch, self._aliases, survey, totals)
         binding = self._binding
         assert binding is not None
-        self._writer: Writer = store.writer(
-            name,
-            binding.shards,
-            rank=team.rank,
-            world_size=team.size,
-            launch=launch,
-            aliases=self._aliases,
-            timeout=timeout,
+        seat = (team.rank, team.size, launch, None)
+        self._writer: Writer = store._writer(
+            name, binding.shards, seat, self._aliases, timeout, "takes over" if relaunch else None
         )
         binding.let_go()
 
@@ -182,9 +177,9 @@ class Publisher(ClosingAfterCommits):
         It makes no collective call, unless `merge_lora` has sharded LoRA tensors to gather, or `quantize` has
         blocks that straddle ranks. The arguments are those of `reshard.Writer.publish`.
         """
-        if self._binding is None:
-            raise InvalidArgument("the publisher is closed")
         try:
+            if self._binding is None:
+                raise InvalidArgument("the publisher is closed")
             if self._quantiser is None:
                 scan = self._follow()
             else:

@@ -67,6 +67,7 @@ class Publishing:
             )
         refuse_state_dict(self.source)
         self.store = reshard.connect(self._init.url)
+        self.store._is_one_trainer = True
 
     def commit(self, step: int | None) -> int:
         """Publish, and return the version's number once readers can have it."""

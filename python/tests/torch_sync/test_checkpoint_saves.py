@@ -335,3 +335,37 @@ def test_a_resume_never_misses_a_checkpoint_while_nodes_restart(own_cluster, mod
         stop.set()
         saver.join()
         store.close()
+
+
+def test_closing_a_store_waits_for_its_asynchronous_save(cluster, store, model):
+    own, slow = reshard.connect(cluster.url), Slow(PATIENCE.total_seconds())
+    dcp.async_save(at(1), checkpoint_id="last", storage_writer=CheckpointWriter(own, model), planner=slow)
+    try:
+        with pytest.raises(reshard.Timeout, match="asynchronous save"):
+            own.close(timeout=0.1)
+    finally:
+        slow.go.set()
+    own.close()
+    assert history(store, model) == [(1, ("last",))]
+
+
+@pytest.mark.parametrize("is_seen", [False, True])
+def test_closing_a_store_raises_a_saves_failure_unless_its_future_has(cluster, model, is_seen):
+    own = reshard.connect(cluster.url)
+    failed = dcp.async_save(at(1), storage_writer=CheckpointWriter(own, model), planner=Slow(0, fails=True))
+    dcp.async_save(at(2), storage_writer=CheckpointWriter(own, model))
+    if is_seen:
+        with pytest.raises(dcp.CheckpointException, match="no plan"):
+            failed.result()
+    else:
+        with pytest.raises(reshard.Error, match="no plan"):
+            own.close()
+    own.close()
+
+
+def test_a_versions_number_as_text_is_not_taken_for_a_missing_checkpoint(store, model):
+    dcp.save(at(1), storage_writer=CheckpointWriter(store, model))
+    with pytest.raises(reshard.InvalidArgument, match="version number"):
+        CheckpointReader(store, model, "1").exists()
+    with pytest.raises(reshard.InvalidArgument, match="version number"):
+        store.info(model, "1")

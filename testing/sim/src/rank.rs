@@ -36,6 +36,7 @@ pub async fn run(process: &Rc<Process>, launch: &Rc<Launch>, rank: u32) -> Resul
     sleep_ms(0..if mishap(0.2) { 4000 } else { 200 }).await;
     let store = process.connect(chance(0.8)).await;
     let options = WriterOptions {
+        succession: None,
         rank,
         world_size: launch.world_size,
         launch: Some(LaunchId::draw(|| launch.id)),

@@ -50,6 +50,8 @@ pub fn opening(model: String, world_size: u32) -> CatalogRequest {
         has_opened: false,
         has_heard_of,
         is_standby,
+        continues: None,
+        unanswered: None,
     })
 }
 

@@ -189,8 +189,14 @@ impl Rank {
     /// Opens a new launch.
     pub async fn open_two(stores: [&Store; 2], like: &Model) -> [Self; 2] {
         let launch = Some(stores[0].launch());
-        let options =
-            |rank| WriterOptions { rank, world_size: 2, launch, run: "launch".into(), aliases: vec![] };
+        let options = |rank| WriterOptions {
+            rank,
+            world_size: 2,
+            launch,
+            run: "launch".into(),
+            aliases: vec![],
+            succession: None,
+        };
         tokio::join!(
             Self::open_with(options(0), stores[0], like),
             Self::open_with(options(1), stores[1], like)

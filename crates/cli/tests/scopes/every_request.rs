@@ -133,7 +133,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
             lacks_room: false,
             ends_launch: false,
         },
-        Align { publish: next, rank: 0, first_step: 0, step: 0 },
+        Align { publish: next, rank: 0, first_step: 0, step: 0, beginning: Default::default() },
         Receipt(self::Receipt { publish: next, rank: 0, extents: vec![], closing: None }),
         Awaited { model: model(), launch: reshard_client::LaunchId::draw(|| 1) },
         Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false },

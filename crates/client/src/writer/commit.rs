@@ -1,26 +1,18 @@
 //! Waiting for the other ranks of a launch, and naming those that keep it waiting.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use parking_lot::Mutex;
-use reshard_base::{Error, Result};
+use reshard_base::Result;
 use reshard_proto::{
     list_ranks,
     message::{CatalogRequest, CatalogResponse},
 };
-use tokio::{
-    sync::watch,
-    time::{Instant, timeout as after},
-};
+use tokio::time::{Instant, timeout as after};
 
 use super::{
-    progress::Progress,
-    rank::Rank,
-    saves::{Save, Saves},
+    fate::{Fate, Outcome},
+    saves::Save,
     seat::Seat,
     steps::Given,
 };
@@ -28,6 +20,7 @@ use crate::Store;
 
 /// How long a call that has timed out waits to learn which ranks are to blame.
 const BLAME_WITHIN: Duration = Duration::from_millis(500);
+const AWAITING_COMMIT: &str = "waiting for a commit, which may still happen: wait again";
 const AWAITING_SAVE: &str = "waiting for a committed version to be saved, which may still happen: wait again";
 
 /// A rank's launch, and the way to ask about it.
@@ -62,64 +55,46 @@ impl Launch {
     }
 }
 
-/// What became of a publish.
-#[derive(Clone)]
-pub(super) enum Outcome {
-    Committed(Arc<Save>),
-    /// The rank was behind the others. The group goes on.
-    Skipped(Error),
-    Failed(Error),
-}
-
 /// A publish on its way to becoming a version.
 #[derive(Clone)]
 pub struct Commit {
-    launch: Launch,
-    progress: Arc<Mutex<Progress>>,
-    saves: Arc<Saves>,
-    given: Option<Given>,
-    /// Which of the writer's publishes it is, from 1.
-    number: u64,
-    outcome: watch::Receiver<Option<Outcome>>,
-    /// Set once a caller has been told of a failure.
-    seen: Arc<OnceLock<()>>,
+    pub(super) launch: Launch,
+    pub(super) given: Option<Given>,
+    pub(super) fate: Arc<Fate>,
 }
 
 impl Commit {
-    pub(super) fn new(
-        launch: Launch,
-        rank: &Rank,
-        given: Option<Given>,
-        number: u64,
-        outcome: watch::Receiver<Option<Outcome>>,
-    ) -> Self {
-        let (progress, saves) = (rank.progress.clone(), rank.saves.clone());
-        Self { launch, progress, saves, given, number, outcome, seen: Arc::default() }
-    }
-
-    pub(super) fn is_pending(&self) -> bool {
-        self.outcome.borrow().is_none() && self.outcome.has_changed().is_ok()
-    }
-
-    /// Whether it and its writer's earlier versions are saved, or a caller has been told why they aren't.
+    /// Whether [`Self::finish_unless_given_up`] has nothing to wait for or to tell.
     pub fn is_accounted_for(&self) -> bool {
-        let is_committed = matches!(*self.outcome.borrow(), Some(Outcome::Committed(_)));
-        (is_committed || self.seen.get().is_some()) && self.saves.outstanding().is_empty()
-    }
-
-    /// Whether its writer's caller has met any failure, such as a wait for this commit that timed out.
-    pub fn has_troubled_caller(&self) -> bool {
-        self.progress.lock().has_failed()
+        let fate = &self.fate;
+        !fate.is_pending()
+            && (fate.is_committed() || fate.seen.get().is_some() || fate.is_given_up())
+            && fate.saves.outstanding().is_empty()
     }
 
     /// Waits until it and its writer's earlier versions are saved. It returns no failure that a caller has seen already.
     pub async fn finish(&self, timeout: Duration) -> Result<()> {
         let began = Instant::now();
-        if self.seen.get().is_none() {
+        if self.fate.seen.get().is_none() {
             self.committed(timeout).await?;
         }
-        let (session, saves) = (self.launch.store.session(), self.saves.outstanding());
-        let all = join_all(saves.iter().map(|save| self.saves.settled(session, save)));
+        self.all_saved(began, timeout).await
+    }
+
+    /// Like [`Self::finish`], but it passes over a failure from which the job has recovered with new writers: one for which
+    /// some rank has had an error, or of a publish that some rank never made.
+    pub async fn finish_unless_given_up(&self, timeout: Duration) -> Result<()> {
+        if !self.fate.is_given_up() {
+            return self.finish(timeout).await;
+        }
+        let began = Instant::now();
+        self.launch.within(timeout, AWAITING_COMMIT, async { Ok(self.fate.outcome().await) }).await?;
+        self.all_saved(began, timeout).await
+    }
+
+    async fn all_saved(&self, began: Instant, timeout: Duration) -> Result<()> {
+        let (session, saves) = (self.launch.store.session(), self.fate.saves.outstanding());
+        let all = join_all(saves.iter().map(|save| self.fate.saves.settled(session, save)));
         let settled = after(timeout.saturating_sub(began.elapsed()), all).await;
         settled.map_err(|_| session.timed_out(timeout, AWAITING_SAVE))?;
         // The first failure stands for all.
@@ -134,12 +109,12 @@ impl Commit {
         let (began, session) = (Instant::now(), self.launch.store.session());
         let save = self.committed(timeout).await?;
         self.tell(true);
-        self.progress.lock().begin_wait(self.number);
+        self.fate.progress.lock().begin_wait(self.fate.number);
         let settled =
-            after(timeout.saturating_sub(began.elapsed()), self.saves.settled(session, &save)).await;
+            after(timeout.saturating_sub(began.elapsed()), self.fate.saves.settled(session, &save)).await;
         settled.map_err(|_| session.timed_out(timeout, AWAITING_SAVE))?;
         save.tell()?;
-        self.progress.lock().end_wait(self.number);
+        self.fate.progress.lock().end_wait(self.fate.number);
         self.tell(false);
         Ok(save.version)
     }
@@ -157,8 +132,8 @@ impl Commit {
                 Ok(save)
             }
             Outcome::Skipped(error) => {
-                _ = self.seen.set(());
-                self.progress.lock().tell_of_skip(self.number);
+                _ = self.fate.seen.set(());
+                self.fate.progress.lock().tell_of_skip(self.fate.number);
                 Err(error)
             }
             Outcome::Failed(error) => Err(error),
@@ -172,21 +147,15 @@ impl Commit {
 
     /// Waits for the outcome on the caller's behalf. Only a timeout is an error.
     pub(super) async fn settle(&self, timeout: Duration) -> Result<Outcome> {
-        let what = "waiting for a commit, which may still happen: wait again";
-        self.progress.lock().begin_wait(self.number);
-        let outcome = self.launch.within(timeout, what, async { Ok(self.outcome().await) }).await?;
+        self.fate.progress.lock().begin_wait(self.fate.number);
+        let outcome =
+            self.launch.within(timeout, AWAITING_COMMIT, async { Ok(self.fate.outcome().await) }).await?;
         match outcome {
-            Outcome::Committed(_) | Outcome::Skipped(_) => self.progress.lock().end_wait(self.number),
-            Outcome::Failed(_) => _ = self.seen.set(()),
+            Outcome::Committed(_) | Outcome::Skipped(_) => {
+                self.fate.progress.lock().end_wait(self.fate.number)
+            }
+            Outcome::Failed(_) => _ = self.fate.seen.set(()),
         }
         Ok(outcome)
-    }
-
-    pub(super) async fn outcome(&self) -> Outcome {
-        let outcome =
-            self.outcome.clone().wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
-        outcome.unwrap_or_else(|| {
-            Outcome::Failed(Error::timeout("the client stopped before the commit's outcome was known"))
-        })
     }
 }

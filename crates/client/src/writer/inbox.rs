@@ -15,7 +15,13 @@ use tokio::{
     time::timeout,
 };
 
-use super::{commit::Outcome, rank::Rank, seat::Seat, snapshot::Packed, steps::Given};
+use super::{
+    fate::{Fate, Outcome},
+    rank::Rank,
+    seat::Seat,
+    snapshot::Packed,
+    steps::Given,
+};
 
 /// How long a session whose writer has closed after a skip waits for the next one.
 const SUCCESSOR_WITHIN: Duration = Duration::from_secs(5);
@@ -30,6 +36,7 @@ pub(super) struct Job {
     /// They come last, once nothing can fail in the caller's thread any more.
     pub replicas: oneshot::Receiver<ReplicaSums>,
     pub unbegun: Unbegun,
+    pub fate: Arc<Fate>,
 }
 
 /// Gives a job its outcome if it is dropped before the session has begun it. Such a job can't commit.

@@ -4,9 +4,11 @@
 //! `inbox` as soon as it is ready. There an `upload` gets each `extent` onto two `holders`, and the `rank`'s last receipt brings the
 //! outcome, which the caller's `commit` waits for. A `seat` outlives its writers, and holds the rank to the rule for
 //! `steps`, by which ranks that open again are brought level. A `fill` gives a new writer's snapshot the newest version.
+//! By `succession`, a store's new writer knows its last one's launch, and the `fate` of its last publish.
 
 mod commit;
 mod extent;
+mod fate;
 mod fill;
 mod holders;
 mod inbox;
@@ -23,6 +25,7 @@ mod seat;
 mod session;
 mod snapshot;
 mod steps;
+mod succession;
 mod takers;
 mod upload;
 mod verbatim;
@@ -31,7 +34,8 @@ mod waiting;
 use std::{sync::Arc, time::Duration};
 
 pub use commit::Commit;
-use commit::{Launch, Outcome};
+use commit::Launch;
+use fate::{Fate, Outcome};
 use fill::Fill;
 use futures::future::OptionFuture;
 use inbox::{Job, Unbegun, Vacancy};
@@ -46,9 +50,12 @@ use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Declaration, Shard};
 use reshard_proto::{PublishOptions, launch::LaunchId, limits::check_name};
+pub use seat::StepLog;
 use seat::{Place, Seat};
 use snapshot::Snapshot;
 use steps::Given;
+pub(crate) use succession::LastWriters;
+pub use succession::Succession;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinHandle,
@@ -207,7 +214,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
 
     /// Whether [`Self::publish`] would wait.
     pub fn is_committing(&self) -> bool {
-        self.last.as_ref().is_some_and(Commit::is_pending)
+        self.last.as_ref().is_some_and(|commit| commit.fate.is_pending())
     }
 
     /// Gives the step that places this publish in its launch, if one does.
@@ -236,7 +243,7 @@ impl<Memory: WriterMemory> Writer<Memory> {
             // The session may have ended already, while the other ranks wait for this one to open again.
             let (rank, last) = (self.rank.clone(), self.last.clone());
             self.rank.session.spawn_goodbye(async move {
-                OptionFuture::from(last.as_ref().map(Commit::outcome)).await;
+                OptionFuture::from(last.as_ref().map(|commit| commit.fate.outcome())).await;
                 rank.try_to_leave().await;
             });
         })
@@ -271,12 +278,21 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let (finished, replicas) = oneshot::channel();
         let (outcome, receiver) = watch::channel(None);
         let unbegun = Unbegun { rank: self.rank.clone(), outcome, is_begun: false };
-        jobs.try_send(Job { extents, options, given, replicas, unbegun }).map_err(|_| self.rank.ended())?;
+        let fate = Fate::new(&self.rank, given, number, receiver);
+        let job = Job { extents, options, given, replicas, unbegun, fate: fate.clone() };
+        jobs.try_send(job).map_err(|_| self.rank.ended())?;
         // A job that is skipped, or fails, stops listening, and its outcome says why.
         let impatience = async { after(timeout / 2, ready.closed()).await };
         let updated = self.snapshot.update(arrays, impatience, |extent| _ = ready.send(extent)).await;
         _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
-        Ok(Commit::new(self.launch.clone(), &self.rank, given, number, receiver))
+        self.rank.last_writer.note_publish(&fate);
+        Ok(Commit { launch: self.launch.clone(), given, fate })
+    }
+
+    /// For a binding whose callers can still offer steps after [`Self::close`].
+    #[doc(hidden)]
+    pub fn step_log(&self) -> StepLog {
+        StepLog(self.has_launch.then(|| self.rank.seat.clone()))
     }
 
     /// Notes the step of a publish that failed before it came to [`Self::publish`]. The launch's rule counts that too.
@@ -300,6 +316,9 @@ impl<Memory: WriterMemory> Writer<Memory> {
 
     /// [`Self::abandon`], for a cause that may have a code.
     pub fn abandon_for(&mut self, cause: &Error) {
+        if self.jobs.is_some() {
+            self.rank.seat.steps.lock().note_abandoned();
+        }
         self.rank.progress.lock().abandon();
         self.rank.fail(cause);
         self.jobs = None;

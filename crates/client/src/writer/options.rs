@@ -6,6 +6,8 @@ use reshard_proto::{
     limits::{check_name, check_rank},
 };
 
+use super::Succession;
+
 /// A rank's place in its launch. The default is a trainer of one rank.
 #[derive(Clone, Debug)]
 pub struct WriterOptions {
@@ -19,6 +21,8 @@ pub struct WriterOptions {
     pub run: String,
     /// More names for tensors, as (alias, tensor). Tied weights are stored once this way.
     pub aliases: Vec<(String, String)>,
+    /// By default a launch that is given takes over, and a single rank without one continues after a failure.
+    pub succession: Option<Succession>,
 }
 
 impl Default for WriterOptions {
@@ -30,11 +34,17 @@ impl Default for WriterOptions {
             launch: None,
             run: format!("{:016x}", reshard_base::random_u64()),
             aliases: Vec::new(),
+            succession: None,
         }
     }
 }
 
 impl WriterOptions {
+    pub(super) fn succession(&self) -> Succession {
+        let default = self.launch.map_or(Succession::ContinuesAfterFailure, |_| Succession::TakesOver);
+        self.succession.unwrap_or(default)
+    }
+
     pub(super) fn check(&self) -> Result<()> {
         check_name("run", &self.run)?;
         check_rank(self.rank, self.world_size)?;

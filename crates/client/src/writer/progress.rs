@@ -49,6 +49,11 @@ impl Progress {
         self.unconfirmed.take_if(|unconfirmed| *unconfirmed <= publish);
     }
 
+    /// Whether the caller's last wait for this publish gave no version.
+    pub fn was_awaited_in_vain(&self, publish: u64) -> bool {
+        self.unconfirmed == Some(publish)
+    }
+
     /// Notes that the caller has given up.
     pub fn abandon(&mut self) {
         self.failed = true;

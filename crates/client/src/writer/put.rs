@@ -88,8 +88,12 @@ impl Offer {
     ) -> Result<Kept> {
         let send = |base| self.send(&store.peer, base, durability, patience);
         match send(self.link.as_ref().map(|link| self.descent(link, store.peer.id, role))).await {
-            // A store that can't use the delta can still use the whole.
-            Err(error) if error.kind == ErrorKind::InvalidArgument && self.link.is_some() => send(None).await,
+            // A store that can't use the delta, or no longer knows its base, can still use the whole.
+            Err(Error { kind: ErrorKind::InvalidArgument | ErrorKind::NotFound, .. })
+                if self.link.is_some() =>
+            {
+                send(None).await
+            }
             Err(error) if error.code == ErrorCode::DamagedPut => {
                 tracing::warn!("{error}, so store {} gets the extent whole", store.peer.address);
                 self.seal.mend(&*self.whole()?, &self.rank.session.environment).await?;

@@ -17,7 +17,10 @@ use reshard_proto::{
 use reshard_session::{Session, expect, unexpected_answer};
 use tokio::time::timeout;
 
-use super::{holders::Outlook, options::WriterOptions, progress::Progress, saves::Saves, seat::Seat};
+use super::{
+    fate::Fate, holders::Outlook, options::WriterOptions, progress::Progress, saves::Saves, seat::Seat,
+    succession::LastWriter,
+};
 use crate::Store;
 
 /// How long a rank tries to tell the catalog that it has left.
@@ -51,6 +54,7 @@ pub(super) struct Rank {
     pub declared: Hash,
     pub progress: Arc<Mutex<Progress>>,
     pub saves: Arc<Saves>,
+    pub last_writer: Arc<LastWriter>,
     /// Why this rank gave up. The message completes "rank N ...".
     failure: OnceLock<Error>,
     /// Why the group ended, as the catalog tells it.
@@ -81,6 +85,10 @@ impl Rank {
             Some((stats, _)) => stats.place.clone(),
             None => Place::new(environment.variable("RESHARD_SITE").as_deref(), None)?,
         };
+        // A group that stands by is no trainer's.
+        let last_writer =
+            if is_standby { Arc::default() } else { store.last_writers().of(model, options.rank) };
+        let earlier = last_writer.publish();
         let opening = Opening {
             model: model.to_owned(),
             run: options.run.clone(),
@@ -94,8 +102,11 @@ impl Rank {
             has_opened: seat.latest.lock().is_some(),
             has_heard_of: None,
             is_standby,
+            continues: last_writer.begin_opening(options.succession()),
+            unanswered: earlier.as_ref().and_then(|it| it.unanswered()),
         };
-        let response = open(store.session(), opening).await?;
+        let response = open(store.session(), opening, earlier.as_deref()).await?;
+        earlier.inspect(|it| it.note_new_group(store.session()));
         let Opened {
             group,
             layout,
@@ -107,6 +118,7 @@ impl Rank {
             footing,
             predecessor,
             in_other_layout,
+            first_launch,
         } = expect!(response, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
@@ -117,6 +129,7 @@ impl Rank {
         })?;
         let progress = Arc::new(Mutex::new(Progress::new(footing)));
         *seat.latest.lock() = Some(progress.clone());
+        last_writer.note_group(first_launch.unwrap_or(seat.launch), progress.clone());
         Ok(Self {
             session: store.session().clone(),
             rank: options.rank,
@@ -134,6 +147,7 @@ impl Rank {
             declared,
             progress,
             saves: Saves::new(model, options.rank),
+            last_writer,
             failure: OnceLock::new(),
             ended: OnceLock::new(),
         })
@@ -252,11 +266,19 @@ impl Rank {
     }
 }
 
-/// Asks until the leader has no more doubt that this process lives.
-async fn open(session: &Session, mut opening: Opening) -> Result<CatalogResponse> {
+/// Asks until the leader has no more doubt that this process lives, and the `earlier` publish isn't in the way.
+async fn open(session: &Session, mut opening: Opening, earlier: Option<&Fate>) -> Result<CatalogResponse> {
+    // Of several ranks, only the leader can tell whether all have made that publish. If one hasn't, it would never end.
+    let mut is_expected = opening.unanswered.is_some_and(|it| it.world_size == 1);
     loop {
+        if let Some(earlier) = earlier.filter(|_| is_expected) {
+            earlier.note_expected();
+            earlier.outcome().await;
+            opening.unanswered = None;
+        }
         match session.call(&CatalogRequest::Open(opening.clone())).await? {
             CatalogResponse::Waiting(token) => opening.has_heard_of = Some(token),
+            CatalogResponse::Done if earlier.is_some() => is_expected = true,
             response => return Ok(response),
         }
     }

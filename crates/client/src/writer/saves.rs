@@ -91,10 +91,15 @@ impl Saves {
     ///
     /// Nothing is asked before a caller waits, since the leader hurries repair for a version that is waited for.
     pub async fn settled(&self, session: &Arc<Session>, save: &Save) {
+        self.follow(session, save);
+        _ = save.outcome.clone().wait_for(Option::is_some).await;
+    }
+
+    /// Asks for a version's outcome in the background.
+    pub fn follow(&self, session: &Arc<Session>, save: &Save) {
         if save.outcome.borrow().is_none() {
             save.asked.call_once(|| self.ask(session.clone(), save));
         }
-        _ = save.outcome.clone().wait_for(Option::is_some).await;
     }
 
     /// Those that `close` must wait for, or tell of.

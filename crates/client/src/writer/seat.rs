@@ -85,3 +85,14 @@ impl Seat {
         self.latest.lock().as_ref().map(|it| it.lock()).is_some_and(|it| it.has_failed() || it.must_align())
     }
 }
+
+/// A rank's steps in its launch, if its caller gave one.
+#[doc(hidden)]
+pub struct StepLog(pub(super) Option<Arc<Seat>>);
+
+impl StepLog {
+    /// Notes the step of a publish that was refused. If it ends the launch, the next opening says so.
+    pub fn note(&self, step: i64) {
+        self.0.iter().for_each(|seat| _ = seat.steps.lock().give(step));
+    }
+}

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{
-    commit::Outcome,
+    fate::Outcome,
     inbox::{Inbox, Job},
     rank::Rank,
     saves::Save,
@@ -46,7 +46,8 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
                 return;
             }
         };
-        let Some(Job { extents, options, given, replicas, unbegun }) = job else { break };
+        // The next writer must find the publish even if its commit is dropped.
+        let Some(Job { extents, options, given, replicas, unbegun, fate: _fate }) = job else { break };
         let outcome = unbegun.begin();
         let behind = tokio::select! {
             biased;
@@ -101,8 +102,9 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
 async fn align(rank: &Rank, publish: PublishId, given: Option<Given>) -> Result<Option<Outcome>> {
     let Some(given) = given.filter(|_| rank.progress.lock().must_align()) else { return Ok(None) };
     let Given { step, first_step, .. } = given;
-    let response =
-        rank.session.call(&CatalogRequest::Align { publish, rank: rank.rank, first_step, step }).await;
+    let beginning = rank.seat.steps.lock().beginning();
+    let request = CatalogRequest::Align { publish, rank: rank.rank, first_step, step, beginning };
+    let response = rank.session.call(&request).await;
     let response = response.inspect_err(|error| rank.fail(error))?;
     let CatalogResponse::Behind { ahead, committed_as } = response else {
         expect!(response, CatalogResponse::Done => ())?;

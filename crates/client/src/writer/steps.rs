@@ -5,12 +5,13 @@
 //! its next epoch until it met a rank that is still in the last one.
 
 use reshard_base::{Error, Result};
-use reshard_proto::launch::RELAUNCH;
+use reshard_proto::launch::{Beginning, RELAUNCH};
 
 /// The steps that one rank has given in one launch, whatever became of those calls.
 #[derive(Debug, Default)]
 pub(super) struct Steps {
     first: Option<i64>,
+    beginning: Beginning,
     last: Option<Last>,
     /// How this rank broke the rule.
     breach: Option<String>,
@@ -70,6 +71,7 @@ impl Steps {
             _ => None,
         };
         self.check()?;
+        self.beginning.note_step(step);
         let call = self.last.as_ref().map_or(0, |last| last.given.call + 1);
         let given = Given { step, first_step: *self.first.get_or_insert(step), call };
         self.last =
@@ -88,6 +90,15 @@ impl Steps {
     /// Notes that a publish has become a version.
     pub fn note_committed(&mut self, given: Given) {
         self.last.iter_mut().filter(|last| last.given == given).for_each(|last| last.is_committed = true);
+    }
+
+    /// Notes a publish that was abandoned, and so gave no step.
+    pub fn note_abandoned(&mut self) {
+        self.beginning.note_abandoned();
+    }
+
+    pub fn beginning(&self) -> Beginning {
+        self.beginning.clone()
     }
 
     /// Notes that the rank has opened another writer.

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::{
     Commit, Pages, WholeBytes, WriterOptions,
     commit::Launch,
+    fate::Fate,
     inbox::{Job, Unbegun},
     rank::Rank,
     seat::{Place, Seat},
@@ -83,14 +84,11 @@ impl Feed {
         let (outcome, receiver) = watch::channel(None);
         let unbegun = Unbegun { rank: rank.clone(), outcome, is_begun: false };
         let number = rank.progress.lock().begin_publish();
-        jobs.try_send(Job { extents, options, given: None, replicas, unbegun }).map_err(|_| rank.ended())?;
+        let fate = Fate::new(&rank, None, number, receiver);
+        let job = Job { extents, options, given: None, replicas, unbegun, fate: fate.clone() };
+        jobs.try_send(job).map_err(|_| rank.ended())?;
         let launch = Launch { store: store.clone(), model: model.to_owned(), seat };
-        Ok(Self {
-            commit: Commit::new(launch, &rank, None, number, receiver),
-            rank,
-            extents: ready,
-            _jobs: jobs,
-        })
+        Ok(Self { commit: Commit { launch, given: None, fate }, rank, extents: ready, _jobs: jobs })
     }
 
     /// Returns the extent's length once it is stored, or the publish has failed.
@@ -145,7 +143,14 @@ impl Store {
         let (world_size, launch) = (layout.world_size(), Some(self.launch()));
         let (finished, replicas): (Vec<_>, Vec<_>) = (0..world_size).map(|_| oneshot::channel()).unzip();
         let open = |(rank, replicas)| {
-            let place = WriterOptions { rank, world_size, launch, run: run.to_owned(), aliases: Vec::new() };
+            let place = WriterOptions {
+                rank,
+                world_size,
+                launch,
+                run: run.to_owned(),
+                aliases: Vec::new(),
+                succession: None,
+            };
             Feed::open((self, model), place, layout, options.clone(), replicas)
         };
         let what = || format!("opening a writer of model {model:?}");

@@ -20,7 +20,7 @@ impl Fences {
     /// Whether the opening would fence a group that may be newer than all that its sender has `seen`.
     pub fn is_stale(&self, voter: &dyn Consensus, opening: &Opening, seen: Stamp) -> bool {
         let is_retry = voter.read(|catalog| catalog.group_with(opening.rank, opening.token).is_some());
-        let open = voter.read(|catalog| catalog.models.get(&opening.model)?.group);
+        let open = voter.read(|catalog| catalog.open_groups(&opening.model).pop());
         let Some(group) = open.filter(|_| !is_retry) else { return false };
         let mut marks = self.0.lock();
         if !marks.contains_key(&group) {

@@ -100,6 +100,11 @@ impl Command {
             return FeatureLevel::PRETENDED;
         }
         match self {
+            Self::OpenGroup { group, .. } | Self::OpenStandby { group, .. }
+                if group.first_launch.is_some() =>
+            {
+                FeatureLevel::SECOND
+            }
             Self::YieldArchivesOf(_) | Self::NoteDeaths { .. } => FeatureLevel::SECOND,
             _ => FeatureLevel::FIRST,
         }
@@ -178,6 +183,9 @@ pub struct NewGroup {
     pub footing: Footing,
     /// Its launch. Groups from before release 0.5 have none.
     pub members: Option<Members>,
+    /// The first of the launches that its own continues, or else its own. A group that stands by has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_launch: Option<LaunchId>,
 }
 
 impl NewGroup {

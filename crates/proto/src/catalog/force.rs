@@ -24,6 +24,8 @@ impl Catalog {
         for group in Vec::from_iter(self.groups.keys().copied()) {
             self.end_group(group, reason.clone());
         }
+        // Later launches may have been lost with the voters.
+        self.newest_launches.clear();
         self.skip_lost_names(era);
     }
 

@@ -9,6 +9,7 @@ mod command;
 mod copies;
 mod force;
 mod holds;
+mod launches;
 mod model;
 mod numbering;
 mod parked;
@@ -121,6 +122,9 @@ pub struct Catalog {
     /// The most bytes that each of these sets of models may keep.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     quotas: BTreeMap<Scope, u64>,
+    /// By model, the [`NewGroup::first_launch`] of the trainer that began last.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    newest_launches: BTreeMap<String, LaunchId>,
     /// By publish, the model and the number of the oldest version that has its extents.
     published: BTreeMap<PublishId, (String, u64)>,
     last_group: u64,
@@ -371,6 +375,7 @@ impl Catalog {
             (0..).zip(processes).try_for_each(|(rank, process)| members.check(rank, world_size, *process))?;
         }
         self.check_quotas_at_opening(&sealed.model, sealed.bytes)?;
+        self.admit_launch(&sealed)?;
         self.last_group += 1;
         let id = self.last_group;
         let model = self.models.entry(sealed.model.clone()).or_insert_with(|| Model::new(&sealed.model));
@@ -385,8 +390,8 @@ impl Catalog {
         Ok(id)
     }
 
-    /// The model's group, and those that stand by.
-    fn open_groups(&self, model: &str) -> Vec<u64> {
+    /// The model's group, and those that stand by, the oldest first.
+    pub fn open_groups(&self, model: &str) -> Vec<u64> {
         let open =
             self.groups.iter().filter(|(_, group)| group.ended.is_none() && group.sealed.model == model);
         open.map(|(id, _)| *id).collect()

@@ -3,7 +3,10 @@
 //! Steps only grow within a launch, so the rank with the lower one is behind. Nothing here needs to outlive a leader,
 //! since the ranks ask the next one again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use reshard_base::Result;
 
@@ -14,7 +17,7 @@ use super::{
 use crate::{
     VersionInfo,
     catalog::{Catalog, NewGroup},
-    launch::unequal_first_steps,
+    launch::{Beginning, unequal_first_steps},
     message::{CatalogResponse, Closing},
 };
 
@@ -23,6 +26,8 @@ use crate::{
 pub(super) struct Alignment {
     /// A rank, and the step with which it began the launch.
     first: Option<(u32, i64)>,
+    /// The first steps and beginnings of the ranks that are level, until those are compared.
+    beginnings: BTreeMap<u32, (i64, Beginning)>,
     /// The step of the rank that is furthest on.
     ahead: Option<i64>,
     /// The ranks that are level with it. A late copy of a request can't set one back.
@@ -35,21 +40,47 @@ pub(super) struct Alignment {
 
 impl Alignment {
     /// Fails if the ranks began at different steps. Skipping would then pair steps that only have one number.
-    pub fn ask(&mut self, call: Call, rank: u32, first_step: i64, training_step: i64) -> Result<()> {
+    pub fn ask(
+        &mut self,
+        call: Call,
+        rank: u32,
+        (first_step, beginning): (i64, Beginning),
+        training_step: i64,
+    ) -> Result<()> {
         self.calls.insert(call, training_step);
         self.is_uneven |= Some(training_step) != self.ahead;
-        let first = *self.first.get_or_insert((rank, first_step));
-        if first.1 != first_step {
-            return Err(unequal_first_steps(first, (rank, first_step)));
+        if beginning.unnamed_steps() == 0 {
+            let first = *self.first.get_or_insert((rank, first_step));
+            if first.1 != first_step {
+                return Err(unequal_first_steps(first, (rank, first_step)));
+            }
         }
         if Some(training_step) > self.ahead {
             self.ahead = Some(training_step);
             self.ready.clear();
+            self.beginnings.clear();
         }
         if Some(training_step) == self.ahead {
             self.ready.insert(rank);
+            self.beginnings.insert(rank, (first_step, beginning));
         }
         Ok(())
+    }
+
+    /// Once all ranks are level, fails if one began later than its abandoned publishes account for.
+    pub fn check_beginnings(&mut self, group: &NewGroup) -> Result<()> {
+        if self.beginnings.len() < group.tokens.len() {
+            return Ok(());
+        }
+        let all = std::mem::take(&mut self.beginnings);
+        let latest =
+            all.iter().max_by_key(|(_, (first_step, it))| (*first_step, Reverse(it.unnamed_steps())));
+        let (late_rank, (late_step, late)) = latest.expect("a group has a rank");
+        let early =
+            all.iter().find(|(_, (first, it))| it.steps_below(*first, *late_step) > late.unnamed_steps());
+        early.map_or(Ok(()), |(rank, (first, _))| {
+            Err(unequal_first_steps((*rank, *first), (*late_rank, *late_step)))
+        })
     }
 
     /// Whether no rank is ahead of this one, which so waits for the others.

@@ -341,8 +341,8 @@ impl State {
                     presence::end_for(group, rank, Error { code, ..Error::new(kind, reason) }),
                 )
             }
-            Align { publish, rank, first_step, step: training_step } => {
-                self.publishes.align(step, call, publish, rank, (first_step, training_step))?
+            Align { publish, rank, first_step, step: training_step, beginning } => {
+                self.publishes.align(step, call, publish, rank, (first_step, training_step, beginning))?
             }
             Receipt(receipt) => {
                 self.timeline.note_receipt(step, &receipt);

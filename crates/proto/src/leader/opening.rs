@@ -11,7 +11,7 @@ use reshard_plan::{Declaration, Layout, MAX_EXTENT_BYTES};
 
 use super::{Action, Call, Pending, Step, durability, nodes::Nodes, predecessor};
 use crate::{
-    GroupPhase, GroupStatus, Time,
+    FeatureLevel, GroupPhase, GroupStatus, Time,
     catalog::{Catalog, Command, NewGroup, Outcome},
     launch::{Footing, LaunchId, Members, newcomer},
     limits::{check_name, check_rank},
@@ -54,6 +54,7 @@ impl SealJob {
             extents,
             footing: if is_reopened { Footing::Reopened } else { Footing::Together },
             members: Some(Members { launch: self.0[0].launch, processes }),
+            first_launch: None,
         };
         Ok((group, layout.encode().into()))
     }
@@ -104,6 +105,19 @@ impl Forming {
         (is_decisive && self.arrivals.values().all(is_unheard)).then_some(first.opening.token)
     }
 
+    /// Sends back the ranks of a publish that all of them have made and still expect, which this group would fence.
+    fn defer_to_earlier_publish(&mut self, step: &mut Step) {
+        let Some(publish) = self.arrivals.get(&0).and_then(|arrival| arrival.opening.unanswered) else {
+            return;
+        };
+        let expects = |arrival: &Arrival| arrival.opening.unanswered == Some(publish);
+        if self.arrivals.values().filter(|it| expects(it)).count() == publish.world_size as usize {
+            for call in self.arrivals.extract_if(.., |_, it| expects(it)).flat_map(|(_, it)| it.calls) {
+                step.reply(call, Ok(CatalogResponse::Done));
+            }
+        }
+    }
+
     fn retry(&mut self, opening: &Opening) -> Option<&mut Arrival> {
         self.arrivals.get_mut(&opening.rank).filter(|arrival| arrival.opening.token == opening.token)
     }
@@ -121,7 +135,13 @@ impl Forming {
             Ok((group, layout)) if self.arrivals.values().all(|arrival| arrival.opening.is_standby) => {
                 step.propose(Pending::Group(self), Command::OpenStandby { group, layout })
             }
-            Ok((group, layout)) => step.propose(Pending::Group(self), Command::OpenGroup { group, layout }),
+            Ok((mut group, layout)) => {
+                if step.catalog.feature_level() >= FeatureLevel::SECOND {
+                    let continued = self.arrivals.values().find_map(|arrival| arrival.opening.continues);
+                    group.first_launch = continued.or(group.launch());
+                }
+                step.propose(Pending::Group(self), Command::OpenGroup { group, layout })
+            }
             Err(error) => self.reply(step, |_, _| Err(error.clone())),
         }
     }
@@ -175,11 +195,14 @@ impl Openings {
         self.arrive(step, call, opening)
     }
 
-    /// Refuses an opening for a launch that is over, or that began without its process.
+    /// Refuses an opening for a launch that is over or replaced, or that began without its process.
     fn admit(&self, catalog: &Catalog, opening: &Opening) -> Result<()> {
         for (id, members) in catalog.groups_of(&opening.model, opening.launch) {
             members.check(opening.rank, opening.world_size, opening.process)?;
             self.ended.get(&id).map_or(Ok(()), |reason| Err(reason.clone()))?;
+        }
+        if opening.has_opened && !opening.is_standby {
+            catalog.check_not_replaced(&opening.model, opening.launch)?;
         }
         Ok(())
     }
@@ -217,6 +240,9 @@ impl Openings {
             let message =
                 format!("another writer has opened as rank {rank} of {}; each rank opens once", key.1);
             step.reply(call, Err(Error::conflict(message)));
+        }
+        if forming.arrivals.len() == world_size as usize {
+            forming.defer_to_earlier_publish(step);
         }
         if forming.arrivals.len() == world_size as usize {
             if let Err(error) = forming.check_forgotten(step.catalog, &key) {
@@ -300,5 +326,6 @@ fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResp
         footing: sealed.footing,
         predecessor: predecessor::of(step.catalog, sealed, rank),
         in_other_layout: predecessor::in_other_layout(step.catalog, sealed),
+        first_launch: sealed.first_launch,
     }))
 }

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Durability, Placed, PublishId, PublishOptions, Time, VersionState,
     catalog::{Catalog, Command, Commit, NewGroup},
-    launch::{Footing, unequal_first_steps},
+    launch::{Beginning, Footing, unequal_first_steps},
     limits::{MAX_VERSION, check_rank},
     message::{CatalogResponse, Closing, Occasion, Receipt},
 };
@@ -265,7 +265,7 @@ impl Publishes {
         call: Call,
         id: PublishId,
         rank: u32,
-        (first_step, training_step): (i64, i64),
+        (first_step, training_step, beginning): (i64, i64, Beginning),
     ) -> Result<()> {
         if let Some(response) = outcome(step.catalog, id) {
             step.reply(call, response);
@@ -274,7 +274,8 @@ impl Publishes {
         let group = &step.catalog.groups[&id.group].sealed;
         check_rank(rank, group.tokens.len() as u32)?;
         let publish = self.open.entry(id).or_default();
-        match publish.alignment.ask(call, rank, first_step, training_step) {
+        let asked = publish.alignment.ask(call, rank, (first_step, beginning), training_step);
+        match asked.and_then(|()| publish.alignment.check_beginnings(group)) {
             _ if matches!(publish.phase, Phase::Deciding) => {}
             Ok(()) => publish.alignment.answer(step, group, &publish.closings),
             Err(reason) => publish.abort(step, id, reason),

@@ -16,7 +16,7 @@ use crate::{
     HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
     Standing, SyncReport, Tenure, Usage, VersionInfo,
     catalog::{Change, RequestId, Warrants},
-    launch::{Footing, LaunchId},
+    launch::{Beginning, Footing, LaunchId, Unanswered},
     placement::{Shift, Stores},
 };
 
@@ -41,7 +41,14 @@ pub enum CatalogRequest {
     },
     /// Gives a rank's step, and its first in the launch, before the first publish of a group that has reopened.
     /// Answered with `Done` once all ranks are at that step, or with `Behind`.
-    Align { publish: PublishId, rank: u32, first_step: i64, step: i64 },
+    Align {
+        publish: PublishId,
+        rank: u32,
+        first_step: i64,
+        step: i64,
+        #[serde(default)]
+        beginning: Beginning,
+    },
     /// Reports stored extents. The closing one is answered with `Committed`, `Redo` or `ReplicasDiffer`.
     Receipt(Receipt),
     /// Waits until a version is saved, and is then answered with `Done`.
@@ -277,6 +284,12 @@ pub struct Opening {
     pub has_heard_of: Option<u64>,
     /// Whether the group leaves the model's open one alone until its own first commit.
     pub is_standby: bool,
+    /// The first of the launches that this one continues, for a trainer that draws another after each failure.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub continues: Option<LaunchId>,
+    /// If all of that publish's ranks say this, they are answered with `Done`, and open again once it has its outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unanswered: Option<Unanswered>,
 }
 
 /// A rank's place in a sealed group.
@@ -305,6 +318,9 @@ pub struct Opened {
     /// The number of the model's newest version, if that has another layout than the group.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub in_other_layout: Option<u64>,
+    /// What a launch that continues this one gives as [`Opening::continues`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_launch: Option<LaunchId>,
 }
 
 /// One rank's extents in the model's newest version, which has the layout of the rank's group.

@@ -26,6 +26,7 @@ pub fn open(run: &str, tokens: &[u64]) -> Command {
         turns: vec![0; tokens.len()],
         footing: Default::default(),
         members: None,
+        first_launch: None,
     };
     Command::OpenGroup { group, layout: Bytes::copy_from_slice(run.as_bytes()) }
 }

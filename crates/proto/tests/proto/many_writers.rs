@@ -60,7 +60,13 @@ impl Jobs {
 
         let mut calls = self.each_model(|_, model| Watch { model, after: sequence, seen: None });
         let step = sequence as i64;
-        calls.extend(self.each_rank(sequence, |publish, rank| Align { publish, rank, first_step: 0, step }));
+        calls.extend(self.each_rank(sequence, |publish, rank| Align {
+            publish,
+            rank,
+            first_step: 0,
+            step,
+            beginning: Default::default(),
+        }));
         calls.extend(self.each_rank(sequence, |publish, rank| {
             let holders = [0, 1].map(|copy| (u64::from(rank / RANKS_PER_STORE) + copy) % stores + 1);
             closing(publish, rank, holders, Default::default())

@@ -17,7 +17,7 @@ fn at(step: i64) -> PublishOptions {
 }
 
 fn align(rank: u32, step: i64) -> CatalogRequest {
-    CatalogRequest::Align { publish: REOPENED, rank, first_step: 10, step }
+    CatalogRequest::Align { publish: REOPENED, rank, first_step: 10, step, beginning: Default::default() }
 }
 
 /// Step 10 is version 1. Both ranks then failed.
@@ -140,7 +140,13 @@ fn ranks_that_began_at_different_steps_are_never_levelled() {
     assert_refused(rig.reply(calls[0]).unwrap(), InvalidArgument, "First steps must be equal");
     (0..2).for_each(|rank| _ = rig.send(reopening(rank, u64::from(rank) + 10)));
     let calls = [(0, 9), (1, 0)].map(|(rank, first_step)| {
-        rig.send(CatalogRequest::Align { publish: REOPENED, rank, first_step, step: 9 })
+        rig.send(CatalogRequest::Align {
+            publish: REOPENED,
+            rank,
+            first_step,
+            step: 9,
+            beginning: Default::default(),
+        })
     });
     for call in calls {
         assert_refused(rig.reply(call).unwrap(), InvalidArgument, "at step 9 and step 0");

@@ -61,6 +61,8 @@ pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequ
         has_opened,
         has_heard_of,
         is_standby,
+        continues: None,
+        unanswered: None,
     })
 }
 

@@ -26,5 +26,9 @@ class Link:
             self._stores = {os.getpid(): connect(**self._arguments)}
         return self._stores[os.getpid()]
 
+    def opened(self) -> Store | None:
+        """This process's store, if it has one already."""
+        return self._stores.get(os.getpid())
+
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_stores": {}}

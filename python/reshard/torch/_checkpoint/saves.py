@@ -11,11 +11,12 @@ from typing import Any
 import torch
 from torch.distributed.checkpoint.staging import AsyncStager
 
+from reshard import Store
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
 
 from .._saving import EarlierSaves
 from .._team import Team
-from . import pipe
+from . import outcomes, pipe
 from .calls import has_saving_process
 from .pairing import Entry
 from .staging import copy_sharding, is_plain_memory, sharding_of, snapshot, tensors_in
@@ -105,9 +106,15 @@ class Staging(AsyncStager):
     """
 
     def __init__(
-        self, save: Save, stager: AsyncStager, in_a_process: Team | None, *, is_foreign: bool
+        self,
+        store: Store | None,
+        save: Save,
+        stager: AsyncStager,
+        in_a_process: Team | None,
+        *,
+        is_foreign: bool,
     ) -> None:
-        self._in_a_process = in_a_process
+        self._store, self._in_a_process = store, in_a_process
         self._save, self._stager, self._is_foreign = save, stager, is_foreign
 
     @property
@@ -135,6 +142,7 @@ class Staging(AsyncStager):
         except BaseException:
             turn.drop()
             raise
+        outcomes.announce(self._store)
 
         def joined(theirs: dict[str, Any]) -> StagedState:
             # The order of the keys decides the layout, and the order in which planners compare them.

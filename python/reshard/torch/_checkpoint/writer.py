@@ -170,7 +170,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             stager = self if given is None else given
             is_foreign = not isinstance(stager, CheckpointWriter)
             in_a_process = entrance.team if entrance.is_in_a_process else None
-            entrance.arguments["async_stager"] = Staging(save, stager, in_a_process, is_foreign=is_foreign)
+            staging = Staging(self._link.opened(), save, stager, in_a_process, is_foreign=is_foreign)
+            entrance.arguments["async_stager"] = staging
 
     def _enter_save(self, entrance: Entrance) -> None:
         here, state = self._here, entrance.arguments.get("state_dict")

@@ -33,6 +33,7 @@ impl Client {
         let Rank { model, launch, run, cut, .. } = job.clone();
         let (regions, rank, world_size) = (model.regions(cut), cut.piece, cut.pieces);
         let options = WriterOptions {
+            succession: None,
             rank,
             world_size,
             launch: Some(LaunchId::draw(|| launch)),

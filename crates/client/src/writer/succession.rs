@@ -1,0 +1,72 @@
+//! What a store's new writer takes over from its last one, for the same model and rank.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use parking_lot::Mutex;
+use reshard_proto::launch::LaunchId;
+
+use super::{fate::Fate, progress::Progress};
+
+/// What a new launch is to the last one that its store was in. One that continues it is refused if another trainer has
+/// taken the model since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Succession {
+    /// It takes the model from whoever has it.
+    TakesOver,
+    /// It continues a launch whose caller has met a failure, and otherwise takes over.
+    ContinuesAfterFailure,
+    /// It continues, if there is a launch to continue.
+    Continues,
+}
+
+/// A store's last writers, by model and rank.
+#[derive(Default)]
+pub(crate) struct LastWriters(Mutex<BTreeMap<(String, u32), Arc<LastWriter>>>);
+
+impl LastWriters {
+    pub(super) fn of(&self, model: &str, rank: u32) -> Arc<LastWriter> {
+        self.0.lock().entry((model.to_owned(), rank)).or_default().clone()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LastWriter {
+    /// The first of the launches that its own continued, and its progress.
+    group: Mutex<Option<(LaunchId, Arc<Mutex<Progress>>)>>,
+    publish: Mutex<Weak<Fate>>,
+}
+
+impl LastWriter {
+    /// The launch that an opening continues. One that takes over forgets it, since that may succeed unheard.
+    pub fn begin_opening(&self, succession: Succession) -> Option<LaunchId> {
+        let mut group = self.group.lock();
+        group.take_if(|(_, progress)| match succession {
+            Succession::TakesOver => true,
+            Succession::ContinuesAfterFailure => !progress.lock().has_failed(),
+            Succession::Continues => false,
+        });
+        group.as_ref().map(|(first_launch, _)| *first_launch)
+    }
+
+    pub fn note_group(&self, first_launch: LaunchId, progress: Arc<Mutex<Progress>>) {
+        *self.group.lock() = Some((first_launch, progress));
+    }
+
+    pub fn publish(&self) -> Option<Arc<Fate>> {
+        self.publish.lock().upgrade()
+    }
+
+    pub fn note_publish(&self, fate: &Arc<Fate>) {
+        let mut publish = self.publish.lock();
+        match publish.upgrade() {
+            // A writer that is fenced may not know it yet.
+            Some(later) if later.group() > fate.group() => return,
+            Some(earlier) => earlier.note_overtaken(),
+            None => {}
+        }
+        *publish = Arc::downgrade(fate);
+    }
+}

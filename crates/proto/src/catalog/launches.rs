@@ -1,0 +1,30 @@
+//! Each model's newest launch, which no earlier one may fence.
+
+use reshard_base::Result;
+
+use super::{Catalog, NewGroup};
+use crate::launch::{Footing, LaunchId, replaced};
+
+impl Catalog {
+    /// Refuses a launch that has had a group, if another has begun since.
+    pub(crate) fn check_not_replaced(&self, model: &str, launch: LaunchId) -> Result<()> {
+        match self.newest_launches.get(model) {
+            Some(newest) if *newest != launch => Err(replaced(model)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives the model to a trainer's first group, and refuses a later group of a trainer that has lost it.
+    ///
+    /// Where no launch is known, as after an upgrade, one that only opens again can't show that it is the newest.
+    pub(super) fn admit_launch(&mut self, group: &NewGroup) -> Result<()> {
+        let Some(first) = group.first_launch else { return Ok(()) };
+        let is_new = group.launch() == Some(first)
+            && group.footing == Footing::Together
+            && self.groups_of(&group.model, first).next().is_none();
+        if is_new {
+            self.newest_launches.insert(group.model.clone(), first);
+        }
+        self.check_not_replaced(&group.model, first)
+    }
+}
