@@ -11,27 +11,99 @@
 set -euo pipefail
 (($#)) || { echo "usage: sbatch --nodes=N cluster.sbatch COMMAND..." >&2 && exit 2; }
 
+mapfile -t hosts < <(scontrol show hostnames)
 RESHARD_JOB_SECRET=$(head -c 32 /dev/urandom | base64)
-RESHARD_JOB_HOSTS=$(scontrol show hostnames | sed "s/$/:${RESHARD_JOB_PORT:-7400}/" | paste -sd,)
-export RESHARD_JOB_SECRET RESHARD_JOB_HOSTS SLURM_OVERLAP=1
+RESHARD_JOB_HOSTS=$(printf "%s:${RESHARD_JOB_PORT:-7400}\n" "${hosts[@]}" | paste -sd,)
+# After `sbatch --export=LIST`, steps would get only that list, and none of this script's variables.
+export RESHARD_JOB_SECRET RESHARD_JOB_HOSTS SLURM_OVERLAP=1 SLURM_EXPORT_ENV=ALL
 # The submitting shell's would be another cluster's.
 unset RESHARD_SOCKET
+finish=(reshard job finish)
+# Each host has a pipe here, from which its node hears `delete` or `keep`. Nothing else ends a node.
+pipes=$(mktemp -d)
 
-# The step outlives the loss of any host.
-# shellcheck disable=SC2016 # Each host fills in its own number.
-srun --ntasks="$SLURM_NNODES" --ntasks-per-node=1 --gres=none --whole --cpu-bind=none --export=ALL --label \
-    --no-kill --kill-on-bad-exit=0 --wait=0 bash -c 'exec reshard job node --index "$SLURM_NODEID"' &
-nodes=$!
-# srun would answer SIGTERM by killing its tasks. scancel passes the signal on, to every step but this script.
-trap 'scancel --signal=TERM "$SLURM_JOB_ID" || true; wait $nodes || true' EXIT
+# Each host has a step of its own, since srun ends a whole step when one of its hosts reboots.
+run_host() {
+    local flags=(--index "$1" --until-input-ends --keep) pause=1
+    trap : "${warnings[@]}"
+    until srun --nodes=1 --ntasks=1 --nodelist="${hosts[$1]}" --job-name=reshard --gres=none --whole --cpu-bind=none \
+        reshard job node "${flags[@]}"; do
+        # The node has refused its settings, its folder or its port.
+        case $? in 2 | 3 | 4) break ;; esac
+        flags=(--index "$1" --until-input-ends --again)
+        [[ ! -e $pipes/ended ]] && ! read -rt "$pause" || break
+        pause=$((pause < 300 ? 2 * pause : pause))
+    done
+    rm -f "$pipes/$1.pipe"
+}
 
-RESHARD_URL=$(reshard job url)
+end_nodes() {
+    local pipe
+    touch "$pipes/ended"
+    for pipe in "$pipes"/*.pipe; do
+        [[ ! -p $pipe ]] || echo "$verdict" 1<>"$pipe"
+    done
+    # A host that is lost never answers.
+    SECONDS=0
+    while [[ -n $(find "$pipes" -type p) ]] && ((SECONDS < 60)); do sleep 0.2; done
+    rm -rf "$pipes"
+}
+
+is_cancelled() {
+    [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --format=' %A %T') == *" $SLURM_JOB_ID COMPLETING"* ]]
+}
+
+# Slurm kills everything once a cancelled job's grace is over. So each version is archived as it comes, and the command
+# is killed in time for the job's last step.
+use_grace() {
+    local grace
+    grace=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
+    while "${finish[@]}" >/dev/null; do sleep 2; done &
+    sleep "$((grace > 10 ? grace - 5 : grace / 2))"
+    kill -KILL -- "-$command"
+}
+
+on_warning() {
+    if [[ -z $command ]]; then
+        exit $((128 + $(kill -l "$1")))
+    elif [[ $1 != TERM ]] || ! is_cancelled; then
+        kill "-$1" -- "-$command" 2>/dev/null
+    elif [[ -z $watchdog ]]; then
+        # Slurm has told the command's steps, and srun would answer a signal of its own by killing them.
+        use_grace &
+        watchdog=$!
+    fi
+}
+
+# From here on, each background job has a process group of its own, and no failure may skip the end.
+set -m +e
+warnings=(HUP INT QUIT USR1 USR2 ALRM TERM XCPU) command='' watchdog='' verdict=delete
+trap end_nodes EXIT
+# shellcheck disable=SC2064 # Each trap has its own signal's name.
+for signal in "${warnings[@]}"; do trap "on_warning $signal" "$signal"; done
+for index in "${!hosts[@]}"; do
+    mkfifo "$pipes/$index.pipe" || exit
+    run_host "$index" <>"$pipes/$index.pipe" &
+    disown
+done
+
+RESHARD_URL=$(reshard job url) || exit
 export RESHARD_URL
 unset RESHARD_JOB_SECRET
+[[ -z ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]] || reshard job resume || exit
 
-[[ -z ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]] || reshard job resume
-# The last versions of a command that has failed are archived too.
-status=0
-"$@" || status=$?
-reshard job finish
+verdict=keep
+"$@" &
+command=$!
+set +m
+while kill -0 "$command" 2>/dev/null; do wait "$command"; done
+wait "$command"
+status=$?
+
+# The last versions of a command that has failed are archived too. A warning may interrupt that.
+until "${finish[@]}"; do
+    failure=$?
+    ((failure > 128)) || exit "$failure"
+done
+verdict=delete
 exit "$status"

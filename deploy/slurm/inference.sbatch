@@ -4,8 +4,7 @@
 #
 #   sbatch inference.sbatch python serve.py
 #
-# RUN under Slurm 22.05, on one host with stand-ins for its GPUs; its `scancel` only against a stand-in. That release
-# refuses the `--gres=none` below in a job that asks for GPUs with `--gpus-per-node`.
+# Slurm 22.05 refuses the `--gres=none` below in a job that asks for GPUs with `--gpus-per-node`.
 #SBATCH --nodes=64
 #SBATCH --ntasks-per-node=8
 #SBATCH --gres=gpu:8
@@ -15,15 +14,32 @@ set -euo pipefail
 
 urls=${RESHARD_URLS:-$HOME/reshard-urls}
 folder=/var/tmp/reshard-$SLURM_JOB_ID
-export RESHARD_SOCKET=$folder/node.sock
+# After `sbatch --export=LIST`, steps would get only that list, and none of this script's variables.
+export RESHARD_SOCKET=$folder/node.sock SLURM_EXPORT_ENV=ALL
 
+# A stager ignores the warnings that are meant for the command, and ends at a line of input.
 # shellcheck disable=SC2016 # Each host fills in its own name.
-srun --overlap --ntasks="$SLURM_NNODES" --ntasks-per-node=1 --gres=none --cpu-bind=none bash -c \
-    'exec reshard node --dir "$0" --url-file "$1" --listen 0.0.0.0:7400 --host-id "$SLURMD_NODENAME"' \
-    "$folder" "$urls/stager.url" &
-stagers=$!
-# srun would answer SIGTERM by killing its tasks. scancel passes the signal on, to every step but this script.
-trap 'scancel --signal=TERM "$SLURM_JOB_ID"; wait $stagers || true' EXIT
+stager='trap "" HUP QUIT USR1 USR2 ALRM XCPU INT TERM
+    reshard node --dir "$0" --url-file "$1" --listen 0.0.0.0:7400 --host-id "$SLURMD_NODENAME" &
+    { read -r; kill $!; } <&0 &
+    wait %1; kill -KILL $! 2>/dev/null; rm -rf "$0"'
+inputs=() steps=()
+end_stagers() {
+    trap '' PIPE
+    for input in "${inputs[@]}"; do echo 1>&"$input" 2>/dev/null || true; done
+    # A host that is lost never answers.
+    SECONDS=0
+    for step in "${steps[@]}"; do
+        while kill -0 "$step" 2>/dev/null && ((SECONDS < 60)); do sleep 0.2; done
+    done
+}
+trap end_stagers EXIT
+# Each host has a step of its own, since srun ends a whole step when one of its hosts reboots.
+for host in $(scontrol show hostnames); do
+    exec {input}> >(exec srun --overlap --nodes=1 --ntasks=1 --nodelist="$host" --gres=none --cpu-bind=none \
+        bash -c "$stager" "$folder" "$urls/stager.url")
+    inputs+=("$input") steps+=($!)
+done
 
 # A reader that starts before its stager would pull its first version straight from the stores.
 # shellcheck disable=SC2016

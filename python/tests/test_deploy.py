@@ -35,26 +35,6 @@ def test_slurm_is_asked_for_gpus_in_the_way_that_a_step_can_decline():
     assert re.findall(r"^#SBATCH (--(?:gres|gpus).*)$", script, re.MULTILINE) == ["--gres=gpu:8"]
 
 
-def test_a_slurm_job_stops_its_stagers_cleanly_and_keeps_its_exit_status(tmp_path):
-    # Like the real one, this srun answers SIGTERM by killing its task. scancel signals the tasks themselves.
-    stand_ins = {
-        "srun": 'while [[ $1 == --* ]]; do shift; done; "$@" & trap "kill -KILL $!" TERM; wait $!',
-        "scancel": 'kill -"${1#--signal=}" "$(<pid)"',
-        "reshard": "trap 'sleep 0.2; touch stopped; exit' TERM; echo $$ >pid; "
-        "for _ in {1..600}; do sleep 0.1; done",
-        "timeout": "until [[ -s pid ]]; do sleep 0.1; done",
-    }
-    for name, script in stand_ins.items():
-        (tmp_path / name).write_text(f"#!/bin/bash\n{script}")
-        (tmp_path / name).chmod(0o755)
-    (tmp_path / "reader.url").touch()
-    job = {"SLURM_JOB_ID": "1", "SLURM_NNODES": "1", "RESHARD_URLS": str(tmp_path)}
-    environment = os.environ | job | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
-    command = ["bash", ROOT / "deploy/slurm/inference.sbatch", "sh", "-c", "exit 3"]
-    assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == 3
-    assert (tmp_path / "stopped").exists()
-
-
 def test_a_stopping_store_has_time_to_save_all_its_memory_on_a_slow_disk():
     unit = configparser.ConfigParser(interpolation=None)
     unit.read(ROOT / "deploy/systemd/reshard.service")

@@ -1,4 +1,4 @@
-"""The jobs of `deploy/slurm`, under a real Slurm with three hosts."""
+"""The jobs of `deploy/slurm`, under a real Slurm with a few hosts."""
 
 import os
 import signal
@@ -22,16 +22,17 @@ SelectType=select/cons_tres
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
 MessageTimeout=60
 MpiDefault=none
-NodeName=host[0-2] CPUs=2
+KillWait=200
+NodeName=host[0-LAST] CPUs=2
 PartitionName=all Nodes=ALL Default=YES
 """
 
 
 class Slurm:
-    def __init__(self):
+    def __init__(self, count=3):
         network = Network()
-        self.hosts = [network.add_host(name) for name in HOSTS]
-        Path("slurm.conf").write_text(SETTINGS.replace("FOLDER", os.getcwd()))
+        self.hosts = [network.add_host(f"host{it}") for it in range(count)]
+        Path("slurm.conf").write_text(SETTINGS.replace("FOLDER", os.getcwd()).replace("LAST", str(count - 1)))
         os.environ["SLURM_CONF"] = os.path.abspath("slurm.conf")
         run("mungekey", "--keyfile=munge.key")
         files = [f"--{it}-file={os.getcwd()}/munge.{it}" for it in ("key", "log", "pid", "seed")]
@@ -39,7 +40,9 @@ class Slurm:
         with open("slurm.log", "w") as log:
             for command in [["slurmctld"], *([*host.enter, "slurmd"] for host in self.hosts)]:
                 subprocess.Popen([*command, "-D"], stdout=log, stderr=log)
-        until("the hosts are idle", lambda: subprocess.getoutput("sinfo -h -t idle -o %D%t") == "3idle")
+        until(
+            "the hosts are idle", lambda: subprocess.getoutput("sinfo -h -t idle -o %D%t") == f"{count}idle"
+        )
 
     def submit(self, name, script, *flags, **variables):
         flags = ["--parsable", "--nodes=3", "--output=job-%j.log", *flags]
@@ -84,8 +87,87 @@ def test_a_job_brings_a_cluster_that_outlives_a_crash_and_leaves_nothing():
     assert s3.versions(client.MODEL) == [2]
     assert not slurm.leftovers()
 
-    job = slurm.submit("cluster.sbatch", f"{CLIENT} check 2; {CLIENT} publish 3; sleep infinity")
-    until("the next job has archived a version", lambda: s3.versions(client.MODEL) == [2, 3])
+    job = slurm.submit(
+        "cluster.sbatch",
+        f"{CLIENT} check 2; {CLIENT} publish 3; touch third; sleep infinity",
+        RESHARD_JOB_ARCHIVE_EVERY="0",
+    )
+    until("the next job has published", Path("third").exists)
     run("scancel", job)
     slurm.finish(job)
+    assert s3.versions(client.MODEL) == [2, 3]
+    assert not slurm.leftovers()
+
+
+@needs("slurmctld", "slurmd", "sbatch", "munged", "weed")
+@isolated
+def test_only_the_jobs_script_ends_its_nodes():
+    slurm = Slurm()
+    s3.start(GATEWAY)
+    s3.make_bucket()
+    os.environ.update(
+        RESHARD_JOB_ARCHIVE=s3.ARCHIVE, RESHARD_JOB_MODELS=client.MODEL, RESHARD_JOB_ARCHIVE_EVERY="0"
+    )
+    script = f"""trap 'kill 0' EXIT; trap 'touch warned' USR2
+        srun -N1 -n1 {CLIENT} publish 1; touch published; until [[ -e go ]]; do sleep 0.1 || true; done
+        until reshard status --check; do sleep 0.2; done; {CLIENT} check 1; {CLIENT} publish 2"""
+    job = slurm.submit("cluster.sbatch", script, f"--export={','.join(os.environ)}")
+    until("the job has published", Path("published").exists)
+    nodes = [processes("node", f"{host}:7400") for host in HOSTS]
+    for flags in ["--signal=USR1"], ["--signal=TERM"], ["--signal=USR2", "--batch"]:
+        run("scancel", *flags, job)
+    until("the command has been warned", Path("warned").exists)
+
+    # srun ends a step like this when its host reboots.
+    steps = dict(it.split() for it in run("squeue", "--steps", "--noheader", "--format=%N %i").splitlines())
+    run("scancel", "--signal=KILL", steps["host2"])
+    until("the node is back", lambda: set(processes("node", "host2:7400")) - set(nodes[2]))
+    assert [processes("node", f"{host}:7400") for host in HOSTS[:2]] == nodes[:2]
+    assert len(list(slurm.hosts[2].root.glob("var/tmp/*/extents"))) == 1
+    Path("go").touch()
+    slurm.finish(job)
+    assert s3.versions(client.MODEL) == [2]
+    assert not slurm.leftovers()
+
+
+@needs("slurmctld", "slurmd", "sbatch", "munged")
+@isolated
+def test_the_end_of_an_arrays_task_leaves_its_sibling_alone():
+    slurm = Slurm(4)
+    script = f"""{CLIENT} publish 1; touch published$SLURM_ARRAY_TASK_ID
+        until [[ -e go$SLURM_ARRAY_TASK_ID ]]; do sleep 0.1; done
+        {CLIENT} check 1; touch read$SLURM_ARRAY_TASK_ID"""
+    job = slurm.submit("cluster.sbatch", script, "--nodes=2", "--array=0-1")
+    until("both have published", lambda: len(list(Path().glob("published?"))) == 2)
+    Path("go1").touch()
+    until("a task has ended", lambda: len(run("squeue", "--noheader", "--array").splitlines()) < 2)
+    Path("go0").touch()
+    slurm.finish(job)
+    assert Path("read0").exists()
+    assert not slurm.leftovers()
+
+
+@needs("slurmctld", "slurmd", "sbatch", "munged")
+@isolated
+def test_an_inference_job_keeps_its_stagers_through_a_warning_and_then_stops_them_cleanly():
+    slurm = Slurm()
+    run("reshard", "init", "--dir=urls", f"--voters={GATEWAY}:7400")
+    with open("voter.log", "w") as log:
+        subprocess.Popen(["reshard", "node", "--dir=urls", "--voter", f"--listen={GATEWAY}:7400"], stderr=log)
+    script = (
+        "touch serving$SLURM_PROCID; until [[ -e go ]]; do sleep 0.1; done; test -S $RESHARD_SOCKET; exit 3"
+    )
+    source = (ROOT / "deploy/slurm/inference.sbatch").read_text()
+    Path("inference.sbatch").write_text(source.replace("#SBATCH --gres=gpu:8\n", ""))
+    job = slurm.submit(
+        Path("inference.sbatch").absolute(),
+        f"trap '' USR1; {script}",
+        "--ntasks-per-node=1",
+        RESHARD_URLS="urls",
+    )
+    until("the job serves", lambda: len(list(Path().glob("serving?"))) == 3)
+    run("scancel", "--signal=USR1", job)
+    Path("go").touch()
+    status, output = slurm.finish(job)
+    assert (status, output.count("the node has stopped")) == (3, 3), output
     assert not slurm.leftovers()

@@ -2,6 +2,8 @@
 
 import os
 import runpy
+import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -10,7 +12,7 @@ import pytest
 import ray
 from ray.cluster_utils import Cluster
 from schedulers import client, s3
-from schedulers.network import ROOT, isolated, needs, processes, until
+from schedulers.network import ROOT, isolated, needs, processes, run, until
 
 import reshard
 import reshard.ray
@@ -20,6 +22,16 @@ import pathlib, signal, ray, reshard.ray
 ray.init()
 with reshard.ray.cluster():
     pathlib.Path("started").touch()
+    signal.pause()
+"""
+DRIVER_WITH_AN_ARCHIVE = """
+import pathlib, signal, ray, reshard.ray
+from schedulers import client, s3
+ray.init()
+only_the_last = {"RESHARD_JOB_ARCHIVE_EVERY": "0"}
+with reshard.ray.cluster(archive=s3.ARCHIVE, models=[client.MODEL], environment=only_the_last) as url:
+    client.publish(reshard.connect(url), 3)
+    pathlib.Path("published").touch()
     signal.pause()
 """
 
@@ -68,11 +80,31 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
             weights = store.get(example["MODEL"], "w", version=3)
             assert (weights[::50] == 3).all() and weights.sum() == weights[::50].sum()
             client.publish(store, 1)
+            # Ray's memory monitor may kill any actor.
+            actors = [it["Pid"] for it in ray._private.state.actors().values() if it["State"] == "ALIVE"]
+            assert len(actors) == 3
+            for actor in actors:
+                os.kill(actor, signal.SIGKILL)
             machines.remove_node(others[0], allow_graceful=False)
-            until("the founder's node is gone", lambda: len(list(Path("folders").iterdir())) == 2)
+            (founder,) = processes("job", "--index=0")
+            os.kill(founder, signal.SIGKILL)
+            until("the founder's node is gone", lambda: len(processes("node", "--advertise")) == 2)
+            shutil.rmtree(next(Path("folders").glob("*-0")))
             client.publish(store, 2)
             client.check(store, 1)
             client.check(store, 2)
-        assert leftovers()
-    assert not leftovers()
+        assert len(list(Path("folders").iterdir())) == 2
+    assert not [*Path("folders").iterdir(), *processes("reshard")]
     assert s3.versions(client.MODEL) == [1, 2]
+
+    with subprocess.Popen([sys.executable, "-c", DRIVER_WITH_AN_ARCHIVE]) as driver:
+        until("the job has published", Path("published").exists)
+        driver.kill()
+    until("the nodes have stopped", lambda: not processes("reshard"))
+    assert s3.versions(client.MODEL) == [1, 2]
+    for index, folder in enumerate(sorted(Path("folders").iterdir())):
+        subprocess.Popen(
+            f". {folder}/job.env; reshard job node --again --index {index} 2>>again.log", shell=True
+        )
+    run("sh", "-c", f". {folder}/job.env; reshard job url >/dev/null && reshard job finish")
+    assert s3.versions(client.MODEL) == [1, 2, 3]

@@ -3,6 +3,8 @@
 //! The cluster's key follows from the job's secret. So `job node` can't be pointed at a lasting cluster, whose disks
 //! only an operator may format.
 
+mod ending;
+mod folder;
 mod lasting;
 mod node;
 
@@ -26,7 +28,7 @@ const PROBE_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum JobCommand {
-    /// Run this host's node on a new folder, start it again if it dies, and delete the folder at the end
+    /// Run this host's node, start it again if it dies, and delete its folder once the job has no use for it
     Node(node::NodeArgs),
     /// Wait until every host's node is ready, and print the admin's URL
     Url {

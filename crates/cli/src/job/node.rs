@@ -1,25 +1,33 @@
 //! `reshard job node`: one host's part of a job's cluster.
 
 use std::{
+    env,
     ffi::OsString,
     fs,
-    future::pending,
-    io,
-    os::unix::{fs::PermissionsExt, net::UnixStream},
-    path::{Path, PathBuf},
+    os::unix::net::UnixStream,
+    path::{self, Path, PathBuf},
     time::Duration,
 };
 
+use futures::FutureExt;
 use reshard_base::{Context, Error, ErrorKind, NodeId, Result};
 use reshard_net::{Role, Url};
-use reshard_node::Order;
-use tokio::{process::Command, sync::oneshot, time::sleep};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::{
+    process::{Child, Command},
+    time::timeout,
+};
 
-use super::{Job, SECRET_VARIABLE};
-use crate::{exit_code, files::path_error, output, runtime, up::child_node};
+use super::{
+    Job, SECRET_VARIABLE,
+    ending::{self, Ending},
+    folder::Folder,
+};
+use crate::{exit_code, output, up::child_node};
 
 /// How a node ends whose settings are wrong, or whose port is taken.
 const REFUSALS: [ErrorKind; 2] = [ErrorKind::InvalidArgument, ErrorKind::Conflict];
+const ARCHIVE_VARIABLE: &str = "RESHARD_JOB_ARCHIVE";
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -35,36 +43,68 @@ pub struct NodeArgs {
     /// Where to make the node's folder, on a local disk
     #[arg(long, env = "RESHARD_JOB_DIR", default_value = "/var/tmp")]
     dir: PathBuf,
-    /// End when standard input does, as well as at SIGTERM
+    /// Ignore signals, and end when standard input does, or gives the line `delete` or `keep` for the folder
     #[arg(long)]
     until_input_ends: bool,
+    /// Keep the folder at any end but the line `delete` [default: if $RESHARD_JOB_ARCHIVE is set]
+    #[arg(long)]
+    keep: bool,
+    /// Start on the folder that this job has had on this host, and keep it likewise
+    #[arg(long)]
+    again: bool,
 }
 
 pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
-    let (admin, signal) = (args.job.admin()?, runtime::stop_signal()?);
+    let ending = if args.until_input_ends {
+        ending::ignore_warnings();
+        ending::by_input()
+    } else {
+        ending::by_signal()?
+    };
+    let admin = args.job.admin()?;
     if args.index >= args.job.hosts.len() {
         return Err(Error::invalid(format!(
             "--index must be below {}, the number of hosts",
             args.job.hosts.len()
         )));
     }
-    let folder = tempfile::Builder::new()
-        .prefix("reshard-job-")
-        .permissions(fs::Permissions::from_mode(0o700))
-        .tempdir_in(&args.dir)
-        .map_err(|error| path_error("make a folder in", &args.dir, error))?;
-    // Nobody has known this folder's name until now, so no disk can be late for it.
-    let order = Order { founds: args.index == 0, ..Order::default() };
-    let id = reshard_node::format(folder.path(), admin.cluster_id(), &order)?.id;
-    let stop = async {
-        tokio::select! {
-            () = signal => {}
-            () = end_of_input(args.until_input_ends) => {}
-        }
+    let folder = match args.again {
+        true => Folder::find(&args.dir, &admin, args.index)?,
+        false => Folder::make(&args.dir, &admin, args.index, &variables(&args, &admin)?)?,
     };
-    keep_running(command(&args, &admin, folder.path(), program)?, stop).await?;
-    folder.close().map_err(|error| path_error("delete the node's folder in", &args.dir, error))?;
-    remove_sockets(&admin, id)
+    let mut command = command(&args, &admin, &folder.path, program)?;
+    if args.until_input_ends {
+        ending::block_warnings(&mut command);
+    }
+    let has_archive = env::var_os(ARCHIVE_VARIABLE).is_some_and(|it| !it.is_empty());
+    let is_kept = ending.map(|ending| match ending {
+        Ending::Delete => false,
+        Ending::Keep => true,
+        Ending::Unexplained => args.keep || args.again || has_archive,
+    });
+    let ending = keep_running(command, is_kept).await;
+    // After an error the node has never run, so a new folder has nothing.
+    let keeps = *ending.as_ref().unwrap_or(&args.again);
+    if keeps {
+        output::complain(folder.advice());
+    } else {
+        folder.delete()?;
+    }
+    ending?;
+    remove_sockets(&admin, folder.node)
+}
+
+/// What it takes to start the node again, and to finish the job.
+fn variables(args: &NodeArgs, admin: &Url) -> Result<Vec<(&'static str, String)>> {
+    let mut all = vec![
+        ("RESHARD_URL", admin.reveal()),
+        ("RESHARD_JOB_HOSTS", args.job.hosts.join(",")),
+        ("RESHARD_JOB_DIR", path::absolute(&args.dir)?.to_string_lossy().into_owned()),
+    ];
+    all.extend(args.stores.map(|stores| ("RESHARD_JOB_STORES", stores.to_string())));
+    let inherited = [SECRET_VARIABLE, ARCHIVE_VARIABLE, "RESHARD_JOB_MODELS", "RESHARD_HOST_ID"];
+    all.extend(inherited.into_iter().filter_map(|name| Some((name, env::var(name).ok()?))));
+    Ok(all)
 }
 
 fn command(args: &NodeArgs, admin: &Url, folder: &Path, program: &[OsString]) -> Result<Command> {
@@ -80,44 +120,49 @@ fn command(args: &NodeArgs, admin: &Url, folder: &Path, program: &[OsString]) ->
     command.args([format!("--voter={votes}"), format!("--store={stores}")]);
     command.env("RESHARD_URL", url.reveal()).env_remove("RESHARD_URL_FILE").env_remove(SECRET_VARIABLE);
     let defaults = [("RESHARD_LISTEN", format!("{everywhere}:{port}")), ("RESHARD_HOST_ID", address.clone())];
-    command.envs(defaults.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
+    command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
     Ok(command)
 }
 
-async fn keep_running(mut command: Command, stop: impl Future<Output = ()>) -> Result<()> {
-    tokio::pin!(stop);
+/// `ending` gives whether the folder is kept, and so does this. It fails only if the node's first start does.
+async fn keep_running(mut command: Command, mut ending: impl Future<Output = bool> + Unpin) -> Result<bool> {
     let mut is_first = true;
     loop {
-        let mut child = command.spawn().context(|| "cannot start the node")?;
-        let ended = async {
-            let status = child.wait().await;
-            // A scheduler's signal reaches the node too, and its exit is then no news.
-            sleep(RESTART_PAUSE).await;
-            status
+        let status = match command.spawn() {
+            Ok(mut child) => tokio::select! {
+                biased;
+                is_kept = &mut ending => {
+                    // What a clean stop would save may be about to be deleted.
+                    if is_kept { stop_cleanly(&mut child).await } else { _ = child.kill().await }
+                    return Ok(is_kept);
+                }
+                status = child.wait() => status,
+            },
+            Err(error) if is_first => return Err(error).context(|| "cannot start the node"),
+            Err(error) => Err(error),
         };
-        let status = tokio::select! {
-            biased;
-            // What a clean stop would save is about to be deleted.
-            () = &mut stop => return Ok(child.kill().await?),
-            status = ended => status?,
-        };
-        let refusal = REFUSALS.into_iter().find(|kind| status.code() == Some(exit_code(*kind).into()));
+        let code = status.as_ref().ok().and_then(|status| status.code());
+        let refusal = REFUSALS.into_iter().find(|kind| code == Some(exit_code(*kind).into()));
         if let Some(kind) = refusal.filter(|_| is_first) {
             return Err(Error::new(kind, "the node cannot start, for the cause that it has logged"));
         }
         is_first = false;
+        // A scheduler's signal reaches the node too, and its exit is then no news.
+        if let Ok(ending) = timeout(RESTART_PAUSE, &mut ending).await {
+            return Ok(ending);
+        }
+        let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
         output::complain(format_args!("The node ended ({status}), and starts again."));
     }
 }
 
-async fn end_of_input(is_wanted: bool) {
-    if !is_wanted {
-        return pending().await;
+/// A node ignores the signal until it has installed its handler, so it is repeated.
+async fn stop_cleanly(node: &mut Child) {
+    // There is no id once the process is reaped.
+    while let Some(id) = node.id().and_then(|id| Pid::from_raw(id as i32)) {
+        _ = kill_process(id, Signal::INT);
+        _ = timeout(RESTART_PAUSE, node.wait()).await;
     }
-    let (sender, ended) = oneshot::channel();
-    // The runtime would wait at its end for a read of its own.
-    std::thread::spawn(|| sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
-    _ = ended.await;
 }
 
 /// A killed node leaves its socket, and its clients their records of holds.

@@ -1,0 +1,25 @@
+# A job's end
+
+## The problem
+
+A job's node deleted its folder at SIGTERM, or when its input ended. Six scripts lost saved versions that way or by the nodes' deaths: neither event means that the job is over, let alone archived.
+
+## The rule
+
+A node ends when its job tells it to, through standard input. The line `delete` comes only after `job finish` has succeeded. A job with an archive that ends in any other way
+leaves its folders, each with a `job.env` from which the node starts again.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| How does Slurm's script reach its nodes? | `scancel` for each step | Not built: any signal that it could send is one that a user may choose for a warning. |
+| | A pipe into each host's `srun` | Chosen. The fear was that Slurm would cut it when it cancels the job. Under Slurm 22.05 it doesn't: the script archived its last version, and the folders were gone 1.3 s after `scancel`. |
+| How does a node outlive its Ray actor? | Restart the actor | Not built: the node still couldn't tell a dead actor from a dead driver, and Ray would kill the new actor too. |
+| | Wait a while for a successor | Not built: a clock would decide a deletion. |
+| | A TCP connection from the driver as the node's input | Chosen. The driver's kernel closes it exactly when the driver ends. A connection that breaks proves nothing, and keeps the folder. |
+| What does a node do that starts again with no folder? | Make a new one | No. A tester had seen that found the cluster twice under one URL. `--again` stays out. |
+
+## Cost
+
+A folder that stays has the job's key, in a file of mode 600, and somebody must delete it. Slurm's first host runs one `srun` for each host. That has run with four hosts at most.
