@@ -60,3 +60,17 @@ that needed the room took 7.9 s, where the others took 1.7 s: it gives the store
 The tests of these rules took 30 to 70 s each on real time. Seven scripted cases in the simulation now take 9 s together, an hour of silence included. Six cases that need a kernel share one cluster and one wait.
 That merged test, `test_only_a_holders_own_death_ends_its_hold`, failed in 2 of its first 35 runs under load. The two ran side by side, and failed after as long as a pass takes. I hadn't kept their output, and
 the 28 runs since have passed, so the cause is unknown.
+
+## Proof of death
+
+Since release 0.6 a returned `Staged` [has a hold of its own, which never expires](bugs/returned-staged-expires-after-an-hour.md), and leases [yield only where that helps](yielding-room.md).
+
+A node's next process disowns every hold for which it finds no claim. That [took a missing file for a death](bugs/cleaned-runtime-folder-ends-a-live-hold.md), and [failed at a new address](bugs/helm-upgrade-strands-a-workers-hold.md).
+
+| Option | Verdict |
+|---|---|
+| A new id for each process, and only a claim that is found closed ends a hold | A lease that a node took just before it died has no claim, and would stay for an hour. |
+| The node makes missing claims again | A paused reader can't take the new file's lock. |
+| **The id follows from a random token among the claims, and not from the address** | The token is replaced if any file goes missing, and nobody speaks for the old id. It is older than its claims, so a cleaner that goes by age takes it first. |
+
+Deleting only the claims while no node runs would still end their holds.

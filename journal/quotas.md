@@ -30,7 +30,7 @@ The price is that a sparse job is charged for up to `retain` times what it uses.
 - **The count is taken after retention.** Otherwise a trainer at its quota could never publish the version that frees its oldest. A pin that the publish moves is counted where it will be.
 - **Holds count, and leases don't.** A forgotten hold fills a disk as a pin does. A lease comes and goes with a read, so it would make refusals random, and a dead worker's would last an hour.
 - **What saving or an archive keeps doesn't count.** Both are bounded, and the team can't hurry them.
-- **A removed version doesn't count**, even while it is held. So `rm` always works as a way out, also against another team's reader.
+- **A removed version counts while it is held.** At first it didn't, so that `rm` always worked as a way out, but [that passed any quota](bugs/held-and-removed-versions-escape-the-quota.md).
 - **Only publishes are refused.** A pin, a hold, a revert or a higher `retain` adds no byte, and is paid for at the next publish.
 
 I first let a publish pass if it left the count as it was, even above the quota. That spares a look at the quota's other models, but a lowered quota would then never bind a steady trainer.
@@ -39,6 +39,6 @@ A writer is also checked when it opens, but only for one version that replaces a
 
 ## Not done
 
-- A refused version is on the disks until its refusal, so a team can exceed its quota by the publishes that it has in flight.
+- A refused version is on the disks until its refusal, so a team can exceed its quota by the publishes that it has in flight. Those now have [a bound of their own](bugs/publishes-in-flight-escape-the-quota.md).
 - The check looks at every model's name, and at the versions under the quota, for each commit under one. A running total would have to follow every hold, pin and save.
 - Memory, links and the catalog's size have no quotas.

@@ -60,3 +60,18 @@ It brings chains back to the writer's site only if that has a name. Otherwise, w
 
 `reshard bench lost-rack --link-mbit 200` takes three of nine stores away for four versions, a voter among them. In two runs on one machine that sync took 0.16 and 0.17 s, against 0.09 to 0.15 s for the other sparse ones. No read failed or was wrong.
 The rack returned after about 10 s, and the versions were saved then.
+
+## Only the acknowledgement waits
+
+Two choices above were wrong. Not counting a silent rack [acknowledged a version within the other](bugs/version-is-saved-within-one-rack.md), and letting the trail pass its bound [had no limit](bugs/unsaved-versions-pile-up-without-limit.md).
+
+| Option | Why not, or why |
+|---|---|
+| Saving counts every rack | With one of two racks lost, the trail fills and commits stop. |
+| The leader looks at the holders whenever a caller waits | Repair moves old versions into the one rack too, so a version that was acknowledged would turn unsaved. |
+| **The catalog marks a version as crowded when it is read back** | Chosen. It needs only the registered stores, so every voter decides alike, and no command is new. |
+
+A crowded version leaves the trail, may leave retention and is archived. Waits, listings and pins treat it as committed, until a move or a change of stores ends the mark. The last acknowledged version stays meanwhile, or a short pause of one rack
+could leave only versions in the other. The rule starts with feature level 2, which is an entry of the log, so old entries replay as before.
+
+Two of the simulation's 24 seeds with racks then stalled, since a rack's only store was lost for good. That is the new rule's price, and the simulated operator now drains such a rack.

@@ -118,7 +118,7 @@ class Reader(Closing):
 
         It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
 
-        The version stays held through an hour of this host's silence. A caller that can stage again gives
+        The version stays held until it is closed, as by `Store.hold`. A caller that can stage again gives
         `lease=True`, so that it yields after 30 s to a publish that needs its room.
         """
         which = selector(version, after, changed_from)

@@ -116,14 +116,16 @@ class Subscriber(Closing):
         """
         with ExitStack() as held:
             with _together() as found:
-                staged = self._reader.stage(version, after=after, changed_from=changed_from, timeout=timeout)
+                staged = self._reader.stage(
+                    version, after=after, changed_from=changed_from, lease=True, timeout=timeout
+                )
                 found.append(str(held.enter_context(staged).version))
             number = max(map(int, found))
             # Whoever found that version holds it until the others have it too.
             with _together():
                 if staged.version != number:
                     staged.close()
-                    staged = held.enter_context(self._reader.stage(number, timeout=timeout))
+                    staged = held.enter_context(self._reader.stage(number, lease=True, timeout=timeout))
                 staged.apply(timeout)
                 # The next fetch overwrites the host's copies.
                 arrays = [it.block_until_ready() for it in [leaf.upload() for leaf in self._leaves]]

@@ -122,6 +122,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
                 archived: None,
                 insists: false,
                 lacks_only_deltas: false,
+                min_room_bytes: 0,
                 id,
                 digest: extent.digest,
                 durability,

@@ -70,8 +70,7 @@ impl Held {
         tenure: Tenure,
     ) -> Result<Self> {
         loop {
-            let held =
-                Self::lease(store, model, selector.clone(), true, tenure == Tenure::UntilClosed).await?;
+            let held = Self::lease(store, model, selector.clone(), true, tenure > Tenure::Lease).await?;
             match held.keeper.keep(tenure).await {
                 Err(error)
                     if error.kind == ErrorKind::NotFound && !matches!(selector, Selector::Number(_)) => {}

@@ -28,10 +28,15 @@ impl Keeper {
         }
     }
 
+    /// Whether other readers may share the hold, which must then stay a lease.
+    pub fn is_shared(&self) -> bool {
+        matches!(self, Self::Node(kept) if !kept.is_own)
+    }
+
     /// Returns once the catalog has granted at least this tenure. It gives `NotFound` if the lease has lapsed, and its
     /// version is gone.
     pub async fn keep(&self, tenure: Tenure) -> Result<()> {
-        let Kept { wanted, granted } = match self {
+        let Kept { wanted, granted, .. } = match self {
             Self::Node(kept) => kept,
             Self::Own(lease) => return lease.keep(tenure).await,
         };
@@ -49,6 +54,7 @@ impl Keeper {
 pub(crate) struct Kept {
     wanted: watch::Sender<Tenure>,
     granted: watch::Receiver<Granted>,
+    is_own: bool,
 }
 
 struct Granted {
@@ -60,7 +66,7 @@ struct Granted {
 impl NodeHold {
     /// Watches the node in the background, and takes the hold over if the node fails or can't renew it.
     pub fn keep(self, session: &Arc<Session>, model: &str) -> Kept {
-        let Self { mut connection, id, version, socket, claim } = self;
+        let Self { mut connection, id, version, socket, claim, is_own } = self;
         let (wanted, granted) = (
             watch::Sender::new(Tenure::Lease),
             watch::Sender::new(Granted { tenure: Tenure::Lease, refusal: None }),
@@ -73,10 +79,10 @@ impl NodeHold {
             match task.through_node(&mut connection).await {
                 Ok(()) => connection.recycle(),
                 // The connection stays open meanwhile: a node that wakes up takes its end as a release.
-                Err(_) => Box::pin(task.take_over(&socket)).await,
+                Err(_) => Box::pin(task.take_over(&socket, is_own)).await,
             }
         });
-        Kept { wanted, granted: answers }
+        Kept { wanted, granted: answers, is_own }
     }
 }
 
@@ -127,7 +133,7 @@ impl Keeping {
     }
 
     /// Returns once the hold is to be released.
-    async fn take_over(&self, socket: &Address) {
+    async fn take_over(&self, socket: &Address, is_own: bool) {
         // A version that a user has removed takes no new hold, so the node's is kept alive too.
         let (renewal, mut wanted) = (Renewal::adopt(&self.session, self.id), self.wanted.clone());
         tokio::select! {
@@ -136,8 +142,8 @@ impl Keeping {
             never = self.by_itself(&renewal) => match never {},
             never = self.keep_adopted(socket) => match never {},
         }
-        // No other reader shares such a hold, and it would outlast a node that never comes back.
-        if *wanted.borrow() == Tenure::UntilClosed {
+        // It would outlast a node that never comes back.
+        if is_own {
             drop(renewal.into_own());
         }
     }

@@ -185,23 +185,13 @@ impl LocalNode {
 
     /// Has the node resolve and hold a version. Other readers may share the hold, unless it `is_own`.
     pub async fn hold(&self, model: &str, selector: &Selector, is_own: bool) -> Result<NodeHold> {
-        let (asked, response) = self.ask(model, selector, (None, is_own), None).await?;
+        let (asked, response) = self.ask_for_hold(model, selector, (None, is_own), None).await?;
         asked.into_hold(response).await
     }
 
     /// Asks for that, and gives the first answer. A `waiter` may be sent patches before the hold. A version that is
     /// asked for by its number may be served `under` a hold that this client has on it.
     pub async fn ask_for_hold<'a>(
-        &'a self,
-        model: &'a str,
-        selector: &Selector,
-        waiter: Option<Waiter>,
-        under: Option<HoldId>,
-    ) -> Result<(AskedHold<'a>, DataResponse)> {
-        self.ask(model, selector, (waiter, false), under).await
-    }
-
-    async fn ask<'a>(
         &'a self,
         model: &'a str,
         selector: &Selector,
@@ -217,7 +207,7 @@ impl LocalNode {
         let request =
             DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), waiter, is_own };
         let response = self.exchange(&mut connection, &request).await?;
-        Ok((AskedHold { node: self, model, mark, connection }, response))
+        Ok((AskedHold { node: self, model, mark, is_own, connection }, response))
     }
 }
 
@@ -254,20 +244,22 @@ pub(crate) struct AskedHold<'a> {
     model: &'a str,
     /// What this client had seen when it asked, if it asked for the latest version.
     mark: Option<Mark>,
+    is_own: bool,
     pub connection: Connection,
 }
 
 impl AskedHold<'_> {
     /// Takes the answer that grants it.
     pub async fn into_hold(self, response: DataResponse) -> Result<NodeHold> {
-        let Self { node: node @ LocalNode { session, address, .. }, model, mark, mut connection } = self;
+        let Self { node: node @ LocalNode { session, address, .. }, model, mark, is_own, mut connection } =
+            self;
         let (id, version, descriptors) =
             expect!(response, DataResponse::Held { hold, version, claim } => (hold, version, claim))?;
         let claim = node.receive_claim(&mut connection, descriptors).await?;
         mark.map_or(Ok(()), |mark| mark.check(model, version.number))?;
         session.marks.lock().note_version(model, &version)?;
         session.marks.lock().note_read(model, version.number);
-        Ok(NodeHold { connection, id, version, socket: address.clone(), claim })
+        Ok(NodeHold { connection, id, version, socket: address.clone(), claim, is_own })
     }
 }
 
@@ -277,6 +269,8 @@ pub(crate) struct NodeHold {
     pub id: HoldId,
     pub version: VersionInfo,
     pub socket: Address,
+    /// Whether no other reader shares it.
+    pub is_own: bool,
     /// While these are open the hold outlives the node, even if this process is paused. A forked child gets none of them.
     pub claim: Vec<Arc<SocketFd>>,
 }

@@ -115,6 +115,7 @@ async fn news(node: &Node) {
 pub(crate) async fn say_goodbye(node: &Node) {
     node.pulse.stopping.store(true, Relaxed);
     _ = timeout(GOODBYE_TIME, beat(node, &mut Sent::default())).await;
+    node.session.remove_claims().await;
 }
 
 async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {

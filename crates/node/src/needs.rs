@@ -58,7 +58,7 @@ impl Needs {
             Answer(hash) => needs(Reader, [Subject::Answer(*hash)]),
             IsLost(extent) => needs(Reader, [Subject::Group(extent.publish.group)]),
             Open(opening) => needs(Writer, [named(&opening.model)]),
-            MakeRoom { group } | Attend { group, .. } | Leave { group, .. } => {
+            MakeRoom { group, .. } | Attend { group, .. } | Leave { group, .. } => {
                 needs(Writer, [Subject::Group(*group)])
             }
             Align { publish, .. } => needs(Writer, [Subject::Group(publish.group)]),

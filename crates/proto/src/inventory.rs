@@ -119,6 +119,9 @@ pub struct Standing {
     pub capacity_bytes: u64,
     /// How much of that is free, or can be freed by compaction.
     pub room_bytes: u64,
+    /// The same for the memory that it keeps copies in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_room_bytes: Option<u64>,
     /// Whether its disk or its memory is nearly used up.
     pub is_short: bool,
     /// The publishes that it had no room for and still has none, each with the reason that the writer was given.

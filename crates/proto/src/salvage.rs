@@ -43,6 +43,9 @@ pub struct RepairOrder {
     /// Whether the store should have all but the last few deltas. Those are too short to wait for a pause between syncs.
     #[serde(default)]
     pub lacks_only_deltas: bool,
+    /// The room that the store must have to take a chain that it lacks, since no version's safety depends on this copy.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub min_room_bytes: u64,
 }
 
 /// What a store knows of an extent.

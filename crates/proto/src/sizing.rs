@@ -26,6 +26,11 @@ pub(crate) fn max_unsaved_bytes(model_bytes: u64, extents: usize) -> f64 {
     model_bytes as f64 * FILE_BYTES_PER_BYTE + (MAX_UNSAVED_VERSIONS * extents) as f64 * BYTES_PER_FILE
 }
 
+/// The most that so many files take, with these bytes between them.
+pub(crate) fn max_file_bytes(bytes: u64, files: u64) -> u64 {
+    (bytes as f64 * FILE_BYTES_PER_BYTE + files as f64 * BYTES_PER_FILE) as u64
+}
+
 /// What the sizes follow from.
 #[derive(Clone, Copy, Debug)]
 pub struct Job {

@@ -57,7 +57,7 @@ impl Reader {
         let (reader, outcome) = (self.handle.get()?, Arc::new(SetOnce::new()));
         let result = outcome.clone();
         let stage = async move {
-            let tenure = if lease { client::Tenure::Lease } else { client::Tenure::Hour };
+            let tenure = if lease { client::Tenure::Lease } else { client::Tenure::UntilClosed };
             let stage = reader.stage_preferring(selector(which), preferred, tenure, seconds(timeout));
             _ = result.set(without_panics(stage).await.flatten());
         };

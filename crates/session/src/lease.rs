@@ -53,46 +53,64 @@ pub(super) struct Leases {
     has_renewed: Option<watch::Receiver<bool>>,
     /// Present in a node.
     claims: Option<Arc<Claims>>,
-    /// The holds that readers claimed when the node last looked. `None` until it has been able to.
-    claimed: Option<BTreeSet<HoldId>>,
-    /// Takes the place of `holder` while a node can't find out which of its last process's holds are claimed. A
-    /// renewal under `holder` would give those up.
-    alias: Option<HolderId>,
+    /// What a node's id as a holder follows from, besides the token of its claims.
+    place: u64,
+    token: Option<u64>,
+    /// The holds that readers claimed when the node last looked.
+    claimed: BTreeSet<HoldId>,
+    /// The holds of other holders whose claims the node has seen open, and then closed.
+    inherited: BTreeSet<HoldId>,
+    /// Whether a node has taken a hold, or is about to, so that its claims need a token.
+    wants_token: bool,
+    /// The `count` at the last renewal that the leader answered, if that had no hold.
+    idle_at: Option<u32>,
     /// Whether it has held for a reader that can't be given its lifeline.
     has_reader_apart: bool,
     /// Whether the last claim could not be made.
     claims_fail: bool,
+    /// Whether the last survey of the claims failed.
+    surveys_fail: bool,
 }
 
 impl Leases {
     /// `own` is a node's address and socket.
     pub fn new(environment: &Environment, own: Option<&(String, PathBuf)>) -> Self {
         let address = own.map(|(address, _)| address);
-        let holder = address.map_or_else(|| environment.random_u64(), |address| checksum(address.as_bytes()));
         let secret = environment.random_u64();
         Self {
-            holder: HolderId(holder as u32),
+            holder: HolderId(environment.random_u64() as u32),
             name: address.map_or_else(|| environment.name(), |address| format!("the node at {address}")),
             count: 0,
             secret,
             held: Vec::new(),
             has_renewed: None,
             claims: own.map(|(_, socket)| Arc::new(Claims::beside(socket))),
-            claimed: None,
-            alias: None,
+            place: 0,
+            token: None,
+            claimed: BTreeSet::new(),
+            inherited: BTreeSet::new(),
+            wants_token: false,
+            idle_at: None,
             has_reader_apart: false,
             claims_fail: false,
+            surveys_fail: false,
         }
     }
 
     fn next_id(&mut self, model: &str) -> HoldId {
         self.count = self.count.wrapping_add(1);
         let start = u128::from_be_bytes(Hash::of(&encode(&(self.secret, model))).0) as u32;
-        HoldId::new(self.speaks_as(), start.wrapping_add(self.count))
+        HoldId::new(self.holder, start.wrapping_add(self.count))
     }
 
-    fn speaks_as(&self) -> HolderId {
-        self.alias.unwrap_or(self.holder)
+    /// Without a token, the id is `random`.
+    fn note_survey(&mut self, Survey { holds, closed, token, .. }: Survey, random: u64) {
+        if std::mem::replace(&mut self.token, token) != token {
+            self.holder = HolderId(checksum(&encode(&(self.place, token.unwrap_or(random)))) as u32);
+        }
+        let seen_closing = closed.intersection(&self.claimed).filter(|id| id.holder() != self.holder);
+        self.inherited.extend(seen_closing);
+        self.claimed = holds;
     }
 }
 
@@ -205,6 +223,10 @@ pub struct Lease {
 impl Lease {
     /// Resolves and holds in one step. [`Selector::After`] doesn't wait here.
     pub async fn take(session: &Arc<Session>, model: &str, selector: Selector) -> Result<Self> {
+        if session.own.is_some() && session.leases.lock().count == 0 {
+            session.leases.lock().wants_token = true;
+            Box::pin(session.survey_claims()).await;
+        }
         let id = session.leases.lock().next_id(model);
         Self::take_as(session, id, model, selector).await
     }
@@ -277,13 +299,22 @@ impl Claim {
 }
 
 impl Session {
-    /// Makes a node's id as a holder follow from `place`, its kernel and its address. It comes before any hold.
+    /// Makes a node's id as a holder follow from `place` and its kernel too. It comes before any hold.
     ///
-    /// Only processes that find each other's claims may have the same id, and none of the three shows that alone: hosts may
-    /// advertise one address, and machines of one image number their files alike.
+    /// Only processes that find each other's claims may have the same id, and machines of one image may have the same token.
     pub fn hold_from(&self, place: &impl serde::Serialize) {
-        let (kernel, address) = (reshard_net::default_host_id().ok(), self.own.as_ref().map(|own| &own.0));
-        self.leases.lock().holder = HolderId(checksum(&encode(&(place, kernel, address))) as u32);
+        self.leases.lock().place = checksum(&encode(&(place, reshard_net::default_host_id().ok())));
+    }
+
+    /// Has a stopping node delete the folder of its claims, if the leader knows that it holds nothing.
+    pub async fn remove_claims(&self) {
+        let claims = {
+            let leases = self.leases.lock();
+            leases.claims.clone().filter(|_| leases.idle_at == Some(leases.count))
+        };
+        if let Some(claims) = claims {
+            _ = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.remove())).await;
+        }
     }
 
     /// Starts the renewals, unless they have begun. A node does so at its start, which tells the leader which
@@ -392,21 +423,17 @@ impl Session {
     /// Notes the holds that a node's readers claim, and tells whether the end of its lifeline would show that none is left.
     async fn survey_claims(&self) -> bool {
         let Some(claims) = self.leases.lock().claims.clone() else { return true };
-        let survey = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.survey())).await;
+        let random = self.environment.random_u64();
+        let spare = self.leases.lock().wants_token.then_some(random);
+        let survey = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.survey(spare))).await;
         let survey = survey.unwrap_or_else(|_| Err(Error::unavailable("its disk hangs")));
         let mut leases = self.leases.lock();
-        match survey {
-            Ok(Survey { holds, all_have_lifeline }) => {
-                (leases.claimed, leases.alias) = (Some(holds), None);
-                return all_have_lifeline;
-            }
-            Err(error) if leases.claimed.is_none() && leases.alias.is_none() => {
-                tracing::warn!(%error, "the node cannot list the holds beside its socket; earlier ones count as silent");
-                leases.alias = Some(HolderId(self.environment.random_u64() as u32));
-            }
-            Err(_) => {}
+        if let (false, Err(error)) = (std::mem::replace(&mut leases.surveys_fail, survey.is_err()), &survey) {
+            tracing::warn!(%error, "the node cannot list the holds beside its socket; earlier ones count as silent");
         }
-        false
+        let Ok(survey @ Survey { all_have_lifeline, .. }) = survey else { return false };
+        leases.note_survey(survey, random);
+        all_have_lifeline
     }
 
     /// Renews all holds, and replaces a lifeline that the leader doesn't have.
@@ -433,21 +460,25 @@ impl Session {
 
     /// Renews all holds, and takes those that have lapsed again. Tells whether the leader has the lifeline.
     async fn renew(&self, lifeline: Option<u64>) -> Result<bool> {
-        let (holder, name, mut held, mut holds) = {
-            let leases = self.leases.lock();
+        let (holder, name, count, mut held, mut holds, inherited) = {
+            let Leases { holder, name, count, held, claimed, inherited, .. } = &*self.leases.lock();
             (
-                leases.speaks_as(),
-                leases.name.clone(),
-                leases.held.clone(),
-                leases.claimed.clone().unwrap_or_default(),
+                *holder,
+                name.clone(),
+                *count,
+                held.clone(),
+                claimed.clone(),
+                inherited.iter().copied().collect(),
             )
         };
         held.retain(|hold| hold.loss.get().is_none());
         holds.extend(held.iter().map(|hold| hold.id));
-        let holds = holds.into_iter().collect();
+        let (idle_at, holds) = (holds.is_empty().then_some(count), holds.into_iter().collect());
         let tenures = held.iter().map(|hold| (hold.id, *hold.tenure.lock()));
         let tenures = tenures.filter(|(_, tenure)| *tenure > Tenure::Lease).collect();
-        let response = self.call(&CatalogRequest::Renew { holder, name, holds, lifeline, tenures }).await?;
+        let response =
+            self.call(&CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited }).await?;
+        self.leases.lock().idle_at = idle_at;
         let (lapsed, has_lifeline) =
             expect!(response, CatalogResponse::Renewed { lapsed, has_lifeline } => (lapsed, has_lifeline))?;
         let lapsed = BTreeSet::from_iter(lapsed);
@@ -485,7 +516,7 @@ fn explain(error: Error, model: &str, number: u64) -> Error {
             "version {number} of model {model:?} is gone: either it was deleted while its hold had lapsed, or a forced \
              majority lost the version or its hold; read or hold another version. Once no renewal has reached the catalog \
              for 30 s, an operator may release any hold, and a read's lease yields to a publish that needs its room. After \
-             an hour, only what `hold` returned is still held"
+             an hour, only what `hold` or `stage` returned is still held"
         )),
         _ => error,
     }

@@ -393,6 +393,7 @@ async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
                 wanted_for,
                 insists: false,
                 lacks_only_deltas: false,
+                min_room_bytes: 0,
                 archived: None,
             },
         )
@@ -492,6 +493,48 @@ async fn a_stop_saves_the_live_versions_although_the_deltas_of_deleted_ones_do_n
     let rig = rig.restart();
     for sequence in 27..=30 {
         assert!(rig.read(sequence).await == Some(bytes(sequence)), "version {sequence}");
+    }
+}
+
+#[tokio::test]
+async fn a_stop_saves_committed_versions_before_other_bytes() {
+    let (_, live_bytes) = Rig::with_chain(3).await.store.usage();
+    let rig = Rig::open_within(live_bytes, tempfile::tempdir().unwrap(), true);
+    rig.add_chain(3, Durability::Memory).await;
+    for State { id, digest } in (0..=3).map(state) {
+        rig.store
+            .verifier
+            .confirm(id.publish, &[(0, digest)], Durability::Memory, Occasion::Commit)
+            .await
+            .unwrap();
+    }
+    let open = Seal::of(ExtentId { publish: PublishId { group: 2, sequence: 0 }, index: 0 }, &bytes(0));
+    let mut arrival = rig.store.cache.buffer_for(&open).await.unwrap();
+    arrival.buffer.copy_from_slice(&bytes(0));
+    rig.store.ingest.save(open, arrival, Durability::Memory).await.unwrap();
+    rig.store.stop().await;
+    assert!(rig.restart().read(3).await == Some(bytes(3)));
+}
+
+#[tokio::test]
+async fn a_drains_copy_is_refused_where_it_would_take_the_publishes_room() {
+    let rig = Rig::open_within(1 << 20, tempfile::tempdir().unwrap(), true);
+    for (min_room_bytes, is_refused) in [(1 << 19, false), (1 << 21, true)] {
+        let (State { id, digest }, durability) = (state(0), Durability::Disk);
+        let (sources, wanted_for, insists, archived, lacks_only_deltas) = Default::default();
+        let order = RepairOrder {
+            id,
+            digest,
+            durability,
+            sources,
+            wanted_for,
+            insists,
+            archived,
+            lacks_only_deltas,
+            min_room_bytes,
+        };
+        let error = rig.store.repairer.repair(&session(), &order).await.unwrap_err();
+        assert_eq!(error.kind == reshard_base::ErrorKind::Full, is_refused, "{error}");
     }
 }
 

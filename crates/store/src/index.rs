@@ -36,6 +36,8 @@ pub(super) struct Index {
     listed: BTreeSet<ExtentId>,
     /// The extents of live versions that the leader has had freed, for as long as they stay as ancestors.
     unlisted: BTreeSet<ExtentId>,
+    /// The publishes that a leader has asked about, as it does before any commit relies on this store.
+    confirmed: BTreeSet<PublishId>,
     heirlooms: Heirlooms,
     /// The extents that work in progress rests on.
     anchors: Vec<std::sync::Weak<ExtentId>>,
@@ -63,6 +65,7 @@ impl Index {
             nameless,
             listed,
             unlisted: BTreeSet::new(),
+            confirmed: BTreeSet::new(),
             heirlooms: Heirlooms::default(),
             anchors,
             open_groups: BTreeSet::new(),
@@ -304,6 +307,11 @@ impl Index {
         self.ledger.note_repair(id);
     }
 
+    /// Notes that a publish has committed, or may be about to.
+    pub fn note_confirmed(&mut self, publish: PublishId) {
+        self.confirmed.insert(publish);
+    }
+
     /// Notes that a file has passed its first check, which may make its ancestors needless.
     pub fn note_check(&mut self) {
         self.may_have_garbage = true;
@@ -333,6 +341,7 @@ impl Index {
             self.listed.extract_if(extents, |_| true).for_each(drop);
             self.note_change();
         }
+        self.confirmed.retain(|publish| self.listed.range(of_publish(*publish)).next().is_some());
         if order.nameless {
             self.nameless.drain(..).for_each(|nameless| nameless.file.free());
             self.note_change();

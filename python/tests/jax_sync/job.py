@@ -1,6 +1,9 @@
 """One of two JAX processes with two devices each. JAX's threads must stay out of pytest, which forks."""
 
+import json
+import subprocess
 import sys
+from unittest import mock
 
 import jax
 import jax.numpy as jnp
@@ -78,6 +81,20 @@ for name, leaf in (
 number, tree = subscriber.fetch(1 + process)
 assert number == 2
 assert_holds(tree, 2)
+
+# A fetch only leases its version.
+apply, seen = reshard.Staged.apply, []
+
+
+def look_and_apply(staged, *arguments):
+    status = subprocess.check_output([sys.executable, "-m", "reshard", "status", "--json", "--url", url])
+    seen.extend(it["holds"] - it["leases"] for it in json.loads(status)["holds"] if it["model"] == model)
+    return apply(staged, *arguments)
+
+
+with mock.patch.object(reshard.Staged, "apply", look_and_apply):
+    subscriber.fetch(1 + process)
+assert set(seen) == {0}, seen
 
 # A failure in one process is a failure in both, and the next call works.
 with pytest.raises(reshard.NotFound if process else reshard.Unavailable, match="99"):

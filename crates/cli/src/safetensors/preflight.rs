@@ -12,7 +12,7 @@ use reshard_base::{Error, ErrorKind, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
 use reshard_net::Role;
 use reshard_proto::{ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
-use reshard_proto::{GroupPhase, GroupStatus, list_ranks};
+use reshard_proto::{GroupPhase, GroupStatus, ModelSummary, VersionState, list_ranks};
 
 use crate::output;
 
@@ -43,14 +43,19 @@ pub async fn check_cluster(
 /// Fails if the import would take the room of the model's open writers. It waits for a publish that is under way.
 async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<()> {
     let start = Instant::now();
-    let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
+    let models = store.models(timeout).await?;
+    let found = models.iter().find(|found| found.name == model);
     let settings = found.map(|found| found.settings).unwrap_or_default();
     let copies = settings.copies.count();
     loop {
         let status = wait_for_stores(store, copies, timeout).await?;
         // With no trainer to harm, the stores may as well decide for themselves.
         let has_trainer = status.groups.iter().any(|group| group.model == model);
-        let (true, Err(lack)) = (has_trainer, check_room(&status, bytes, copies)) else { return Ok(()) };
+        let (true, Err(lack)) =
+            (has_trainer, check_room(&status, yielding_bytes(&status, &models), bytes, copies))
+        else {
+            return Ok(());
+        };
         if settings.durability != Durability::Disk {
             return Ok(());
         }
@@ -98,14 +103,30 @@ fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
     status.nodes.iter().filter(|node| node.store && node.alive && !node.draining).filter(has_a_disk)
 }
 
+/// What all copies take of the versions that would yield to a publish, since only silent leases or an archive keep them.
+fn yielding_bytes(status: &ClusterStatus, models: &[ModelSummary]) -> u64 {
+    let of_model = |model: &ModelSummary| {
+        let is_held = |number| {
+            let mut holds = status.holds.iter().filter(|it| it.model == model.name && it.version == number);
+            holds.any(|it| it.leases.min(it.silent) < it.holds)
+        };
+        let unretained = model.versions.iter().rev().skip(model.settings.retain as usize);
+        let yielding = unretained
+            .filter(|it| it.state == VersionState::Saved && it.pins.is_empty() && !is_held(it.number));
+        yielding.map(|it| it.stored_bytes().unwrap_or(it.bytes)).sum::<u64>()
+            * model.settings.copies.count() as u64
+    };
+    models.iter().map(of_model).sum()
+}
+
 /// A host takes at most one copy. A store whose room is unknown is taken to have enough.
-fn check_room(status: &ClusterStatus, bytes: u64, copies: usize) -> Result<()> {
+fn check_room(status: &ClusterStatus, yielding_bytes: u64, bytes: u64, copies: usize) -> Result<()> {
     let mut by_host = BTreeMap::<_, u64>::new();
     for store in usable_stores(status) {
         let room = by_host.entry(&store.host).or_default();
         *room = room.saturating_add(store.room_bytes.unwrap_or(bytes)).min(bytes);
     }
-    let (room, needed) = (by_host.values().sum::<u64>(), bytes * copies as u64);
+    let (room, needed) = (by_host.values().sum::<u64>() + yielding_bytes, bytes * copies as u64);
     if room < needed {
         return Err(Error::full(format!(
             "{copies} copies on different hosts take {}, and the stores have room for {} of that; make room first, \

@@ -144,10 +144,11 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
             holds: vec![hold],
             lifeline: None,
             tenures: vec![(hold, tenure)],
+            inherited: vec![hold],
         },
         Keep { hold, model: OWN.into(), version: 1, by_node: false, tenure, credential: None },
         Keep { hold: HoldId(1), model: model(), version: 1, by_node: false, tenure, credential: None },
-        MakeRoom { group },
+        MakeRoom { group, lack: Default::default() },
         SilentHolds,
         Lifeline(1 << 16),
         ReleaseSilent { model: model() },
@@ -285,6 +286,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         insists: false,
         archived: None,
         lacks_only_deltas: false,
+        min_room_bytes: 0,
     };
     let manifest =
         message::ManifestName { url: String::new(), model: OTHER.into(), series: 1, number: 1, id: digest };
@@ -529,6 +531,7 @@ async fn one_teams_credentials_get_nothing_of_anothers_with_any_request_at_any_d
     assert_eq!(check_fetch(&team_b, OTHER, Selector::Latest, &versions[1]).await, 2);
     let renewal = CatalogRequest::Renew {
         tenures: vec![],
+        inherited: vec![],
         holder: HolderId(0),
         name: "reader".into(),
         holds: vec![known.hold],

@@ -64,9 +64,13 @@ impl Outcome {
         matches!(self, Self::Staged { stage, .. } if stage.hold.keeper.tenure() < tenure)
     }
 
-    /// Raises a staged version's tenure. If its lease has yielded and the version is gone, the call begins again.
+    /// Raises a staged version's tenure. If its lease has yielded and the version is gone, or it was begun as a lease
+    /// that others share, the call begins again.
     async fn kept(self, tenure: Tenure) -> Self {
         let Self::Staged { stage, .. } = &self else { return self };
+        if tenure > Tenure::Lease && stage.hold.keeper.is_shared() {
+            return Self::LeftWithNode(Duration::ZERO);
+        }
         match stage.hold.keeper.keep(tenure).await {
             Ok(()) => self,
             Err(error) if error.kind == ErrorKind::NotFound => Self::LeftWithNode(Duration::ZERO),
@@ -168,9 +172,11 @@ impl Attempts {
             }
             errand = match outcome {
                 Outcome::LeftWithNode(took) => begin(took),
-                outcome if is_unconfirmed => {
-                    self.errand(call, selector, self.stager.clone().confirm(selector.clone(), outcome))
-                }
+                outcome if is_unconfirmed => self.errand(
+                    call,
+                    selector,
+                    self.stager.clone().confirm(selector.clone(), outcome, tenure),
+                ),
                 // Work that began after the client was told of a version is below it only if that version is gone.
                 Outcome::Staged { stage, .. } if stage.hold.version.number < told && stage.told < told => {
                     *setback.lock() = OVERTAKEN;
@@ -227,7 +233,7 @@ impl Attempts {
         }
         let (stager, key, selector) = (self.stager.clone(), selector, selector.clone());
         let attempt = async move {
-            let staged = stager.attempt(&selector, preferred).await;
+            let staged = stager.attempt(&selector, preferred, tenure).await;
             stager.outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), None).kept(tenure).await
         };
         self.errand(call, key, attempt)
@@ -250,7 +256,7 @@ impl Stager {
     }
 
     /// Asks what the selector means now, and begins again unless an earlier call's outcome is still the answer.
-    async fn confirm(self: Arc<Self>, selector: Selector, earlier: Outcome) -> Outcome {
+    async fn confirm(self: Arc<Self>, selector: Selector, earlier: Outcome, tenure: Tenure) -> Outcome {
         // The question must not wait for a pin that has moved back, or it would keep the earlier version held.
         let (question, unwanted) = match &selector {
             Selector::Changed(pin, from) => (Selector::Pin(pin.clone()), Some(*from)),
@@ -276,12 +282,17 @@ impl Stager {
             }
             stale => drop((stale, held)),
         }
-        self.outcome(self.attempt(&selector, None).await, publish)
+        self.outcome(self.attempt(&selector, None, tenure).await, publish)
     }
 
-    async fn attempt(&self, selector: &Selector, preferred: Option<u64>) -> Result<Arc<Stage>> {
+    async fn attempt(
+        &self,
+        selector: &Selector,
+        preferred: Option<u64>,
+        tenure: Tenure,
+    ) -> Result<Arc<Stage>> {
         let (Self { source, standing, .. }, told) = (self, self.told());
-        let (hold, supply) = Box::pin(self.bring_readable(selector, preferred)).await?;
+        let (hold, supply) = Box::pin(self.bring_readable(selector, preferred, tenure)).await?;
         let is_dense = matches!(&supply, Supply::Whole(whole) if whole.is_dense);
         let is_large = is_dense || hold.version.changed_fraction() > Some(MOSTLY_CHANGED);
         if is_large && standing.last_read.lock().is_some() && hold.bound.narrows {
@@ -306,6 +317,7 @@ impl Stager {
         &self,
         selector: &Selector,
         mut preferred: Option<u64>,
+        tenure: Tenure,
     ) -> Result<(Arc<Hold>, Supply)> {
         let Self { source, standing, moving_on, .. } = self;
         loop {
@@ -316,6 +328,7 @@ impl Stager {
             let request = Request {
                 held_as: &preferred.map_or_else(|| selector.clone(), Selector::Number),
                 selector,
+                is_own: tenure > Tenure::Lease,
                 base: &|| standing.base(),
                 relapse: (source.session().delta && !standing.keeps_base()).then_some(Relapse::AllDense),
                 held: &Mutex::new(preferred.take()),

@@ -41,12 +41,12 @@ pub(super) struct ByNode<'a> {
 
 impl ByNode<'_> {
     pub async fn arrive(&self) -> Result<(Arc<Hold>, Arrival)> {
-        let (model, Request { held_as, base, .. }) = (&self.wanted.model, self.request);
+        let (model, Request { held_as, base, is_own, .. }) = (&self.wanted.model, self.request);
         let first_base = base();
         let basis = first_base.as_ref().map(|base| base.contents.basis);
         let waiter = Waiter { view: self.wanted.demand.hash(), basis };
         let (mut asked, mut response) =
-            self.node.ask_for_hold(model, held_as, Some(waiter), self.under).await?;
+            self.node.ask_for_hold(model, held_as, (Some(waiter), *is_own), self.under).await?;
         let mut ahead = None;
         if let (DataResponse::Patches { .. }, Some(base)) = (&response, first_base) {
             let bound =

@@ -135,9 +135,9 @@ impl Reader {
     /// selector it asks the catalog again, within its timeout.
     ///
     /// Unless the selector is a number, it leaves a version that can't be read for the one that the selector means by then.
-    /// The version that it returns stays held through an hour of this host's silence.
+    /// The version that it returns stays held until that is dropped, as by [`Store::hold`].
     pub async fn stage(&self, selector: Selector, timeout: Duration) -> Result<Staged> {
-        self.stage_preferring(selector, None, Tenure::Hour, timeout).await
+        self.stage_preferring(selector, None, Tenure::UntilClosed, timeout).await
     }
 
     /// [`Self::stage`] for a caller that can stage again. The version keeps only its [`Tenure::Lease`].
@@ -157,7 +157,7 @@ impl Reader {
         let (session, model) = (self.attempts.source.session(), &self.attempts.source.wanted.model);
         session.environment.check_running()?;
         let setback = Mutex::new("");
-        let stage = self.attempts.stage(&selector, (preferred, tenure.min(Tenure::Hour)), &setback);
+        let stage = self.attempts.stage(&selector, (preferred, tenure), &setback);
         let what = || self.describe(&selector) + *setback.lock();
         let staged = Staged::new(&self.attempts, session.within(timeout, what, stage).await?, timeout);
         session.marks.lock().note_returned(model, staged.version().number);

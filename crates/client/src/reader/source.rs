@@ -96,6 +96,7 @@ impl Source {
         let request = &Request {
             held_as: &Selector::Number(hold.version.number),
             selector,
+            is_own: false,
             base: &|| base.clone(),
             relapse: Some(why),
             held: &Mutex::default(),

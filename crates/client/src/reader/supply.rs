@@ -33,6 +33,8 @@ pub(super) struct Request<'a> {
     pub held_as: &'a Selector,
     /// What the caller asked for. The try fails if no store gives the version and this has come to mean another.
     pub selector: &'a Selector,
+    /// Whether the hold will be more than a lease, so that no other reader may share it.
+    pub is_own: bool,
     pub base: BaseNow<'a>,
     /// Why the reader has no base to offer, if it has read before.
     pub relapse: Option<Relapse>,

@@ -7,8 +7,8 @@ use reshard_base::{
     timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
 };
 use reshard_proto::{
-    Durability, ExtentId, Footprint, Place, Placed, PublishId,
-    message::Base,
+    Copies, Durability, ExtentId, Footprint, Place, Placed, PublishId,
+    message::{Base, Lack},
     placement::{StoreEntry, Wish},
 };
 use tokio::time::{Instant, sleep};
@@ -116,17 +116,39 @@ impl Extent {
                 break;
             };
             let error = shortfall.error();
-            let elapsed = began.elapsed();
+            let (elapsed, lack) = (began.elapsed(), self.lack(&shortfall.holders, durability));
             if !waiting.goes_on(&shortfall, elapsed)
-                && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, self.rank().make_room())).await
+                && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, self.rank().make_room(lack)))
+                    .await
             {
                 return Err(error);
             }
             self.rank().session.note(&error);
             sleep(ROUND_PAUSE).await;
         }
+        self.rank().outlook.lock().unstored_bytes.remove(&self.index());
         self.whole.release();
         Ok(takers)
+    }
+
+    /// The least that a copy takes.
+    fn copy_bytes(&self) -> u64 {
+        self.offer.delta().map_or(self.offer.seal.len.into(), |delta| delta.len() as u64)
+    }
+
+    /// Notes that so many hosts have it, and returns how many more a commit needs at least.
+    pub fn note_copies(&self, stored: usize) -> u32 {
+        let mut outlook = self.rank().outlook.lock();
+        let lacking =
+            if self.is_whole() { outlook.copies } else { Copies::TWO }.count().saturating_sub(stored);
+        outlook.unstored_bytes.insert(self.index(), lacking as u64 * self.copy_bytes());
+        lacking as u32
+    }
+
+    fn lack(&self, holders: &[String], durability: Durability) -> Lack {
+        let (rank, copies) = (self.rank().rank, self.note_copies(holders.len()));
+        let bytes = self.rank().outlook.lock().unstored_bytes.values().sum();
+        Lack { rank, durability, bytes, extent_bytes: self.copy_bytes(), holders: holders.to_vec(), copies }
     }
 
     /// How long it should take, to judge by the last whole extents.

@@ -173,8 +173,8 @@ impl Rank {
     }
 
     /// Has silent leases yield to this rank's publish, and tells whether room may still come.
-    pub async fn make_room(&self) -> bool {
-        let response = self.session.call(&CatalogRequest::MakeRoom { group: self.group }).await;
+    pub async fn make_room(&self, lack: reshard_proto::message::Lack) -> bool {
+        let response = self.session.call(&CatalogRequest::MakeRoom { group: self.group, lack }).await;
         response == Ok(CatalogResponse::RoomMayCome(true))
     }
 

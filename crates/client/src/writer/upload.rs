@@ -129,7 +129,9 @@ impl Upload {
                 packed = self.arriving.recv(), if to_arrive > 0 => {
                     let packed = packed.ok_or_else(|| rank.ended())?;
                     to_arrive -= 1;
-                    queue.waiting.push_back((Extent::new(rank.clone(), publish, packed), Takers::default()));
+                    let extent = Extent::new(rank.clone(), publish, packed);
+                    extent.note_copies(0);
+                    queue.waiting.push_back((extent, Takers::default()));
                 }
                 Some(()) = OptionFuture::from(reporting.as_mut()) => reporting = None,
             }

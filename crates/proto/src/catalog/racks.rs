@@ -44,7 +44,7 @@ impl Model {
 }
 
 impl Catalog {
-    /// Whether two copies share a rack, although their site has a rack with none. Silent and full stores count too.
+    /// Whether all copies of an extent share a rack, although their site has another. Silent and full stores count too.
     pub(super) fn is_crowded(&self, extents: &[Placed]) -> bool {
         if self.feature_level() < FeatureLevel::SECOND
             || self.stores.values().all(|it| it.place.rack.is_none())
@@ -59,7 +59,7 @@ impl Catalog {
             process: 0,
         });
         let racks = Racks::new(&Stores(entries.collect()), |_| true);
-        extents.iter().any(|placed| racks.crowded(&placed.holders).is_some())
+        extents.iter().any(|placed| racks.are_in_one(&placed.holders))
     }
 
     /// Acknowledges the versions that a change of holders or of stores has left in enough racks.

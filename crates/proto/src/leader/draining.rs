@@ -9,8 +9,9 @@ use reshard_base::{Error, NodeId, Result, timing::NODE_DEAD_AFTER};
 
 use super::{Call, Pending, Step, nodes::Nodes};
 use crate::{
-    Time,
-    catalog::{Change, Command, RequestId},
+    ExtentId, Time,
+    catalog::{Catalog, Change, Command, RequestId},
+    sizing::max_file_bytes,
 };
 
 #[derive(Debug)]
@@ -82,9 +83,54 @@ impl Drain {
             return Some(Err(Error::conflict(explain(lost, "is down"))));
         }
         let Some(silent) = missed(&|other| nodes.has_stored_since(step, other, self.asked)) else {
-            return Some(Ok(()));
+            return Some(check_room(step, nodes, id));
         };
         (step.now > self.asked + NODE_DEAD_AFTER)
             .then(|| Err(Error::unavailable(explain(silent, "doesn't answer"))))
+    }
+}
+
+/// The room that a store needs to take this extent from one that drains. It may be taking another at the same time.
+pub(super) fn min_room_bytes(catalog: &Catalog, extent: ExtentId) -> u64 {
+    let extent_bytes =
+        catalog.version_of(extent.publish).map_or(0, |it| it.info.bytes / it.extents.len() as u64);
+    match publishes_bytes(catalog, None) {
+        0 => 0,
+        spared => spared.saturating_add(max_file_bytes(2 * extent_bytes, 2)),
+    }
+}
+
+/// The room that a drain's copies leave on each store: its share of one version of each open writer, of the size of the last.
+fn publishes_bytes(catalog: &Catalog, without: Option<NodeId>) -> u64 {
+    let open = catalog.groups.values().filter(|group| group.ended.is_none()).map(|group| &group.sealed);
+    let bytes = open.map(|group| {
+        let model = &catalog.models[&group.model];
+        let newest =
+            model.visible().rfind(|it| it.info.reverted_to.is_none() && it.info.layout == group.layout);
+        let bytes = newest.and_then(|version| version.info.stored_bytes()).unwrap_or(group.bytes);
+        bytes.saturating_mul(model.settings.copies.count() as u64)
+    });
+    let stores = catalog.stores.iter().filter(|(id, store)| Some(**id) != without && !store.draining);
+    bytes.fold(0, u64::saturating_add) / stores.count().max(1) as u64
+}
+
+/// Refuses a drain that could never end. A store that doesn't say how much it has may have any amount.
+fn check_room(step: &Step, nodes: &Nodes, id: NodeId) -> Result<()> {
+    let standing = |id| nodes.standing(step, id).filter(|it| it.capacity_bytes > 0);
+    let needed = standing(id).map_or(0, |it| it.capacity_bytes.saturating_sub(it.room_bytes));
+    let spared = publishes_bytes(step.catalog, Some(id));
+    let others = step
+        .catalog
+        .stores
+        .iter()
+        .filter(|(other, it)| **other != id && !it.draining && !nodes.is_lost(step, **other));
+    let rooms =
+        others.map(|(other, _)| standing(*other).map_or(u64::MAX, |it| it.room_bytes.saturating_sub(spared)));
+    match rooms.fold(0, u64::saturating_add) {
+        room if room >= needed => Ok(()),
+        room => Err(Error::conflict(format!(
+            "node {id} holds {needed} bytes, and the other stores have room for {room} beside the open writers' next \
+             versions; add a store, or `unpin` or `rm` versions first"
+        ))),
     }
 }

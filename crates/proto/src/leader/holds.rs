@@ -11,6 +11,8 @@
 //! | An hour has passed, and its [`Tenure`] is no more than that. | |
 //! | A publish needs its room, and it is only a lease. | |
 //!
+//! A death is logged, so a new leader ends the hold too, unless somebody renews it within 30 s.
+//!
 //! The first two must hold both for the holder that took the hold and for the last that renewed it. Several readers may share
 //! a node's hold, and one that has taken it over knows nothing of another that is paused.
 
@@ -21,7 +23,7 @@ use std::{
 };
 
 use reshard_base::{
-    Error, Result, Scope,
+    Error, FeatureLevel, Result, Scope,
     timing::{HOLD_LEASE, HOLD_TAKEN_OVER_WITHIN, SILENT_HOLD_LASTS},
 };
 
@@ -41,8 +43,6 @@ const RELEASES_GATHER_FOR: Duration = Duration::from_millis(200);
 const SCAN_EVERY: Duration = Duration::from_millis(250);
 /// The most holds that one tick looks at, so that no number of them keeps the leader from its calls.
 const HOLDS_PER_TICK: usize = 1024;
-/// How long the stores may take to free a version whose leases have yielded.
-const FREED_WITHIN: Duration = Duration::from_secs(5);
 /// The most silent holders of one version that are named.
 const MAX_NAMED_HOLDERS: usize = 8;
 /// The most of a holder's name that is kept. No name is a reason to refuse a renewal.
@@ -51,6 +51,10 @@ const MAX_NAME_CHARS: usize = 200;
 #[derive(Debug)]
 struct Renewals {
     renewed: Time,
+    /// Whether it has been taken or renewed under this leader.
+    was_heard: bool,
+    /// The node that speaks for its taker, if that is gone.
+    heir: Option<HolderId>,
     /// Who renewed it last. A reader takes its node's holds over when that fails.
     keeper: HolderId,
     /// When its taker and its keeper had both been heard without it, or found dead.
@@ -59,7 +63,7 @@ struct Renewals {
 
 impl Renewals {
     fn new(keeper: HolderId, now: Time) -> Self {
-        Self { renewed: now, keeper, disowned: None }
+        Self { renewed: now, was_heard: true, heir: None, keeper, disowned: None }
     }
 
     fn is_silent(&self, now: Time) -> bool {
@@ -107,8 +111,6 @@ pub(super) struct Holds {
     /// The open lifelines, by name. A request that the network has doubled opens one twice.
     lifelines: Metered<u64, BTreeSet<Call>>,
     lifeline_names: Metered<Call, u64>,
-    /// Until then the room of the leases that yielded last is on its way.
-    freeing_until: Time,
     manifest: LastManifest,
 }
 
@@ -136,17 +138,14 @@ impl Holds {
                 let command = Command::Hold { id, model, selector, by_node, tenure, credential };
                 step.propose(Pending::Keep(call, version), command);
             }
-            Renew { holder, name, holds, lifeline, tenures } => {
+            Renew { holder, name, holds, lifeline, tenures, inherited } => {
+                self.note_heir(step, holder, &scope, &inherited);
                 let renewed = self.renew(step, (holder, name), scope, (&holds, &tenures), lifeline);
                 step.reply(call, Ok(renewed));
             }
             Lifeline(name) => {
                 self.open_lifeline(call, name);
                 step.reply(call, Ok(CatalogResponse::Done));
-            }
-            MakeRoom { .. } => {
-                let may_come = self.make_room(step);
-                step.reply(call, Ok(CatalogResponse::RoomMayCome(may_come)));
             }
             SilentHolds => step.reply(call, Ok(CatalogResponse::Holds(self.in_the_way(step, &scope)))),
             ReleaseSilent { model } => {
@@ -164,33 +163,12 @@ impl Holds {
         self.renewals.insert(id, Renewals::new(keeper, step.now));
     }
 
-    /// Ends the leases of each version that only silent leases keep. It tells whether a publish should go on waiting: any
-    /// other lease will soon end or fall silent too.
-    fn make_room(&mut self, step: &mut Step) -> bool {
-        let mut versions = BTreeMap::<_, Vec<_>>::new();
-        for (id, hold) in &step.catalog.holds {
-            versions.entry((&hold.model, hold.version)).or_default().push((*id, hold.tenure));
+    fn note_heir(&mut self, step: &Step, heir: HolderId, scope: &Scope, inherited: &[HoldId]) {
+        for id in inherited {
+            if step.catalog.holds.get(id).is_some_and(|hold| hold.by_node && scope.has(&hold.model)) {
+                self.renewals.entry(*id).and_modify(|renewals| renewals.heir = Some(heir));
+            }
         }
-        versions.retain(|(model, version), holds| {
-            holds.iter().all(|(_, tenure)| *tenure == Tenure::Lease)
-                && !step.catalog.models[*model].keeps(*version)
-        });
-        let silent = versions.values().filter(|holds| holds.iter().all(|(id, _)| self.is_silent(step, *id)));
-        let yielding: Vec<_> = silent.flatten().map(|(id, _)| *id).collect();
-        if !yielding.is_empty() {
-            self.freeing_until = step.now + FREED_WITHIN;
-            step.propose(Pending::Nothing, Command::Yield(yielding));
-        }
-        if step.catalog.models.values().any(|model| model.kept_only_for_archive().next().is_some()) {
-            self.freeing_until = step.now + FREED_WITHIN;
-            step.propose(Pending::Nothing, Command::YieldArchives);
-        }
-        // Saving a version lets the one before it go.
-        let is_overfull = |it: &crate::catalog::Model| it.unsaved().len() >= it.settings.retain as usize;
-        if step.catalog.models.values().any(is_overfull) {
-            self.freeing_until = step.now + FREED_WITHIN;
-        }
-        !versions.is_empty() || step.now < self.freeing_until
     }
 
     pub fn held(&mut self, step: &mut Step, call: Call, id: HoldId, model: &str, outcome: Result<Outcome>) {
@@ -261,7 +239,7 @@ impl Holds {
         }
     }
 
-    fn is_silent(&self, step: &Step, hold: HoldId) -> bool {
+    pub fn is_silent(&self, step: &Step, hold: HoldId) -> bool {
         self.renewals.get(&hold).is_some_and(|it| it.is_silent(step.now))
     }
 
@@ -295,10 +273,7 @@ impl Holds {
         if self.scanned.is_none() && step.now < self.next_scan {
             return;
         }
-        let ended = self.scan(step);
-        if !ended.is_empty() {
-            step.propose(Pending::Nothing, Command::Release(ended));
-        }
+        self.scan(step);
         if self.scanned.is_none() {
             self.next_scan = step.now + SCAN_EVERY;
             let keepers = std::mem::take(&mut self.keepers);
@@ -310,27 +285,41 @@ impl Holds {
         }
     }
 
-    /// Looks at the next few holds, and gives those that must end.
-    fn scan(&mut self, step: &Step) -> Vec<HoldId> {
+    /// Looks at the next few holds, ends those that must end, and logs what has become known of their holders.
+    fn scan(&mut self, step: &mut Step) {
         let (holds, start) = (&step.catalog.holds, self.scanned.map_or(Bound::Unbounded, Bound::Excluded));
         self.scanned = holds.range((start, Bound::Unbounded)).nth(HOLDS_PER_TICK).map(|(id, _)| *id);
         let range = (start, self.scanned.map_or(Bound::Unbounded, Bound::Included));
         self.renewals.extract_if(range, |id, _| !holds.contains_key(id)).for_each(drop);
-        let mut ended = Vec::new();
+        let [mut ended, mut dead, mut alive] = [const { Vec::new() }; 3];
         for (&id, hold) in holds.range(range) {
-            let renewals = self.renewals.entry(id).or_insert(Renewals::new(id.holder(), step.now));
-            self.keepers.extend([id.holder(), renewals.keeper]);
-            let [taker, keeper] =
-                [id.holder(), renewals.keeper].map(|holder| speaker(&self.holders, holder, &hold.model));
+            let unheard = Renewals { was_heard: false, ..Renewals::new(id.holder(), step.now) };
+            let renewals = self.renewals.entry(id).or_insert(unheard);
+            let or_heir = |holder| renewals.heir.filter(|_| holder == id.holder()).unwrap_or(holder);
+            let holders = [id.holder(), renewals.keeper].map(or_heir);
+            self.keepers.extend(holders);
+            let [taker, keeper] = holders.map(|holder| speaker(&self.holders, holder, &hold.model));
             let is_abandoned = taker.zip(keeper).is_some_and(|both| renewals.is_abandoned(both, step.now));
             let has_expired = hold.tenure <= Tenure::Hour && step.now > renewals.renewed + SILENT_HOLD_LASTS;
+            let is_orphaned = step.catalog.is_orphaned(id);
+            if renewals.disowned.is_none() {
+                alive.extend((is_orphaned && renewals.was_heard).then_some(id));
+            } else if !is_orphaned && [taker, keeper].iter().flatten().any(|holder| holder.is_dead) {
+                dead.push(id);
+            }
+            let is_abandoned = is_abandoned || is_orphaned && !renewals.was_heard;
             if renewals.is_silent(step.now) && (is_abandoned || has_expired) {
                 // A fresh start keeps it from being proposed again on every scan.
                 *renewals = Renewals::new(renewals.keeper, step.now);
                 ended.push(id);
             }
         }
-        ended
+        if !ended.is_empty() {
+            step.propose(Pending::Nothing, Command::Release(ended));
+        }
+        if dead.len() + alive.len() > 0 && step.catalog.feature_level() >= FeatureLevel::SECOND {
+            step.propose(Pending::Nothing, Command::NoteDeaths { dead, alive });
+        }
     }
 
     /// The holds on each version.

@@ -30,6 +30,7 @@ mod reach;
 mod repair;
 mod reverting;
 mod rollouts;
+mod room;
 mod rosters;
 mod saving;
 mod status;
@@ -234,6 +235,7 @@ struct State {
     drains: draining::Drains,
     watchers: watchers::Watchers,
     holds: holds::Holds,
+    room: room::Room,
     repair: repair::Repair,
     surplus: surplus::Surplus,
     timeline: timeline::Timeline,
@@ -259,6 +261,7 @@ impl Leader {
             drains: Default::default(),
             watchers: watchers::Watchers::new(term),
             holds: Default::default(),
+            room: Default::default(),
             repair: Default::default(),
             surplus: Default::default(),
             timeline: Default::default(),
@@ -356,10 +359,14 @@ impl State {
             | Keep { .. }
             | Renew { .. }
             | Lifeline(_)
-            | MakeRoom { .. }
             | SilentHolds
             | ReleaseSilent { .. }
             | Release(_) => self.holds.request(step, call, request, scope)?,
+            MakeRoom { group, lack } => {
+                let may_come =
+                    self.room.make(step, (&self.nodes, &self.holds, &self.publishes), (group, &scope), lack);
+                step.reply(call, Ok(CatalogResponse::RoomMayCome(may_come)));
+            }
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
             Census => self.censuses.begin(step, call),
             Clients(list) => {

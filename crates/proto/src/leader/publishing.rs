@@ -13,7 +13,7 @@ use super::{
     metered::{Metered, note_scan},
 };
 use crate::{
-    Durability, Placed, PublishId, PublishOptions, Time, VersionState,
+    Durability, FeatureLevel, Placed, PublishId, PublishOptions, Time, VersionState,
     catalog::{Catalog, Command, Commit, NewGroup},
     launch::{Beginning, Footing, unequal_first_steps},
     limits::{MAX_VERSION, check_rank},
@@ -147,8 +147,11 @@ impl OpenPublish {
         let occasion =
             if may_trail(catalog, group) { Occasion::Commit } else { Occasion::Publish { closed_for } };
         let durability = self.durability();
+        // Behind a full trail only the racks can be amiss, and the catalog then holds back the acknowledgement.
+        let may_wait = may_trail(catalog, group) || catalog.feature_level() < FeatureLevel::SECOND;
         self.is_unproven = self.has_stand_ins()
-            || !self.extents.values().all(|placed| step.is_well_placed(&group.model, placed.holders));
+            || may_wait
+                && !self.extents.values().all(|placed| step.is_well_placed(&group.model, placed.holders));
         self.phase = Phase::Confirming(Confirmation::start(step, id, extents, durability, occasion, pending));
         self.confirming_since = step.now;
         self.commit_if_confirmed(step, id);

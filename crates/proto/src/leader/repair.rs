@@ -20,6 +20,7 @@ use self::{order::Haste, strikes::Strikes};
 use super::{
     Pending, Step,
     absences::{Absences, Remedy, Urge},
+    draining,
     levelling::Levelling,
     nodes::{Has, Nodes, Source},
     predecessor::{self, Chain},
@@ -414,7 +415,16 @@ impl Repair {
         let insists = need < Need::Draining && best_rank > 0;
         let lacks_only_deltas = need == Need::Gap
             || need == Need::Levelling && self.levelling.returns_since(catalog, extent).is_some();
-        Some(Job { from, to, sources, need, began: step.now, haste: Haste { insists, lacks_only_deltas } })
+        let min_room_bytes =
+            if need == Need::Draining { draining::min_room_bytes(catalog, extent) } else { 0 };
+        Some(Job {
+            from,
+            to,
+            sources,
+            need,
+            began: step.now,
+            haste: Haste { insists, lacks_only_deltas, min_room_bytes },
+        })
     }
 
     pub fn copied(&mut self, step: &mut Step, nodes: &mut Nodes, extent: ExtentId, result: Result<()>) {

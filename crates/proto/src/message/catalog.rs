@@ -71,9 +71,16 @@ pub enum CatalogRequest {
         holds: Vec<HoldId>,
         lifeline: Option<u64>,
         tenures: Vec<(HoldId, Tenure)>,
+        /// The holds of an earlier node whose readers this one has seen finish or die, so that it speaks for their taker.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        inherited: Vec<HoldId>,
     },
-    /// Says that the stores have no room for this group's publish, so that silent leases yield. Answered with `RoomMayCome`.
-    MakeRoom { group: u64 },
+    /// Says that the stores have no room for this group's publish, so that what may yield does. Answered with `RoomMayCome`.
+    MakeRoom {
+        group: u64,
+        #[serde(default, skip_serializing_if = "is_default")]
+        lack: Lack,
+    },
     /// Makes this connection a lifeline with this random name. It carries nothing more, and its holder never closes
     /// it, so its end shows that the holder has died. Answered with `Done`.
     ///
@@ -220,7 +227,7 @@ pub enum CatalogResponse {
         has_lifeline: bool,
     },
     Holds(Vec<HoldStatus>),
-    /// Whether some version is kept by leases alone, or was until just now.
+    /// Whether the publish may yet fit, in room that is being freed or may soon be.
     RoomMayCome(bool),
     Announced(Announcement),
     Upcoming(Hash),
@@ -361,6 +368,23 @@ pub struct Closing {
     /// The publishes on which the deltas of its stand-ins rest.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub stand_ins_rest_on: BTreeSet<PublishId>,
+}
+
+/// What a rank has found no room for. Each size is the least that it can be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lack {
+    /// The rank.
+    pub rank: u32,
+    /// Whether the room is on the disks or in memory.
+    pub durability: Durability,
+    /// All the copies that the rank has yet to store.
+    pub bytes: u64,
+    /// One copy of the extent that was refused.
+    pub extent_bytes: u64,
+    /// The hosts that have that extent.
+    pub holders: Vec<String>,
+    /// How many more it needs.
+    pub copies: u32,
 }
 
 /// A version and where its bytes are.

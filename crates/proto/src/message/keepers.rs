@@ -62,6 +62,9 @@ pub struct KeeperNews {
     pub gone: Vec<PublishId>,
     /// The latest publish among the model's versions. It may rest on earlier ones that are gone.
     pub newest: Option<PublishId>,
+    /// Those of the `gone` on which no version rests, since the next one is stored whole.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub needless: Vec<PublishId>,
 }
 
 /// The keepers of one model at one site.

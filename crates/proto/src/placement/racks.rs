@@ -58,6 +58,12 @@ impl Racks {
         racks
     }
 
+    /// Whether the holders are [crowded](Self::crowded), and all would be lost with one rack.
+    pub fn are_in_one(&self, holders: &[NodeId]) -> bool {
+        holders.windows(2).all(|pair| self.by_store.get(&pair[0]) == self.by_store.get(&pair[1]))
+            && self.crowded(holders).is_some()
+    }
+
     /// Two of the holders that share a rack, although an open rack at their site has no copy.
     pub fn crowded(&self, holders: &[NodeId]) -> Option<[NodeId; 2]> {
         let rack = |id: &NodeId| self.by_store.get(id);

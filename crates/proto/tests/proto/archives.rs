@@ -170,7 +170,10 @@ fn a_dead_bucket_keeps_eight_versions_and_none_from_a_publish_that_needs_room() 
     rig.save_next(10, Default::default());
     assert_eq!(rig.existing(), [1, 2, 4, 7, 8, 9, 10, 11, 12, 13, 14]);
     assert_eq!((rig.skipped("too far behind"), rig.uploading()), (vec![3, 5, 6], vec![(1, 2, Some(0))]));
-    assert_eq!(rig.ask(CatalogRequest::MakeRoom { group: 1 }), Ok(CatalogResponse::RoomMayCome(true)));
+    assert_eq!(
+        rig.ask(CatalogRequest::MakeRoom { group: 1, lack: Default::default() }),
+        Ok(CatalogResponse::RoomMayCome(true))
+    );
     assert_eq!((rig.existing(), rig.skipped("needed its room").len()), (vec![4, 14], 8));
     rig.upload_all();
     let ArchiveStatus { newest, archived_count, skipped_count, .. } = rig.archive();

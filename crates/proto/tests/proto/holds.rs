@@ -22,6 +22,7 @@ fn renewal(holder: HolderId, holds: &[HoldId]) -> CatalogRequest {
         holds: holds.to_vec(),
         lifeline: Some(LIFELINE),
         tenures: vec![],
+        inherited: vec![],
     }
 }
 
@@ -44,7 +45,8 @@ fn remove_version(rig: &mut Rig) {
 
 /// Asks as a publish that doesn't fit, and tells whether that should wait.
 fn make_room(rig: &mut Rig) -> bool {
-    rig.ask(CatalogRequest::MakeRoom { group: 1 }) == Ok(CatalogResponse::RoomMayCome(true))
+    rig.ask(CatalogRequest::MakeRoom { group: 1, lack: Default::default() })
+        == Ok(CatalogResponse::RoomMayCome(true))
 }
 
 fn with_hold() -> (Rig, HoldId, Call) {
@@ -205,6 +207,7 @@ fn a_reader_that_has_taken_a_hold_over_does_not_end_it_for_the_others_that_share
         holds: holds.to_vec(),
         lifeline: None,
         tenures: vec![],
+        inherited: vec![],
     };
     rig.send(reader(&[hold]));
     rig.pass(100, &[reader(&[])]);
@@ -240,7 +243,7 @@ fn a_silent_lease_is_no_problem_and_lasts_an_hour_if_no_publish_needs_its_room()
 fn a_publish_waits_until_a_lease_is_silent_and_then_for_its_room() {
     let (mut rig, hold, _) = with_hold_for(Tenure::Lease);
     remove_version(&mut rig);
-    let full = CatalogRequest::MakeRoom { group: 1 };
+    let full = CatalogRequest::MakeRoom { group: 1, lack: Default::default() };
     rig.pass(100, &[full.clone(), renewal(HOLDER, &[hold])]);
     rig.pass(28, &[]);
     assert!(make_room(&mut rig) && rig.catalog.holds.len() == 1);
@@ -287,7 +290,7 @@ fn a_lease_that_is_raised_just_before_it_yields_stays() {
     remove_version(&mut rig);
     rig.pass(100, &[]);
     rig.stalled = true;
-    rig.send(CatalogRequest::MakeRoom { group: 1 });
+    rig.send(CatalogRequest::MakeRoom { group: 1, lack: Default::default() });
     let raising = rig.send(keep(hold, Tenure::Hour, None));
     rig.proposals.swap(0, 1);
     rig.resume();
@@ -298,7 +301,8 @@ fn a_lease_that_is_raised_just_before_it_yields_stays() {
 fn a_hold_that_a_read_has_brought_back_as_a_lease_counts_as_lapsed() {
     let (mut rig, hold, _) = with_hold_for(Tenure::Lease);
     let (holder, name, tenures) = (HOLDER, "worker".into(), vec![(hold, Tenure::UntilClosed)]);
-    let renewal = CatalogRequest::Renew { holder, name, holds: vec![hold], lifeline: None, tenures };
+    let renewal =
+        CatalogRequest::Renew { holder, name, holds: vec![hold], lifeline: None, tenures, inherited: vec![] };
     let renewed = |lapsed| Ok(CatalogResponse::Renewed { lapsed, has_lifeline: false });
     assert_eq!(rig.ask(renewal.clone()), renewed(vec![hold]));
     rig.send(keep(hold, Tenure::UntilClosed, None));
@@ -314,4 +318,28 @@ fn a_revocation_ends_the_holds_that_only_that_credential_could_close() {
     rig.catalog.apply(Command::Revoke { credential: 8, warrant: Default::default() }).unwrap();
     assert_refused(rig.ask(keep(revoked, Tenure::UntilClosed, Some(8))), ErrorKind::Denied, "revoked");
     assert_eq!(Vec::from_iter(rig.catalog.holds.keys().copied()), [of_a_node, other]);
+}
+
+#[test]
+fn a_death_outlives_an_election_unless_the_holder_speaks_again() {
+    for (speaks, seconds) in [(false, Some(31)), (true, None)] {
+        let (mut rig, hold, lifeline) = with_hold_for(Tenure::UntilClosed);
+        rig.catalog.apply(Command::RaiseLevel { to: reshard_proto::FeatureLevel::SECOND }).unwrap();
+        rig.tick(1);
+        rig.handle(Event::Hangup(lifeline));
+        rig.pass(5, &[]);
+        rig.pass(1, &Vec::from_iter(speaks.then(|| renewal(HolderId(8), &[hold]))));
+        rig.change_leader();
+        assert_eq!(lasts(&mut rig, &[]), seconds);
+    }
+}
+
+#[test]
+fn a_node_that_has_seen_a_holds_claim_close_speaks_for_its_taker() {
+    let (mut rig, hold, _) = with_hold_for(Tenure::UntilClosed);
+    rig.change_leader();
+    rig.pass(1, &[renewal(HolderId(8), &[hold])]);
+    let (holder, (name, holds, lifeline, tenures)) = (HolderId(8), Default::default());
+    let heir = CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited: vec![hold] };
+    assert_eq!(lasts(&mut rig, &[heir]), Some(30));
 }

@@ -21,6 +21,7 @@ mod restarts;
 mod reverts;
 mod rig;
 mod rollouts;
+mod room;
 mod saving;
 mod scopes;
 mod sources;

@@ -93,7 +93,7 @@ impl Fleet {
             lifeline,
         }));
         let (holder, holds, tenures) = (HolderId(id as u32), Vec::new(), Vec::new());
-        self.send(CatalogRequest::Renew { holder, name, holds, lifeline, tenures });
+        self.send(CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited: vec![] });
         self.watch();
     }
 

@@ -179,10 +179,11 @@ fn a_store_that_reads_far_slower_than_the_rest_holds_up_no_version_that_it_has_n
 
 #[test]
 fn a_publish_that_finds_no_room_waits_for_what_saving_will_free() {
-    let mut rig = Rig::with_group(1);
-    let may_come = [0, 1, 2, 3].map(|sequence| {
+    let mut rig = Rig::with_version();
+    let may_come = [1, 2, 3, 4].map(|sequence| {
         rig.commit_unproven(sequence, [1, 2]);
-        rig.ask(CatalogRequest::MakeRoom { group: 1 }) == Ok(CatalogResponse::RoomMayCome(true))
+        rig.ask(CatalogRequest::MakeRoom { group: 1, lack: Default::default() })
+            == Ok(CatalogResponse::RoomMayCome(true))
     });
     assert_eq!(may_come, [false, false, false, true]);
 }

@@ -33,6 +33,7 @@ fn another_scope_can_neither_renew_a_hold_nor_declare_its_holder_dead() {
         let lifeline = rig.send(CatalogRequest::Lifeline(1));
         let renewed = rig.ask(CatalogRequest::Renew {
             tenures: vec![],
+            inherited: vec![],
             holder,
             name: "reader".into(),
             holds: vec![hold],

@@ -217,7 +217,7 @@ impl Keep {
     }
 
     /// Takes the leader's answer to that.
-    pub fn follow(&self, KeeperNews { table, gone, newest }: KeeperNews) {
+    pub fn follow(&self, KeeperNews { table, gone, newest, needless }: KeeperNews) {
         if let Some(table) = table {
             if table.profiles != self.table().profiles {
                 *self.profiles_since.lock() = Instant::now();
@@ -226,7 +226,7 @@ impl Keep {
             self.table_changed.notify_waiters();
             self.upkeep.send_replace(());
         }
-        self.trim(gone, newest);
+        self.trim(gone, newest, &needless);
     }
 
     /// Notes a version that a reader of this host has staged.

@@ -46,7 +46,7 @@ impl Keep {
     }
 
     /// A publish that is `gone` stays only as long as the `newest` version may rest on it, as it does on a store.
-    pub(super) fn trim(&self, gone: Vec<PublishId>, newest: Option<PublishId>) {
+    pub(super) fn trim(&self, gone: Vec<PublishId>, newest: Option<PublishId>, needless: &[PublishId]) {
         {
             let mut ageing = self.ageing.lock();
             if ageing.gone == gone && ageing.trimmed.elapsed() < TRIM_EVERY {
@@ -62,7 +62,7 @@ impl Keep {
         self.extents.lock().retain(|(of, extent), kept| {
             let (mut chain, idle) =
                 (kept.chain.lock(), kept.asked.lock().map_or(Duration::ZERO, |at| at.elapsed()));
-            chain.forget(|publish| is_gone(publish) && Some(publish) > newest);
+            chain.forget(|publish| is_gone(publish) && Some(publish) > newest || needless.contains(&publish));
             chain.trim(is_gone, false);
             is_fold_due |= chain.fold_due(self.room.is_tight()).is_some();
             let is_anothers =

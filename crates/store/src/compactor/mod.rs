@@ -2,6 +2,7 @@
 
 mod fold;
 mod room;
+mod stop;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -11,12 +11,10 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{Durability, PublishId, Standing, chain::Link};
+use reshard_proto::{Durability, PublishId, Standing, chain::Link, salvage::RepairOrder};
 
 use super::{Compactor, fold::Fold};
-use crate::{
-    arrival::Offer, chains::Part, copy::ExtentCopy, fault::Fault, file::HEADROOM_ONLY, index::Index,
-};
+use crate::{arrival::Offer, chains::Part, copy::ExtentCopy, fault::Fault, index::Index};
 
 /// A store is short of room with less than one part in this many of its disk, or of its memory, left.
 const SHORT_BELOW_ONE_IN: u64 = 8;
@@ -86,6 +84,7 @@ impl Compactor {
             disk_failures: self.chains.files.health.failure_count(),
             capacity_bytes: disk.capacity_bytes(),
             room_bytes: disk.room_bytes(),
+            memory_room_bytes: (memory.capacity_bytes() > 0).then(|| memory.room_bytes()),
             is_short: [disk, memory].iter().any(|account| account.kept_bytes > 0 && account.is_short()),
             refusals,
             ..Default::default()
@@ -158,6 +157,19 @@ impl Compactor {
         saved
     }
 
+    /// Refuses a copy that would take the room of the next publishes.
+    pub(crate) async fn check_room(self: &Arc<Self>, order: &RepairOrder) -> Result<()> {
+        let has_it = || self.chains.index.lock().sound(order.id).next().is_some();
+        if order.min_room_bytes == 0 || order.durability == Durability::Memory || has_it() {
+            return Ok(());
+        }
+        let [disk, _] = self.blocking(Self::take_stock).await?;
+        if disk.room_bytes() < order.min_room_bytes {
+            return Err(Error::full("the rest of the store's --disk is kept for the next publishes"));
+        }
+        Ok(())
+    }
+
     /// Writes a copy to the disk. If that is full, it folds chains until the copy fits or no fold frees any more.
     pub(crate) fn save_making_room(&self, copy: &ExtentCopy, credit_bytes: u64) -> Result<()> {
         let is_full = |saved: &Result<()>| saved.as_ref().is_err_and(|error| error.kind == ErrorKind::Full);
@@ -173,43 +185,6 @@ impl Compactor {
             // A chain that turns out to be damaged is in quarantine now, and another may do.
             if !matches!(fold.map(|fold| self.fold_on_disk(fold)), Some(Ok(()) | Err(Fault::Damaged(_)))) {
                 return saved;
-            }
-        }
-    }
-
-    /// Writes every copy that is only in memory to the disk. Says whether another try might save more.
-    pub(crate) fn save_all(&self) -> bool {
-        // The headroom is left for the bases that make room.
-        if self
-            .chains
-            .copies()
-            .into_iter()
-            .any(|copy| copy.save(&self.chains.files, 0).is_err_and(|it| it.kind == ErrorKind::Full))
-        {
-            self.fold_all_onto_the_disk();
-        }
-        let mut may_pass = false;
-        for copy in self.chains.copies() {
-            if let Err(error) = copy.save(&self.chains.files, HEADROOM_ONLY) {
-                tracing::warn!(%error, "can't save {}", copy.seal.id);
-                may_pass |= error.kind != ErrorKind::Full;
-            }
-        }
-        may_pass && !self.chains.files.is_folder_gone()
-    }
-
-    /// For a stopping store whose copies don't fit on the disk. Plenty of memory lets chains keep the deltas of deleted
-    /// versions, and those come before the live ones.
-    fn fold_all_onto_the_disk(&self) {
-        let _turn = self.disk_turn.lock();
-        self.chains.index.lock().set_tight(true);
-        let heads =
-            Vec::from_iter(Fold::for_room(&self.chains.index.lock()).map(|fold| fold.chain.head().state()));
-        // A fold keeps its chain's files from being freed, so each is made only when its turn comes.
-        for state in heads {
-            let fold = Fold::at(&self.chains.index.lock(), state);
-            if let Some(Err(Fault::Failed(error))) = fold.map(|fold| self.fold_on_disk(fold)) {
-                tracing::warn!(%error, "can't compact the chain of {}", state.id);
             }
         }
     }

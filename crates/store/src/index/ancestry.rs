@@ -46,6 +46,22 @@ impl Index {
         }
     }
 
+    /// The sound copies that versions may rest on, chain by chain and each after its parent. Every group's newest version
+    /// comes first, since older ones may have been deleted since the last heartbeat.
+    pub fn committed_copies(&self) -> Vec<Arc<ExtentCopy>> {
+        let newest = BTreeMap::from_iter(self.confirmed.iter().map(|it| (it.group, it.sequence)));
+        let mut heads = Vec::from_iter(self.listed().rev().filter(|id| self.confirmed.contains(&id.publish)));
+        heads.sort_by_key(|id| newest[&id.publish.group].wrapping_sub(id.publish.sequence));
+        let (mut copies, mut seen) = (Vec::new(), BTreeSet::new());
+        for head in heads {
+            let chain = successors(self.sound(head).next(), |copy| self.sound(copy.parent()?.id).next());
+            let start = copies.len();
+            copies.extend(chain.take_while(|copy| seen.insert(copy.seal.id)).cloned());
+            copies[start..].reverse();
+        }
+        copies
+    }
+
     /// Every chain that may give some of a state's chunks, through copies in quarantine too. The shortest comes first.
     pub fn routes(&self, state: State) -> Vec<Chain> {
         let (mut routes, mut deltas) = (Vec::new(), Vec::new());

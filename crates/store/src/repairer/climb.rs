@@ -131,6 +131,7 @@ impl Repairer {
                 self.chains.traffic.give_way().await;
             }
             let _turn = self.copying.turn(order.id).await;
+            self.compactor.check_room(order).await?;
             Ok(match (self.obtain(goal, sources()).await, &order.archived) {
                 (Err(fault), Some(archived)) => {
                     Box::pin(self.fall_back(goal, fault, archived, sources())).await
@@ -146,6 +147,7 @@ impl Repairer {
             fault => fault.into(),
         })?;
         self.chains.index.lock().list(order.id);
+        self.chains.index.lock().note_confirmed(order.id.publish);
         self.compactor.note_repair(&chain);
         self.chains.check_fit()
     }

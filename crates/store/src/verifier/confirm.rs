@@ -36,6 +36,7 @@ impl Verifier {
         durability: Durability,
         occasion: Occasion,
     ) -> Result<bool> {
+        self.chains.index.lock().note_confirmed(publish);
         if occasion == Occasion::StandIn {
             return self.confirm_deltas(publish, extents, durability).await.map(|()| false);
         }

@@ -69,6 +69,7 @@ impl Verifier {
         });
         let proofs = turns.map(|states| self.prove_all(states, proof));
         proofs.buffer_unordered(CHAINS_AT_ONCE).boxed().try_collect::<()>().await?;
+        parts.iter().for_each(|part| self.chains.index.lock().note_confirmed(part.publish));
         let all = Vec::from_iter(by_index.into_values().flatten());
         self.unsound(&all).await
     }

@@ -182,7 +182,7 @@ class CheckpointReader(StorageReader):
             rooms = [_room(item, chosen.info) for item in plan.items]
             with (
                 store._unlisted_reader(self._name, rooms, self._timeout) as reader,
-                reader.stage(version, timeout=self._timeout) as staged,
+                reader.stage(version, lease=True, timeout=self._timeout) as staged,
             ):
                 # Items go one by one, since a planner may hand out the same memory twice.
                 for item, room in zip(plan.items, rooms, strict=True):

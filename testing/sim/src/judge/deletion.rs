@@ -129,7 +129,10 @@ pub(super) fn applied(before: &Catalog, command: &Command, outcome: &Result<Outc
                     pins::ask(before, &model, &name, version)
                 }
                 Change::Unpin { model, name } => pins::set(&model, &name, None),
-                Change::Remove { model, version } => super::hide(&model, version),
+                Change::Remove { model, version } => {
+                    super::racks::removed(before, &model, version);
+                    super::hide(&model, version)
+                }
                 _ => {}
             }
         }

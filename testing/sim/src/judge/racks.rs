@@ -41,6 +41,17 @@ pub(super) fn applied(before: &Catalog, after: &Catalog) {
     }
 }
 
+/// A version that is removed while it waits for a rack was never acknowledged, so it is lost.
+pub(super) fn removed(before: &Catalog, name: &str, only: Option<u64>) {
+    let (world, model) = (world(), &before.models[name]);
+    for &number in
+        model.versions.keys().filter(|it| only.is_none_or(|only| only == **it) && model.awaits_racks(**it))
+    {
+        let mut history = world.judge.history.borrow_mut();
+        history.entry((name.into(), number)).and_modify(|it| it.info.state = VersionState::Lost);
+    }
+}
+
 /// A host that names no rack is its own.
 pub fn rack_of(host: &str) -> String {
     let world = world();

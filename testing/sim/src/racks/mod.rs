@@ -41,8 +41,19 @@ pub async fn story() {
     for model in MODELS.into_iter().filter(|_| store_hosts().len() < 4) {
         set_copies(&session, model, 2).await;
     }
+    give_up_dead_racks(&session).await;
     judge::progress::check().await;
     lose_all_that_may_be_lost(&session).await;
+}
+
+/// Saving waits for a rack until an operator drains its stores.
+async fn give_up_dead_racks(session: &Session) {
+    let stores = world().log.borrow().catalog.stores.clone();
+    for (node, store) in stores {
+        if stores_in(&rack_of(&store.host)).into_iter().all(|machine| world().node(machine).is_none()) {
+            _ = operator::change(session, Change::Drain { node, draining: true }).await;
+        }
+    }
 }
 
 fn store_hosts() -> Vec<String> {

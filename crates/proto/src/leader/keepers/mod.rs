@@ -104,7 +104,8 @@ impl Tables {
                 let versions =
                     catalog.models.get(model).into_iter().flat_map(|it| it.versions.values().rev());
                 let sound = versions.filter(|version| version.info.state != VersionState::Lost);
-                all_news.insert(model.clone(), KeeperNews { table, gone, newest: newest(sound) });
+                let needless = gone.iter().copied().filter(|it| is_needless(sound.clone(), *it)).collect();
+                all_news.insert(model.clone(), KeeperNews { table, gone, newest: newest(sound), needless });
             }
         }
         all_news
@@ -123,6 +124,13 @@ fn is_gone(catalog: &Catalog, model: &str, publish: PublishId) -> bool {
     catalog.is_dead(publish)
         || catalog.model_of(publish).or_else(of_group) != Some(model)
         || catalog.version_of(publish).is_some_and(|version| version.info.state == VersionState::Lost)
+}
+
+/// Whether the first of these versions that was published later has no delta. They come newest first.
+fn is_needless<'a>(versions: impl Iterator<Item = &'a crate::catalog::Version>, publish: PublishId) -> bool {
+    let later =
+        versions.filter(|it| it.info.reverted_to.is_none()).take_while(|it| it.info.publish > publish);
+    later.last().is_some_and(|next| !next.extents.iter().any(|placed| placed.is_delta))
 }
 
 /// The latest publish of some versions, which come newest first. Only a revert has an earlier one than a version before it.

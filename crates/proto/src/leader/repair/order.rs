@@ -15,6 +15,7 @@ use crate::{
 pub(in crate::leader) struct Haste {
     pub insists: bool,
     pub lacks_only_deltas: bool,
+    pub min_room_bytes: u64,
 }
 
 /// Has `to` make sure of its copy of an extent of a version that exists. It reads back the files that it hasn't
@@ -26,7 +27,7 @@ pub(in crate::leader) fn order_copy(
     id: ExtentId,
     sources: &[Source],
     since: Option<Time>,
-    Haste { insists, lacks_only_deltas }: Haste,
+    Haste { insists, lacks_only_deltas, min_room_bytes }: Haste,
 ) {
     let catalog = step.catalog;
     let version = catalog.version_of(id.publish).expect("the caller has looked it up");
@@ -39,6 +40,7 @@ pub(in crate::leader) fn order_copy(
         insists,
         archived: catalog.archived_source(id).map(Box::new),
         lacks_only_deltas,
+        min_room_bytes,
     };
     let store = Peer { id: to, address: catalog.address(to) };
     step.start(pending, |ticket| Action::Repair { ticket, store, order });

@@ -70,7 +70,13 @@ async fn make_room(store: Store) -> Result<u64> {
         async || Ok::<u64, Error>(store.status(ASK_WITHIN).await?.holds.iter().map(|it| it.silent).sum());
     let (before, session) = (silent().await?, Session::new(Endpoint::new(store.url())?, true, None));
     let what = || "asking for room".into();
-    session.within(ASK_WITHIN, what, session.call(&CatalogRequest::MakeRoom { group: 0 })).await?;
+    session
+        .within(
+            ASK_WITHIN,
+            what,
+            session.call(&CatalogRequest::MakeRoom { group: 0, lack: Default::default() }),
+        )
+        .await?;
     // This entry follows the one that ends the leases.
     store.configure(Model::Adapter.name(), None, None, None, ASK_WITHIN).await?;
     Ok(before.saturating_sub(silent().await?))

@@ -1,0 +1,150 @@
+"""What keeps a version, what lets it go, and who gets its room."""
+
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+import reshard
+
+from .rig import PATIENCE, Remote, publish, until
+
+
+def noise(size: int) -> np.ndarray:
+    return np.random.default_rng().integers(0, 256, size, np.uint8)
+
+
+def holds(cluster, model: str = "m") -> dict[int, dict]:
+    return {it["version"]: it for it in until(cluster.status, "a status")["holds"] if it["model"] == model}
+
+
+def test_a_pin_and_a_revert_keep_their_versions_while_they_wait(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    cluster.up(cluster.hosts[:3])
+    store, array, weights = cluster.connect(), noise(1 << 20), {}
+    writer = store.writer("m", [reshard.Shard("w", array)], timeout=PATIENCE)
+    writer.publish().wait(PATIENCE)
+    # Nothing is saved while the third holder is away, and sparse versions still commit.
+    cluster.up(cluster.hosts[3:])
+    store.configure("m", retain=1, copies=3, timeout=PATIENCE)
+    until(cluster.is_healthy, "the third copy")
+    cluster.hosts[3].stop(signal.SIGTERM)
+    for _ in range(4):
+        array[::97] += 1
+        weights[writer.publish().wait(PATIENCE, saved=False)] = array.copy()
+    with ThreadPoolExecutor() as pool:
+        pinning = pool.submit(store.pin, "m", 2, "best", timeout=PATIENCE)
+        reverting = pool.submit(store.revert, "m", 3, timeout=PATIENCE)
+        until(lambda: 3 in holds(cluster), "the revert to begin")
+        assert not pinning.done()
+        cluster.hosts[3].start()
+        pinning.result()
+        assert np.array_equal(store.get("m", "w", reverting.result(), timeout=PATIENCE), weights[3])
+    assert np.array_equal(store.get("m", "w", "best", timeout=PATIENCE), weights[2])
+
+
+def test_with_a_rack_away_versions_commit_and_are_freed_but_none_is_acknowledged(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    for host, rack in zip(cluster.of("store"), "aab", strict=True):
+        host.flags = ["--rack", rack]
+    store, array = cluster.up().connect(), noise(1 << 16)
+    store.configure("m", retain=1, timeout=PATIENCE)
+    writer = store.writer("m", [reshard.Shard("w", array)], timeout=PATIENCE)
+    writer.publish().wait(PATIENCE)
+    cluster.hosts[3].stop()
+    for _ in range(20):
+        array[:] = noise(array.size)
+        commit = writer.publish()
+        commit.wait(PATIENCE, saved=False)
+    until(lambda: store.versions("m") == [1, 21], "retention")
+    with pytest.raises(reshard.Timeout):
+        commit.wait(1)
+    assert not store.info("m").saved
+    cluster.hosts[3].start()
+    assert commit.wait(PATIENCE) == 21
+    for host in cluster.hosts[1:3]:
+        host.stop()
+    assert np.array_equal(store.get("m", "w", 21, timeout=PATIENCE), array)
+
+
+def test_a_staged_version_has_a_hold_of_its_own_that_ends_when_it_is_closed(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager"]).up()
+    store, worker = cluster.connect(), Remote(cluster.hosts[2])
+    waiting = """
+store = reshard.connect()
+readers = [store.reader("m", [reshard.Shard("w", np.zeros(1024, np.int32))]) for _ in range(3)]
+stages = [it.stage(after=0, wait=False, lease=it is readers[0]) for it in readers]
+0"""
+    assert worker(waiting) == "0"
+    publish(store, "m", 1)
+    assert worker("[it.version for it in stages]") == "[1, 1, 1]"
+
+    def lasting() -> int:
+        status = holds(cluster)[1]
+        return status["holds"] - status["leases"]
+
+    assert (lasting(), holds(cluster)[1]["leases"]) == (2, 1)
+    worker("stages[1].close()")
+    until(lambda: lasting() == 1, "the first hold to end")
+    cluster.hosts[2].stop()
+    worker("stages[2].close()")
+    until(lambda: lasting() == 0, "the second hold to end")
+
+
+def test_only_proof_of_death_ends_a_hold_and_only_a_lease_yields_to_an_import(make_cluster):
+    """The cases share one wait for their holders' silence."""
+    cluster = make_cluster(["voter", "store", "stager", "stager", "bare"], ["--disk", "16MiB"]).up()
+    store, (cleaned, moved, bare) = cluster.connect(), cluster.hosts[2:]
+    paused, dying, leasing = Remote(cleaned), Remote(moved), Remote(bare)
+    array = noise(4 << 20)
+    store.configure("large", retain=1, timeout=PATIENCE)
+    trainer = store.writer("large", [reshard.Shard("w", array)], timeout=PATIENCE)
+    for version in 1, 2, 3:
+        array[:] = noise(array.size)
+        trainer.publish().wait(PATIENCE)
+        assert leasing(f"lease{version} = reshard.connect(node=False).lease('large')\n0") == "0"
+    leasing.process.send_signal(signal.SIGSTOP)
+
+    store.configure("m", retain=1, timeout=PATIENCE)
+    stage = "reader = reshard.connect().reader('m', [reshard.Shard('w', np.zeros(1024, np.int32))])\n"
+    for version, holder in enumerate([paused, dying], 1):
+        publish(store, "m", version)
+        assert holder(stage + "staged = reader.stage()\nstaged.version") == str(version)
+        holder.process.send_signal(signal.SIGSTOP)
+    publish(store, "m", 3)
+    cleaned.stop(signal.SIGTERM)
+    shutil.rmtree(f"{cleaned.socket}.holds")
+    moved.stop(signal.SIGTERM)
+    moved.address = f"{moved.ip}:7401"
+    # A new leader has none of the lifelines.
+    cluster.hosts[0].stop(signal.SIGTERM)
+    for host in cluster.hosts[0], cleaned, moved:
+        host.start()
+        until(lambda host=host: host.log.read_text().count("has started") == 2, "the node")
+    dying.process.kill()
+
+    def silent() -> dict[int, int]:
+        return {version: it["silent_for_ever"] for version, it in holds(cluster).items()}
+
+    until(lambda: silent() == {1: 1}, "only the paused holder's hold to be left")
+    assert store.versions("m") == [1, 3]
+
+    until(lambda: all(it["silent"] for it in holds(cluster, "large").values()), "the leases to fall silent")
+    save_file({"w": noise(array.size)}, cluster.folder / "next.safetensors")
+    ran = cluster.cli("import", "large", cluster.folder / "next.safetensors", timeout=PATIENCE)
+    assert ran.returncode == 0, ran
+
+
+def test_a_publish_that_cannot_fit_waits_for_no_lease_of_another_model(make_cluster):
+    cluster = make_cluster(["voter", "store"], ["--disk", "4MiB"]).up()
+    store = cluster.connect()
+    store.configure("small", retain=1, timeout=PATIENCE)
+    with store.lease("small", publish(store, "small", 1), timeout=PATIENCE):
+        publish(store, "small", 2)
+        writer = store.writer("m", [reshard.Shard("w", noise(8 << 20))], timeout=PATIENCE)
+        # A wait for the lease would last two minutes.
+        with pytest.raises(reshard.Full):
+            writer.publish().wait(100)
