@@ -206,7 +206,7 @@ def process_id(rank: int) -> int:
 
 
 def listed_name(rank: int) -> str:
-    return now.engine._listing.name
+    return now.engine.listing._native.name
 
 
 def digests(model: torch.nn.Module) -> dict:

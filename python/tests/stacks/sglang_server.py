@@ -50,9 +50,7 @@ def serving(checkpoint, *options: str) -> Iterator[Sglang]:
     command = [sys.executable, "-m", "sglang.launch_server", f"--model-path={checkpoint}", "--device=cpu"]
     command += ["--attention-backend=torch_native", "--grammar-backend=none", "--sleep-on-idle"]
     command += ["--dtype=bfloat16", "--max-total-tokens=4096", "--log-level=warning"]
-    command += ["--disable-custom-all-reduce", *options]
-    # SGLang has no keys with several HTTP processes.
-    command += [] if any("tokenizer-worker" in it for it in options) else ["--admin-api-key=secret"]
+    command += ["--disable-custom-all-reduce", "--admin-api-key=secret", *options]
     with launched(
         Sglang, command, {**os.environ, "RESHARD_SGLANG": "1", "OMP_WAIT_POLICY": "passive"}
     ) as server:

@@ -223,6 +223,7 @@ def test_an_async_engine_loads_an_earlier_path_again():
         return True
 
     engine = SimpleNamespace(vllm_config=SimpleNamespace(lora_config=True))
+    engine.engine_core = SimpleNamespace(core_engines=[0])
     first, later = (
         functools.partial(method, engine, LoRARequest("a", 1, f"reshard:a@{it}", load_inplace=True))
         for it in (1, 2)
