@@ -29,7 +29,7 @@ _Box = tuple[tuple[int, int], ...]
 class Publisher(ClosingAfterCommits):
     """Publishes trees that have the names, shapes, dtypes and shardings of `like`.
 
-    `store_as` is the dtype in which floating-point leaves are stored. The rest is as for `Store.writer`.
+    `store_as` is the dtype in which f32, bf16 and f16 leaves are stored. The rest is as for `Store.writer`.
     """
 
     def __init__(
@@ -67,7 +67,7 @@ class Publisher(ClosingAfterCommits):
             shard.data.copy_to_host_async()
         for name, shard in own:
             leaf = leaves[name]
-            store_as = self._store_as if _is_float(leaf) else None
+            store_as = self._store_as if _is_castable(leaf) else None
             offset = [start for start, _ in _box(shard.index, leaf.shape)]
             array = np.broadcast_to(shard.data if has_values else np.zeros((), leaf.dtype), shard.data.shape)
             yield Shard(name, array, offset, leaf.shape, store_as=store_as)
@@ -77,7 +77,7 @@ class Subscriber(Closing):
     """Fetches trees like `like`, whose leaves are arrays or `jax.ShapeDtypeStruct`s with a sharding.
 
     It keeps this process's shards in host memory, so only changes cross the network. With `cast`,
-    floating-point leaves may have another dtype than the stored one. The rest is as for `Store.reader`.
+    f32, bf16 and f16 leaves may have another dtype than the stored one. The rest is as for `Store.reader`.
     """
 
     def __init__(
@@ -146,8 +146,8 @@ class _HostLeaf:
             raise InvalidArgument(
                 f"leaf {name!r} is {like.dtype}, which JAX would narrow to {narrowed}; set jax_enable_x64"
             )
-        self._name, self._shape, self._sharding = name, like.shape, like.sharding
-        indices = like.sharding.addressable_devices_indices_map(like.shape)
+        self._name, self._shape, self._sharding = name, like.shape, _on_devices(name, like.sharding)
+        indices = self._sharding.addressable_devices_indices_map(like.shape)
         self._boxes = {device: _box(index, like.shape) for device, index in indices.items()}
         self._arrays = {
             box: np.empty([stop - start for start, stop in box], like.dtype) for box in self._boxes.values()
@@ -157,7 +157,7 @@ class _HostLeaf:
     def shards(self, cast: bool) -> Iterator[Shard]:
         for box, array in self._arrays.items():
             yield Shard(
-                self._name, array, [start for start, _ in box], self._shape, cast=cast and _is_float(array)
+                self._name, array, [start for start, _ in box], self._shape, cast=cast and _is_castable(array)
             )
 
     def upload(self) -> jax.Array:
@@ -189,8 +189,21 @@ def _box(index: tuple[slice, ...], shape: tuple[int, ...]) -> _Box:
     return tuple(axis.indices(length)[:2] for axis, length in zip(index, shape, strict=True))
 
 
-def _is_float(array: Any) -> bool:
-    return bool(jax.numpy.issubdtype(array.dtype, np.floating))
+def _is_castable(array: Any) -> bool:
+    return array.dtype in (np.float32, jax.numpy.bfloat16, np.float16)
+
+
+def _on_devices(name: str, sharding: Any) -> Any:
+    """`jax.eval_shape` gives the current mesh without its devices."""
+    if not isinstance(mesh := getattr(sharding, "mesh", None), jax.sharding.AbstractMesh):
+        return sharding
+    current = jax.sharding.get_mesh()
+    if current.empty or current.shape_tuple != mesh.shape_tuple:
+        raise InvalidArgument(
+            f"leaf {name!r} is sharded over {mesh}, which has no devices; make the Subscriber under "
+            "jax.set_mesh of such a mesh, or give the leaf a sharding with devices"
+        )
+    return sharding.update(mesh=current)
 
 
 @contextmanager

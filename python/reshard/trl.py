@@ -6,6 +6,7 @@ trainer = reshard.trl.published(GRPOTrainer, Fleet("policy", replicas=64))(model
 
 from __future__ import annotations
 
+import copy
 import functools
 import tempfile
 import time
@@ -24,6 +25,8 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard._arguments import natural, refuse
+from reshard.torch._bare import Bare
+from reshard.torch._pretrained import config_files, model_within
 from reshard.vllm._precision import Precision
 from reshard.vllm._publishing import Publishing
 from reshard.vllm._questions import patience, served_format
@@ -156,10 +159,20 @@ def _source_of(trainer: Any, dtype: torch.dtype) -> tuple[Any, dict[str, Any]]:
         backend = generation._dist
         if backend.is_zero3 or backend.fsdp_version == 1 or getattr(model, "is_quantized", False):
             # No rank has plain boxes of these, so TRL gathers or dequantises each tensor in turn.
-            return lambda: precision.cast(generation._iter_named_params()), {}
+            files = _config_files(model, dtype)
+            return lambda: precision.cast(generation._iter_named_params()), {"files": files}
     # transformers' own `add_adapter` leaves the model unwrapped.
     has_lora = is_peft_model(model) or getattr(model, "_hf_peft_config_loaded", False)
     return model, {"names": "checkpoint", "merge_lora": has_lora, "store_as": precision.store_as()}
+
+
+def _config_files(model: torch.nn.Module, dtype: torch.dtype) -> dict[str, bytes | str]:
+    """Those of the model that TRL yields: with its adapters merged in, and its 4-bit weights dequantised."""
+    plain: Any = Bare(model_within(model), without=["_hf_peft_config_loaded"]).module
+    if getattr(plain, "is_loaded_in_4bit", False):
+        plain.config = copy.copy(plain.config)
+        del plain.config.quantization_config
+    return config_files(plain, dtype, ())
 
 
 class _FleetSender(TrainerCallback):
@@ -191,7 +204,8 @@ class _FleetSender(TrainerCallback):
         rank, files, publishings = self._trainer.accelerator.process_index, self._tokenizer_files(), []
         for fleet in self._fleets:
             source, options = _source_of(self._trainer, fleet.dtype)
-            options |= {"quantize": fleet.quantize, "frozen": fleet.frozen, "files": files}
+            options |= {"quantize": fleet.quantize, "frozen": fleet.frozen}
+            options["files"] = options.get("files", {}) | files
             init = ReshardTrainerInitInfo(fleet.model, self._url, self._timeout, publisher=options, rank=rank)
             publishings.append(Publishing(init, source))
         return publishings
@@ -200,7 +214,8 @@ class _FleetSender(TrainerCallback):
         """With these a replica needs nothing on its disk."""
         with tempfile.TemporaryDirectory() as folder:
             self._trainer.processing_class.save_pretrained(folder)
-            return {it.name: it.read_bytes() for it in Path(folder).iterdir() if it.is_file()}
+            paths = filter(Path.is_file, Path(folder).rglob("*"))
+            return {it.relative_to(folder).as_posix(): it.read_bytes() for it in paths}
 
 
 def _taking_turns(trainer: type[Any], sender_of: Callable[[Any], _FleetSender]) -> dict[str, Any]:

@@ -10,7 +10,7 @@ import dataclasses
 import json
 import math
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 from torch.nn import Module
@@ -75,13 +75,23 @@ class Adapters:
         """By adapter, the settings that decide its outputs."""
         return {key: _computed_with(_settings(it), has_base=False) for key, it in self._configs.items()}
 
-    def check_layers(self, *, may_be_merged: bool) -> None:
+    def adapted_layers(self, names: Collection[str]) -> set[str]:
+        """The base layers that the adapters of these names would be merged into, as keys spell them."""
+        return {
+            _names.state_key(inner)
+            for path, _, layer, _ in self._layers()
+            if any(it in names for it in layer._all_available_adapter_names())
+            for inner, module in layer.named_modules(prefix=path)
+            if module is layer.get_base_layer()
+        }
+
+    def check_layers(self, *, may_be_merged: Collection[str] = ()) -> None:
         """Refuse layers that don't compute what their tensors and their config say."""
         for path, key, layer, configs in self._layers():
-            if layer.merged and not may_be_merged:
+            if merged := [it for it in layer.merged_adapters if it not in may_be_merged]:
                 raise InvalidArgument(
-                    f"layer {path!r} has an adapter merged into its weight; call unmerge_adapter() first, or "
-                    "publish with merge_lora=True to a plain model"
+                    f"layer {path!r} has an adapter merged into its weight, {merged[0]!r}; call "
+                    "unmerge_adapter() first, or publish with merge_lora=True to a plain model"
                 )
             for name, scale in layer.scaling.items() if _is_lora(layer) else ():
                 if name not in configs or not _gives_scale(configs[name], key, layer, name):
@@ -129,7 +139,12 @@ class Adapters:
         return [it for key, it in self._configs.items() if key.rpartition(".")[2] == name]
 
     def _paired(self, stored: Mapping[str, Any]) -> list[tuple[Any, dict[str, Any]]]:
-        return [(config, stored[key]) for key, config in self._configs.items() if key in stored]
+        """Tensors are paired through wrappers, and wherever PEFT has put their config, so configs are too."""
+        return [
+            (config, stored[theirs])
+            for key, config in self._configs.items()
+            for theirs in ([key] if key in stored else [it for it in stored if _overlap(key, it)])
+        ]
 
     def _layers(self) -> Iterator[tuple[str, str, Any, dict[str, Any]]]:
         """Each adapted layer's path, its key in the model that PEFT adapted, itself, and its configs."""
@@ -156,6 +171,14 @@ class Adapters:
                 if settings and (active is None or config is active):
                     found[f"{key}.{name}" if active is None else key] = settings
         return found
+
+
+def _overlap(one: str, other: str) -> bool:
+    """Whether two keys are those of adapters of one name, of which one is within the other's module."""
+    wrappers = {*_names.WRAPPED_CHILDREN, _names.PARALLEL_CHILD}
+    paths = ([it for it in key.split(".")[:-1] if it not in wrappers] for key in (one, other))
+    is_nested = all(ours == theirs for ours, theirs in zip(*paths, strict=False))
+    return is_nested and one.rpartition(".")[2] == other.rpartition(".")[2]
 
 
 def _compare_layers(ours: Mapping[str, Any], theirs: Mapping[str, Any], version: str) -> None:

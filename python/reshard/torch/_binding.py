@@ -61,6 +61,8 @@ class Binding:
                 self._indirect.append((name, position, buffers[position]))
             elif not tensor.is_cpu:
                 self._mirrored.append(position)
+        #: The positions of the scan's tensors that have shards.
+        self.positions = used.keys()
         self._used = {position: name for position, name in used.items() if name not in discarded}
         self.workspace: Workspace | None = None
         if publishes:

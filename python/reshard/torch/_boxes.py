@@ -134,6 +134,12 @@ def _in_order(spec: DTensorSpec, axes: list[list[_Split]]) -> list[list[_Split]]
         if not getattr(spec, "use_strided_shard_as_shard_order", True):
             return axes
         order = DTensorSpec._maybe_convert_StridedShard_to_shard_order(spec.placements, spec.mesh)
+        if not order and any(map(_needs_order, spec.shape, axes)):
+            raise InvalidArgument(
+                f"its placements {spec.placements} don't say in which order they cut one axis, as when FSDP2 "
+                "shards a packed weight of tensor parallelism; have FSDP2 cut another axis with "
+                "shard_placement_fn, or pass this rank's rows as Parts"
+            )
     if not order:
         return axes
     position = {mesh_dim: index for entry in order for index, mesh_dim in enumerate(entry.mesh_dims)}
@@ -143,6 +149,17 @@ def _in_order(spec: DTensorSpec, axes: list[list[_Split]]) -> list[list[_Split]]
         )
         for splits in axes
     ]
+
+
+def _needs_order(length: int, splits: list[_Split]) -> bool:
+    """Whether an axis's splits may give other boxes in the order in which they were made than as written."""
+    cutting = [it for it in splits if it.ranks > 1]
+    strided = sum(it.groups > 1 for it in cutting)
+    is_even = True
+    for split in cutting:
+        is_even &= length % (split.ranks * split.groups) == 0
+        length //= split.ranks
+    return strided > 1 or (strided == 1 and len(cutting) > 1 and not is_even)
 
 
 @lru_cache(maxsize=CACHED_CUTS)

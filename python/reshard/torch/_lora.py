@@ -31,6 +31,10 @@ from ._values import identity, values_of
 
 #: The layers whose `merge` adds to plain weights. Those for quantised weights would quantise the sum again.
 MERGEABLE = (lora.Linear, lora.Embedding, lora.layer.Conv1d, lora.Conv2d, lora.Conv3d, lora.ParamWrapper)
+#: FP8 is a floating-point dtype too, but its weights have scales.
+PLAIN_DTYPES = (torch.float64, torch.float32, torch.bfloat16, torch.float16)
+#: How the names start of the variants of LoRA that can be merged. Others depend on the layer's input.
+MERGEABLE_VARIANTS = ("Dora", "Velora", "BdLora", "Monteclora", "MiCA", "Kasa")
 #: About this much of the LoRA's own tensors is gathered at once. One collective for each would cost more than
 #: all the merging.
 GATHERED_BYTES = 64 << 20
@@ -116,9 +120,11 @@ class _Layer:
                 "needs a layer that has a bias"
             )
         weight = state[self.keys[0]]
-        if not isinstance(self._live, MERGEABLE) or not weight.is_floating_point():
+        if not isinstance(self._live, MERGEABLE) or weight.dtype not in PLAIN_DTYPES:
             kind = f"{type(self._live).__module__}.{type(self._live).__name__}"
             problem = f"it is a {kind} on {weight.dtype}"
+        elif unknown := [it for it in self._active_variants() if not it.startswith(MERGEABLE_VARIANTS)]:
+            problem = f"its LoRA is a {unknown[0]}"
         elif not self._is_registered:
             problem = "its weight is no parameter of its own, as under FSDP1 without use_orig_params=True"
         elif not all(self._works_on(_cut(weight), it) for it in self._live.lora_variant.values()):
@@ -129,6 +135,10 @@ class _Layer:
             f"merge_lora can't merge layer {self._prefix[:-1]!r}, since {problem}; publish the adapter by "
             "itself, without merge_lora"
         )
+
+    def _active_variants(self) -> list[str]:
+        active = [] if self._live.disable_adapters else self._live.active_adapters
+        return [type(it).__name__ for name, it in self._live.lora_variant.items() if name in active]
 
     def _works_on(self, cut: Cut, variant: object) -> bool:
         by_rows = isinstance(variant, DoraLinearVariant) and not self._live.fan_in_fan_out

@@ -13,10 +13,11 @@ from reshard._arguments import refuse
 
 from . import _pretrained
 from ._bare import Bare, unwrapped
+from ._base_model import ADVICE, trained_keys
 from ._boxes import Cut
 from ._fsdp import at_rest
 from ._modules import persistent_buffers
-from ._state import Entry, LastScan, Local, PlainScanner, Scan, Scanner, stem
+from ._state import Entry, LastScan, Local, Origin, PlainScanner, Scan, Scanner, stem
 from ._tracing import boxes_from, inputs_of, stand_in
 
 if TYPE_CHECKING:
@@ -122,15 +123,17 @@ def _plan(model: torch.nn.Module, forms: list[_Form]) -> _Plan:
     return plan
 
 
-def _refuse_trained_base(own: Mapping[str, tuple[Entry, torch.Tensor]], plan: _Plan, adapters: Any) -> None:
+def _refuse_trained_base(
+    own: Mapping[str, tuple[Entry, torch.Tensor]], plan: _Plan, adapters: Any, trained: Collection[str | None]
+) -> None:
     """A worker would keep the old values of a base weight that is trained, and not saved with the adapter."""
     saved = {own[key][0].memory for places in plan.values() for key, _ in places}
-    for key, (entry, given) in own.items():
+    for key, (entry, _) in own.items():
         is_adapters = any(part in adapters for part in key.split("."))
-        if given.requires_grad and entry.locals and entry.memory not in saved and not is_adapters:
+        if key in trained and entry.locals and entry.memory not in saved and not is_adapters:
             raise InvalidArgument(
-                f"parameter {key!r} requires a gradient, but the adapter's checkpoint leaves it out; freeze "
-                'it, list its module in modules_to_save, or use names="module" or merge_lora=True'
+                f"tensor {key!r} requires a gradient, or is a statistic of a norm in training mode, but the "
+                f"adapter's checkpoint leaves it out; {ADVICE}"
             )
 
 
@@ -159,17 +162,31 @@ class _RenamedScan(Scan):
         own = self._own_entries(bare)
         if not self._naming.as_checkpoint:
             return {key: entry for key, (entry, _) in own.items()}
-        forms = [
-            _Form(key, tuple(given.shape), given.dtype, entry.locals[0].cut if entry.locals else None)
-            for key, (entry, given) in own.items()
-        ]
-        plan = self._naming.plan(bare.module, forms)
+        plan = self._plan(bare, own)
         if self.adapters and self._naming.publishes:
-            _refuse_trained_base(own, plan, bare.module.peft_config)
+            trained = set(map(bare.key, trained_keys(self._live)))
+            _refuse_trained_base(own, plan, bare.module.peft_config, trained)
         return {
             name: self.entry(name, [Local(own[key][0].locals[0].position, cut) for key, cut in places])
             for name, places in plan.items()
         }
+
+    def origins(self) -> dict[str, list[Origin]]:
+        if not self._naming.as_checkpoint:
+            return {}
+        own = self._own_entries(bare := self._bare())
+        shared = _pretrained.ties_and_head(bare.module)
+        return {
+            name: [Origin(key, cut == own[key][0].locals[0].cut, key in shared) for key, cut in places]
+            for name, places in self._plan(bare, own).items()
+        }
+
+    def _plan(self, bare: Bare, own: Mapping[str, tuple[Entry, torch.Tensor]]) -> _Plan:
+        forms = [
+            _Form(key, tuple(given.shape), given.dtype, entry.locals[0].cut if entry.locals else None)
+            for key, (entry, given) in own.items()
+        ]
+        return self._naming.plan(bare.module, forms)
 
     def declared_ties(self) -> Mapping[str, str]:
         return _pretrained.ties(self._bare().module)
@@ -178,6 +195,9 @@ class _RenamedScan(Scan):
         if not self._naming.has_config:
             return {}
         return _pretrained.config_files(self._bare().module, dtype, self._adapted())
+
+    def settings(self) -> object:
+        return _pretrained.settings(self._live) if self._naming.has_config and not self.adapters else None
 
     def lone_adapter(self) -> Any:
         return _pretrained.active_config(unwrapped(self._live)) if self.adapters else None

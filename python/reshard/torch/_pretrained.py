@@ -20,6 +20,7 @@ from ._tracing import Computes, StandIn, inputs_of
 
 #: What PEFT's files put before a model's keys.
 ADAPTER_PREFIX = "base_model.model."
+CONFIG, GENERATION_CONFIG = "config.json", "generation_config.json"
 
 
 def saved_form(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:
@@ -96,6 +97,13 @@ def ties(model: Any) -> Mapping[str, str]:
     return {} if _has_adapter(model) else getattr(model, "all_tied_weights_keys", {})
 
 
+def ties_and_head(model: Any) -> set[str]:
+    """The keys on either side of a tie, and that of the head, whatever it is called."""
+    head = model.get_output_embeddings()
+    heads = (f"{path}.weight" for path, it in model.named_modules() if it is head)
+    return {*ties(model), *ties(model).values(), *heads}
+
+
 def left_out_for_ties(model: Any, memory: Mapping[str, object], adapted: Collection[str]) -> set[str]:
     """The keys that are not saved because loading ties them again. `memory` is equal for tied keys."""
     tied = {} if _unties(model, adapted) else ties(model)
@@ -114,10 +122,26 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
     if _unties(model, adapted):
         for it in (config, config.get_text_config()):
             it.tie_word_embeddings = False
-    files = _own_code(model, config) | {"config.json": config.to_json_string()}
+    files = _own_code(model, config) | {CONFIG: config.to_json_string()}
     if model.can_generate():
-        files["generation_config.json"] = model.generation_config.to_json_string()
+        generation = copy.copy(model.generation_config)
+        # Saving drops this setting, and loading refuses a file that has it.
+        generation.compile_config = None
+        files[GENERATION_CONFIG] = generation.to_json_string()
     return files
+
+
+def model_within(module: torch.nn.Module) -> Any:
+    """The model of transformers, whatever torch and PEFT have put around it."""
+    return next(it for it in module.modules() if _is_instance(it, "transformers", "PreTrainedModel"))
+
+
+def settings(module: torch.nn.Module) -> list[dict[str, Any]]:
+    """A copy of all that the config files are written from."""
+    model = model_within(module)
+    return [
+        it.to_dict() for it in (model.config, getattr(model, "generation_config", None)) if it is not None
+    ]
 
 
 def _own_code(model: Any, config: Any) -> dict[str, bytes | str]:

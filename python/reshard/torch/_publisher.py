@@ -11,20 +11,21 @@ from typing import Any, NamedTuple
 import torch
 import torch.distributed as dist
 
-from reshard import Commit, InvalidArgument, Shard, Store, Writer
+from reshard import Commit, InvalidArgument, Store, Writer
 from reshard._arguments import flag, refuse, text
 from reshard._closing import ClosingAfterCommits
-from reshard._files import file_shards
 from reshard._shard import examine
 
 from . import _names
 from ._adapters import Adapters
+from ._base_model import BaseWatch, trained_keys
 from ._binding import Binding
 from ._dtypes import CASTABLE
 from ._frozen import declarations
+from ._model_files import ModelFiles
 from ._naming import Names, scanner
 from ._offloading import named, refuse_offloaded, with_elements
-from ._quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of, weights_of
+from ._quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of
 from ._state import Entry, Scan, Source, resolve_source, scan_of
 from ._team import Team
 from ._ties import agree_on_aliases
@@ -50,6 +51,8 @@ class _Past(NamedTuple):
     relaunch: bool
     drawn: str
     scheme: Scheme | None
+    #: If the rank quantises, the `model_type` of the config among its files.
+    family: str | None
 
 
 class BySource(NamedTuple):
@@ -110,8 +113,9 @@ class Publisher(ClosingAfterCommits):
         self._binding: Binding | None = None
         self._copies: Copies | None = None
         self._quantiser: Quantiser | None = None
-        #: Which tensors required a gradient when the adapter was last checked.
-        self._trained: list[bool] = []
+        #: The tensors that were trained when the adapter was last checked.
+        self._trained: set[str] = set()
+        self._base = BaseWatch()
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
 
         key = (os.getpid(), text("the model's name", name))
@@ -128,9 +132,11 @@ class Publisher(ClosingAfterCommits):
             self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
             look = self._first_look(survey)
             looks.append(look)
-            own = {} if isinstance(look, Survey) or team.rank else look[0].files(self._main_dtype(*look))
-            self._files: list[Shard] = [] if team.rank else file_shards(own, declared, files)
-            past = _Past(old, has_failed, flag("relaunch", relaunch), store.launch(), self._scheme)
+            self._files = ModelFiles() if team.rank else ModelFiles(declared, files)
+            if not (team.rank or isinstance(look, Survey)):
+                self._files.add_own(look[0], self._main_dtype(*look))
+            family = None if self._scheme is None else self._files.family()
+            past = _Past(old, has_failed, flag("relaunch", relaunch), store.launch(), self._scheme, family)
             return past, look.wholes() if isinstance(look, Survey) else None
 
         if last is not None and would_continue and not relaunch:
@@ -146,7 +152,7 @@ class Publisher(ClosingAfterCommits):
             call.agree(lambda: settled.append(self._settle(survey or look)))
             totals = None
             if (scheme := _common_scheme(pasts)) is not None:
-                totals = agree_on_totals(call, team.rank, lambda: weights_of(scheme, *settled[0])[1])
+                totals = agree_on_totals(call, team.rank, scheme, *settled[0], pasts[0].family)
                 call.agree(lambda: settled.append(self._quantise(name, team, totals, *settled.pop())))
             scan, entries = settled.pop()
             self._aliases = agree_on_aliases(
@@ -185,6 +191,7 @@ class Publisher(ClosingAfterCommits):
             else:
                 scan = self._quantiser.quantised(self._follow, f"step={step}, version={version}", timeout)
             binding = self._binding
+            self._base.check(scan, binding.positions)
             binding.download(scan)
         except BaseException as error:
             self._writer._fail_publish(error, step)
@@ -232,7 +239,7 @@ class Publisher(ClosingAfterCommits):
             raise InvalidArgument(_OTHER_QUANTIZE)
         if self._scheme is None or totals is None:
             return scan, entries
-        self._files = totals.in_config(self._scheme, self._files)
+        self._files.add_quantisation(totals.config(self._scheme))
         self._quantiser = Quantiser(name, self._scheme, totals, team)
         return self._quantiser.bound(scan, entries, self._dtypes)
 
@@ -240,6 +247,7 @@ class Publisher(ClosingAfterCommits):
         """It finds the mistakes that would keep this rank from opening its writer, and the others waiting."""
         self._stored = [it for it in entries if it not in self._aliases]
         self._binding = self._bind(scan, entries)
+        self._base.check(scan, self._binding.positions)
         self._had_elements = with_elements(named(scan))
         arrays = examine(self._binding.shards, writable=False)
         arrays.check_declarable(list(self._aliases.items()), world_size)
@@ -269,8 +277,8 @@ class Publisher(ClosingAfterCommits):
                 )
         if len(scan.adapters) == 1:
             adapters.check_base(scan.lone_adapter())
-        adapters.check_layers(may_be_merged=bool(scan.adapters))
-        if scan.adapters and (trained := [it.requires_grad for it in scan.given]) != self._trained:
+        adapters.check_layers(may_be_merged=scan.adapters)
+        if scan.adapters and scan.live is not None and (trained := trained_keys(scan.live)) != self._trained:
             # This refuses a base weight that is trained, and left out of the adapter's checkpoint.
             scan.entries()
             self._trained = trained
@@ -288,7 +296,8 @@ class Publisher(ClosingAfterCommits):
         """Look at the source, and give the binding and the writer its tensors."""
         scan, old, quantiser = self._look(), self._binding, self._quantiser
         assert old is not None
-        if old.fits(published := quantiser.extended(scan) if quantiser else scan):
+        has_new_files = self._files.follow(scan)
+        if old.fits(published := quantiser.extended(scan) if quantiser else scan) and not has_new_files:
             old.borrow(published)
             return published
         if scan.adapters != old.adapters:
@@ -336,7 +345,7 @@ class Publisher(ClosingAfterCommits):
             stored,
             lambda name: {"store_as": self._dtypes[name]},
             self._binding,
-            files=self._files,
+            files=self._files.shards,
             publishes=True,
         )
 

@@ -87,6 +87,16 @@ class Entry(NamedTuple):
         return None
 
 
+class Origin(NamedTuple):
+    """One of a model's tensors, from which one of its checkpoint's is made."""
+
+    key: str
+    #: Whether the two are the same but for their names.
+    is_whole: bool = True
+    #: Whether the model ties it to another, or has it as its head.
+    is_shared: bool = False
+
+
 class _Glance(NamedTuple):
     """What a state dict has, taken without asking any tensor."""
 
@@ -200,9 +210,17 @@ class Scan:
         """For keys that a checkpoint may leave out, the tensor that loading takes their values from."""
         return {}
 
+    def origins(self) -> Mapping[str, Sequence[Origin]]:
+        """What this rank's part of each entry is made from, if the entries are a checkpoint's."""
+        return {}
+
     def files(self, dtype: torch.dtype | None) -> dict[str, bytes | str]:
         """The files that belong with these tensors, if they are stored as `dtype`."""
         return Adapters(self.module).files()
+
+    def settings(self) -> object:
+        """It is quicker to take than the model's config files, and changes whenever they do."""
+        return None
 
     def lone_adapter(self) -> Any:
         """The config of the adapter that the names stand for, if they leave its base model out."""

@@ -247,7 +247,7 @@ class Target:
     def check_tensors(self, look: Look, staged: Staged, timeout: float | None) -> _native.Checked | None:
         """Pull whatever the tensors lack, so that `apply` needs no network. It is None if none is written."""
         began = time.monotonic()
-        self._adapters.check_layers(may_be_merged=False)
+        self._adapters.check_layers()
         if self._lone_adapter is not None:
             self._adapters.check_base(self._lone_adapter)
         binding = self._opened()[1]

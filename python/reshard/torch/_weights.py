@@ -11,7 +11,7 @@ from typing import Literal
 
 import torch
 
-from reshard import Held, NotFound, Shard, Store, TensorInfo, _native
+from reshard import Held, InvalidArgument, NotFound, Shard, Store, TensorInfo, _native
 from reshard._arguments import natural, refuse, selector
 
 from ._dtypes import dtype_of
@@ -70,6 +70,11 @@ def iter_weights(
 
     while True:
         with store._hold(model, selector(version), tenure, timeout) as held:
+            if keep is not None and not any(map(keep, held.info.tensors)):
+                raise InvalidArgument(
+                    f"`keep` takes none of the tensors of version {held.version} of model {model!r}, such as "
+                    f"{min(held.info.tensors, default=None)!r}, so nothing would be loaded"
+                )
             listing = listings.get(key) or listings.setdefault(key, store._listing(*key, timeout=timeout))
             try:
                 # A loop's variable would keep each tensor alive after the caller has dropped it.

@@ -77,6 +77,21 @@ for name, leaf in (
 ):
     assert np.asarray(leaf).tobytes() == narrow[name].tobytes()
 
+# A cast passes over FP8, as it does over integers.
+with Publisher(store, f"{model}-cast", tree, store_as="f32") as other:
+    other.publish(tree, step=1)
+assert {it.dtype for it in store.info(f"{model}-cast").tensors.values()} == {"f32", "f8_e4m3", "bool"}
+whole = sharded(narrow, dict.fromkeys(narrow, P()))
+for name, leaf in Subscriber(store, f"{model}-cast", whole, cast=True).fetch()[1].items():
+    assert np.asarray(leaf).tobytes() == narrow[name].tobytes()
+
+# `jax.eval_shape` gives shardings like these.
+abstract = jax.tree.map(lambda it: it.update(sharding=it.sharding.update(mesh=mesh.abstract_mesh)), target)
+with pytest.raises(reshard.InvalidArgument, match="has no devices"):
+    Subscriber(store, model, abstract, cast=True)
+with jax.set_mesh(mesh):
+    assert_holds(Subscriber(store, model, abstract, cast=True).fetch()[1], 3)
+
 # Processes that find different versions take the newer.
 number, tree = subscriber.fetch(1 + process)
 assert number == 2

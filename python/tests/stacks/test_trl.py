@@ -9,7 +9,8 @@ from unittest import mock
 import peft
 import pytest
 import torch
-from transformers import AutoModelForCausalLM
+from conftest import COMMAND
+from transformers import AutoModelForCausalLM, AutoTokenizer
 from trl.generation.vllm_client import VLLMClient
 from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient
 
@@ -241,3 +242,17 @@ def test_a_trainer_that_cannot_publish_is_refused_with_the_remedy(server, checkp
         trl_async_job.make(checkpoint, server.url, model, tmp_path, token_budget=None)
     with pytest.raises(reshard.InvalidArgument, match="replicas=4"):
         reshard.trl.published(object, "policy")
+
+
+def test_a_fleets_version_has_the_config_and_all_chat_templates_though_trl_gathers_it(
+    server, checkpoint, model, tmp_path
+):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "fleet")
+    trainer.model.is_quantized = True
+    trainer.processing_class.chat_template = templates = {"default": "plain", "tool_use": "with tools"}
+    sender = reshard.trl._FleetSender(trainer, [reshard.trl.Fleet(model, replicas=0)], None, None)
+    sender.send()
+    sender.on_train_end()
+    subprocess.run([*COMMAND, "export", model, tmp_path / "export"], check=True)
+    assert AutoTokenizer.from_pretrained(tmp_path / "export").chat_template == templates
+    assert AutoModelForCausalLM.from_pretrained(tmp_path / "export").dtype == torch.bfloat16

@@ -13,7 +13,7 @@ from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, 
 from torch.distributed.tensor.placement_types import _StridedShard
 
 import reshard
-from reshard.torch import Part, Publisher, Subscriber, parts
+from reshard.torch import Part, Publisher, Subscriber, iter_weights, parts
 from reshard.torch._state import Scan
 
 from . import simulated_device
@@ -165,3 +165,32 @@ def odd_parts(_store) -> None:
 
 def test_parts_of_plain_empty_and_partial_tensors(ranks):
     ranks.run(odd_parts)
+
+
+def _shard_a_packed_weight_again(store, model):
+    from torch.distributed.fsdp import fully_shard
+
+    on = dist.init_device_mesh("cpu", (4, 2), mesh_dim_names=("dp", "tp"))
+    whole = torch.arange(128.0).view(16, 8)
+
+    def trainer(axis):
+        packed = distribute_tensor(whole, on["tp"], [_StridedShard(0, split_factor=2)], src_data_rank=None)
+        layer = torch.nn.Linear(8, 16, bias=False)
+        layer.weight = torch.nn.Parameter(packed)
+        return fully_shard(layer, mesh=on["dp"], shard_placement_fn=lambda _: Shard(axis))
+
+    with pytest.raises(reshard.InvalidArgument, match=r"'weight': its placements .* in which order"):
+        Publisher(store, model, trainer(0))
+    Publisher(store, model, trainer(1)).publish(step=1).wait()
+    assert torch.equal(stored(store, model)["weight"], whole)
+
+
+def test_cuts_whose_order_is_unknown_are_refused(ranks, model):
+    ranks.run(_shard_a_packed_weight_again, model)
+
+
+def test_a_filter_that_keeps_nothing_is_refused_and_not_listed(store, model):
+    Publisher(store, model, {"model.weight": torch.ones(4)}).publish().wait()
+    with pytest.raises(reshard.InvalidArgument, match=r"`keep` takes none .* 'model\.weight'"):
+        list(iter_weights(store, model, keep=lambda name: name.startswith("language_model.")))
+    assert store.readers(model) == []

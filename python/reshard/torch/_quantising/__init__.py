@@ -2,6 +2,6 @@
 
 from .quantiser import Quantiser
 from .scheme import Quantize, Scheme, scheme_of
-from .weights import Totals, agree_on_totals, weights_of
+from .weights import Totals, agree_on_totals
 
-__all__ = ["Quantiser", "Quantize", "Scheme", "Totals", "agree_on_totals", "scheme_of", "weights_of"]
+__all__ = ["Quantiser", "Quantize", "Scheme", "Totals", "agree_on_totals", "scheme_of"]

@@ -27,7 +27,7 @@ class Quantiser:
         self, scan: Scan, entries: Mapping[str, Entry], dtypes: dict[str, torch.dtype | None]
     ) -> tuple[Scan, dict[str, Entry]]:
         """What to publish in place of these. It updates `dtypes`, since nothing quantised is cast again."""
-        names, own = weights_of(self._scheme, scan, entries)
+        names, own = weights_of(self._scheme, scan, entries, self._totals.held_back)
         if changed := own.straddled.items() - self._totals.straddled.items():
             raise InvalidArgument(
                 f"tensor {min(changed)[0]!r} is cut otherwise than when the Publisher was made; make a new "

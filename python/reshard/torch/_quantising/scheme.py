@@ -19,7 +19,7 @@ COMPRESSED = "compressed-tensors"
 MATRIX, STACK = re.compile(r"(.*\.)?weight"), re.compile(r"(.*\.)?experts\.\w+(\.weight)?")
 #: Embeddings, heads and the routers of experts, which engines keep plain though few configs list them.
 NEVER = re.compile(
-    r"(^|\.)(\w*emb\w*|wte|wpe|lm_head|score|classifier|gate|router|router\.\w+|shared_experts?_gate)$"
+    r"(^|\.)(\w*emb\w*|wte|wpe|lm_head|score|classifier|(gate|\w*router)(\..*)?|shared_experts?_gate)$"
 )
 MX_BLOCK = (1, 32)
 
@@ -71,6 +71,8 @@ class Scheme(NamedTuple):
     #: The layers that may be quantised, or None for all.
     targets: list[str] | None = None
     is_served: bool = False
+    #: Whether reshard chooses the layers, since no checkpoint has.
+    is_preset: bool = False
 
     def block_of(self, shape: Sequence[int]) -> tuple[int, ...]:
         rows, columns = self.block
@@ -138,7 +140,7 @@ def scheme_of(quantize: object) -> Scheme:
         raise
     except (AttributeError, KeyError, TypeError, ValueError, re.error) as error:
         raise InvalidArgument(f"quantize is no checkpoint's quantization_config: {error!r}") from error
-    return scheme._replace(is_served=isinstance(quantize, Served))
+    return scheme._replace(is_served=isinstance(quantize, Served), is_preset=isinstance(quantize, str))
 
 
 def _of_fp8(config: dict[str, Any]) -> Scheme:

@@ -4,14 +4,12 @@ from __future__ import annotations
 
 import functools
 import hashlib
-import json
-from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Mapping
+from typing import Any, NamedTuple, TypeVar
 
 import torch
 
-from reshard import InvalidArgument, Shard
-from reshard._files import FILE_PREFIX, file_shards
+from reshard import InvalidArgument
 
 from .. import _names
 from .._adapters import Adapters
@@ -19,9 +17,11 @@ from .._boxes import Box
 from .._dtypes import CASTABLE
 from .._state import Entry, Scan
 from .._team import Call
-from .scheme import Scheme, is_matrix, layer_of
+from .loadable import check_family, joined, names_of_layers, unloadable
+from .scheme import NEVER, Scheme, is_matrix, layer_of
 
-CONFIG = "config.json"
+T = TypeVar("T")
+
 #: A checkpoint leaves out a head that is tied, but its config must still say that the head is plain.
 HEAD = "lm_head"
 
@@ -36,21 +36,17 @@ class Totals(NamedTuple):
     quantises: bool
     #: The kinds of device that the straddled ones are on.
     devices: list[str]
+    #: The layers that stay plain because some rank has found them `unloadable`.
+    held_back: frozenset[str] = frozenset()
 
-    def in_config(self, scheme: Scheme, files: list[Shard]) -> list[Shard]:
-        """The files, with a `quantization_config` in the model's config if that is among them."""
-        return [self._config(scheme, it) if it.name == FILE_PREFIX + CONFIG else it for it in files]
-
-    def _config(self, scheme: Scheme, file: Shard) -> Shard:
-        added = {"quantization_config": scheme.without({HEAD, *self.plain})}
-        try:
-            config = json.loads(file.array.tobytes()) | added
-        except (TypeError, ValueError) as error:
-            raise InvalidArgument(f"quantize adds to {CONFIG}, which is no JSON object: {error}") from error
-        return file_shards({CONFIG: json.dumps(config, indent=2) + "\n"})[0]
+    def config(self, scheme: Scheme) -> dict[str, Any]:
+        """The `quantization_config` of the published model."""
+        return scheme.without({HEAD, *self.plain})
 
 
-def weights_of(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> tuple[list[str], Totals]:
+def weights_of(
+    scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], held_back: Collection[str]
+) -> tuple[list[str], Totals]:
     """The names that this rank quantises, and its share of the totals."""
     if Adapters(scan.live):
         raise InvalidArgument("quantize needs merge_lora=True for a model that has adapters")
@@ -62,6 +58,7 @@ def weights_of(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> tupl
     }
     chosen, others = scheme.chosen(matrices), _of_other_layers(scan.keyed_by)
     chosen -= {it for it in chosen if any(scan.fingerprint[at][0] in others for at, _ in entries[it].locals)}
+    chosen = {it for it in chosen if joined(layer_of(it)) not in held_back}
     names, straddled = [it for it in matrices if it in chosen], {}
     for name in sorted(names):
         if name + scheme.suffix in entries:
@@ -74,17 +71,46 @@ def weights_of(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> tupl
         ]
         if not all(_covers_its_blocks(it, shape, scheme.block_of(shape)) for it in boxes):
             straddled[name] = shape
-    plain = sorted({layer_of(name) for name in matrices.keys() - chosen})
+    plain = _plain_layers(scheme, scan, entries, chosen)
     devices = sorted({scan.tensors[at].device.type for name in straddled for at, _ in entries[name].locals})
     return names, Totals(straddled, plain, bool(names) or scheme.is_served, devices)
 
 
-def agree_on_totals(call: Call, rank: int, look: Callable[[], Totals]) -> Totals:
+def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chosen: set[str]) -> list[str]:
+    """A loader rounds a weight to FP8, with no scale, unless the config lists its layer."""
+    plain = {
+        name: shape
+        for name, entry in entries.items()
+        if name not in chosen
+        and len(shape := entry.locals[0].cut.shape) > 1
+        and all(scan.tensors[at].dtype in CASTABLE for at, _ in entry.locals)
+    }
+    return sorted(set(names_of_layers(scheme, scan, plain)))
+
+
+def _gathered(call: Call, rank: int, look: Callable[[], T]) -> list[T]:
     """Most ranks have the same long lists, so only the first with each sends them."""
     own = functools.cache(look)
     digests = call.agree(lambda: hashlib.sha256(repr(own()).encode()).digest())
-    sent = [it for it in call.agree(lambda: own() if digests.index(digests[rank]) == rank else None) if it]
+    return [it for it in call.agree(lambda: own() if digests.index(digests[rank]) == rank else None) if it]
+
+
+def agree_on_totals(
+    call: Call, rank: int, scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], family: str | None
+) -> Totals:
+    """`family` is the `model_type` in the version's config, if it has one. Its export must then load."""
+    held_back: frozenset[str] = frozenset()
+    # An engine has shown what it loads.
+    if family is not None and not scheme.is_served:
+        call.agree(lambda: check_family(scheme, family, entries))
+        held_back = held_back.union(*_gathered(call, rank, lambda: unloadable(scheme, scan, entries)))
+    sent = _gathered(call, rank, lambda: weights_of(scheme, scan, entries, held_back)[1])
     if not any(it.quantises for it in sent):
+        if misfit := min((it for it in held_back if not NEVER.search(it)), default=None):
+            raise InvalidArgument(
+                f"quantize found nothing to quantise, since loaders wouldn't take {misfit!r} or any other "
+                "layer with scales; if the layers' sizes aren't multiples of the block's, use 'fp8-channel'"
+            )
         raise InvalidArgument(
             "quantize found nothing to quantise: it takes the f32, bf16 and f16 matrices of linear layers "
             "and experts, whose names end in 'weight', unless the config leaves them out"
@@ -94,7 +120,7 @@ def agree_on_totals(call: Call, rank: int, look: Callable[[], Totals]) -> Totals
         if straddled.setdefault(name, shape) != shape:
             raise InvalidArgument(f"the ranks give tensor {name!r} the shapes {straddled[name]} and {shape}")
     plain = sorted({layer for it in sent for layer in it.plain})
-    return Totals(straddled, plain, True, sorted({kind for it in sent for kind in it.devices}))
+    return Totals(straddled, plain, True, sorted({kind for it in sent for kind in it.devices}), held_back)
 
 
 def _of_other_layers(module: torch.nn.Module | None) -> set[str]:

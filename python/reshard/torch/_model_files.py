@@ -1,0 +1,86 @@
+"""The small files of a publisher's versions. Each has the model's configs as they are at its publish."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+
+from reshard import InvalidArgument
+from reshard._files import FILE_PREFIX, file_shards
+
+from ._pretrained import CONFIG, GENERATION_CONFIG
+from ._state import Scan
+
+#: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
+#: with this many spaces, into which they can grow.
+ROOM_BYTES = 512
+
+
+class ModelFiles:
+    """The files that the caller gave, in groups, and the model's own. A given one replaces the model's.
+
+    Attributes:
+        shards: All of them, for the writer.
+    """
+
+    def __init__(self, *given: Mapping[str, bytes | str] | None) -> None:
+        self.shards = file_shards(*given)
+        self._given = {it.name.removeprefix(FILE_PREFIX): it.array.tobytes() for it in self.shards}
+        self._own: dict[str, bytes | str] = {}
+        self._sizes: dict[str, int] = {}
+        self._dtype: torch.dtype | None = None
+        self._settings: object = None
+        self._quantisation: Mapping[str, Any] | None = None
+
+    def add_own(self, scan: Scan, dtype: torch.dtype | None) -> None:
+        """Take the files of a model that is stored as `dtype`."""
+        self._dtype, self._settings, self._own = dtype, scan.settings(), scan.files(dtype)
+        self._write()
+
+    def add_quantisation(self, config: Mapping[str, Any]) -> None:
+        """Give the model's config, if that is among the files, this `quantization_config`."""
+        self._quantisation = config
+        self._sizes.clear()
+        self._write()
+
+    def follow(self, scan: Scan) -> bool:
+        """Take the model's files again if its settings have changed, and say whether they have."""
+        if has_changed := self._settings is not None and scan.settings() != self._settings:
+            self.add_own(scan, self._dtype)
+        return has_changed
+
+    def family(self) -> str | None:
+        """What transformers calls the model's kind, if its config is among the files."""
+        kind = (self._config() or {}).get("model_type")
+        return kind if isinstance(kind, str) else None
+
+    def _config(self) -> dict[str, Any] | None:
+        """The model's config, if that is among the files."""
+        if (contents := (self._own | self._given).get(CONFIG)) is None:
+            return None
+        try:
+            return {**json.loads(contents)}
+        except (TypeError, ValueError) as error:
+            raise InvalidArgument(f"quantize adds to {CONFIG}, which is no JSON object: {error}") from error
+
+    def _write(self) -> None:
+        files = self._own | self._given
+        if self._quantisation is not None and (config := self._config()) is not None:
+            files[CONFIG] = json.dumps(config | {"quantization_config": self._quantisation}, indent=2) + "\n"
+        for name in self._own.keys() & {CONFIG, GENERATION_CONFIG} - self._given.keys():
+            files[name] = self._padded(name, files[name])
+        self.shards = file_shards(files)
+
+    def _padded(self, name: str, contents: bytes | str) -> bytes:
+        data = contents.encode() if isinstance(contents, str) else contents
+        size = self._sizes.setdefault(name, len(data) + ROOM_BYTES)
+        if len(data) > size:
+            raise InvalidArgument(
+                f"the model's {name} has grown by more than {ROOM_BYTES} bytes since the Publisher was made; "
+                "make a new one on every rank",
+                code="tensors_changed",
+            )
+        return data.ljust(size)

@@ -1,0 +1,89 @@
+"""An adapter is published alone only while the rest of its model is what a worker has."""
+
+import peft
+import pytest
+import torch
+from torch.distributed.fsdp import FullyShardedDataParallel
+
+from reshard import InvalidArgument
+from reshard.torch import Publisher
+
+from .test_adapter_configs import adapted, assert_follows, assert_refused, trained
+from .traits import publish
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning:peft")
+
+
+def _train_norms_under_fsdp1(store, model):
+    trainer = adapted()
+    trainer.get_base_model().model.norm.requires_grad_()
+    sharded = FullyShardedDataParallel(trainer, device_id=torch.device("cpu"), use_orig_params=True)
+    with pytest.raises(InvalidArgument, match=r"model\.norm\.weight' requires a gradient"):
+        Publisher(store, model, sharded, names="checkpoint")
+
+
+def test_a_trained_base_weight_is_refused_under_fsdp1(ranks, model):
+    ranks.run(_train_norms_under_fsdp1, model)
+
+
+def test_a_base_weight_that_is_thawed_later_is_refused_behind_a_hook(store, model):
+    trainer = adapted()
+    trainer.register_state_dict_post_hook(lambda *_: None)
+    publisher = Publisher(store, model, trainer, names="checkpoint")
+    publisher.publish().wait()
+    trainer.get_base_model().model.norm.requires_grad_()
+    with pytest.raises(InvalidArgument, match="requires a gradient"):
+        publisher.publish()
+
+
+def test_a_batch_norm_that_training_moves_is_refused(store, model):
+    base = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.BatchNorm1d(4))
+    trainer = peft.get_peft_model(base, peft.LoraConfig(target_modules=["0"]))
+    with pytest.raises(InvalidArgument, match=r"running_mean' .* in training mode"):
+        Publisher(store, model, trainer.train(), names="checkpoint")
+
+    publisher = Publisher(store, model, trainer.eval(), names="checkpoint")
+    publisher.publish().wait()
+    trainer.train()(torch.randn(3, 4))
+    trainer.eval()
+    with pytest.raises(InvalidArgument, match="running_mean' has changed"):
+        publisher.publish()
+
+
+def test_a_base_weight_may_move_or_be_merged_into_but_not_change(store, model):
+    trainer = trained(adapted())
+    publisher = Publisher(store, model, trainer, names="checkpoint")
+    weight = trainer.get_base_model().model.layers[1].mlp.up_proj.weight
+    weight.data = weight.data.clone()
+    for change in (trainer.merge_adapter, trainer.unmerge_adapter):
+        change()
+        publisher.publish().wait()
+    weight.data *= 0.99
+    with pytest.raises(InvalidArgument, match=r"1\.mlp\.up_proj\.weight' has changed"):
+        publisher.publish()
+
+
+def test_another_merged_adapter_is_refused(store, model):
+    trainer = adapted()
+    trainer.add_adapter("sft", peft.LoraConfig(init_lora_weights=False, target_modules=["up_proj"]))
+    trainer.merge_adapter(["sft"])
+    with pytest.raises(InvalidArgument, match="merged into its weight, 'sft'"):
+        Publisher(store, model, trainer, names="checkpoint")
+
+
+def test_configs_are_compared_through_a_wrapper_that_tensors_are_paired_through(store, model):
+    publish(store, model, torch.nn.ModuleDict({"module": trained(adapted())}))
+    assert_refused(store, model, adapted(lora_alpha=32), "module", "lora_alpha=8")
+    assert_follows(store, model, adapted(), adapted(), "module")
+
+
+def test_merge_lora_refuses_at_once_what_it_cannot_merge(store, model):
+    from transformers.integrations.finegrained_fp8 import FP8Linear
+
+    quantised = torch.nn.Sequential(FP8Linear(128, 128, block_size=(128, 128)))
+    for trainer, reason in [
+        (peft.get_peft_model(quantised, peft.LoraConfig(target_modules=["0"])), "float8_e4m3fn"),
+        (adapted(alora_invocation_tokens=[5, 9], task_type="CAUSAL_LM"), "ALora"),
+    ]:
+        with pytest.raises(InvalidArgument, match=reason):
+            Publisher(store, model, trainer, merge_lora=True)

@@ -1,0 +1,53 @@
+"""Which layers of transformers' models are quantised. The other presets' sweep needs vLLM's packages."""
+
+import json
+import subprocess
+
+import every_family
+import pytest
+import torch
+import torch.distributed as dist
+import transformers
+from conftest import COMMAND
+
+from reshard.torch import Publisher
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.mark.parametrize("part", range(every_family.PARTS))
+def test_each_familys_export_loads_or_its_publish_is_refused(store, model, tmp_path, part):
+    every_family.assert_exports_load(store, model, tmp_path / "export", part, ["fp8-block"])
+
+
+@pytest.mark.parametrize("family", ["gpt_oss", "deepseek_v4", "lara_mini"])
+def test_a_given_config_spares_stacks_heads_and_weights_that_loading_cuts(store, model, tmp_path, family):
+    trainer, config = every_family.tiny(family), transformers.FineGrainedFP8Config()
+    Publisher(store, model, trainer, names="checkpoint", quantize=config).publish().wait()
+    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+    assert 0 < max(every_family.errors(trainer, tmp_path).values()) < every_family.MAX_ERROR
+
+
+def test_plain_experts_are_listed_as_engines_call_them(store, model, tmp_path):
+    trainer = every_family.tiny("granitemoe")
+    Publisher(store, model, trainer, names="checkpoint", quantize="fp8-block").publish().wait()
+    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+    config = json.loads((tmp_path / "config.json").read_text())["quantization_config"]
+    assert "model.layers.1.block_sparse_moe.experts" in config["modules_to_not_convert"]
+
+
+def _publish_one_layer_each(store, model):
+    rows = {"q_proj": 256, "k_proj": 64, "v_proj": 64, "o_proj": 256, "in_proj_a": 16, "in_proj_b": 16}
+    rows |= {"experts.0.up_proj": 192, "experts.1.down_proj": 256}
+    name, count = list(rows.items())[dist.get_rank()]
+    source, files = (
+        {f"layers.0.{name}.weight": torch.ones(count, 256)},
+        {"config.json": '{"model_type": "any"}'},
+    )
+    Publisher(store, model, source, quantize="fp8-block", files=files).publish(step=1).wait()
+
+
+def test_a_layer_that_fills_no_blocks_stays_plain_with_its_siblings_on_other_ranks(ranks, store, model):
+    ranks.run(_publish_one_layer_each, model)
+    quantised = [name for name, it in store.info(model).tensors.items() if it.dtype == "f8_e4m3"]
+    assert quantised == ["layers.0.o_proj.weight"]
