@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import threading
+from collections.abc import Callable
 from typing import Literal
 
 import reshard
@@ -22,7 +23,16 @@ Ahead = Literal["fill", "pull", "nothing"]
 class Follower:
     """A reader, and the thread that gives it each new version. Only one of them uses the reader at a time."""
 
-    def __init__(self, reader: reshard.Reader, frozen_at: int, ahead: Ahead, log: logging.Logger) -> None:
+    def __init__(
+        self,
+        reader: reshard.Reader,
+        frozen_at: int,
+        ahead: Ahead,
+        log: logging.Logger,
+        look: Callable[[reshard.Info], None] = lambda _: None,
+    ) -> None:
+        """The thread calls `look` with each version that it has pulled."""
+        self._look = look
         # Pinned buffers are the process's own, though the kernel lists them as shared.
         reader._native.set_arrays_private(True)
         self.ahead = ahead
@@ -128,7 +138,7 @@ class Follower:
                 after=self._reader.version or 0, wait=False, lease=True
             )
         try:
-            info = staging.info
+            self._look(info := staging.info)
             with self._changed:
                 if not self._changed.wait_for(self._is_decided, UNASKED_S):
                     self._frozen_at = self._reader.version or 0

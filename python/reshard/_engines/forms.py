@@ -13,7 +13,7 @@ import safetensors
 import reshard
 
 #: How the dtypes start of tensors that no quantisation has packed into another shape.
-UNPACKED = ("f", "bf")
+UNPACKED = ("f64", "f32", "f16", "bf16", "f8")
 
 
 @dataclass(frozen=True)
@@ -35,12 +35,17 @@ def tensors_of(info: reshard.Info) -> dict[str, tuple[str, tuple[int, ...], str 
     return {it.name: (it.dtype, it.shape, it.alias_of) for it in info.tensors.values()}
 
 
-def files_of(checkpoint: str, revision: str | None) -> list[Path]:
-    """The files of weights that this host has, of a folder or a model of the hub."""
+def folder_of(checkpoint: str, revision: str | None) -> Path:
+    """Where this host has the files of a folder or a model of the hub, if it has any."""
     if not (folder := Path(checkpoint)).is_dir():
         cached = huggingface_hub.try_to_load_from_cache(checkpoint, "config.json", None, revision)
         folder = Path(cached).parent if isinstance(cached, str) else folder
-    return list(folder.glob("*.safetensors"))
+    return folder
+
+
+def files_of(checkpoint: str, revision: str | None) -> list[Path]:
+    """The files of weights that this host has."""
+    return list(folder_of(checkpoint, revision).glob("*.safetensors"))
 
 
 def forms_in(checkpoint: str, revision: str | None) -> dict[str, Form]:

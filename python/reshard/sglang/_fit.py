@@ -15,6 +15,7 @@ from sglang.srt.runtime_context import get_exec
 
 import reshard
 from reshard._engines.forms import Form, check_form, forms_in, forms_of, quantisation_of
+from reshard._engines.settings import Settings
 from reshard.torch._adapter_files import config_size
 from reshard.torch._dtypes import dtype_of
 from reshard.torch._frozen import declared, is_within
@@ -34,12 +35,14 @@ class Served:
     Attributes:
         runner: SGLang's `ModelRunner`.
         known: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
+        settings: What a version's config must agree with.
         is_void: Whether the model holds no weights, so that a version may leave out none as frozen.
     """
 
     def __init__(self, runner: Any) -> None:
         config, self.runner = runner.model_config, runner
         self.known = forms_in(config.model_path, config.revision)
+        self.settings = Settings(config.hf_config, config.model_path, config.revision)
         self.is_void = self._is_random = runner.load_config.load_format == "dummy"
 
     def obstacle(self) -> str | None:

@@ -66,8 +66,8 @@ class Rank:
         if load is not self._load:
             yield from self._drop_load()
             self._load = load
+        store = self._session[1]
         if self._follower is None:
-            store = self._session[1]
             shards = yield from aside(load.make_buffers)
             reader = yield from aside(lambda: store._unlisted_reader(update.model, shards))
             self._follower = Follower(reader, info.version, "nothing", logger)
@@ -83,6 +83,7 @@ class Rank:
             finally:
                 follower.thaw()
             load.check_buffers(info.version)
+            self._served.settings.check(store, update.model, info, deadline.left())
 
         yield from aside(fill)
         self._staged = info

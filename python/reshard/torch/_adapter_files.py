@@ -10,7 +10,7 @@ import contextlib
 import json
 import re
 import tempfile
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 import safetensors.torch
@@ -24,6 +24,7 @@ from ._adapters import ONE_CONFIG, _computed_with
 from ._weights import _room
 
 SCHEME = "reshard:"
+WEIGHTS = "adapter_model.safetensors"
 #: PEFT writes this whether or not the kind of LoRA that uses it is on.
 UNUSED_SETTINGS = ("qalora_group_size",)
 
@@ -55,7 +56,7 @@ class AdapterFiles(Closing):
             self._settings = dict(json.loads(config))
         except (TypeError, ValueError) as error:
             raise InvalidArgument(f"{ONE_CONFIG} of {path} is no adapter's config: {error}") from error
-        contents = {ONE_CONFIG: config, "adapter_model.safetensors": safetensors.torch.save(tensors)}
+        contents = {ONE_CONFIG: config, WEIGHTS: safetensors.torch.save(tensors)}
         try:
             with contextlib.ExitStack() as stack:
                 self._files = {name: stack.enter_context(tempfile.TemporaryFile()) for name in contents}
@@ -75,6 +76,10 @@ class AdapterFiles(Closing):
                     f"adapter {self.path} has {name}={value!r}, which the engine can't compute with; publish "
                     "with merge_lora=True, and load that as the base model"
                 )
+
+    def tensors(self, keep: Callable[[str], bool]) -> Iterator[tuple[str, torch.Tensor]]:
+        with self.folder() as folder, safetensors.safe_open(Path(folder, WEIGHTS), "pt") as file:
+            yield from ((name, file.get_tensor(name)) for name in filter(keep, file.keys()))
 
     @contextlib.contextmanager
     def folder(self) -> Iterator[str]:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import copy
 import dataclasses
-from collections.abc import Iterator
 from typing import Any
 
 from vllm.lora.peft_helper import PEFTHelper
@@ -13,6 +12,7 @@ import reshard
 from reshard._engines.errand import Steps, aside
 from reshard.torch._adapter_files import AdapterFiles, is_version
 
+from ._adapter_fit import check_adapter
 from ._ranks import of_all_ranks, on_all_ranks
 
 
@@ -76,7 +76,7 @@ class Adapters:
             self._staged.check_settings([it.name for it in dataclasses.fields(PEFTHelper)])
             prepared = self._prepared.get((request.lora_int_id, request.lora_path))
             loaded = prepared[1] if prepared else self._from(self._staged, request)
-            unplaced = _check_layers(self._manager._adapter_manager, loaded)
+            unplaced = check_adapter(self._manager._adapter_manager, loaded, self._staged)
         if nowhere := set.intersection(*of_all_ranks(unplaced)):
             raise reshard.InvalidArgument(f"the engine has no layer that takes a LoRA for {min(nowhere)!r}")
         return self._staged, loaded
@@ -127,35 +127,3 @@ def adapters_of(worker: Any) -> Adapters:
         worker._reshard_adapters = Adapters(worker.model_runner.lora_manager, worker.weight_transfer_engine)
     adapters: Adapters = worker._reshard_adapters
     return adapters
-
-
-def _check_layers(slots: Any, adapter: Any) -> set[str]:
-    """Return the adapter's layers that this rank lacks. vLLM would skip those, and pad a small matrix."""
-    unplaced = {name for name in adapter.loras if ".experts" not in name}
-    for name, sizes in _layers(slots):
-        if (lora := slots._get_lora_layer_weights(adapter, name)) is None:
-            continue
-        unplaced.discard(lora.module_name)
-        shapes = [None if it is None else tuple(it.shape) for it in (lora.lora_a, lora.lora_b)]
-        if sizes is not None and shapes != (wanted := [(lora.rank, sizes[0]), (sizes[1], lora.rank)]):
-            raise reshard.InvalidArgument(
-                f"the adapter's matrices for {lora.module_name!r} have the shapes {shapes}, and its config "
-                f"and the engine's layer make {wanted}; train it on the engine's base model"
-            )
-    return unplaced
-
-
-def _layers(slots: Any) -> Iterator[tuple[str, tuple[int, int] | None]]:
-    """The layers that take a LoRA, and the parts of fused ones. Linear ones have their inputs and outputs."""
-    for name, wrapper in slots.modules.items():
-        layer, parts = getattr(wrapper, "base_layer", wrapper), slots.packed_modules.get(name, ())
-        inputs = getattr(layer, "input_size", None)
-        outputs = getattr(layer, "output_sizes", None) or [getattr(layer, "output_size", 0)]
-        if hasattr(layer, "total_num_kv_heads"):
-            # `output_sizes` counts a head once for each rank that has it.
-            heads = layer.total_num_heads, layer.total_num_kv_heads, layer.total_num_kv_heads
-            widths = layer.head_size, layer.head_size, layer.v_head_size
-            outputs = [count * width for count, width in zip(heads, widths, strict=True)]
-        yield name, (inputs, sum(outputs)) if inputs else None
-        for at, part in enumerate(parts):
-            yield part, (inputs, outputs[at]) if inputs and len(parts) == len(outputs) else None

@@ -7,10 +7,11 @@ and skip the head of a tied model. Each would leave an engine with weights that 
 from __future__ import annotations
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import torch
 from vllm.config import ModelConfig
+from vllm.distributed.parallel_state import get_tp_group
 
 import reshard
 from reshard._engines.forms import Form, check_form, ending, forms_of, quantisation_of
@@ -19,6 +20,7 @@ from reshard.torch._adapter_files import config_size
 from reshard.torch._frozen import declared, is_within
 from reshard.torch._modules import persistent_buffers
 from reshard.torch._quantising.served import check_format
+from reshard.torch._slices import Bounds
 
 from ._experts import Experts
 from ._prefixes import renamed
@@ -30,20 +32,42 @@ SHARED_KEYS = re.compile(r".*\.[kv]_proj\.")
 
 
 def check_forms(
-    model: torch.nn.Module, config: ModelConfig, info: reshard.Info, known: Mapping[str, Form]
+    model: torch.nn.Module,
+    config: ModelConfig,
+    info: reshard.Info,
+    known: Mapping[str, Form],
+    expected: Mapping[str, Form],
 ) -> None:
-    """Compare a version with tensors that are known to be the model's."""
+    """Compare a version with the tensors that the engine has loaded, and with those `expected` of it."""
     if config_size(info) is not None:
         raise reshard.InvalidArgument(
             f"version {info.version} is an adapter, and no base model; load it as a LoRA with the path "
             f"reshard:MODEL@{info.version}, or publish with merge_lora=True"
         )
     forms, frozen = forms_of(info), declared(info)
-    known = {
-        name: it for name, it in known.items() if not is_within(name, frozen) or _is_part(model, name, frozen)
-    }
-    known, either_way = renamed(known, forms), Experts(model, config, info).names
+
+    def needed(tensors: Mapping[str, Form]) -> dict[str, Form]:
+        names = (it for it in tensors if not is_within(it, frozen) or _is_part(model, it, frozen))
+        return renamed({it: tensors[it] for it in names}, forms)
+
+    known, expected = needed(known), needed(expected)
     check_format(quantisation_of(config), known, forms, info.version)
+    _check_shapes(model, config, info, expected | known)
+    _check_spare_biases(model, config, info, expected)
+    layers = {name.rpartition(".")[0] for name in forms}
+    for name in sorted(_companions(model, known) - forms.keys()):
+        if name.rpartition(".")[0] in layers:
+            raise reshard.InvalidArgument(
+                f"version {info.version} has no tensor {name!r}, which the engine's layer computes with; "
+                "publish all of the layer, quantised as the engine's checkpoint is"
+            )
+    _check_buffers(model, info, known)
+
+
+def _check_shapes(
+    model: torch.nn.Module, config: ModelConfig, info: reshard.Info, known: Mapping[str, Form]
+) -> None:
+    forms, either_way = forms_of(info), Experts(model, config, info).names
     for name in sorted(forms.keys() & known.keys()):
         ours, theirs = known[name], forms[name]
         if name in either_way and ours.shape == (theirs.shape[0], *theirs.shape[:0:-1]):
@@ -57,14 +81,42 @@ def check_forms(
             raise reshard.InvalidArgument(
                 f"version {info.version} has no tensor {name!r}, which is part of a fused parameter"
             )
-    layers = {name.rpartition(".")[0] for name in forms}
-    for name in sorted(_companions(model, known) - forms.keys()):
-        if name.rpartition(".")[0] in layers:
-            raise reshard.InvalidArgument(
-                f"version {info.version} has no tensor {name!r}, which the engine's layer computes with; "
-                "publish all of the layer, quantised as the engine's checkpoint is"
-            )
-    _check_buffers(model, info, known)
+
+
+def _check_spare_biases(
+    model: torch.nn.Module, config: ModelConfig, info: reshard.Info, expected: Mapping[str, Form]
+) -> None:
+    """vLLM's loaders refuse other tensors for which they have no place, but pass over a bias."""
+    for name in sorted(it for it in info.tensors if it.endswith(".bias") and it not in expected):
+        weight = name.removesuffix("bias") + "weight"
+        is_spare = weight in expected and weight in info.tensors
+        if ending(weight) == HEAD:
+            # A checkpoint may lack a tied head. The back end for transformers gives a head any bias.
+            own = {ending(it) for it, _ in model.named_parameters(remove_duplicate=False)}
+            is_spare = HEAD in own and ending(name) not in own and not config.using_transformers_backend()
+        if is_spare:
+            raise _no_place(info, name)
+
+
+def check_reads(info: reshard.Info, read: Mapping[str, Sequence[Bounds]], expected: Collection[str]) -> None:
+    """Judge the tensors that aren't `expected` by the boxes that this rank's loaders take of them."""
+    ranks = get_tp_group()
+    for name in sorted(read.keys() & info.tensors.keys() - set(expected)):
+        shape, ends = info.tensors[name].shape, {tuple(stop for _, stop in it) for it in read[name]}
+        is_dropped = not ends and name.endswith(".bias") and read.get(name.removesuffix("bias") + "weight")
+        # The last rank of a layer takes the end of each tensor, unless other replicas share its experts.
+        is_cropped = (
+            ranks.is_last_rank and ends and shape not in ends and len(shape) < 3 and "experts" not in name
+        )
+        if is_dropped or is_cropped:
+            raise _no_place(info, name)
+
+
+def _no_place(info: reshard.Info, name: str) -> reshard.InvalidArgument:
+    return reshard.InvalidArgument(
+        f"version {info.version} is of another model: the engine has no place, or too small a place, for "
+        f"tensor {name!r}, which has the shape {info.tensors[name].shape}"
+    )
 
 
 def constants(model: torch.nn.Module) -> set[str]:

@@ -30,7 +30,7 @@ from reshard.torch._slices import Bounds, Reads, Unforeseen, sliced
 from . import _frozen, _reload
 from ._copies import Copies
 from ._experts import Experts
-from ._fit import constants, head_from_embedding
+from ._fit import check_reads, constants, head_from_embedding
 from ._log import logger
 from ._rehearsal import UNFORESEEABLE, reads_of
 
@@ -64,6 +64,7 @@ class Load:
         device: torch.device,
         info: reshard.Info,
         known: Mapping[str, Form],
+        expected: Collection[str],
     ) -> None:
         self._model, self._layout, self._tensors = model, info.layout, tensors_of(info)
         self._known, self._marks = known, marks_of(info)
@@ -103,6 +104,8 @@ class Load:
                 it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None
             }
             reads = reads_of(model, config, [it for it in metas if it.name not in planned], known, self._load)
+        boxes = {name: [box for box, _ in plan.get_dest(name)] for name in planned}
+        check_reads(info, boxes | {name: it.boxes for name, it in reads.items()}, {*expected, *self._offered})
         is_all = len(planned) == len(metas) and self._head is None
         self._copies = self._add_boxes(plan, addresses, planned.values(), device, is_all)
         self._add_sliced([(it, reads[it.name]) for it in metas if it.name in reads], device)

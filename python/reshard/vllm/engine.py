@@ -12,6 +12,7 @@ import functools
 import json
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field, replace
+from typing import Any
 
 import torch
 import torch.distributed as dist
@@ -31,12 +32,14 @@ from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Ahead, Follower
 from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._engines.listing import RankListing
+from reshard._engines.settings import Settings
 from reshard.serving import Update
 from reshard.torch._quantising.served import wanted
 from reshard.torch._team import describe
 from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
 from . import _fit, _frozen, _packing, _reload
+from ._expected import forms_by_config
 from ._load import Load
 from ._log import logger
 from ._ranks import of_all_ranks, on_all_ranks
@@ -108,12 +111,19 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     _load: Load | None = None
     #: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
     _known: dict[str, Form] | None = None
+    #: The model's tensors by its checkpoint or else its config, and never by a version.
+    _expected: dict[str, Form]
     _follower: Follower | None = None
     #: The version that `finish_weight_update` loads, and its hold if it has streamed tensors.
     _pending: tuple[reshard.Info, reshard.Held | None] | None = None
 
     #: Whether the open update has lost its version, because the engine was told to read another model.
     _was_dropped = False
+
+    def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(*arguments, **keywords)
+        config = self.model_config
+        self._settings = Settings(config.hf_config, config.model, config.revision)
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         self._run(self.initialising(init_info))
@@ -305,6 +315,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
             load.check(version, self.void)
+            if not self._settings.has_passed(init.model, staged):
+                yield from aside(lambda: self._settings.check(store, init.model, staged, deadline.left()))
             self._pending = staged, None
             return
         held = yield from aside(lambda: store.lease(init.model, version, timeout=deadline.left()))
@@ -314,6 +326,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             if self._follower is not None:
                 yield from aside(functools.partial(self._follower.fetch, held.info, deadline, init.pin))
             load.check(version, self.void)
+            yield from aside(lambda: self._settings.check(store, init.model, held.info, deadline.left()))
         except Exception:
             yield from aside(held.close)
             raise
@@ -328,15 +341,22 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         store, init = self._connected()
         if self._known is None:
             self._known = forms_in(self.model_config.model, self.model_config.revision)
+            self._expected = self._known or forms_by_config(self.model_config)
         self._check_awake()
-        _fit.check_forms(self.model, self.model_config, info, self._known)
+        _fit.check_forms(self.model, self.model_config, info, self._known, self._expected)
         with torch.no_grad():
             _reload.fit_heads_bias(self.model, self.model_config, info.tensors, self._known)
         yield from aside(self._drop_load())
         load = self._plan(info, self._known)
         if load.shards:
             reader = yield from aside(lambda: store._unlisted_reader(init.model, load.shards))
-            self._follower = Follower(reader, info.version, init.ahead, logger)
+            self._follower = Follower(
+                reader,
+                info.version,
+                init.ahead,
+                logger,
+                functools.partial(self._settings.look_ahead, store, init.model),
+            )
             if init.assume is not None:
                 checkpoint = self.model_config.model, self.model_config.revision
                 yield from aside(functools.partial(start_from, reader, load.shards, init.assume, *checkpoint))
@@ -349,7 +369,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._check_awake()
         _reload.keep_biases(self.model)
         with set_current_vllm_config(self.vllm_config):
-            return Load(self.model, self.model_config, self.device, info, known)
+            return Load(self.model, self.model_config, self.device, info, known, self._expected)
 
     def _write(self, load: Load, held: reshard.Held | None) -> None:
         # Only a load can show that these tensors are the model's, so the first is made to be taken back.

@@ -190,6 +190,10 @@ def call_it_quantised(rank: int) -> None:
     now.engine.model_config.quantization = "awq"
 
 
+def hide_from_transformers(rank: int) -> None:
+    mock.patch("reshard.vllm._expected._model", side_effect=ValueError("an unknown model")).start()
+
+
 def use_fp8_kernels(rank: int) -> None:
     from . import fp8_kernels  # noqa: F401
 

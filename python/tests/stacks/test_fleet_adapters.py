@@ -46,6 +46,7 @@ def server(cluster, tmp_path_factory):
         Publisher(store, "fp8-base", dense(0), names="checkpoint", quantize="fp8-block").publish().wait()
     subprocess.run([*COMMAND, "export", "fp8-base", quantised], check=True)
     options = ["--tokenizer", plain, "--tensor-parallel-size", "2", "--enable-lora", "--max-cpu-loras", "2"]
+    options.append("--enable-lora-embedding-modules")
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(Path(__file__).parents[1]), prepend=os.pathsep)
         patch.setenv("VLLM_ALLOW_RUNTIME_LORA_UPDATING", "1")
@@ -147,6 +148,27 @@ def test_a_wrong_adapter_is_refused_and_the_old_one_serves_on(server, store, mod
     assert "MODEL@NUMBER" in load(server, model, f"reshard:{model}")
     assert "999" in load(server, model, f"reshard:{model}@999")
     assert answer(server, model) == before
+
+
+@pytest.mark.parametrize("layer", ["embed_tokens", "lm_head"])
+def test_an_adapter_of_the_embedding_or_the_head_must_be_of_the_engines_own(
+    server, store, model, tmp_path, layer
+):
+    (sound := lora(1, target_modules=[layer])).save_pretrained(tmp_path)
+    assert load(server, "folder", tmp_path) is None
+    assert load(server, model, publish(store, model, sound)) is None
+    before = cached_answer(server, model)
+    assert before == cached_answer(server, "folder") != cached_answer(server)
+
+    (trained := dense(0)).lm_head.weight.data[-1] += 0.1
+    for reason, base in [
+        ("have the shapes", dense(0, hidden_size=128)),
+        ("the engine's own weight", trained),
+    ]:
+        assert reason in (
+            load(server, model, publish(store, model, lora(2, base, target_modules=[layer]))) or ""
+        )
+        assert answer(server, model) == before
 
 
 def test_a_plain_trainer_updates_the_fp8_base_under_the_adapters(server, store, model):

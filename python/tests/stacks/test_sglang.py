@@ -103,6 +103,11 @@ def test_an_engine_that_has_never_had_weights_is_unready_and_refuses_what_doesnt
     assert not is_ready(server) and server.checksums() == before
 
 
+def test_a_version_whose_config_computes_otherwise_is_refused(server, store, model, trainer, publish):
+    trainer.config.rope_parameters["rope_theta"] = 1e6
+    assert "rope_theta=1000000.0" in refusal(store.follow(model, server.url), publish())
+
+
 def test_each_rank_takes_the_changes_to_its_own_boxes_and_forgets_its_caches(
     server, store, model, trainer, publish
 ):

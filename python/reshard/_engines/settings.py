@@ -1,0 +1,127 @@
+"""A version's `config.json` against the engine's. The same tensors compute otherwise with another."""
+
+from __future__ import annotations
+
+import contextlib
+import copy
+import json
+import re
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+import reshard
+from reshard._files import FILE_PREFIX
+from reshard._info import file_size
+from reshard.torch._pretrained import CONFIG
+
+from .fingerprint import fingerprint_of
+from .forms import folder_of
+
+#: An update may be waiting for the thread that looks ahead.
+LOOK_AHEAD_S = 2.0
+#: The settings that may differ. Any other must be equal, so one that a new family adds is compared.
+FREE = re.compile(
+    "|".join(
+        [
+            # Labels.
+            r"_.*|.*_version|architectures|auto_map|model_type|id2label|label2id|finetuning_task|tokenizer_class",
+            # Training.
+            r".*(dropout|pdrop|layerdrop|drop_path|loss|jitter|initializer).*|init_std|problem_type",
+            r"gradient_checkpointing|pretraining_tp",
+            # What a call returns, how it is run, and when it stops.
+            r"output_(attentions|hidden_states|router_logits)|return_dict|use_cache|.*_implementation",
+            r"chunk_size_feed_forward|use_mamba_kernels|ep_size|(bos|eos|pad)_token_id|max_position_embeddings",
+            # These show in the tensors, which are compared themselves. A draft model's are spare.
+            r"(torch_)?dtype|quantization_config|tie_word_embeddings|num_nextn_predict_layers|(.*_)?mtp_.*",
+        ]
+    )
+)
+
+
+class Settings:
+    """Those of one engine, whose config of transformers is `live`.
+
+    The engine and its operator may have changed some of its checkpoint's. A version may have either value.
+    """
+
+    def __init__(self, live: Any, checkpoint: str, revision: str | None) -> None:
+        self._live = live
+        self._saved: dict[str, Any] | None = None
+        # A later export may replace this file. Some formats of checkpoint have none.
+        with contextlib.suppress(OSError, ValueError):
+            self._saved = json.loads((folder_of(checkpoint, revision) / CONFIG).read_bytes())
+        #: The last version that has passed, and the last file.
+        self._passed: tuple[str, int, str] | None = None
+        self._passed_file = b""
+
+    def has_passed(self, model: str, info: reshard.Info) -> bool:
+        """Whether `check` has nothing left to do. It never waits."""
+        return self._passed == (model, info.version, fingerprint_of(info)) or not file_size(info, CONFIG)
+
+    def check(self, store: reshard.Store, model: str, info: reshard.Info, timeout: float | None) -> None:
+        """Refuse a version whose config computes otherwise. It reads a version's file once."""
+        if self.has_passed(model, info):
+            return
+        file = reshard.Shard(FILE_PREFIX + CONFIG, np.empty(file_size(info, CONFIG) or 0, np.uint8))
+        with store.lease(model, info.version, timeout=timeout) as held:
+            held.read([file], timeout=timeout)
+        if (contents := file.array.tobytes()) != self._passed_file:
+            self._compare(contents, info.version)
+        self._passed, self._passed_file = (model, info.version, fingerprint_of(info)), contents
+
+    def look_ahead(self, store: reshard.Store, model: str, info: reshard.Info) -> None:
+        """Spare the update of a staged version its read. That update meets any failure again."""
+        with contextlib.suppress(reshard.Error):
+            self.check(store, model, info, LOOK_AHEAD_S)
+
+    def _compare(self, contents: bytes, version: int) -> None:
+        try:
+            difference = next(self._differences(json.loads(contents)), None)
+        except Exception as error:
+            # Each class of config has checks of its own.
+            raise reshard.InvalidArgument(
+                f"the engine can't read {CONFIG} of version {version}: {error!r}"
+            ) from error
+        if difference is not None:
+            name, theirs, ours = difference
+            raise reshard.InvalidArgument(
+                f"version {version} is of another model: its {CONFIG} has {name}={theirs!r}, and the "
+                f"engine's has {ours!r}; start the engine from this version's export"
+            )
+
+    def _differences(self, given: dict[str, Any]) -> Iterator[tuple[str, object, object]]:
+        if "model_type" not in given:
+            return
+        live, saved = self._live, self._saved or self._live.to_dict()
+        # Either side may be only the other's language model.
+        if _kind(given) not in (live.model_type, _kind(saved)):
+            given, live = given.get("text_config") or given, live.get_text_config()
+            saved = saved.get("text_config") or (saved if live is self._live else live.to_dict())
+        if _kind(given) not in (live.model_type, _kind(saved)):
+            yield "model_type", _kind(given), live.model_type
+            return
+        # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
+        theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
+        now = _flat(live.to_dict())
+        for name in sorted(theirs.keys() & first.keys()):
+            if theirs[name] not in (first[name], now.get(name, first[name])):
+                yield name, theirs[name], first[name]
+
+
+def _kind(settings: Mapping[str, Any]) -> object:
+    return settings.get("model_type")
+
+
+def _flat(settings: Mapping[Any, Any], prefix: str = "") -> dict[str, object]:
+    """The settings that aren't `FREE`, by their dotted names."""
+    flat: dict[str, object] = {}
+    for name, value in settings.items():
+        if FREE.fullmatch(str(name)):
+            continue
+        if isinstance(value, Mapping):
+            flat |= _flat(value, f"{prefix}{name}.")
+        else:
+            flat[f"{prefix}{name}"] = json.loads(json.dumps(value, default=str))
+    return flat
