@@ -28,3 +28,9 @@ Refusing every tensor that no rank reads, as we do for SGLang, was dropped for v
 
 A setting that only one side's class knows isn't compared. `max_position_embeddings` is free, since operators and trainers both edit it, though some kinds of rope compute with it.
 Two families that compute alike, such as Llama and Mistral, are refused by their `model_type`.
+
+## What we got wrong
+
+The first comparison refused sound versions of seven families. We found that by giving it each family's own config, as a trainer would publish it, which is now a test.
+Six with Mamba's layers have a limit of infinity, which transformers writes as an object and decodes only when it reads a file. For the seventh, vLLM's class of config has another default than transformers'.
+So a value also passes if transformers' class reads it from the engine's file.

@@ -10,6 +10,8 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
+import transformers
+from transformers.models.auto.configuration_auto import CONFIG_MAPPING_NAMES  # type: ignore[attr-defined]
 
 import reshard
 from reshard._files import FILE_PREFIX
@@ -51,7 +53,7 @@ class Settings:
         self._saved: dict[str, Any] | None = None
         # A later export may replace this file. Some formats of checkpoint have none.
         with contextlib.suppress(OSError, ValueError):
-            self._saved = json.loads((folder_of(checkpoint, revision) / CONFIG).read_bytes())
+            self._saved = _parsed((folder_of(checkpoint, revision) / CONFIG).read_bytes())
         #: The last version that has passed, and the last file.
         self._passed: tuple[str, int, str] | None = None
         self._passed_file = b""
@@ -78,7 +80,7 @@ class Settings:
 
     def _compare(self, contents: bytes, version: int) -> None:
         try:
-            difference = next(self._differences(json.loads(contents)), None)
+            difference = next(self._differences(_parsed(contents)), None)
         except Exception as error:
             # Each class of config has checks of its own.
             raise reshard.InvalidArgument(
@@ -104,10 +106,25 @@ class Settings:
             return
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
         theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
-        now = _flat(live.to_dict())
+        others = _flat(live.to_dict()), _as_a_trainer_reads(saved)
         for name in sorted(theirs.keys() & first.keys()):
-            if theirs[name] not in (first[name], now.get(name, first[name])):
+            if theirs[name] not in (first[name], *(it[name] for it in others if name in it)):
                 yield name, theirs[name], first[name]
+
+
+def _parsed(contents: bytes) -> Any:
+    """transformers writes a float that JSON lacks, such as infinity, as an object."""
+    return json.loads(contents, object_hook=lambda it: float(it["__float__"]) if "__float__" in it else it)
+
+
+def _as_a_trainer_reads(saved: dict[str, Any]) -> dict[str, object]:
+    """An engine may have a class of its own for a config, with other defaults than that of transformers."""
+    try:
+        kind = getattr(transformers, CONFIG_MAPPING_NAMES[saved["model_type"]])
+        return _flat(kind.from_dict(copy.deepcopy(saved)).to_dict())
+    except Exception:
+        # If that class is missing or refuses the file, no trainer has used it.
+        return {}
 
 
 def _kind(settings: Mapping[str, Any]) -> object:
