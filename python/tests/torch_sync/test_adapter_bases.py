@@ -1,13 +1,19 @@
 """An adapter is published alone only while the rest of its model is what a worker has."""
 
+import contextlib
+import subprocess
+
 import peft
 import pytest
 import torch
+from conftest import COMMAND
+from known import known_bug
 from torch.distributed.fsdp import FullyShardedDataParallel
 
 from reshard import InvalidArgument
-from reshard.torch import Publisher
+from reshard.torch import Publisher, Subscriber
 
+from .families import build, logits
 from .test_adapter_configs import adapted, assert_follows, assert_refused, trained
 from .traits import publish
 
@@ -87,3 +93,26 @@ def test_merge_lora_refuses_at_once_what_it_cannot_merge(store, model):
     ]:
         with pytest.raises(InvalidArgument, match=reason):
             Publisher(store, model, trainer, merge_lora=True)
+
+
+@known_bug("worker-computes-with-another-adapter", certain=True)
+def test_a_worker_with_another_active_adapter_computes_alike_or_is_refused(store, model):
+    for it in (trainer := adapted(), worker := adapted()):
+        it.add_adapter("reference", peft.LoraConfig(target_modules=["q_proj"]))
+    worker.set_adapter("reference")
+    version = publish(store, model, trained(trainer))
+    with contextlib.suppress(InvalidArgument):
+        Subscriber(store, model, worker).fetch(version)
+        torch.testing.assert_close(logits(worker), logits(trainer))
+
+
+@known_bug("export-has-an-edited-adapter-config", certain=True)
+def test_the_export_of_an_edited_loha_computes_alike_or_is_refused(store, model, tmp_path):
+    config = peft.LoHaConfig(target_modules=["q_proj", "v_proj"], alpha=8)
+    trainer = trained(peft.get_peft_model(build("llama", 1), config).eval())
+    config.alpha = 16
+    with contextlib.suppress(InvalidArgument):
+        publish(store, model, trainer, names="checkpoint")
+        subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+        loaded = peft.PeftModel.from_pretrained(build("llama", 1), tmp_path)
+        torch.testing.assert_close(logits(loaded), logits(trainer))

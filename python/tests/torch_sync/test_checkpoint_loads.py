@@ -123,6 +123,19 @@ def test_any_cast_and_sparse_tensors_load(store, model):
     assert torch.equal(state["sparse"].to_dense(), torch.eye(3))
 
 
+def test_a_file_mapped_twice_is_refused_behind_a_planner_of_the_callers_own(store, model, tmp_path):
+    class Planner(dcp.DefaultLoadPlanner):
+        pass
+
+    dcp.save(
+        {"a": torch.full((64,), 3.0), "b": torch.ones(64)}, storage_writer=CheckpointWriter(store, model)
+    )
+    twice = {name: torch.from_file(str(tmp_path / "weights"), True, 64) for name in "ab"}
+    with pytest.raises(dcp.CheckpointException, match="mapped twice"):
+        dcp.load(twice, storage_reader=CheckpointReader(store, model), planner=Planner())
+    assert not twice["a"].any()
+
+
 def test_a_load_into_one_file_mapped_twice_is_refused(store, model, tmp_path):
     def on_one_file(*halves: int) -> dict[str, torch.Tensor]:
         mappings = (torch.from_file(str(tmp_path / "weights"), True, 128).view(2, 64) for _ in halves)

@@ -179,6 +179,8 @@ class CheckpointReader(StorageReader):
             # Only this planner is known to hand out the same tensors when it is asked twice.
             if type(planner) is DefaultLoadPlanner:
                 self._check_targets(plan, planner, metadata)
+            else:
+                refuse_mapped_twice(_planned_tensors(plan, planner))
             rooms = [_room(item, chosen.info) for item in plan.items]
             with (
                 store._unlisted_reader(self._name, rooms, self._timeout) as reader,
@@ -259,6 +261,14 @@ class CheckpointReader(StorageReader):
             self._check_target(item, target, values.dtype)
             assign(name, target, values)
         planner.commit_tensor(item, target)
+
+
+def _planned_tensors(plan: LoadPlan, planner: LoadPlanner) -> list[torch.Tensor]:
+    """Those that the plan fills of a planner's `state_dict`, which torch's planners and their heirs keep."""
+    state = getattr(planner, "state_dict", None)
+    names = {item.dest_index.fqn for item in plan.items}
+    found = [state.get(it) for it in names] if isinstance(state, dict) else []
+    return [getattr(it, "_local_tensor", it) for it in found if isinstance(it, torch.Tensor)]
 
 
 def _room(item: ReadItem, info: Info) -> Shard:
