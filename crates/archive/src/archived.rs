@@ -8,7 +8,10 @@ use reshard_base::{Context, Error, ErrorKind, Hash, Result, checksum};
 use reshard_memory::Memory;
 use reshard_objects::{Bucket, Payload};
 use reshard_plan::Layout;
-use reshard_proto::{VersionInfo, message::ManifestName};
+use reshard_proto::{
+    VersionInfo,
+    message::{ArchiveDescent, ManifestName},
+};
 
 use crate::{Header, Manifest, damaged, extent::MAX_HEADER_BYTES, names::Key};
 
@@ -42,7 +45,7 @@ impl Archived {
 
     /// The name of its series' folders.
     pub fn series(&self) -> String {
-        format!("{:016x}", self.key.series)
+        series_name(self.key.series)
     }
 
     /// Uploads an extent's object, and returns its length.
@@ -56,6 +59,7 @@ impl Archived {
         name: &ManifestName,
         info: &VersionInfo,
         Contents { layout, objects }: &Contents,
+        descent: Option<ArchiveDescent>,
         archived_ms: u64,
     ) -> Result<u64> {
         let table = Vec::from_iter(objects.iter().flat_map(|object| object.0));
@@ -72,10 +76,18 @@ impl Archived {
             archived_ms,
             layout: layout.hash(),
             extents: Hash::of(&table),
+            copy_of: descent.as_ref().and_then(|it| it.copy_of).map(|id| id.to_string()),
+            follows: descent
+                .map(|it| it.follows.into_iter().map(|(series, last)| (series_name(series), last)).collect()),
         };
         let put = |bytes: Vec<u8>| self.put(self.key.object(Hash::of(&bytes)), vec![bytes.into()]);
         let (layout_bytes, table_bytes) = futures::try_join!(put(layout.encode()), put(table))?;
         Ok(layout_bytes + table_bytes + self.put(self.key.manifest(), vec![manifest.encode().into()]).await?)
+    }
+
+    /// Marks the version as removed, so that only a restore that names it takes it.
+    pub async fn mark_removed(&self) -> Result<()> {
+        self.bucket.put(&self.key.removal(), "removed").await
     }
 
     async fn put(&self, key: String, parts: Vec<Bytes>) -> Result<u64> {
@@ -118,13 +130,16 @@ impl Archived {
         self.read(self.key.object(name), None, check).await
     }
 
-    /// Reads the header of an object that a new one is to rest on. It also looks for the chain's base, which is the first
-    /// object that a bucket's rule of expiry would take.
-    pub async fn footing(&self, name: Hash) -> Result<Header> {
+    /// Reads the header of an object that a version is to rest on, and looks for the rest of its chain. If the version
+    /// `is_checked`, it reads every byte of that.
+    pub async fn footing(&self, name: Hash, is_checked: bool) -> Result<Header> {
         let header = self.header(name).await?;
-        if let Some(base) = header.ancestors().next() {
-            self.header(base).await?;
+        if is_checked {
+            return self.extent(name).await.map(|_| header);
         }
+        let ancestors = stream::iter(Vec::from_iter(header.ancestors()));
+        let mut found = ancestors.map(|name| self.header(name)).buffered(LINKS_AT_ONCE);
+        while found.try_next().await?.is_some() {}
         Ok(header)
     }
 
@@ -181,4 +196,8 @@ impl Archived {
         let url = self.bucket.location().join(&key);
         Err(Error::unavailable(format!("{MAX_READS} downloads of {url} were damaged on their way")))
     }
+}
+
+fn series_name(series: u64) -> String {
+    format!("{series:016x}")
 }

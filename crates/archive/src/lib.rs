@@ -1,6 +1,6 @@
 //! The stored form of an archive of versions in object storage: see `docs/reference/formats.md`.
 //!
-//! Each object is named by a hash of what it holds, so none is ever replaced with other bytes, and sending one twice does
+//! Each object is named by a hash of what it stands for, so no name ever gives other tensors, and sending one twice does
 //! no harm. A version is in the archive once its [`Manifest`] is, and that is written last.
 
 #![forbid(unsafe_code)]
@@ -10,10 +10,11 @@ mod extent;
 mod listing;
 mod manifest;
 mod names;
+mod newest;
 
 pub use archived::{Archived, Contents};
 pub use extent::Header;
-pub use listing::{Archive, Choice};
+pub use listing::{Archive, Choice, Listing};
 pub use manifest::Manifest;
 use reshard_base::{Error, ErrorCode};
 

@@ -1,22 +1,22 @@
 //! Finding the versions in an archive, and the one that a user means.
 
-use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::BoxFuture;
 use reshard_base::{Error, Result};
 use reshard_objects::{Bucket, Variables};
-use reshard_proto::message::ManifestName;
+use reshard_proto::message::{ArchiveDescent, ManifestName};
 
 use crate::{
     Archived,
     names::{Key, manifests_folder},
+    newest::leaves,
 };
-
-/// How many series are looked at at a time.
-const SERIES_AT_ONCE: usize = 16;
 
 /// Which of a model's archived versions is meant.
 #[derive(Clone, Debug)]
 pub enum Choice {
-    /// The one that was committed last.
+    /// The one that supersedes all others, and hasn't been removed.
     Newest,
     /// The only one with this number.
     Number(u64),
@@ -51,33 +51,49 @@ impl Archive {
         Archived { bucket: self.bucket.clone(), key: Key::of(name) }
     }
 
-    /// The versions of one model or of all, by model, series and number.
-    pub async fn list(&self, model: Option<&str>) -> Result<Vec<Archived>> {
+    /// The versions of one model or of all.
+    pub async fn list(&self, model: Option<&str>) -> Result<Listing> {
         let objects = self.bucket.list(&manifests_folder(model)).await?;
         let mut keys = Vec::from_iter(objects.iter().filter_map(|object| Key::parse(&object.key)));
         keys.sort();
-        Ok(keys.into_iter().map(|key| Archived { bucket: self.bucket.clone(), key }).collect())
+        Ok(Listing {
+            versions: keys.into_iter().map(|key| Archived { bucket: self.bucket.clone(), key }).collect(),
+            keys: objects.into_iter().map(|object| object.key).collect(),
+            url: self.bucket.location().to_string(),
+        })
+    }
+}
+
+/// What an archive had at one moment.
+pub struct Listing {
+    /// By model, series and number.
+    pub versions: Vec<Archived>,
+    keys: BTreeSet<String>,
+    url: String,
+}
+
+impl Listing {
+    /// Whether a user has removed the version from the cluster that archived it.
+    pub fn is_removed(&self, version: &Archived) -> bool {
+        self.keys.contains(&version.key.removal())
     }
 
-    /// The version that `choice` means. It gives `NotFound` only if the archive has none such, and `Conflict` if several fit.
+    /// Whether it has a version with this id.
+    pub fn has_id(&self, id: &str) -> bool {
+        self.versions.iter().any(|it| it.key.id.to_string() == id)
+    }
+
+    /// The version that `choice` means, in a listing of `model`. It gives `NotFound` only if the archive has none such, and
+    /// `Conflict` if several fit.
     pub async fn find(&self, model: &str, choice: &Choice) -> Result<Archived> {
-        let mut found = self.list(Some(model)).await?;
-        let what = match choice {
-            Choice::Newest => {
-                found = newest(&found).await?;
-                "newest version".into()
-            }
-            Choice::Number(number) => {
-                found.retain(|it| it.key.number == *number);
-                format!("version {number}")
-            }
+        let (mut found, what) = match choice {
+            Choice::Newest => (self.newest().await?, "newest version".into()),
+            Choice::Number(number) => (self.numbered(*number).await?, format!("version {number}")),
             Choice::Id(id) => {
-                found.retain(|it| it.key.id.to_string() == *id);
-                format!("version with the id {id:?}")
+                (self.those(|it| it.key.id.to_string() == *id), format!("version with the id {id:?}"))
             }
         };
-        let (url, name) =
-            (self.bucket.location(), |it: &Archived| format!("{} (version {})", it.key.id, it.key.number));
+        let (url, name) = (&self.url, |it: &Archived| format!("{} (version {})", it.key.id, it.key.number));
         match found.len() {
             0 => Err(Error::not_found(format!(
                 "{url} has no {what} of model {model:?}; `reshard archive ls {url}` lists what it has"
@@ -89,29 +105,35 @@ impl Archive {
             ))),
         }
     }
-}
 
-/// The highest version of a series, and when the series grew.
-struct Span {
-    last: Archived,
-    committed_ms: u64,
-    began_ms: u64,
-    ended_ms: u64,
-}
-
-impl Span {
-    async fn of(series: &[Archived]) -> Result<Self> {
-        let last = series[series.len() - 1].clone();
-        let (lowest, highest) = futures::try_join!(series[0].manifest(), last.manifest())?;
-        let (one, other) = (lowest.archived_ms, highest.archived_ms);
-        Ok(Self { last, committed_ms: highest.time_ms, began_ms: one.min(other), ended_ms: one.max(other) })
+    /// The descent of a restored version. Whoever chose it has passed over all the others.
+    pub async fn descent(&self, restored: &Archived) -> Result<ArchiveDescent> {
+        let mut follows = BTreeMap::from_iter(self.versions.iter().map(|it| (it.key.series, it.key.number)));
+        if follows.len() > ArchiveDescent::MAX_SERIES {
+            // The rest are superseded already.
+            let leaves = self.newest().await?.into_iter().take(ArchiveDescent::MAX_SERIES);
+            follows = leaves.map(|it| (it.key.series, follows[&it.key.series])).collect();
+        }
+        Ok(ArchiveDescent { follows, copy_of: Some(restored.key.id) })
     }
-}
 
-/// The version that was committed last, and the highest of each other series that has grown since that version's began.
-async fn newest(versions: &[Archived]) -> Result<Vec<Archived>> {
-    let all_series = stream::iter(versions.chunk_by(|a, b| a.key.series == b.key.series));
-    let spans: Vec<_> = all_series.map(Span::of).buffered(SERIES_AT_ONCE).try_collect().await?;
-    let began_ms = spans.iter().max_by_key(|span| span.committed_ms).map(|span| span.began_ms);
-    Ok(spans.into_iter().filter(|span| Some(span.ended_ms) >= began_ms).map(|span| span.last).collect())
+    fn those(&self, is_meant: impl Fn(&Archived) -> bool) -> Vec<Archived> {
+        self.versions.iter().filter(|it| is_meant(it)).cloned().collect()
+    }
+
+    async fn newest(&self) -> Result<Vec<Archived>> {
+        leaves(&self.those(|it| !self.is_removed(it)), |id| self.has_id(id)).await
+    }
+
+    /// A version and its copies count as one.
+    async fn numbered(&self, number: u64) -> Result<Vec<Archived>> {
+        let (all, mut originals) = (self.those(|it| it.key.number == number), Vec::new());
+        for version in &all {
+            let copy_of = version.manifest().await?.copy_of;
+            if all.iter().all(|other| Some(other.key.id.to_string()) != copy_of) {
+                originals.push(version.clone());
+            }
+        }
+        Ok(originals)
+    }
 }

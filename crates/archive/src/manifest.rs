@@ -1,5 +1,7 @@
 //! The small object that makes a version part of an archive.
 
+use std::collections::BTreeMap;
+
 use reshard_base::{Error, ErrorCode, Hash, Result, checksum};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -36,6 +38,12 @@ pub struct Manifest {
     /// The object that lists its extents' objects.
     #[serde(with = "hexadecimal")]
     pub extents: Hash,
+    /// By the name of a series, the highest number that it supersedes there. Release 0.5 didn't record that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<BTreeMap<String, u64>>,
+    /// The id of the archived version of which it is only a copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_of: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,6 +123,8 @@ mod tests {
             archived_ms,
             layout,
             extents,
+            follows: Some([("00000000000000a1".into(), 2)].into()),
+            copy_of: None,
         };
         let bytes = manifest.encode();
         assert_eq!(Manifest::decode(&bytes), Ok(manifest));

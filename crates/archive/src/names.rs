@@ -56,6 +56,12 @@ impl Key {
         format!("versions/{model_folder}/{series:016x}/{number:020}-{id}.json")
     }
 
+    /// The key of the mark that the version was removed.
+    pub fn removal(&self) -> String {
+        let Self { model_folder, series, number, .. } = self;
+        format!("versions/{model_folder}/{series:016x}/{number:020}.removed")
+    }
+
     /// The key of an object in the same series.
     pub fn object(&self, name: Hash) -> String {
         format!("objects/{}/{:016x}/{name}", self.model_folder, self.series)

@@ -57,7 +57,8 @@ impl Store {
         }
     }
 
-    /// Archives a version whether or not it is due, and returns its number once that is done.
+    /// Archives a version whether or not it is due, and returns its number once that is done. The stores read back all that
+    /// it rests on in the bucket, and upload again what is missing or damaged.
     pub async fn archive(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
         self.check_role(reshard_net::Role::Writer)?;
         let work = async {
@@ -80,25 +81,46 @@ impl Store {
         timeout: Duration,
     ) -> Result<ArchiveStatus> {
         let work = async {
-            let versions = match version {
-                Some(version) => vec![version],
-                None => self.due_once_saved(model).await?,
-            };
-            for version in versions {
-                self.archived(model, version).await?;
+            match version {
+                Some(version) => self.archived(model, version).await?,
+                None => self.all_archived(model).await?,
             }
             Ok(self.archiving(model, 0).await?.0)
         };
         self.session().within(timeout, || format!("waiting for the archive of model {model:?}"), work).await
     }
 
-    async fn due_once_saved(&self, model: &str) -> Result<Vec<u64>> {
-        let mut due = Vec::new();
-        for unsaved in self.status(FOREVER).await?.unsaved.iter().filter(|it| it.model == model) {
-            self.wait_read_back(model, unsaved.version, FOREVER).await?;
+    /// One version's failure doesn't end the wait for the others.
+    async fn all_archived(&self, model: &str) -> Result<()> {
+        let unsaved = self.status(FOREVER).await?.unsaved.into_iter().filter(|it| it.model == model);
+        let (mut due, mut outcome) = (Vec::new(), Ok(()));
+        for unsaved in unsaved {
+            outcome = outcome.and(self.wait_read_back(model, unsaved.version, FOREVER).await);
             due.extend(self.archiving(model, unsaved.version).await?.1.map(|_| unsaved.version));
         }
-        Ok([self.archiving(model, 0).await?.0.waiting, due].concat())
+        let ArchiveStatus { waiting, removals, .. } = self.archiving(model, 0).await?.0;
+        for version in waiting.into_iter().chain(due) {
+            outcome = outcome.and(self.archived(model, version).await);
+        }
+        loop {
+            let status = self.archiving(model, 0).await?.0;
+            if !removals.iter().any(|it| status.removals.contains(it)) {
+                return outcome;
+            }
+            self.pause_for_upload(status).await?;
+        }
+    }
+
+    async fn pause_for_upload(&self, status: ArchiveStatus) -> Result<()> {
+        match status.trouble {
+            Some(why) if status.is_stopped => {
+                return Err(Error::conflict(why).with_code(ErrorCode::NotArchived));
+            }
+            Some(why) => self.session().note(&Error::unavailable(why)),
+            None => {}
+        }
+        tokio::time::sleep(POLL_EVERY).await;
+        Ok(())
     }
 
     async fn archived(&self, model: &str, version: u64) -> Result<()> {
@@ -116,8 +138,7 @@ impl Store {
                     break "isn't due; `reshard archive push` or `store.archive` archives it anyway".into();
                 }
             }
-            status.trouble.inspect(|trouble| self.session().note(&Error::unavailable(trouble)));
-            tokio::time::sleep(POLL_EVERY).await;
+            self.pause_for_upload(status).await?;
         };
         let message = format!("version {version} of model {model:?} isn't archived: it {why}");
         Err(Error::conflict(message).with_code(ErrorCode::NotArchived))

@@ -37,7 +37,7 @@ pub struct Writer(pub Handle<Mutex<Option<client::Writer<Snapshot>>>>, pub Handl
 impl Writer {
     fn publish(&self, py: Python<'_>, arrays: &Arrays, options: Options, timeout: f64) -> PyResult<Commit> {
         let Options { version, meta, pin, step, move_pin } = options;
-        let options = PublishOptions { version, meta, pin, step, move_pin };
+        let options = PublishOptions { version, meta, pin, step, move_pin, restored: None };
         let (locked, _owners) = arrays.lock(py)?;
         let commit = self.0.call(py, async |writer| {
             let (began, timeout) = (Instant::now(), seconds(timeout));

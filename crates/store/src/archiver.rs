@@ -25,8 +25,8 @@ use crate::{
     file::Wanted,
 };
 
-/// The most extents that are on their way to archives. Each may have one extent in memory.
-const TRANSFERS_AT_ONCE: usize = 16;
+/// The most extents that are on their way to archives, besides one for each archive. Each may have one extent in memory.
+const TRANSFERS_AT_ONCE: usize = 15;
 /// The most that are being read or compared. Each takes a core, and may have a second extent in memory.
 const READS_AT_ONCE: usize = 4;
 /// How many archives' connections, and how many versions' lists of objects, are kept.
@@ -35,7 +35,8 @@ const KEPT: usize = 16;
 /// A store's way to the archives.
 pub struct Archiver {
     chains: Arc<Chains>,
-    archives: Recent<Archive, KEPT>,
+    /// Each has one turn of its own, so that it goes on while others hang with all the shared ones.
+    archives: Recent<(Archive, Arc<Semaphore>), KEPT>,
     objects: Recent<Arc<[Hash]>, KEPT>,
     transfers: Semaphore,
     reads: Semaphore,
@@ -82,16 +83,23 @@ impl Archiver {
 
     /// Uploads a part of a version, and returns once the bucket has acknowledged it.
     pub async fn upload(self: &Arc<Self>, session: &Session, order: ArchiveOrder) -> Result<Uploaded> {
-        let (version, layout) =
-            (self.open(&order.manifest).await?, session.layout(order.layout, None).await?);
+        let (version, own_turn) = self.open(&order.manifest).await?;
+        if order.part == ArchivePart::Removal {
+            return version.mark_removed().await.map(|()| Uploaded::default());
+        }
+        let layout = session.layout(order.layout, None).await?;
         match order.part {
             ArchivePart::Extent { state, base } if state.id.index < layout.extent_count() => {
-                self.upload_extent(&version, state, base, layout.lanes(state.id.index)).await
+                let _turn = self.turn(&own_turn).await;
+                self.upload_extent(&version, state, (base, order.is_checked), layout.lanes(state.id.index))
+                    .await
             }
-            ArchivePart::Manifest { info, objects } if objects.len() == layout.extent_count() as usize => {
+            ArchivePart::Manifest { info, objects, descent }
+                if objects.len() == layout.extent_count() as usize =>
+            {
                 let (contents, now) =
                     (Contents { layout, objects: objects.into() }, self.chains.environment.unix_ms());
-                let bytes = version.put_manifest(&order.manifest, &info, &contents, now).await?;
+                let bytes = version.put_manifest(&order.manifest, &info, &contents, descent, now).await?;
                 Ok(Uploaded { object: order.manifest.id, bytes })
             }
             _ => Err(Error::invalid("what is to be archived doesn't fit its layout")),
@@ -102,13 +110,12 @@ impl Archiver {
         self: &Arc<Self>,
         version: &Archived,
         state: State,
-        base: Option<ArchivedExtent>,
+        (base, is_checked): (Option<ArchivedExtent>, bool),
         lanes: Lanes,
     ) -> Result<Uploaded> {
-        let _turn = self.turn().await;
         let copy = self.chains.find_readable(state.id, state.digest)?;
         lanes.check(copy.seal.len as usize)?;
-        let base = self.find_base(base).await?;
+        let base = self.find_base(base, is_checked).await?;
         if let Some(Base { header, .. }) = base.as_ref().filter(|base| base.header.gives(&copy.seal)) {
             return Ok(Uploaded { object: header.name(), bytes: 0 });
         }
@@ -121,11 +128,15 @@ impl Archiver {
     }
 
     /// There is none if this store or the bucket has lost it. The extent then starts a new chain.
-    async fn find_base(&self, base: Option<ArchivedExtent>) -> Result<Option<Base>> {
+    async fn find_base(&self, base: Option<ArchivedExtent>, is_checked: bool) -> Result<Option<Base>> {
         let Some(base) = base else { return Ok(None) };
         let Ok(copy) = self.chains.find_readable(base.state.id, base.state.digest) else { return Ok(None) };
-        let version = self.open(&base.manifest).await?;
-        match async { version.footing(self.object_of(&version, &base).await?).await }.await {
+        let (version, _) = self.open(&base.manifest).await?;
+        let footing = async {
+            let objects = self.objects.get_or_fetch(base.manifest.id, objects_of(&version)).await?;
+            version.footing(object_of(&objects, &base)?, is_checked).await
+        };
+        match footing.await {
             Ok(header) => Ok(header.gives(&copy.seal).then_some(Base { copy, header })),
             Err(error) if error.kind == ErrorKind::Lost => Ok(None),
             Err(error) => Err(error),
@@ -177,8 +188,9 @@ impl Archiver {
     /// Fetches an extent. A bucket that doesn't answer counts as a store that doesn't: it may still have the bytes.
     pub(crate) async fn download(&self, extent: &ArchivedExtent) -> Result<Memory, Fault> {
         let fetched = async {
-            let version = self.open(&extent.manifest).await?;
-            version.extent(self.object_of(&version, extent).await?).await
+            // A push may have given the version other objects than those that are kept here.
+            let (version, _) = self.open(&extent.manifest).await?;
+            version.extent(object_of(&objects_of(&version).await?, extent)?).await
         };
         fetched.await.map_err(|error| match error.kind {
             ErrorKind::Lost => Fault::Absent(error.message),
@@ -186,28 +198,34 @@ impl Archiver {
         })
     }
 
-    async fn object_of(&self, version: &Archived, extent: &ArchivedExtent) -> Result<Hash> {
-        let fetch = async { version.objects(&version.manifest().await?).await };
-        let objects = self.objects.get_or_fetch(extent.manifest.id, fetch).await?;
-        let lacking = || Error::lost(format!("the archive doesn't have {}", extent.state.id));
-        objects.get(extent.state.id.index as usize).copied().ok_or_else(lacking)
-    }
-
-    async fn open(&self, name: &ManifestName) -> Result<Archived> {
+    async fn open(&self, name: &ManifestName) -> Result<(Archived, Arc<Semaphore>)> {
         let chains = self.chains.clone();
         let give_way = move || {
             let chains = chains.clone();
             async move { chains.traffic.give_way().await }.boxed()
         };
-        let archive = self
-            .archives
-            .get_or_fetch(Hash::of(name.url.as_bytes()), async { Archive::open_paced(&name.url, give_way) });
-        Ok(archive.await?.version(name))
+        let open = async { Ok((Archive::open_paced(&name.url, give_way)?, Arc::new(Semaphore::new(1)))) };
+        let (archive, own_turn) = self.archives.get_or_fetch(Hash::of(name.url.as_bytes()), open).await?;
+        Ok((archive.version(name), own_turn))
     }
 
-    async fn turn(&self) -> Turn<'_> {
-        Turn { archiver: self, _permit: self.transfers.acquire().await.expect("it is never closed") }
+    async fn turn<'a>(&'a self, own: &'a Semaphore) -> Turn<'a> {
+        let permit = tokio::select! {
+            biased;
+            permit = self.transfers.acquire() => permit,
+            permit = own.acquire() => permit,
+        };
+        Turn { archiver: self, _permit: permit.expect("it is never closed") }
     }
+}
+
+async fn objects_of(version: &Archived) -> Result<Arc<[Hash]>> {
+    version.objects(&version.manifest().await?).await
+}
+
+fn object_of(objects: &[Hash], ArchivedExtent { state, .. }: &ArchivedExtent) -> Result<Hash> {
+    let lacking = || Error::lost(format!("the archive doesn't have {}", state.id));
+    objects.get(state.id.index as usize).copied().ok_or_else(lacking)
 }
 
 struct Whole(Buffer);

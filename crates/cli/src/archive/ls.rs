@@ -22,21 +22,29 @@ pub struct LsArgs {
 
 /// A manifest that can't be read makes it fail, but only after it has listed the others.
 pub async fn ls(LsArgs { archive, model, format }: LsArgs) -> Result<()> {
-    let versions = Archive::open(&archive)?.list(model.as_deref()).await?;
-    let read = async |it: Archived| {
-        it.manifest().await.map(|manifest| (it.series(), Manifest { meta: None, ..manifest }))
+    let listing = Archive::open(&archive)?.list(model.as_deref()).await?;
+    let read = async |it: &Archived| {
+        it.manifest()
+            .await
+            .map(|manifest| (it.series(), listing.is_removed(it), Manifest { meta: None, ..manifest }))
     };
-    let read: Vec<_> = stream::iter(versions).map(read).buffered(MANIFESTS_AT_ONCE).collect().await;
+    let read: Vec<_> = stream::iter(&listing.versions).map(read).buffered(MANIFESTS_AT_ONCE).collect().await;
     let mut sound = Vec::from_iter(read.iter().flatten());
-    sound.sort_by_key(|(_, it)| (&it.model, it.time_ms, it.version));
-    format.print(sound.iter().map(|(series, it)| version_json(series, it)).collect::<Value>(), || {
-        let headings = ["MODEL", "VERSION", "STEP", "COMMITTED", "SIZE", "RUN", "PINS", "SERIES", "ID"];
-        output::headed(headings, sound.iter().map(|(series, it)| row(series, it)))
-    })?;
+    sound.sort_by_key(|(.., it)| (&it.model, it.time_ms, it.version));
+    format.print(
+        sound.iter().map(|(series, is_removed, it)| version_json(series, *is_removed, it)).collect::<Value>(),
+        || {
+            let headings = ["MODEL", "VERSION", "STEP", "COMMITTED", "SIZE", "RUN", "PINS", "SERIES", "ID"];
+            output::headed(
+                headings,
+                sound.iter().map(|(series, is_removed, it)| row(series, *is_removed, it)),
+            )
+        },
+    )?;
     read.into_iter().try_for_each(|manifest| manifest.map(drop))
 }
 
-fn version_json(series: &str, manifest: &Manifest) -> Value {
+fn version_json(series: &str, is_removed: bool, manifest: &Manifest) -> Value {
     json!({
         "model": manifest.model,
         "version": manifest.version,
@@ -46,15 +54,16 @@ fn version_json(series: &str, manifest: &Manifest) -> Value {
         "bytes": manifest.bytes,
         "run": manifest.run,
         "pins": manifest.pins,
+        "removed": is_removed,
         "series": series,
         "id": manifest.id.to_string(),
     })
 }
 
-fn row(series: &str, manifest: &Manifest) -> [String; 9] {
+fn row(series: &str, is_removed: bool, manifest: &Manifest) -> [String; 9] {
     [
         manifest.model.clone(),
-        manifest.version.to_string(),
+        format!("{}{}", manifest.version, if is_removed { " (removed)" } else { "" }),
         output::list(manifest.step),
         output::time(manifest.time_ms),
         output::size(manifest.bytes),

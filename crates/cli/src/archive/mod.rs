@@ -8,7 +8,7 @@ use reshard_client::{ArchiveOptions, Selector};
 use reshard_proto::ArchiveStatus;
 use serde_json::json;
 
-pub use self::restore::restore_newest;
+pub use self::restore::Restore;
 use crate::{
     client::{Client, VersionArg},
     manage, output,
@@ -18,7 +18,7 @@ use crate::{
 pub enum ArchiveCommand {
     /// List the versions in an archive; it needs no cluster
     Ls(ls::LsArgs),
-    /// Archive a version now, and wait until that is done
+    /// Archive a version now, read back what it rests on, and wait until that is done
     #[command(mut_arg("version", |arg| arg.help("A version's number or a pin's name [default: the latest]")))]
     Push(VersionArgs),
     /// Wait until a version is archived

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use reshard_archive::{Archive, Choice, Contents};
+use reshard_archive::{Archive, Archived, Choice, Contents, Listing, Manifest};
 use reshard_base::{Context, Result};
 use reshard_client::{ExtentSource, PublishOptions};
+use reshard_proto::message::ArchiveDescent;
 use serde_json::json;
 
 use crate::{client::Client, output, runtime, safetensors::preflight};
@@ -33,48 +34,83 @@ pub struct RestoreArgs {
     client: Client,
 }
 
-pub async fn restore_newest(model: &str, archive: &str, client: &Client) -> Result<()> {
-    let (model, archive, client) = (model.into(), archive.into(), client.clone());
-    restore(RestoreArgs { model, archive, version: None, id: None, target: None, pin: None, client }).await
-}
-
 pub async fn restore(
     RestoreArgs { model, archive, version, id, target, pin, client }: RestoreArgs,
 ) -> Result<()> {
     let choice = id.map(Choice::Id).or(version.map(Choice::Number)).unwrap_or(Choice::Newest);
-    let archived = Archive::open(&archive)?.find(&model, &choice).await?;
-    let manifest = archived.manifest().await?;
-    let Contents { layout, objects } = archived.contents(&manifest).await?;
+    let listing = Archive::open(&archive)?.list(Some(&model)).await?;
+    let mut restore = Restore::of(&listing, listing.find(&model, &choice).await?).await?;
+    // Another model has series of its own.
+    restore.descent.take_if(|_| target.as_ref().is_some_and(|target| *target != model));
+    restore.publish(&target.unwrap_or(model), pin, &client).await.map(drop)
+}
 
-    let (store, model, old) = (client.connect().await?, target.unwrap_or(model), manifest.version);
-    store.check_role(reshard_net::Role::Writer)?;
-    // Numbers only grow, so the version keeps its own only if the model hasn't passed it.
-    let version = (old >= store.next_number(&model, client.timeout()).await?).then_some(old);
-    let options = PublishOptions { version, meta: manifest.meta, step: manifest.step, pin, move_pin: false };
-    preflight::check_cluster(&store, &model, layout.bytes(), &options, client.timeout()).await?;
+/// An archived version that has been chosen.
+pub struct Restore {
+    archived: Archived,
+    pub manifest: Manifest,
+    descent: Option<ArchiveDescent>,
+}
 
-    let source: ExtentSource = Arc::new(move |index| {
-        let (archived, object) = (archived.clone(), objects[index as usize]);
-        runtime::spawn(async move { archived.extent(object).await }).boxed()
-    });
-    let bar = output::progress("restoring", layout.bytes(), output::IN_BYTES);
-    let progress = |bytes| bar.inc(bytes);
-    let version = store
-        .publish_extents((&model, &manifest.run), (&layout, source), options, progress, client.bulk_timeout())
-        .await;
-    bar.finish_and_clear();
-    // If the version is saved, a signal must not make anybody restore it again.
-    version.is_ok().then(runtime::finish_despite_signals);
-    store.close(client.timeout()).await;
-    let version = version.context(|| format!("cannot restore version {old}"))?;
+impl Restore {
+    pub async fn of(listing: &Listing, archived: Archived) -> Result<Self> {
+        Ok(Self {
+            descent: Some(listing.descent(&archived).await?),
+            manifest: archived.manifest().await?,
+            archived,
+        })
+    }
 
-    let json = json!({
-        "model": model, "version": version, "archived_version": old, "step": manifest.step, "bytes": layout.bytes(),
-    });
-    client.format.announce(json, || {
-        format!(
-            "Restored archived version {old} ({}) as version {version} of {model:?}.",
-            output::size(layout.bytes())
-        )
-    })
+    /// Returns the version's new number.
+    pub async fn publish(self, model: &str, pin: Option<String>, client: &Client) -> Result<u64> {
+        let Self { archived, manifest, descent } = self;
+        let Contents { layout, objects } = archived.contents(&manifest).await?;
+
+        let (store, old) = (client.connect().await?, manifest.version);
+        store.check_role(reshard_net::Role::Writer)?;
+        // Numbers only grow, so the version keeps its own only if the model hasn't passed it.
+        let version = (old >= store.next_number(model, client.timeout()).await?).then_some(old);
+        let restored = descent.map(Box::new);
+        let options = PublishOptions {
+            version,
+            meta: manifest.meta,
+            step: manifest.step,
+            pin,
+            move_pin: false,
+            restored,
+        };
+        preflight::check_cluster(&store, model, layout.bytes(), &options, client.timeout()).await?;
+
+        let source: ExtentSource = Arc::new(move |index| {
+            let (archived, object) = (archived.clone(), objects[index as usize]);
+            runtime::spawn(async move { archived.extent(object).await }).boxed()
+        });
+        let bar = output::progress("restoring", layout.bytes(), output::IN_BYTES);
+        let progress = |bytes| bar.inc(bytes);
+        let version = store
+            .publish_extents(
+                (model, &manifest.run),
+                (&layout, source),
+                options,
+                progress,
+                client.bulk_timeout(),
+            )
+            .await;
+        bar.finish_and_clear();
+        // If the version is saved, a signal must not make anybody restore it again.
+        version.is_ok().then(runtime::finish_despite_signals);
+        store.close(client.timeout()).await;
+        let version = version.context(|| format!("cannot restore version {old}"))?;
+
+        let json = json!({
+            "model": model, "version": version, "archived_version": old, "step": manifest.step, "bytes": layout.bytes(),
+        });
+        client.format.announce(json, || {
+            format!(
+                "Restored archived version {old} ({}) as version {version} of {model:?}.",
+                output::size(layout.bytes())
+            )
+        })?;
+        Ok(version)
+    }
 }

@@ -1,10 +1,19 @@
 //! `reshard job resume` and `finish`, which carry models from one job's cluster to the next through an archive.
 
-use futures::future::join_all;
-use reshard_base::{Context, ErrorKind, Result};
-use reshard_client::{ArchiveOptions, Selector};
+use std::{collections::BTreeSet, time::Duration};
 
-use crate::{archive, client::Client, output};
+use futures::future::{join, join_all, try_join_all};
+use reshard_archive::{Archive, Choice};
+use reshard_base::{Context, Error, ErrorKind, Result};
+use reshard_client::{ArchiveOptions, Selector, Store};
+use reshard_proto::ClusterStatus;
+use tokio::time::Instant;
+
+use crate::{
+    archive::{self, Restore},
+    client::Client,
+    output,
+};
 
 #[derive(clap::Args)]
 pub struct ResumeArgs {
@@ -23,36 +32,138 @@ pub struct ResumeArgs {
     /// Archive one in N saved versions, besides the pinned ones and the last
     #[arg(long, env = "RESHARD_JOB_ARCHIVE_EVERY", value_name = "N", default_value_t = 1)]
     archive_every: u32,
+    /// Start from the archived versions with these ids, and not from their models' newest
+    #[arg(long = "id", env = "RESHARD_JOB_IDS", value_delimiter = ',', value_name = "ID,...")]
+    ids: Vec<String>,
     #[command(flatten)]
     client: Client,
 }
 
-pub async fn resume(ResumeArgs { archive, models, archive_every, client }: ResumeArgs) -> Result<()> {
-    let store = client.connect().await?;
-    for model in &models {
-        match archive::restore_newest(model, &archive, &client).await {
+#[derive(clap::Args)]
+pub struct FinishArgs {
+    /// The archive that `resume` was given
+    #[arg(long, env = "RESHARD_JOB_ARCHIVE", value_name = "s3://BUCKET/PREFIX")]
+    archive: Option<String>,
+    /// The models that must last there, even if they have lost that setting
+    #[arg(long, env = "RESHARD_JOB_MODELS", value_delimiter = ',', value_name = "MODEL,...")]
+    models: Vec<String>,
+    /// If no model must last, succeed even if the cluster doesn't answer
+    #[arg(long)]
+    if_reachable: bool,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn resume(
+    ResumeArgs { archive, models, archive_every, mut ids, client }: ResumeArgs,
+) -> Result<()> {
+    let (store, bucket) = (client.connect().await?, Archive::open(&archive)?);
+    let listings = try_join_all(models.iter().map(|model| bucket.list(Some(model)))).await?;
+    ids.retain(|id| !id.is_empty());
+    let choices = Vec::from_iter(listings.iter().map(|listing| {
+        ids.iter().position(|id| listing.has_id(id)).map_or(Choice::Newest, |at| Choice::Id(ids.remove(at)))
+    }));
+    if let Some(id) = ids.first() {
+        return Err(Error::invalid(format!(
+            "the id {id:?} is a model's second, or names no version of these models; `reshard archive ls {archive}` lists them"
+        )));
+    }
+    for ((model, listing), choice) in models.iter().zip(listings).zip(choices) {
+        match listing.find(model, &choice).await {
             Err(error) if error.kind == ErrorKind::NotFound => {
                 output::complain(format_args!("{model:?} starts with no version: {error}"));
             }
-            outcome => outcome?,
+            found => {
+                let restore = Restore::of(&listing, found?).await?;
+                // A checkpoint's id is a pin.
+                let pins = restore.manifest.pins.clone();
+                let version = restore.publish(model, None, &client).await?;
+                for pin in pins {
+                    store.move_pin(model, version, &pin, client.timeout()).await?;
+                }
+            }
         }
-        let options = ArchiveOptions { url: Some(archive.clone()), every: Some(archive_every), stop: false };
-        store.configure_with_archive(model, (None, None, None), options, client.timeout()).await?;
+        set_archive(&store, model, &archive, Some(archive_every), client.timeout()).await?;
     }
     Ok(())
 }
 
-/// One model's failure doesn't cut another's upload short.
-pub async fn finish(client: Client) -> Result<()> {
-    let (store, timeout) = (client.connect().await?, client.bulk_timeout());
-    let archives = store.status(timeout).await?.archives;
-    let complete = async |model: &String| {
-        if store.latest(model, timeout).await?.is_some() {
-            let archived = store.archive(model, Selector::Latest, timeout).await;
-            archived.context(|| format!("cannot archive the last version of {model:?}"))?;
+async fn set_archive(
+    store: &Store,
+    model: &str,
+    url: &str,
+    every: Option<u32>,
+    timeout: Duration,
+) -> Result<()> {
+    let options = ArchiveOptions { url: Some(url.to_owned()), every, stop: false };
+    store.configure_with_archive(model, (None, None, None), options, timeout).await.map(drop)
+}
+
+/// One failure cuts no other upload short.
+pub async fn finish(FinishArgs { archive, mut models, if_reachable, client }: FinishArgs) -> Result<()> {
+    // A variable that is empty counts as unset.
+    let url = archive.unwrap_or_default();
+    models.retain(|model| !model.is_empty());
+    if url.is_empty() != models.is_empty() {
+        return Err(Error::invalid("give --archive together with --models"));
+    }
+    let (start, timeout) = (Instant::now(), client.bulk_timeout());
+    let left = || timeout.saturating_sub(start.elapsed());
+    let reached = async {
+        let store = client.connect().await?;
+        let status = store.status(if models.is_empty() { client.timeout() } else { timeout }).await?;
+        Result::Ok((store, status))
+    };
+    let (store, status) = match reached.await {
+        Err(error @ Error { kind: ErrorKind::Timeout | ErrorKind::Unavailable, .. })
+            if if_reachable && models.is_empty() =>
+        {
+            output::complain(format_args!(
+                "the cluster doesn't answer, so nothing more is archived: {error}"
+            ));
+            return Ok(());
         }
-        let status = store.wait_archived(model, None, timeout).await?;
+        reached => reached?,
+    };
+    let complete = async |model: &String| {
+        let is_set = status
+            .archives
+            .iter()
+            .any(|it| it.model == *model && it.settings.url == url.trim_end_matches('/'));
+        if models.contains(model) && !is_set {
+            set_archive(&store, model, &url, None, left()).await?;
+        }
+        let pushed = push_last(&store, &status, model, left).await;
+        let waited = store.wait_archived(model, None, left()).await;
+        let status =
+            pushed.context(|| format!("cannot archive the last version of {model:?}")).and(waited)?;
         client.format.announce(&status, || archive::describe(&status))
     };
-    join_all(archives.iter().map(|it| complete(&it.model))).await.into_iter().collect()
+    let lasting = BTreeSet::from_iter(status.archives.iter().map(|it| &it.model).chain(&models));
+    join_all(lasting.into_iter().map(&complete)).await.into_iter().collect()
+}
+
+/// Pushes the newest version that isn't lost. That may never be saved, so the newest that is saved doesn't wait for it.
+async fn push_last(
+    store: &Store,
+    status: &ClusterStatus,
+    model: &str,
+    left: impl Fn() -> Duration,
+) -> Result<()> {
+    let push_newest_of = async |versions: Vec<u64>| {
+        for version in versions.into_iter().rev() {
+            match store.archive(model, Selector::Number(version), left()).await {
+                Err(Error { kind: ErrorKind::NotFound | ErrorKind::Lost, message, .. }) => {
+                    output::complain(format_args!("{message}"))
+                }
+                pushed => return pushed.map(drop),
+            }
+        }
+        Ok(())
+    };
+    let is_unsaved =
+        |version: &u64| status.unsaved.iter().any(|it| it.model == model && it.version == *version);
+    let (unsaved, saved) = store.versions(model, left()).await?.into_iter().partition(is_unsaved);
+    let (unsaved, saved) = join(push_newest_of(unsaved), push_newest_of(saved)).await;
+    unsaved.and(saved)
 }

@@ -15,11 +15,7 @@ use reshard_client::{ConnectOptions, Store};
 use reshard_net::Url;
 use tokio::time::{Instant, sleep};
 
-use crate::{
-    client::{Client, parse_seconds},
-    init::check_addresses,
-    output, runtime,
-};
+use crate::{client::parse_seconds, init::check_addresses, output, runtime};
 
 const SECRET_VARIABLE: &str = "RESHARD_JOB_SECRET";
 const MIN_SECRET_BYTES: usize = 32;
@@ -41,7 +37,7 @@ pub enum JobCommand {
     /// Restore each model's newest archived version, if there is one, and archive the model from now on
     Resume(lasting::ResumeArgs),
     /// Archive the last version of each model that has an archive, and wait for all that are due
-    Finish(Client),
+    Finish(lasting::FinishArgs),
 }
 
 #[derive(clap::Args)]
@@ -84,7 +80,7 @@ pub fn job(command: JobCommand, program: &[OsString]) -> Result<u8> {
         JobCommand::Node(args) => runtime::block_on(node::node(args, program)).map(|()| 0),
         JobCommand::Url { job, timeout } => runtime::run(print_url(&job, timeout)),
         JobCommand::Resume(args) => runtime::run(lasting::resume(args)),
-        JobCommand::Finish(client) => runtime::run(lasting::finish(client)),
+        JobCommand::Finish(args) => runtime::run(lasting::finish(args)),
     }
 }
 

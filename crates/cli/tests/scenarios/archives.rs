@@ -5,7 +5,7 @@ use std::{
     fs,
     path::Path,
     sync::{
-        Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -26,9 +26,9 @@ use crate::{
     rig::*,
 };
 
-const URL: &str = "s3://test/run 1";
+pub const URL: &str = "s3://test/run 1";
 
-async fn archiving(roles: &[reshard_kit::Roles], every: u32, node_args: &[&str]) -> Rig {
+pub async fn archiving(roles: &[reshard_kit::Roles], every: u32, node_args: &[&str]) -> Rig {
     let rig = Rig::launch(roles, node_args).await;
     run(
         &rig,
@@ -38,27 +38,40 @@ async fn archiving(roles: &[reshard_kit::Roles], every: u32, node_args: &[&str])
     rig
 }
 
-fn run(rig: &Rig, args: &[&str]) -> Ran {
+pub fn run(rig: &Rig, args: &[&str]) -> Ran {
     let home = Home::new();
     let limit = (!args.starts_with(&["archive", "ls"])).then(|| format!("--timeout={}", WAIT.as_secs()));
     Ran::of(home.command(args).args(limit).env("RESHARD_URL", rig.url().unwrap().reveal()))
 }
 
-fn restore(rig: &Rig, args: &[&str]) -> Ran {
+pub fn restore(rig: &Rig, args: &[&str]) -> Ran {
     run(rig, &[&["archive", "restore", MODEL, URL, "--json"], args].concat())
 }
 
 /// One field of each archived version.
-fn listed(rig: &Rig, field: &str) -> Vec<Value> {
+pub fn listed(rig: &Rig, field: &str) -> Vec<Value> {
     let all = run(rig, &["archive", "ls", URL, "--json"]).json();
     all.as_array().unwrap().iter().map(|version| version[field].clone()).collect()
 }
 
-fn bucket() -> Bucket {
+pub fn bucket() -> Bucket {
     Bucket::open(&URL.parse().unwrap()).unwrap()
 }
 
-async fn wait(rig: &Rig, version: u64) -> ArchiveStatus {
+/// Uploads an archive that an earlier release wrote, and gives its objects.
+pub async fn put_fixture(name: &str) -> Vec<(String, Vec<u8>)> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scenarios").join(name);
+    let (bucket, mut objects) = (bucket(), Vec::new());
+    for path in glob::glob(&format!("{}/*/*/*/*", folder.display())).unwrap().flatten() {
+        let (key, bytes) =
+            (path.strip_prefix(&folder).unwrap().display().to_string(), fs::read(&path).unwrap());
+        bucket.put(&key, bytes.clone()).await.unwrap();
+        objects.push((key, bytes));
+    }
+    objects
+}
+
+pub async fn wait(rig: &Rig, version: u64) -> ArchiveStatus {
     rig.store.wait_archived(MODEL, Some(version), WAIT).await.unwrap()
 }
 
@@ -89,11 +102,14 @@ async fn every_nth_version_costs_its_change_and_a_new_cluster_goes_on_from_any()
     check(&rig, [41]).await;
     let next = rig.store.info(MODEL, Selector::Latest, WAIT).await.unwrap();
     assert!(next.manifest.extents.iter().all(|extent| extent.is_delta));
+    assert_eq!(restore(&rig, &["--as", "copy"]).json()["version"], 41);
+    check_fetch(&rig.store, "copy", Selector::Latest, &cut(&model(41), &[])).await;
     // Numbers only grow.
     assert_eq!(restore(&rig, &["--version", "20"]).json()["version"], 42);
     rig.check(42, &model(20)).await;
-    assert_eq!(restore(&rig, &["--as", "copy"]).json()["version"], 41);
-    check_fetch(&rig.store, "copy", Selector::Latest, &cut(&model(41), &[])).await;
+    // That was a rollback, which the archive follows.
+    wait(&rig, 42).await;
+    assert_eq!(restore(&rig, &["--as", "copy"]).json()["version"], 42);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -108,7 +124,8 @@ async fn clusters_that_share_a_prefix_keep_their_versions_apart() {
     for (rig, seed) in [(&first, 0), (&first, 1), (&second, 2)] {
         archive(rig, seed).await;
     }
-    gives(&[], 2).await;
+    // Neither descends from the other.
+    restore(&first, &[]).fails(Conflict, &["--id", "(version 2)", "(version 1)"]);
     gives(&["--version", "2"], 1).await;
     let ids = listed(&first, "id");
     let ids = [0, 2].map(|place| ids[place].as_str().unwrap());
@@ -204,6 +221,66 @@ async fn downloads_that_are_wrong_in_different_ways_show_no_damage() {
     restore(&rig, &[]).fails(Unavailable, &["damaged on their way"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_version_is_archived_on_a_missing_link_and_a_push_mends_any_damage() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let (rig, bucket) = (archiving(&[BOTH, STORE], 1, &[]).await, bucket());
+    let gives = async |version: u64| {
+        restore(&rig, &["--version", &version.to_string(), "--as", "copy"]).ok();
+        check_fetch(&rig.store, "copy", Selector::Latest, &cut(&model(version), &[])).await;
+    };
+    let (mut trainer, mut objects) = (Trainer::launch(&rig, 0).await, Vec::new());
+    for version in 1..=3 {
+        trainer.run_to(version).await;
+        wait(&rig, version).await;
+        objects.push(bucket.list("objects").await.unwrap());
+    }
+    for of_the_second in objects[1].iter().filter(|it| !objects[0].contains(it)) {
+        bucket.delete(&of_the_second.key).await.unwrap();
+    }
+    trainer.run_to(4).await;
+    wait(&rig, 4).await;
+    gives(4).await;
+
+    for base in bucket.list("objects").await.unwrap().iter().filter(|it| it.size > BYTES) {
+        let mut bytes = bucket.get(&base.key).await.unwrap().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        bucket.put(&base.key, bytes).await.unwrap();
+    }
+    trainer.run_to(5).await;
+    run(&rig, &["archive", "push", MODEL]).ok();
+    gives(5).await;
+
+    for object in bucket.list("").await.unwrap() {
+        bucket.delete(&object.key).await.unwrap();
+    }
+    run(&rig, &["archive", "push", MODEL]).ok();
+    gives(5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archives_that_hang_hold_up_no_other() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let rig = archiving(&[BOTH, STORE], 1, &[]).await;
+    let (hung, gate) = (Arc::new(AtomicUsize::new(0)), Arc::new(OnceLock::new()));
+    let (counted, awaited) = (hung.clone(), gate.clone());
+    s3.set_faults(move |request| {
+        if request.target.contains("/hung/") {
+            counted.fetch_add(1, Relaxed);
+            awaited.wait();
+        }
+        Fault::None
+    });
+    wait(&rig, rig.publish(&weights(1)).await.unwrap()).await;
+    for name in (0..16).map(|number| format!("other-{number}")) {
+        run(&rig, &["configure", &name, "--archive", "s3://test/hung", "--archive-every", "1"]).ok();
+        restore(&rig, &["--as", &name]).ok();
+    }
+    until("both stores' turns are taken", async || hung.load(Relaxed) >= 32).await;
+    wait(&rig, rig.publish(&weights(2)).await.unwrap()).await;
+    gate.set(()).unwrap();
+}
+
 /// The three versions of the golden archive, which two ranks wrote. Each but the first is a delta in one rank's half.
 fn golden(version: u64) -> Model {
     let mut model = random_model(0, &[("w", Dtype::BF16, &[8, 64]), (".files/config.json", Dtype::U8, &[2])]);
@@ -219,14 +296,7 @@ fn golden(version: u64) -> Model {
 async fn format_1_is_restored_and_no_damaged_object_gives_a_version() {
     let Some(s3) = S3Server::for_this_test() else { return };
     let (rig, bucket) = (Rig::launch(&[BOTH, STORE], &[]).await, bucket());
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scenarios/archive-format-1");
-    let mut objects = Vec::new();
-    for path in glob::glob(&format!("{}/*/*/*/*", folder.display())).unwrap().flatten() {
-        let (key, bytes) =
-            (path.strip_prefix(&folder).unwrap().display().to_string(), fs::read(&path).unwrap());
-        bucket.put(&key, bytes.clone()).await.unwrap();
-        objects.push((key, bytes));
-    }
+    let objects = put_fixture("archive-format-1").await;
     // Only the last version is in it, with its layout, its list, two bases and two deltas.
     assert_eq!(objects.len(), 7);
     for (key, bytes) in objects {

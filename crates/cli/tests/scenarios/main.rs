@@ -27,6 +27,7 @@ mod readers;
 mod relaunches;
 mod relayed_patches;
 mod releases;
+mod resuming;
 mod reverts;
 mod rig;
 mod rollout;

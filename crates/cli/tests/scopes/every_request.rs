@@ -290,8 +290,12 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
     };
     let manifest =
         message::ManifestName { url: String::new(), model: OTHER.into(), series: 1, number: 1, id: digest };
-    let upload =
-        message::ArchiveOrder { manifest, layout, part: message::ArchivePart::Extent { state, base: None } };
+    let upload = message::ArchiveOrder {
+        is_checked: false,
+        manifest,
+        layout,
+        part: message::ArchivePart::Extent { state, base: None },
+    };
     let mut requests = vec![
         Stats,
         Layout(layout),

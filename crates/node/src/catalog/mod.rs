@@ -76,6 +76,7 @@ impl Machine for Replicated {
 
     fn note_restore(&mut self) {
         self.0.forget_clients();
+        self.0.stop_archives();
     }
 
     fn reach(&self) -> u64 {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Model, Version};
 use crate::{
-    ArchiveSettings, ArchiveState, ArchiveStatus, ExtentId, PublishId, Selector, Skipped,
+    ArchiveSettings, ArchiveState, ArchiveStatus, ExtentId, FeatureLevel, PublishId, Selector, Skipped,
     chain::State,
     limits::MAX_KEPT_FOR_ARCHIVE,
     message::{ArchivedExtent, ManifestName},
@@ -18,6 +18,8 @@ use crate::{
 
 /// How many deleted versions are remembered as archived, and how many as skipped, for callers that ask late.
 const OUTCOMES_KEPT: usize = 256;
+/// The most removals that wait for a bucket. Those of the highest numbers stay.
+const MAX_REMOVALS: usize = 4096;
 
 /// A change to a model's archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +38,7 @@ pub struct Archive {
     pub settings: ArchiveSettings,
     /// See [`ManifestName::series`].
     pub series: u64,
-    /// The versions that are due. Each is saved.
+    /// The versions that are due, or due again. Each is saved.
     pub waiting: BTreeSet<u64>,
     /// The archived version that is kept to make deltas from.
     base: Option<u64>,
@@ -48,14 +50,29 @@ pub struct Archive {
     archived_count: u64,
     skipped_count: u64,
     uploaded_bytes: u64,
+    /// The waiting versions that somebody has pushed. They wait until all that they rest on in the bucket was read back.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unchecked: BTreeSet<u64>,
+    /// See [`ArchiveStatus::removals`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removals: BTreeSet<u64>,
+    /// The version that a job would resume from, and the pins that its manifest lists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    listed_pins: Option<(u64, Vec<String>)>,
+    /// Whether the series began at feature level 2.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) knows_descent: bool,
+    /// If the series is that of the cluster from whose backup this one was restored: the model's latest number then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stopped_at: Option<u64>,
 }
 
 impl Archive {
     /// How far a version has come, if it was ever due.
     pub fn state(&self, number: u64) -> Option<ArchiveState> {
         match number {
-            _ if self.archived.contains(&number) => Some(ArchiveState::Archived),
             _ if self.waiting.contains(&number) => Some(ArchiveState::Waiting),
+            _ if self.archived.contains(&number) => Some(ArchiveState::Archived),
             _ => self.skipped.iter().any(|it| it.version == number).then_some(ArchiveState::Skipped),
         }
     }
@@ -75,8 +92,13 @@ impl Archive {
             settings: self.settings.clone(),
             newest: self.archived.last().copied(),
             waiting: self.waiting.iter().copied().collect(),
+            removals: self.removals.iter().copied().collect(),
+            is_stopped: self.stopped_at.is_some(),
             waited_ms: 0,
-            trouble: None,
+            trouble: self.stopped_at.map(|_| {
+                "uploads have stopped, since this cluster was restored from a backup; unless it is a trial, give \
+                 `reshard configure` the --archive again".into()
+            }),
             archived_count: self.archived_count,
             uploaded_bytes: self.uploaded_bytes,
             skipped_count: self.skipped_count,
@@ -91,7 +113,10 @@ impl Archive {
     /// Stops keeping a version.
     fn let_go(&mut self, version: u64, reason: &str) {
         self.base.take_if(|base| *base == version);
-        if self.waiting.remove(&version) {
+        if self.unchecked.remove(&version) {
+            self.archived.remove(&version);
+        }
+        if self.waiting.remove(&version) && !self.archived.contains(&version) {
             self.skipped_count += 1;
             self.skipped.push_back(Skipped { version, reason: reason.to_owned() });
             self.skipped.drain(..self.skipped.len().saturating_sub(OUTCOMES_KEPT));
@@ -131,9 +156,12 @@ impl Model {
 
     /// Counts a version that has just been saved.
     pub(super) fn archive_in_turn(&mut self, number: u64) {
-        let Some(archive) = self.archive.as_mut().filter(|it| it.settings.every > 0) else { return };
+        let is_restored = self.is_restored(number);
+        let Some(archive) = self.archive.as_mut().filter(|it| it.settings.every > 0 || is_restored) else {
+            return;
+        };
         archive.saved_since_turn += 1;
-        if archive.saved_since_turn >= archive.settings.every {
+        if is_restored || archive.saved_since_turn >= archive.settings.every {
             archive.saved_since_turn = 0;
             archive.make_due(number);
         }
@@ -153,6 +181,54 @@ impl Model {
         self.check_saved(number)?;
         self.archive.as_mut().ok_or_else(|| no_archive(&self.name))?.make_due(number);
         Ok(())
+    }
+
+    /// [`Self::archive_now`], which doesn't trust that the bucket still has what it was given.
+    pub(super) fn push_to_archive(&mut self, number: u64, level: FeatureLevel) -> Result<()> {
+        self.archive_now(number)?;
+        if let Some(archive) = self.archive.as_mut().filter(|_| level >= FeatureLevel::SECOND) {
+            archive.waiting.insert(number);
+            archive.unchecked.insert(number);
+        }
+        Ok(())
+    }
+
+    /// Even a skipped version's manifest may have gone up.
+    pub(super) fn was_ever_due(&self, number: u64) -> bool {
+        self.archive.as_ref().is_some_and(|archive| archive.state(number).is_some())
+    }
+
+    /// Tells the bucket of a removal. The newest version takes the removed one's place, unless a later one has already.
+    pub(super) fn withdraw_from_archive(&mut self, number: u64) {
+        let heir = self.newest_saved().filter(|_| !self.is_overtaken_in_archive(number));
+        let Some(archive) = &mut self.archive else { return };
+        archive.waiting.extend(heir);
+        archive.removals.insert(number);
+        if archive.removals.len() > MAX_REMOVALS {
+            archive.removals.pop_first();
+        }
+    }
+
+    /// Whether a later version that hasn't been removed is archived or due.
+    fn is_overtaken_in_archive(&self, number: u64) -> bool {
+        let mut later = self.visible().rev().map(|it| it.info.number).take_while(|it| *it > number);
+        self.archive
+            .as_ref()
+            .is_some_and(|it| later.any(|later| it.waiting.contains(&later) || it.archived.contains(&later)))
+    }
+
+    /// Has the newest manifest written again if its version's pins have changed, since a job resumes with them.
+    pub(super) fn review_archived_pins(&mut self) {
+        let Some((number, pins)) = self.archive.as_ref().and_then(|it| it.listed_pins.as_ref()) else {
+            return;
+        };
+        if !self.pins.on(*number).eq(pins)
+            && self.resolve(&Selector::Number(*number)).is_ok()
+            && !self.is_overtaken_in_archive(*number)
+            && let Some(archive) = &mut self.archive
+        {
+            archive.waiting.extend(archive.listed_pins.take().map(|(number, _)| number));
+        }
     }
 
     pub(super) fn skip_archiving(&mut self, number: u64, reason: &str) {
@@ -191,18 +267,26 @@ impl Catalog {
     }
 
     pub(super) fn configure_archive(&mut self, name: &str, change: ArchiveChange) -> Result<()> {
+        let knows_descent = self.feature_level() >= FeatureLevel::SECOND;
         let ArchiveChange::Set { url, series, every } = change else {
-            return self
-                .edit(name, |model| Ok(Vec::from_iter(model.archive.take().iter().flat_map(Archive::kept))));
+            return self.edit(name, |model| {
+                let old = model.archive.take();
+                old.iter().filter(|_| knows_descent).for_each(|old| model.note_end_of_series(old));
+                Ok(Vec::from_iter(old.iter().flat_map(Archive::kept)))
+            });
         };
         if let Some(url) = url.as_deref().map(ArchiveSettings::parse_url).transpose()? {
             let model = self.models.entry(name.to_owned()).or_insert_with(|| Model::new(name));
             model.removed = false;
             let old = model.archive.clone().unwrap_or_default();
-            if old.settings.url != url {
+            if old.settings.url != url || old.stopped_at.is_some() {
+                if knows_descent && model.archive.is_some() {
+                    model.note_end_of_series(&old);
+                }
                 let settings = ArchiveSettings { url: url.to_owned(), ..old.settings };
                 let waiting = old.waiting.into_iter().chain(model.pins.by_name().values().copied()).collect();
-                model.archive = Some(Archive { settings, series, waiting, ..Archive::default() });
+                model.archive =
+                    Some(Archive { settings, series, waiting, knows_descent, ..Archive::default() });
                 self.collect(name, old.base);
             }
         }
@@ -212,20 +296,52 @@ impl Catalog {
         Ok(())
     }
 
+    /// Keeps a cluster that is restored from a backup out of the series of its original, which may still run.
+    pub fn stop_archives(&mut self) {
+        let can_wait = self.feature_level() >= FeatureLevel::SECOND;
+        for name in Vec::from_iter(self.models.keys().cloned()) {
+            match self.models.get_mut(&name) {
+                Some(Model { archive: Some(archive), latest, .. }) if can_wait => {
+                    _ = archive.stopped_at.get_or_insert(*latest)
+                }
+                _ => _ = self.configure_archive(&name, ArchiveChange::Stop),
+            }
+        }
+    }
+
+    pub(super) fn note_marked_removed(&mut self, name: &ManifestName) {
+        let archive = self.models.get_mut(&name.model).and_then(|model| model.archive.as_mut());
+        archive.filter(|it| it.series == name.series).map(|it| it.removals.remove(&name.number));
+    }
+
     /// The version may have been skipped or deleted while its manifest went up. It is in the archive all the same.
-    pub(super) fn note_archived(&mut self, name: &ManifestName, bytes: u64) {
+    pub(super) fn note_archived(
+        &mut self,
+        name: &ManifestName,
+        bytes: u64,
+        pins: Option<Vec<String>>,
+        is_checked: bool,
+    ) {
+        let is_newest =
+            self.models.get(&name.model).is_some_and(|it| !it.is_overtaken_in_archive(name.number));
         let Some(Model { archive: Some(archive), versions, .. }) = self.models.get_mut(&name.model) else {
             return;
         };
         let (number, old_base) = (name.number, archive.base);
-        if archive.series != name.series || !archive.archived.insert(number) {
+        if archive.series != name.series || archive.state(number) == Some(ArchiveState::Archived) {
             return;
+        }
+        archive.archived_count += u64::from(archive.archived.insert(number));
+        if is_newest {
+            archive.listed_pins = pins.map(|pins| (number, pins));
         }
         let remembered = archive.archived.iter().nth_back(OUTCOMES_KEPT).copied();
         archive.archived.retain(|it| Some(*it) > remembered || *it == number || versions.contains_key(it));
         archive.skipped.retain(|skipped| skipped.version != number);
-        archive.base = old_base.max(archive.waiting.take(&number));
-        archive.archived_count += 1;
+        if is_checked || !archive.unchecked.contains(&number) {
+            archive.unchecked.remove(&number);
+            archive.base = old_base.max(archive.waiting.take(&number));
+        }
         archive.uploaded_bytes = archive.uploaded_bytes.saturating_add(bytes);
         self.collect(&name.model, old_base.into_iter().chain([number]));
     }

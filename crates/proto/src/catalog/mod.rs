@@ -7,6 +7,7 @@
 mod archive;
 mod command;
 mod copies;
+mod descent;
 mod force;
 mod holds;
 mod launches;
@@ -178,7 +179,11 @@ impl Catalog {
                 let wish = Hold { model, version: 0, by_node, tenure, credential };
                 return self.hold(id, &selector, wish).map(Outcome::Version);
             }
-            Command::Archived { manifest, bytes } => self.note_archived(&manifest, bytes),
+            Command::Archived { manifest, bytes } => self.note_archived(&manifest, bytes, None, false),
+            Command::Uploaded { manifest, bytes, pins, is_checked } => {
+                self.note_archived(&manifest, bytes, Some(pins), is_checked)
+            }
+            Command::MarkedRemoved(manifest) => self.note_marked_removed(&manifest),
             Command::SkipArchiving { model, version, reason } => {
                 self.skip_archiving(&model, version, &reason)?
             }
@@ -519,7 +524,7 @@ impl Catalog {
             Change::Discard { model, publish } => self.discard(&model, publish)?,
             Change::Remove { model, version } => {
                 version.map_or_else(|| self.check_none_parked(&model), |_| Ok(()))?;
-                self.edit(&model, |model| model.remove(version))?;
+                self.edit(&model, |model| model.remove(version, level))?;
                 for group in self.open_groups(&model).into_iter().filter(|_| version.is_none()) {
                     self.end_group(group, Error::conflict(format!("model {model:?} was removed")));
                 }
@@ -550,7 +555,7 @@ impl Catalog {
                 }
             }
             Change::Archive { model, version } => {
-                self.edit(&model, |it| it.archive_now(version).map(|()| None))?
+                self.edit(&model, |it| it.push_to_archive(version, level).map(|()| None))?
             }
             Change::Quota { models, limit_bytes } => self.set_quota(models, limit_bytes)?,
             Change::DrainSpare(node) => self.drain_spare(node)?,
@@ -584,6 +589,7 @@ impl Catalog {
     /// Deletes those of the model's `doubtful` versions that nothing keeps.
     fn collect(&mut self, name: &str, doubtful: impl IntoIterator<Item = u64>) {
         self.begin_past(name);
+        self.models.get_mut(name).into_iter().for_each(Model::review_archived_pins);
         let skipped = self.models.get_mut(name).map(Model::bound_archive).unwrap_or_default();
         let for_racks = self.models.get(name).map(Model::kept_for_racks).unwrap_or_default();
         let doubtful = for_racks.into_iter().chain(doubtful).chain(skipped);

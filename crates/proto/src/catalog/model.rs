@@ -52,6 +52,8 @@ pub struct Model {
     pub archive: Option<super::Archive>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) past: Option<Past>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) forebears: Option<super::descent::Forebears>,
 }
 
 impl Model {
@@ -66,6 +68,7 @@ impl Model {
             removed: false,
             saving: Saving::default(),
             past: None,
+            forebears: None,
             archive: None,
         }
     }
@@ -174,6 +177,9 @@ impl Model {
         }
         if let Some(pin) = commit.options.pin.as_ref().filter(|_| !commit.options.move_pin) {
             self.check_pin_is_free(number, pin)?;
+        }
+        if let Some(descent) = commit.options.restored {
+            self.note_restore(number, *descent);
         }
         match (commit.state, commit.options.pin) {
             (VersionState::Saved, pin) => {
@@ -300,13 +306,14 @@ impl Model {
     }
 
     /// Removes one version, or all, and returns their numbers.
-    pub(super) fn remove(&mut self, only: Option<u64>) -> Result<Vec<u64>> {
+    pub(super) fn remove(&mut self, only: Option<u64>, level: FeatureLevel) -> Result<Vec<u64>> {
         let doomed = match only {
             Some(number) => vec![self.resolve(&Selector::Number(number))?],
             None if self.removed => return Err(super::no_model(&self.name)),
             None => self.versions.keys().copied().collect(),
         };
         doomed.iter().try_for_each(|number| self.check_unpinned(*number))?;
+        let withdrawn = only.filter(|number| level >= FeatureLevel::SECOND && self.was_ever_due(*number));
         for number in &doomed {
             self.lose(*number, "it was removed");
             self.skip_archiving(*number, "it was removed");
@@ -314,7 +321,12 @@ impl Model {
         }
         if only.is_none() {
             self.past.iter_mut().for_each(|past| *past = Past::default());
-            (self.removed, self.settings, self.archive) = (true, Settings::default(), None);
+            (self.removed, self.settings) = (true, Settings::default());
+            // Whoever may remove a model may not end its archive.
+            self.archive.take_if(|_| level < FeatureLevel::SECOND);
+        }
+        if let Some(number) = withdrawn {
+            self.withdraw_from_archive(number);
         }
         Ok(only.map_or(doomed, |number| self.with_those_beneath(number).collect()))
     }

@@ -62,9 +62,14 @@ impl Catalog {
     pub(super) fn commit_again(&mut self, name: &str, old: &Version, time_ms: u64) -> Result<u64> {
         let number = self.next_number(name);
         let kept_from = self.models[name].oldest_retained();
+        let level = self.feature_level();
         let is_crowded = self.is_crowded(&old.extents);
         let model = self.models.get_mut(name).expect("a version has a model");
         model.revert(old, number, time_ms)?;
+        if level >= crate::FeatureLevel::SECOND {
+            // Otherwise a restore would bring back what was rolled back.
+            _ = model.archive_now(number);
+        }
         model.saving.crowded.extend(is_crowded.then_some(number));
         self.numbering.note(number);
         self.published.entry(old.info.publish).or_insert_with(|| (name.to_owned(), number));

@@ -1,19 +1,19 @@
 //! Having the stores upload the versions that are due to be archived.
 //!
-//! Each model uploads one version at a time, the oldest first. One holder of each extent uploads it, and the manifest is
-//! ordered only once the bucket has acknowledged them all. A new leader begins the version again.
+//! Each model uploads one version at a time, the oldest that can be read. One holder of each extent uploads it, and the
+//! manifest is ordered only once the bucket has acknowledged them all. A new leader begins the version again.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use reshard_base::{Hash, NodeId, Result, Scope};
+use reshard_base::{Hash, NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
 
 use super::{Action, Pending, Step, Ticket, nodes::Nodes, repair::Repair};
 use crate::{
-    ArchiveStatus, Peer, Time,
-    catalog::{Archive, Command, Model},
+    ArchiveStatus, FeatureLevel, Peer, Time,
+    catalog::{Archive, Command, Model, Version},
     message::{ArchiveOrder, ArchivePart, ArchivedExtent, ManifestName, Uploaded},
 };
 
@@ -22,8 +22,12 @@ const ORDERS_PER_STORE: usize = 8;
 /// The pause after a failure. It doubles while nothing succeeds, up to the second.
 const FIRST_REST: Duration = Duration::from_millis(500);
 const LONGEST_REST: Duration = Duration::from_secs(16);
+/// A store that has answered no order for this long is raced by the stores that are idle.
+const STALLS_AFTER: Duration = Duration::from_secs(10);
+/// How long a store that has failed or stalled is the last choice for a model's later versions.
+const FAILURES_LAST: Duration = Duration::from_secs(600);
 
-/// An extent by its index, or else the manifest.
+/// An extent by its index, or else the manifest or the mark.
 type Part = Option<u32>;
 
 /// One store's share of an upload.
@@ -31,14 +35,29 @@ type Part = Option<u32>;
 struct Share {
     queued: VecDeque<Part>,
     running: BTreeMap<Ticket, Part>,
+    /// When it last got an order or answered one.
+    moved_at: Time,
     failed_at: Option<Time>,
 }
 
-/// One version on its way up.
+impl Share {
+    fn parts(&self) -> impl Iterator<Item = Part> {
+        self.running.values().chain(&self.queued).copied()
+    }
+}
+
+/// One version on its way up, or the mark of its removal.
 #[derive(Debug)]
 struct Upload {
     manifest: ManifestName,
     base: Option<ManifestName>,
+    is_removal: bool,
+    /// Whether its entry is on the way through the log.
+    is_done: bool,
+    /// See [`ArchiveOrder::is_checked`].
+    is_checked: bool,
+    /// The pins in the manifest that was last ordered.
+    pins: Vec<String>,
     /// By index, what the extents that are up have become.
     objects: BTreeMap<u32, Hash>,
     bytes: u64,
@@ -53,20 +72,51 @@ struct Upload {
 impl Upload {
     fn new(name: &str, model: &Model, archive: &Archive, number: u64) -> Self {
         let version = &model.versions[&number];
+        let parts = match version.extents.len() as u32 {
+            0 => vec![None],
+            count => (0..count).map(Some).collect(),
+        };
         Self {
-            manifest: archive.name_of(name, version),
             base: model.archive_base_for(version).map(|base| archive.name_of(name, base)),
+            is_checked: archive.unchecked.contains(&number),
+            ..Self::of_parts(archive.name_of(name, version), parts)
+        }
+    }
+
+    fn of_removal(name: &str, archive: &Archive, number: u64) -> Self {
+        let (url, model, series) = (archive.settings.url.clone(), name.to_owned(), archive.series);
+        let manifest = ManifestName { url, model, series, number, id: Hash::default() };
+        Self { is_removal: true, ..Self::of_parts(manifest, vec![None]) }
+    }
+
+    fn of_parts(manifest: ManifestName, undealt: Vec<Part>) -> Self {
+        Self {
+            manifest,
+            base: None,
+            is_removal: false,
+            is_done: false,
+            is_checked: false,
+            pins: Vec::new(),
             objects: BTreeMap::new(),
             bytes: 0,
             shares: BTreeMap::new(),
-            undealt: match version.extents.len() as u32 {
-                0 => vec![None],
-                count => (0..count).map(Some).collect(),
-            },
+            undealt,
             deal_at: Time::ZERO,
             rest: FIRST_REST,
             trouble: None,
         }
+    }
+
+    fn is_wanted(&self, archive: &Archive) -> bool {
+        let wanted = if self.is_removal { &archive.removals } else { &archive.waiting };
+        self.manifest.series == archive.series && wanted.contains(&self.manifest.number)
+    }
+
+    /// An extent that it waits for, and that no holder can give now.
+    fn stuck_at(&self, step: &Step, nodes: &Nodes, model: &Model) -> Option<u32> {
+        let version = model.versions.get(&self.manifest.number)?;
+        let running = self.shares.values().flat_map(|share| share.running.values());
+        running.chain(&self.undealt).flatten().copied().find(|index| !can_read(step, nodes, version, *index))
     }
 
     fn advance(&mut self, step: &mut Step, (nodes, repair): (&Nodes, &Repair), model: &Model) {
@@ -74,6 +124,7 @@ impl Upload {
             self.skip_if_lost(step, (nodes, repair), model);
             self.deal(step, nodes, model);
         }
+        self.race_stalled(step, nodes, model);
         let mut shares = std::mem::take(&mut self.shares);
         for (&id, share) in &mut shares {
             while share.running.len() < ORDERS_PER_STORE
@@ -84,22 +135,62 @@ impl Upload {
                 let pending = Pending::Archive(self.manifest.model.clone(), id);
                 let ticket = step.start(pending, |ticket| Action::Archive { ticket, store, order });
                 share.running.insert(ticket, part);
+                share.moved_at = step.now;
             }
         }
         self.shares = shares;
     }
 
+    fn is_up(&self, part: Part) -> bool {
+        part.map_or(self.is_done, |index| self.objects.contains_key(&index))
+    }
+
+    /// The running stores that could upload a part.
+    fn able(&self, step: &Step, nodes: &Nodes, model: &Model, part: Part) -> Vec<NodeId> {
+        let mut stores = match part {
+            Some(index) => {
+                model.versions[&self.manifest.number].extents[index as usize].whole_holders().collect()
+            }
+            None => Vec::from_iter(step.catalog.stores.keys().copied()),
+        };
+        stores.retain(|id| nodes.is_alive(step, *id));
+        stores
+    }
+
+    /// One store's link to the bucket may be silent. Only idle stores race it, so a slow bucket isn't sent everything twice.
+    fn race_stalled(&mut self, step: &Step, nodes: &Nodes, model: &Model) {
+        let is_stalled =
+            |share: &Share| !share.running.is_empty() && step.now > share.moved_at + STALLS_AFTER;
+        let with = |test: &dyn Fn(&Share) -> bool| {
+            Vec::from_iter(self.shares.iter().filter(|(_, it)| test(it)).map(|(id, _)| *id))
+        };
+        let (stalled, busy) = (with(&is_stalled), with(&|share| share.parts().next().is_some()));
+        for id in stalled {
+            for part in Vec::from_iter(self.shares[&id].parts().filter(|part| !self.is_up(*part))) {
+                let able = self.able(step, nodes, model, part);
+                let Some(&idle) = able.iter().find(|other| !busy.contains(other)) else { continue };
+                let mut moving =
+                    able.iter().filter_map(|other| self.shares.get(other)).filter(|it| !is_stalled(it));
+                if moving.any(|share| share.parts().any(|other| other == part)) {
+                    continue;
+                }
+                self.shares.entry(idle).or_default().queued.push_back(part);
+                let share = self.shares.entry(id).or_default();
+                share.queued.retain(|other| *other != part);
+                share.failed_at = Some(step.now);
+            }
+        }
+    }
+
     /// Gives each part to a store that runs: the longest without a failure, then one with the base, then the idlest.
     fn deal(&mut self, step: &Step, nodes: &Nodes, model: &Model) {
-        let version = &model.versions[&self.manifest.number];
         let base = self.base.as_ref().and_then(|base| model.versions.get(&base.number));
         for part in std::mem::take(&mut self.undealt) {
-            let stores = match part {
-                Some(index) => version.extents[index as usize].whole_holders().collect(),
-                None => Vec::from_iter(step.catalog.stores.keys().copied()),
-            };
+            if self.is_up(part) {
+                continue;
+            }
             let with_base = base.zip(part).map(|(base, index)| base.extents[index as usize].holders);
-            let best = stores.into_iter().filter(|id| nodes.is_alive(step, *id)).min_by_key(|id| {
+            let best = self.able(step, nodes, model, part).into_iter().min_by_key(|id| {
                 let Share { queued, failed_at, .. } = self.shares.entry(*id).or_default();
                 (*failed_at, !with_base.is_some_and(|holders| holders.contains(id)), queued.len())
             });
@@ -116,7 +207,7 @@ impl Upload {
         let ManifestName { model: name, number, .. } = &self.manifest;
         // Only the extents that have been dealt out before, in vain, are in doubt.
         let mut doubtful = self.undealt.iter().flatten().filter(|_| self.deal_at > Time::ZERO);
-        let version = &model.versions[number];
+        let Some(version) = model.versions.get(number) else { return };
         if let Some(index) =
             doubtful.find(|it| repair.is_beyond_repair(step, nodes, version.state_of(**it).id))
         {
@@ -129,8 +220,10 @@ impl Upload {
     }
 
     fn note_answer(&mut self, step: &mut Step, store: NodeId, ticket: Ticket, result: Result<Uploaded>) {
-        let Some(share) = self.shares.get_mut(&store) else { return };
-        let Some(part) = share.running.remove(&ticket) else { return };
+        let running = self.shares.get_mut(&store).and_then(|share| share.running.remove(&ticket));
+        let Some(part) = running.filter(|part| !self.is_up(*part)) else { return };
+        let share = self.shares.entry(store).or_default();
+        (share.moved_at, share.failed_at) = (step.now, None);
         let Uploaded { object, bytes } = match result {
             Ok(uploaded) => uploaded,
             Err(error) => {
@@ -146,8 +239,19 @@ impl Upload {
         (self.bytes, self.rest) = (self.bytes.saturating_add(bytes), FIRST_REST);
         self.trouble.take_if(|_| self.undealt.is_empty());
         let Some(index) = part else {
-            let archived = Command::Archived { manifest: self.manifest.clone(), bytes: self.bytes };
-            return step.propose(Pending::Nothing, archived);
+            let (manifest, bytes) = (self.manifest.clone(), self.bytes);
+            let command = match step.catalog.feature_level() {
+                _ if self.is_removal => Command::MarkedRemoved(manifest),
+                FeatureLevel::FIRST => Command::Archived { manifest, bytes },
+                _ => Command::Uploaded {
+                    manifest,
+                    bytes,
+                    pins: self.pins.clone(),
+                    is_checked: self.is_checked,
+                },
+            };
+            self.is_done = true;
+            return step.propose(Pending::Archived(self.manifest.model.clone()), command);
         };
         self.objects.insert(index, object);
         let version = step.catalog.models[&self.manifest.model].versions.get(&self.manifest.number);
@@ -156,7 +260,16 @@ impl Upload {
         }
     }
 
-    fn order(&self, model: &Model, part: Part) -> Box<ArchiveOrder> {
+    fn order(&mut self, model: &Model, part: Part) -> Box<ArchiveOrder> {
+        let (manifest, is_checked) = (self.manifest.clone(), self.is_checked);
+        if self.is_removal {
+            return Box::new(ArchiveOrder {
+                manifest,
+                layout: Hash::default(),
+                part: ArchivePart::Removal,
+                is_checked,
+            });
+        }
         let version = &model.versions[&self.manifest.number];
         let base_of = |index| {
             let manifest = self.base.clone()?;
@@ -164,18 +277,53 @@ impl Upload {
         };
         let part = match part {
             Some(index) => ArchivePart::Extent { state: version.state_of(index), base: base_of(index) },
-            None => ArchivePart::Manifest {
-                info: model.info(version),
-                objects: self.objects.values().copied().collect(),
-            },
+            None => {
+                let (info, objects) = (model.info(version), self.objects.values().copied().collect());
+                self.pins.clone_from(&info.pins);
+                ArchivePart::Manifest { descent: model.descent_of(info.number), info, objects }
+            }
         };
-        Box::new(ArchiveOrder { manifest: self.manifest.clone(), layout: version.info.layout, part })
+        Box::new(ArchiveOrder { manifest, layout: version.info.layout, part, is_checked })
     }
+}
+
+fn can_read(step: &Step, nodes: &Nodes, version: &Version, index: u32) -> bool {
+    let may_give =
+        |id| nodes.silence(step, id) <= NODE_DEAD_AFTER && !nodes.lacks(id, version.state_of(index).id);
+    version.extents[index as usize].whole_holders().any(may_give)
+}
+
+/// The upload that a model goes on with. A version that can't be read waits behind those that can.
+fn choose(step: &Step, nodes: &Nodes, name: &str, model: &Model, current: Option<Upload>) -> Option<Upload> {
+    let archive = model.archive.as_ref().filter(|archive| archive.stopped_at.is_none())?;
+    let mut current = current.filter(|upload| upload.is_wanted(archive));
+    if let Some(upload) = &mut current {
+        let Some(index) = upload.stuck_at(step, nodes, model) else { return current };
+        let number = upload.manifest.number;
+        upload.trouble = Some(format!("no working store has extent {index} of version {number}"));
+    }
+    if let Some(number) = archive.removals.last() {
+        return Some(Upload::of_removal(name, archive, *number));
+    }
+    let is_readable = |number: &&u64| {
+        let version = &model.versions[number];
+        (0..version.extents.len() as u32).all(|index| can_read(step, nodes, version, index))
+    };
+    let begin = |number: &u64| Upload::new(name, model, archive, *number);
+    archive
+        .waiting
+        .iter()
+        .find(is_readable)
+        .map(begin)
+        .or(current)
+        .or_else(|| archive.waiting.first().map(begin))
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Archiving {
     uploads: BTreeMap<String, Upload>,
+    /// By model, when each store last failed or stalled.
+    failures: BTreeMap<String, Vec<(NodeId, Time)>>,
     /// By model, when this leader first saw each version that waits.
     seen: BTreeMap<String, BTreeMap<u64, Time>>,
 }
@@ -185,18 +333,21 @@ impl Archiving {
     pub fn advance(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair) {
         let (mut uploads, mut seen) = (std::mem::take(&mut self.uploads), std::mem::take(&mut self.seen));
         for (name, model) in &step.catalog.models {
-            let Some(archive @ Archive { waiting, .. }) = &model.archive else { continue };
-            let Some(&oldest) = waiting.first() else { continue };
+            let Some(Archive { waiting, .. }) = &model.archive else { continue };
             let seen = seen.remove(name).unwrap_or_default();
             let since = |number: &u64| (*number, seen.get(number).copied().unwrap_or(step.now));
             self.seen.insert(name.clone(), waiting.iter().map(since).collect());
-            let is_wanted =
-                |it: &Upload| it.manifest.series == archive.series && waiting.contains(&it.manifest.number);
-            let mut upload = uploads
-                .remove(name)
-                .filter(is_wanted)
-                .unwrap_or_else(|| Upload::new(name, model, archive, oldest));
+            let Some(mut upload) = choose(step, nodes, name, model, uploads.remove(name)) else { continue };
+            let failures = self.failures.entry(name.clone()).or_default();
+            for &(id, when) in failures.iter().filter(|(_, when)| step.now < *when + FAILURES_LAST) {
+                upload
+                    .shares
+                    .entry(id)
+                    .or_insert_with(|| Share { failed_at: Some(when), ..Share::default() });
+            }
             upload.advance(step, (nodes, repair), model);
+            *failures =
+                upload.shares.iter().filter_map(|(id, share)| Some((*id, share.failed_at?))).collect();
             self.uploads.insert(name.clone(), upload);
         }
     }
@@ -214,12 +365,18 @@ impl Archiving {
         }
     }
 
+    /// Ends an upload whose entry has been applied. Its version may be due again by now.
+    pub fn logged(&mut self, model: &str) {
+        self.uploads.retain(|name, upload| name != model || !upload.is_done);
+    }
+
     pub fn status_of(&self, step: &Step, name: &str, archive: &Archive) -> ArchiveStatus {
         let since = self.seen.get(name).and_then(|seen| seen.values().min());
+        let status = archive.status(name);
         ArchiveStatus {
             waited_ms: since.map_or(0, |since| step.now.saturating_sub(*since).as_millis() as u64),
-            trouble: self.uploads.get(name).and_then(|upload| upload.trouble.clone()),
-            ..archive.status(name)
+            trouble: self.uploads.get(name).and_then(|upload| upload.trouble.clone()).or(status.trouble),
+            ..status
         }
     }
 

@@ -158,6 +158,7 @@ enum Pending {
     Commit(PublishId),
     ReadBack(String, NodeId),
     Archive(String, NodeId),
+    Archived(String),
     Revert(Call, NodeId),
     Repair(ExtentId),
     Move(ExtentId),
@@ -597,6 +598,7 @@ impl State {
                 self.archiving.answered(step, (&model, store), ticket, result);
                 self.archiving.advance(step, &self.nodes, &self.repair);
             }
+            (Pending::Archived(model), _) => self.archiving.logged(&model),
             (Pending::Commit(publish), _) => {
                 if let Some(asked) = self.publishes.confirming_since(publish) {
                     self.nodes.note_commit(step, publish, asked);

@@ -181,6 +181,7 @@ impl OpenPublish {
             version: self.agreed("version", |options| &options.version)?,
             meta: self.agreed("meta", |options| &options.meta)?,
             pin: self.agreed("pin", |options| &options.pin)?,
+            restored: self.closings.values().find_map(|closing| closing.options.restored.clone()),
             move_pin: self.closings.values().any(|closing| closing.options.move_pin),
         })
     }

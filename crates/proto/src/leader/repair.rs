@@ -333,12 +333,17 @@ impl Repair {
         let mut busy_chains: BTreeSet<_> =
             self.running.keys().filter_map(|extent| Chain::of(catalog, *extent)).collect();
         let mut wanted = std::mem::take(&mut self.wanted);
-        wanted.retain(|&(need, Reverse(extent), from)| {
+        let hopeless =
+            BTreeSet::from_iter(self.losses.keys().filter_map(|extent| Chain::of(catalog, *extent)));
+        let mut stays = |&(need, Reverse(extent), from): &(Need, Reverse<ExtentId>, NodeId), is_last_pass| {
             if room.values().all(|free| *free == 0) {
                 return true;
             }
             let Some(chain) = Chain::of(catalog, extent) else { return false };
-            if busy_chains.contains(&chain) || self.resting_extents.contains_key(&extent) {
+            if hopeless.contains(&chain) != is_last_pass
+                || busy_chains.contains(&chain)
+                || self.resting_extents.contains_key(&extent)
+            {
                 return true;
             }
             let Some(job) = self.plan_copy(step, nodes, &room, need, extent, from) else { return true };
@@ -356,7 +361,10 @@ impl Repair {
             order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources, since, job.haste);
             self.running.insert(extent, job);
             false
-        });
+        };
+        // A chain that has defeated repair gets only the turns that no other wants.
+        wanted.retain(|copy| stays(copy, false));
+        wanted.retain(|copy| hopeless.is_empty() || stays(copy, true));
         self.wanted = wanted;
     }
 

@@ -1,5 +1,7 @@
 //! What the leader asks of stores for a model's archive.
 
+use std::collections::BTreeMap;
+
 use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,20 @@ pub struct ManifestName {
     pub id: Hash,
 }
 
+/// Where a version stands among those of other series.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveDescent {
+    /// By series, the highest number that the version supersedes there.
+    pub follows: BTreeMap<u64, u64>,
+    /// The id of the archived version of which it is only a copy.
+    pub copy_of: Option<Hash>,
+}
+
+impl ArchiveDescent {
+    /// The most series that one names.
+    pub const MAX_SERIES: usize = 1024;
+}
+
 /// One extent of a version that is both in the archive and in the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivedExtent {
@@ -38,6 +54,9 @@ pub struct ArchiveOrder {
     pub layout: Hash,
     /// The part.
     pub part: ArchivePart,
+    /// Whether every byte on which the part rests in the bucket is read back first.
+    #[serde(default)]
+    pub is_checked: bool,
 }
 
 /// A part of a version.
@@ -47,7 +66,14 @@ pub enum ArchivePart {
     /// An extent, as a delta from `base` if the store has that too.
     Extent { state: State, base: Option<ArchivedExtent> },
     /// The manifest, with the object that each extent has become.
-    Manifest { info: VersionInfo, objects: Vec<Hash> },
+    Manifest {
+        info: VersionInfo,
+        objects: Vec<Hash>,
+        #[serde(default)]
+        descent: Option<ArchiveDescent>,
+    },
+    /// The mark that a user has removed the version. The order's `id` and `layout` mean nothing.
+    Removal,
 }
 
 /// What the bucket has acknowledged for an [`ArchiveOrder`].

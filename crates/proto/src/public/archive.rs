@@ -91,7 +91,13 @@ pub struct ArchiveStatus {
     pub newest: Option<u64>,
     /// The versions that have yet to be archived, oldest first.
     pub waiting: Vec<u64>,
-    /// The longest that one of those has waited under this leader.
+    /// The removed versions that have yet to be marked so in the bucket.
+    #[serde(default)]
+    pub removals: Vec<u64>,
+    /// Whether nothing goes up until the URL is set again, as in a cluster that was restored from a backup.
+    #[serde(default)]
+    pub is_stopped: bool,
+    /// The longest that a version has waited under this leader.
     pub waited_ms: u64,
     /// Why the last upload failed, if none has succeeded since.
     pub trouble: Option<String>,

@@ -128,6 +128,9 @@ pub struct PublishOptions {
     pub step: Option<i64>,
     /// Whether `pin` may be taken from another version. It is enough that one rank says so.
     pub move_pin: bool,
+    /// For a restore from an archive: what was restored, and what the archive had besides. It takes feature level 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<Box<crate::message::ArchiveDescent>>,
 }
 
 impl PublishOptions {
@@ -138,6 +141,13 @@ impl PublishOptions {
         }
         if let Some(len) = self.meta.as_ref().map(String::len).filter(|len| *len > MAX_META_BYTES) {
             return Err(Error::invalid(format!("meta has {len} bytes, and the limit is {MAX_META_BYTES}")));
+        }
+        if self
+            .restored
+            .as_ref()
+            .is_some_and(|it| it.follows.len() > crate::message::ArchiveDescent::MAX_SERIES)
+        {
+            return Err(Error::invalid("a restored version names too many series"));
         }
         self.pin.as_deref().map_or(Ok(()), check_pin)
     }

@@ -2,14 +2,14 @@
 
 use reshard_base::{Error, ErrorKind::*, Hash, Result, Scope};
 use reshard_proto::{
-    ArchiveStatus, ExtentId, PublishId, PublishOptions,
+    ArchiveStatus, ExtentId, FeatureLevel, FeatureLevels, PublishId, PublishOptions,
     catalog::{ArchiveChange, Change, Command, Outcome},
     leader::Event,
     message::{ArchiveOrder, ArchivePart, CatalogRequest, CatalogResponse, Uploaded},
 };
 
 use crate::{
-    rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat},
+    rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, register},
     upkeep::report,
 };
 
@@ -30,7 +30,12 @@ fn change(archive: ArchiveChange) -> Change {
 }
 
 fn beats(stores: &[u64]) -> Vec<CatalogRequest> {
-    stores.iter().map(|store| heartbeat(*store, *store, None)).collect()
+    let beat = |store: &u64| {
+        let CatalogRequest::Heartbeat(mut beat) = heartbeat(*store, *store, None) else { unreachable!() };
+        beat.condition.feature_levels = FeatureLevels::own();
+        CatalogRequest::Heartbeat(beat)
+    };
+    stores.iter().map(beat).collect()
 }
 
 fn pinned(name: &str) -> PublishOptions {
@@ -41,6 +46,15 @@ impl Rig {
     /// Each rank has one extent, on stores 1 and 2. Only the newest version is retained.
     fn archiving(every: u32, world_size: u32) -> Self {
         let mut rig = Self::with_group(world_size);
+        rig.make(configure(URL, every, 1)).unwrap();
+        rig.pass(1, &beats(&[1, 2]));
+        rig
+    }
+
+    /// The same at feature level 2.
+    fn archiving_at_second_level(every: u32) -> Self {
+        let mut rig = Self::with_group(1);
+        rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::SECOND }).unwrap();
         rig.make(configure(URL, every, 1)).unwrap();
         rig.pass(1, &beats(&[1, 2]));
         rig
@@ -103,7 +117,7 @@ impl Rig {
 fn index_of(order: &ArchiveOrder) -> Option<u32> {
     match order.part {
         ArchivePart::Extent { state, .. } => Some(state.id.index),
-        ArchivePart::Manifest { .. } => None,
+        _ => None,
     }
 }
 
@@ -132,7 +146,7 @@ fn pinned_and_nth_versions_stay_until_archived_and_the_last_stays_as_the_base() 
     assert_eq!((rig.existing(), rig.archive().waiting), (vec![3, 4, 6, 8], vec![3, 4, 6]));
     let steps = rig.upload_all().into_iter().filter_map(|order| match order.part {
         ArchivePart::Extent { base, .. } => Some((base.map(|it| it.manifest.number), order.manifest.number)),
-        ArchivePart::Manifest { .. } => None,
+        _ => None,
     });
     assert_eq!(Vec::from_iter(steps), [(None, 3), (Some(3), 4), (Some(4), 6)]);
     rig.save_next(1, Default::default());
@@ -292,4 +306,99 @@ fn a_url_has_no_secret_and_only_its_own_team_sees_it() {
     assert_eq!(rig.archive().settings.url, URL);
     rig.scope = Scope::of(["other/*"]).unwrap();
     assert_eq!(rig.status().archives, []);
+}
+
+#[test]
+fn a_push_is_done_only_by_an_upload_that_began_as_a_check() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, Default::default());
+    for checks in [vec![false, false, true, true], vec![true, true]] {
+        rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
+        rig.pass(1, &beats(&[1, 2]));
+        assert_eq!(Vec::from_iter(rig.upload_all().iter().map(|order| order.is_checked)), checks);
+        assert_eq!((rig.archive().waiting, rig.archive().archived_count), (vec![], 1));
+    }
+}
+
+#[test]
+fn a_pin_that_comes_while_the_manifest_goes_up_reaches_the_bucket() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, Default::default());
+    rig.end_upload(Ok(()));
+    rig.make(Change::Pin { model: MODEL.into(), version: 1, name: "last".into() }).unwrap();
+    let ArchivePart::Manifest { info, .. } = rig.upload_all().pop().unwrap().part else {
+        panic!("no manifest")
+    };
+    assert_eq!(info.pins, ["last"]);
+}
+
+#[test]
+fn a_revert_is_due_and_repair_can_take_it_from_the_archive() {
+    let mut rig = Rig::archiving_at_second_level(0);
+    rig.save_next(1, pinned("good"));
+    rig.save_next(1, pinned("bad"));
+    let request = rig.catalog.changes_made().into();
+    rig.catalog.apply(Command::Revert { request, model: MODEL.into(), version: 1, time_ms: 0 }).unwrap();
+    rig.upload_all();
+    rig.make(Change::Unpin { model: MODEL.into(), name: "good".into() }).unwrap();
+    assert_eq!(
+        (rig.existing(), rig.archive().newest, rig.catalog.is_archived(FIRST)),
+        (vec![2, 3], Some(3), true)
+    );
+}
+
+#[test]
+fn removing_a_model_keeps_its_archive_from_level_2_on() {
+    let mut rig = Rig::archiving_at_second_level(3);
+    rig.save_next(3, Default::default());
+    let before = rig.archive().settings;
+    rig.make(Change::Remove { model: MODEL.into(), version: None }).unwrap();
+    assert_eq!((rig.existing(), rig.archive().settings), (vec![], before));
+}
+
+#[test]
+fn a_restored_cluster_writes_nothing_to_its_originals_series() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, Default::default());
+    rig.upload_all();
+    rig.catalog.stop_archives();
+    rig.save_next(1, Default::default());
+    assert!(rig.uploading().is_empty() && rig.archive().trouble.unwrap().contains("restored from a backup"));
+    rig.make(configure(URL, 1, 2)).unwrap();
+    rig.tick(1);
+    let ArchiveOrder { manifest, part, .. } = rig.upload_all().pop().unwrap();
+    let ArchivePart::Manifest { descent, .. } = part else { panic!("no manifest") };
+    assert_eq!((manifest.series, manifest.number, descent.unwrap().follows), (2, 2, [(1, 1)].into()));
+
+    let mut at_first_level = Rig::archiving(1, 1);
+    at_first_level.catalog.stop_archives();
+    assert_eq!(at_first_level.status().archives, []);
+}
+
+#[test]
+fn a_version_whose_holders_are_down_waits_behind_the_others() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.catalog.apply(register(4, 4)).unwrap();
+    rig.save_next(1, Default::default());
+    rig.end_upload(Err(Error::unavailable("it is down")));
+    rig.pass(5, &beats(&[3, 4]));
+    assert!(rig.archive().trouble.unwrap().contains("no working store"));
+    rig.send(closing(PublishId { sequence: 1, ..FIRST }, 0, [3, 4], Default::default()));
+    rig.confirm_all();
+    rig.pass(1, &beats(&[3, 4]));
+    rig.upload_all();
+    assert_eq!((rig.archive().newest, rig.archive().waiting), (Some(2), vec![1]));
+}
+
+#[test]
+fn a_store_whose_uploads_hang_is_raced_and_gets_none_of_the_next_version() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(2, Default::default());
+    assert_eq!(rig.uploads.remove(0).0, 1);
+    rig.pass(11, &beats(&[1, 2]));
+    for expected in [(2, 1, Some(0)), (2, 1, None), (2, 2, Some(0)), (2, 2, None)] {
+        assert_eq!(rig.uploading(), [expected]);
+        rig.end_upload(Ok(()));
+    }
+    assert_eq!(rig.archive().newest, Some(2));
 }

@@ -238,3 +238,30 @@ fn a_delta_is_not_lost_before_repair_has_asked_the_store_that_has_its_base() {
     rig.pass(3, &beats(true));
     assert_eq!(rig.ask(CatalogRequest::IsLost(next)), Ok(CatalogResponse::Lost(false)));
 }
+
+#[test]
+fn chains_that_have_defeated_repair_leave_its_turns_to_the_others() {
+    let mut rig = Rig::with_group(3);
+    for (sequence, rank) in (0..4).flat_map(|sequence| (0..3).map(move |rank| (sequence, rank))) {
+        let holders = if rank < 2 { [1, 2] } else { [2, 3] };
+        rig.send(crate::rig::closing(
+            reshard_proto::PublishId { sequence, ..FIRST },
+            rank,
+            holders,
+            Default::default(),
+        ));
+        rig.confirm_all();
+    }
+    let all = |indices: std::ops::Range<u32>| {
+        (0..4)
+            .flat_map(|it| indices.clone().map(move |index| ExtentId::from((FIRST.group, it, index))))
+            .collect()
+    };
+    let has = |sound| Some(Inventory { sound, damaged: all(0..2), ..Default::default() });
+    // Store 3 is dead, and only store 1 can take its copies. That is busy with the two damaged chains.
+    rig.pass(25, &[heartbeat(1, 1, has(all(0..0))), heartbeat(2, 2, has(all(2..3)))]);
+    rig.answer(1, Err(Error::not_found("a chunk is in neither file")));
+    let (_, next) = rig.asked.pop().unwrap();
+    rig.handle(reshard_proto::leader::Event::Answered(next, Ok(())));
+    assert_eq!(rig.catalog.placed(ExtentId::from((FIRST.group, 3, 2))), Some(placed([2, 1])));
+}

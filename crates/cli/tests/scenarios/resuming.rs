@@ -1,0 +1,132 @@
+//! Which archived version is the newest, and how a job hands it to the next.
+
+use reshard_client::{ErrorKind::*, *};
+use reshard_kit::S3Server;
+use serde_json::{Value, json};
+
+use crate::{
+    archives::{URL, archiving, bucket, listed, put_fixture, restore, run, wait},
+    common::{
+        Home, Ran, WAIT,
+        tensors::{check_fetch, cut},
+    },
+    rig::*,
+};
+
+fn job(rig: &Rig, command: &str, args: &[&str]) -> Ran {
+    run(rig, &[&["job", command, "--archive", URL, "--models", MODEL], args].concat())
+}
+
+async fn resumed(args: &[&str]) -> Rig {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    job(&rig, "resume", args).ok();
+    rig
+}
+
+async fn archive(rig: &Rig, seed: u64) {
+    wait(rig, rig.publish(&weights(seed)).await.unwrap()).await;
+}
+
+async fn assert_newest(rig: &Rig, seed: u64) {
+    restore(rig, &["--as", "copy"]).ok();
+    check_fetch(&rig.store, "copy", Selector::Latest, &cut(&weights(seed), &[])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_only_reads_adds_nothing_and_two_that_train_are_a_conflict() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    let second = resumed(&[]).await;
+    archive(&first, 2).await;
+    let id = listed(&first, "id")[1].as_str().unwrap().to_owned();
+    job(&second, "finish", &[]).ok();
+    assert_newest(&first, 2).await;
+    restore(&first, &["--version", "1", "--as", "copy"]).ok();
+
+    archive(&second, 3).await;
+    drop((first, second));
+    let third = Rig::launch(&[BOTH, STORE], &[]).await;
+    job(&third, "resume", &[]).fails(Conflict, &["--id", &id]);
+    job(&third, "resume", &["--id", "0123"]).fails(InvalidArgument, &["0123"]);
+    job(&third, "resume", &["--id", &id]).ok();
+    third.check(2, &weights(2)).await;
+    archive(&third, 4).await;
+    assert_newest(&third, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_hands_on_its_newest_version_that_exists_with_its_pins() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&["--archive-every", "3"]).await;
+    first.publish(&weights(1)).await.unwrap();
+    first.publish(&weights(2)).await.unwrap();
+    archive(&first, 3).await;
+    run(&first, &["rm", MODEL, "3"]).ok();
+    run(&first, &["archive", "wait", MODEL]).ok();
+    assert_eq!(listed(&first, "removed"), [false, true]);
+    assert_newest(&first, 2).await;
+    first.store.pin(MODEL, 2, "last", WAIT).await.unwrap();
+    job(&first, "finish", &[]).ok();
+    drop(first);
+
+    let second = resumed(&[]).await;
+    check_fetch(&second.store, MODEL, Selector::Pin("last".into()), &cut(&weights(2), &[])).await;
+    run(&second, &["configure", MODEL, "--no-archive"]).ok();
+    second.publish(&weights(4)).await.unwrap();
+    job(&second, "finish", &[]).ok();
+    assert_newest(&second, 4).await;
+    run(&second, &["unpin", MODEL, "last"]).ok();
+    run(&second, &["rm", MODEL]).ok();
+    second.publish(&weights(5)).await.unwrap();
+    run(&second, &["job", "finish"]).ok();
+    assert_newest(&second, 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_job_without_an_archive_can_finish_without_its_cluster() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    rig.kill(0);
+    let (home, finish) = (Home::new(), ["job", "finish", "--if-reachable", "--timeout=1"]);
+    let with = |args: &[&str]| {
+        Ran::of(home.command(&finish).args(args).env("RESHARD_URL", rig.url().unwrap().reveal()))
+    };
+    with(&[]).ok();
+    with(&["--archive", URL, "--models", MODEL]).fails(Unavailable, &["no voter"]);
+}
+
+/// Release 0.5 wrote the fixture. Three jobs of "policy" followed each other: steps 10 and 20, then 20 and 30, and then 5
+/// from scratch. Two clusters archived "forked" in turns. Each version's tensor "w" is four bytes of its step.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_series_of_release_0_5_keep_their_order_and_a_new_one_supersedes_them() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    put_fixture("archive-of-0.5").await;
+    let rig = archiving(&[BOTH, STORE], 1, &[]).await;
+    let step_of = async |model: &str, args: &[&str]| {
+        let step = run(&rig, &[&["archive", "restore", model, URL, "--json", "--as", "copy"], args].concat())
+            .json()["step"]
+            .clone();
+        let mut expected = crate::common::tensors::random_model(0, &[("w", safetensors::Dtype::U8, &[4])]);
+        expected.get_mut("w").unwrap().bytes = vec![step.as_u64().unwrap() as u8; 4];
+        check_fetch(&rig.store, "copy", Selector::Latest, &cut(&expected, &[])).await;
+        step
+    };
+    let mut steps = Vec::new();
+    for (model, id) in listed(&rig, "model").iter().zip(listed(&rig, "id")) {
+        steps.push(step_of(model.as_str().unwrap(), &["--id", id.as_str().unwrap()]).await);
+    }
+    assert_eq!(Value::from(steps), json!([1, 2, 3, 10, 20, 20, 30, 5]));
+    assert_eq!(step_of(MODEL, &[]).await, 5);
+    assert_eq!(step_of(MODEL, &["--version", "3"]).await, 30);
+    run(&rig, &["archive", "restore", "forked", URL]).fails(Conflict, &["--id"]);
+
+    let old_manifests = bucket().list("versions").await.unwrap();
+    job(&rig, "resume", &[]).ok();
+    archive(&rig, 1).await;
+    assert_newest(&rig, 1).await;
+    // Nothing depends on a series that is superseded.
+    for manifest in old_manifests {
+        bucket().put(&manifest.key, "damaged").await.unwrap();
+    }
+    assert_newest(&rig, 1).await;
+}
