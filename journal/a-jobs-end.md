@@ -14,7 +14,9 @@ leaves its folders, each with a `job.env` from which the node starts again.
 | Question | Option | Outcome |
 |---|---|---|
 | How does Slurm's script reach its nodes? | `scancel` for each step | Not built: any signal that it could send is one that a user may choose for a warning. |
-| | A pipe into each host's `srun` | Chosen. The fear was that Slurm would cut it when it cancels the job. Under Slurm 22.05 it doesn't: the script archived its last version, and the folders were gone 1.3 s after `scancel`. |
+| | A pipe into each host's `srun` | Chosen. Under Slurm 22.05 it still works during a cancelled job's grace. |
+| How do the nodes outlive `scancel`? | They ignore SIGTERM | Not enough, though the first run passed. With `proctrack/linuxproc` each `srun` gets the signal too, and sends SIGKILL, which in the second run reached a host before Slurm's own SIGTERM. |
+| | Each `srun` is also an orphan, in a process group of its own | Chosen. Only `linuxproc` has been run. Where Slurm signals every process of a job's cgroup, the race remains, and the folders stay if it is lost. |
 | How does a node outlive its Ray actor? | Restart the actor | Not built: the node still couldn't tell a dead actor from a dead driver, and Ray would kill the new actor too. |
 | | Wait a while for a successor | Not built: a clock would decide a deletion. |
 | | A TCP connection from the driver as the node's input | Chosen. The driver's kernel closes it exactly when the driver ends. A connection that breaks proves nothing, and keeps the folder. |

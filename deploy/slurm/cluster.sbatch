@@ -31,7 +31,7 @@ run_host() {
         # The node has refused its settings, its folder or its port.
         case $? in 2 | 3 | 4) break ;; esac
         flags=(--index "$1" --until-input-ends --again)
-        [[ ! -e $pipes/ended ]] && ! read -rt "$pause" || break
+        [[ ! -e $pipes/ended ]] && ! read -rt "$pause" && kill -0 $$ || break
         pause=$((pause < 300 ? 2 * pause : pause))
     done
     rm -f "$pipes/$1.pipe"
@@ -39,6 +39,8 @@ run_host() {
 
 end_nodes() {
     local pipe
+    trap '' "${warnings[@]}"
+    [[ -z $watchdog ]] || kill -KILL -- "-$watchdog" 2>/dev/null
     touch "$pipes/ended"
     for pipe in "$pipes"/*.pipe; do
         [[ ! -p $pipe ]] || echo "$verdict" 1<>"$pipe"
@@ -60,7 +62,7 @@ use_grace() {
     grace=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
     while "${finish[@]}" >/dev/null; do sleep 2; done &
     sleep "$((grace > 10 ? grace - 5 : grace / 2))"
-    kill -KILL -- "-$command"
+    kill -KILL -- "-$command" 2>/dev/null
 }
 
 on_warning() {
@@ -70,8 +72,11 @@ on_warning() {
         kill "-$1" -- "-$command" 2>/dev/null
     elif [[ -z $watchdog ]]; then
         # Slurm has told the command's steps, and srun would answer a signal of its own by killing them.
+        set -m
         use_grace &
         watchdog=$!
+        set +m
+        disown
     fi
 }
 
@@ -83,8 +88,8 @@ trap end_nodes EXIT
 for signal in "${warnings[@]}"; do trap "on_warning $signal" "$signal"; done
 for index in "${!hosts[@]}"; do
     mkfifo "$pipes/$index.pipe" || exit
-    run_host "$index" <>"$pipes/$index.pipe" &
-    disown
+    # Slurm may signal all of this script's descendants, and srun would answer SIGTERM by killing its node.
+    (set -m && { run_host "$index" <>"$pipes/$index.pipe" & })
 done
 
 RESHARD_URL=$(reshard job url) || exit

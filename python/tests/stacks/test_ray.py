@@ -30,7 +30,7 @@ from schedulers import client, s3
 ray.init()
 only_the_last = {"RESHARD_JOB_ARCHIVE_EVERY": "0"}
 with reshard.ray.cluster(archive=s3.ARCHIVE, models=[client.MODEL], environment=only_the_last) as url:
-    client.publish(reshard.connect(url), 3)
+    client.publish(reshard.connect(url), 1)
     pathlib.Path("published").touch()
     signal.pause()
 """
@@ -72,6 +72,20 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
         reshard.ray.cluster([others[0].node_id]).__enter__()
     assert not leftovers()
 
+    with subprocess.Popen([sys.executable, "-c", DRIVER_WITH_AN_ARCHIVE]) as driver:
+        until("the job has published", Path("published").exists)
+        driver.kill()
+    until("the nodes have stopped", lambda: not processes("reshard"))
+    again = []
+    for index, folder in enumerate(sorted(Path("folders").iterdir())):
+        command = f". {folder}/job.env; reshard job node --again --index {index} --until-input-ends"
+        again.append(subprocess.Popen(command, shell=True, stdin=subprocess.PIPE))
+    run("sh", "-c", f". {folder}/job.env; reshard job url >/dev/null && reshard job finish")
+    assert s3.versions(client.MODEL) == [1]
+    for node in again:
+        node.communicate(b"delete\n")
+    assert not leftovers()
+
     # This process would end with the Ray node that it has joined.
     others.sort(key=lambda it: it.node_id == ray.get_runtime_context().get_node_id())
     nodes = [it.node_id for it in [*others, machines.head_node]]
@@ -79,7 +93,7 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
         with reshard.connect(url) as store:
             weights = store.get(example["MODEL"], "w", version=3)
             assert (weights[::50] == 3).all() and weights.sum() == weights[::50].sum()
-            client.publish(store, 1)
+            client.check(store, 1)
             # Ray's memory monitor may kill any actor.
             actors = [it["Pid"] for it in ray._private.state.actors().values() if it["State"] == "ALIVE"]
             assert len(actors) == 3
@@ -96,15 +110,3 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
         assert len(list(Path("folders").iterdir())) == 2
     assert not [*Path("folders").iterdir(), *processes("reshard")]
     assert s3.versions(client.MODEL) == [1, 2]
-
-    with subprocess.Popen([sys.executable, "-c", DRIVER_WITH_AN_ARCHIVE]) as driver:
-        until("the job has published", Path("published").exists)
-        driver.kill()
-    until("the nodes have stopped", lambda: not processes("reshard"))
-    assert s3.versions(client.MODEL) == [1, 2]
-    for index, folder in enumerate(sorted(Path("folders").iterdir())):
-        subprocess.Popen(
-            f". {folder}/job.env; reshard job node --again --index {index} 2>>again.log", shell=True
-        )
-    run("sh", "-c", f". {folder}/job.env; reshard job url >/dev/null && reshard job finish")
-    assert s3.versions(client.MODEL) == [1, 2, 3]
