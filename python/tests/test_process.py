@@ -334,3 +334,24 @@ def test_close_in_an_exit_handler_after_reshards_own_waits_for_the_commit(own_cl
     assert finish(process)[:2] == (0, "refused\n" * (closed == "store"))
     with reshard.connect(own_cluster.url) as store:
         assert closed == "store" or store.info(model, "last").saved
+
+
+def test_an_exit_waits_for_a_daemon_thread_that_is_in_a_log_handler(cluster, model):
+    script = """
+        import atexit, logging
+        entered, left = threading.Event(), threading.Event()
+        class Slow(logging.Handler):
+            def emit(self, record):
+                if threading.current_thread().daemon:
+                    entered.set()
+                    time.sleep(1)
+                    left.set()
+            def createLock(self):
+                self.lock = threading.Semaphore(9)
+        logging.basicConfig(level=logging.INFO, handlers=[Slow()])
+        atexit.register(lambda: print(left.is_set()))
+        atexit.register(reshard._native.shut_down)
+        threading.Thread(target=reshard.connect, daemon=True).start()
+        entered.wait()
+    """
+    assert finish(start(script, model)) == (0, "True\n", "")

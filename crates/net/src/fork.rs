@@ -10,9 +10,10 @@ use std::{
     io,
     mem::ManuallyDrop,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd},
+    ptr,
     sync::{
         Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicPtr, Ordering::SeqCst},
     },
 };
 
@@ -61,6 +62,35 @@ impl AsRawFd for SocketFd {
 impl Drop for SocketFd {
     fn drop(&mut self) {
         sockets().remove(&self.as_raw_fd());
+    }
+}
+
+/// A value for a static, of which a forked child makes its own. Its parent's may be locked for ever.
+pub struct PerProcess<T>(AtomicPtr<(u32, T)>);
+
+impl<T: Default + Sync> PerProcess<T> {
+    /// The value is made when it is first used.
+    pub const fn unmade() -> Self {
+        Self(AtomicPtr::new(ptr::null_mut()))
+    }
+
+    /// This process's value.
+    pub fn get(&'static self) -> &'static T {
+        let process = std::process::id();
+        loop {
+            let latest = self.0.load(SeqCst);
+            // SAFETY: the pointer is null or to a leaked box, to which there are only shared references.
+            if let Some((_, value)) = unsafe { latest.as_ref() }.filter(|(maker, _)| *maker == process) {
+                return value;
+            }
+            // A thread that loses the race leaks its empty value.
+            _ = self.0.compare_exchange(
+                latest,
+                Box::into_raw(Box::new((process, T::default()))),
+                SeqCst,
+                SeqCst,
+            );
+        }
     }
 }
 

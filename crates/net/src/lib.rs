@@ -45,6 +45,7 @@ pub use connection::{Connection, MAX_FRAME_BYTES};
 pub use create::create_dir;
 pub use endpoint::Endpoint;
 pub use file_handle::file_handle;
+pub use fork::PerProcess;
 pub use fork::SocketFd;
 pub use host::{
     default_host_id, default_socket, host_name, is_damaged_metadata, knows_its_machine, make_private_dir,

@@ -3,9 +3,9 @@
 //! Background threads never take the GIL: a trainer that holds it can't stall a lease, and an exit can't
 //! deadlock. Events wait in a queue until some thread is inside a call.
 
-use std::{collections::VecDeque, fmt, fmt::Write};
+use std::{collections::VecDeque, fmt, fmt::Write, time::Duration};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use pyo3::{intern, prelude::*};
 use tracing::{Event, Level, Subscriber, field::Field};
 use tracing_subscriber::{
@@ -19,18 +19,36 @@ use crate::process::Process;
 /// Past this many undelivered events, the oldest are dropped.
 const MAX_QUEUED: usize = 1024;
 
-/// Messages with their Python levels.
+/// How long an exit waits for another thread's log handler.
+const DELIVERED_WITHIN: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
-pub struct Logs(Mutex<VecDeque<(u8, String)>>);
+pub struct Logs {
+    /// Messages with their Python levels.
+    queued: Mutex<VecDeque<(u8, String)>>,
+    /// How many deliveries are under way.
+    deliveries: Mutex<usize>,
+    delivered: Condvar,
+}
 
 impl Logs {
     pub fn deliver(&self, py: Python<'_>) -> PyResult<()> {
-        let queued = std::mem::take(&mut *self.0.lock());
-        for (level, message) in queued {
+        let queued = std::mem::take(&mut *self.queued.lock());
+        *self.deliveries.lock() += 1;
+        let outcome = queued.into_iter().try_for_each(|(level, message)| {
             let logger = py.import(intern!(py, "logging"))?.call_method1("getLogger", ("reshard",))?;
-            logger.call_method1("log", (level, message))?;
-        }
-        Ok(())
+            logger.call_method1("log", (level, message)).map(drop)
+        });
+        *self.deliveries.lock() -= 1;
+        self.delivered.notify_all();
+        outcome
+    }
+
+    /// Python's exit ends a daemon thread by unwinding it, which aborts the process if a handler runs below a Rust frame.
+    pub fn wait_for_deliveries(&self, py: Python<'_>) {
+        py.detach(|| {
+            self.delivered.wait_while_for(&mut self.deliveries.lock(), |it| *it > 0, DELIVERED_WITHIN)
+        });
     }
 }
 
@@ -59,7 +77,7 @@ impl<S: Subscriber> Layer<S> for Queue {
             Level::INFO => 20,
             _ => 10,
         };
-        let mut queued = process.logs.0.lock();
+        let mut queued = process.logs.queued.lock();
         if queued.len() == MAX_QUEUED {
             queued.pop_front();
         }

@@ -108,5 +108,6 @@ pub fn shut_down(py: Python<'_>) -> PyResult<()> {
             "exiting before the catalog has answered: a publish that wasn't waited for may be lost"
         );
     }
+    process.logs.wait_for_deliveries(py);
     process.logs.deliver(py)
 }

@@ -39,7 +39,9 @@ pub fn wait<T: Send>(
     loop {
         let turn = async { tokio::time::timeout(SIGNALS_EVERY, &mut work).await };
         let outcome = py.detach(|| runtime.block_on(turn));
-        process.logs.deliver(py)?;
+        if !process.exiting.is_cancelled() || process.is_in_late_exit_handler() {
+            process.logs.deliver(py)?;
+        }
         match outcome {
             Ok(outcome) => return outcome.unwrap_or_else(|| Err(CancelledError::new_err(()))),
             Err(_) => py.check_signals()?,

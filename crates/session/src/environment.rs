@@ -189,7 +189,7 @@ impl Process for RealProcess {
     }
 
     fn globals(&self) -> &Globals {
-        static GLOBALS: Globals = Mutex::new(Vec::new());
-        &GLOBALS
+        static GLOBALS: reshard_net::PerProcess<Globals> = reshard_net::PerProcess::unmade();
+        GLOBALS.get()
     }
 }
