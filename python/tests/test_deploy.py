@@ -7,6 +7,8 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).parents[2]
 
 
@@ -51,8 +53,12 @@ def test_enrolling_again_changes_the_roles_and_keeps_the_operators_settings(tmp_
             install*) install -D /dev/stdin "{tmp_path}${{command##* }}" ;;
             cat*) bash -c "${{command//\\/etc/{tmp_path}/etc}}" ;;
         esac""")
-    (tmp_path / "reshard").write_text(f'#!/bin/sh\necho "$1 $2" >>{tmp_path}/calls')
-    for name in "ssh", "reshard":
+    (tmp_path / "reshard").write_text(
+        f'#!/bin/sh\ncd {tmp_path}; [ $1 = status ] && cat nodes || echo "$1 $2" >>calls'
+    )
+    (tmp_path / "sleep").write_text("#!/bin/sh")
+    (tmp_path / "nodes").write_text("01  vm-1:7400  vm-1  store  up  0")
+    for name in "ssh", "reshard", "sleep":
         (tmp_path / name).chmod(0o755)
     (tmp_path / "node.url").touch()
     path = tmp_path / "etc/reshard/node.toml"
@@ -71,3 +77,6 @@ def test_enrolling_again_changes_the_roles_and_keeps_the_operators_settings(tmp_
     assert enroll("store") == settings
     assert "# Ours" in path.read_text()
     assert (tmp_path / "calls").read_text() == "format vm-1:7400\n"
+    (tmp_path / "nodes").write_text("02  vm-2:7400  vm-2  store  up  0")
+    with pytest.raises(subprocess.CalledProcessError):
+        enroll("voter")
