@@ -192,6 +192,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [observability](observability.md) | Reports of slow hosts ride on heartbeats. | |
 | [what-a-read-costs](what-a-read-costs.md) | Each reader counts the bytes that reach its view. | |
 | [unknown-is-not-sound](unknown-is-not-sound.md) | The status has a third state, for a copy that no store has reported. | |
+| [a-jobs-end](a-jobs-end.md) | A job's nodes end only at the job's word, and its folders go only once it is archived. | |
 | [deploying](deploying.md) | Helm's founder formats only before any client has a credential, and a batch job's key follows from its secret. | |
 | [installing](installing.md) | The wheel is linked with Zig, for glibc 2.28. | |
 | [site-status](site-status.md) | A site's lag is that of the newest version that has reached it, and nodes count what crosses. | |

@@ -22,6 +22,8 @@ leaves its folders, each with a `job.env` from which the node starts again.
 | | A TCP connection from the driver as the node's input | Chosen. The driver's kernel closes it exactly when the driver ends. A connection that breaks proves nothing, and keeps the folder. |
 | What does a node do that starts again with no folder? | Make a new one | No. A tester had seen that found the cluster twice under one URL. `--again` stays out. |
 
+A node whose folder stays gets SIGINT, for a clean stop. Under Ray it at first never stopped, since it had inherited a worker's mask of signals.
+
 ## Cost
 
 A folder that stays has the job's key, in a file of mode 600, and somebody must delete it. Slurm's first host runs one `srun` for each host. That has run with four hosts at most.

@@ -54,7 +54,8 @@ pub fn ignore_warnings() {
     }
 }
 
-/// Keeps a scheduler's warnings from a node, which would install handlers for some. SIGINT is left for a clean stop.
+/// Keeps a scheduler's warnings from a node, which would install handlers for some. SIGINT is let through for a
+/// clean stop, even if this process has it blocked, as one that a Ray worker starts does.
 pub fn block_warnings(node: &mut Command) {
     let mut signals = MaybeUninit::zeroed();
     // SAFETY: the pointer is to a set, which `sigemptyset` initialises.
@@ -67,7 +68,7 @@ pub fn block_warnings(node: &mut Command) {
     };
     // SAFETY: between fork and exec the closure makes one system call, which neither allocates nor locks.
     unsafe {
-        node.pre_exec(move || match libc::sigprocmask(libc::SIG_BLOCK, &signals, ptr::null_mut()) {
+        node.pre_exec(move || match libc::sigprocmask(libc::SIG_SETMASK, &signals, ptr::null_mut()) {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         })
