@@ -19,6 +19,7 @@ export RESHARD_JOB_SECRET RESHARD_JOB_HOSTS SLURM_OVERLAP=1 SLURM_EXPORT_ENV=ALL
 # The submitting shell's would be another cluster's.
 unset RESHARD_SOCKET
 finish=(reshard job finish)
+[[ -n ${RESHARD_JOB_ARCHIVE-} ]] || finish+=(--if-reachable)
 # Each host has a pipe here, from which its node hears `delete` or `keep`. Nothing else ends a node.
 pipes=$(mktemp -d)
 
