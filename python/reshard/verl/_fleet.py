@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import functools
+from collections import deque
 from typing import Any
 
 from verl.checkpoint_engine.base import CheckpointEngineManager
 
 import reshard
-from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
 from reshard.serving import Update
 
 POLL_S = 0.02
+MAX_BEHIND = 3
 
 
 class Sender:
@@ -48,6 +50,10 @@ class _Fleet:
     def __init__(self, manager: Any, settings: dict[str, Any]) -> None:
         self._manager, self._settings = manager, settings
         self._version: int | None = None
+        limit = settings.get("max_behind")
+        settings["max_behind"] = MAX_BEHIND if limit is None else natural("max_behind", limit)
+        #: The last versions, of which each replica must have one. One that is cut off can't count its lag.
+        self._fresh: deque[int] = deque(maxlen=settings["max_behind"] + 1)
 
     async def publish(self, step: int | None) -> Any:
         manager, actor = self._manager, self._manager.actor_wg
@@ -55,15 +61,15 @@ class _Fleet:
             raise reshard.InvalidArgument(
                 "with follow=true a request spans versions, so external_kv_cache_invalidation must be reset"
             )
-        if self._version is None:
-            servers, sizes, _ = manager._collect_vllm_targets()
-            ranks = actor.world_size
-            targets = {"server_handles": [servers] * ranks, "replica_world_sizes": [sizes] * ranks}
-            await asyncio.gather(*actor.execute_checkpoint_engine(["configure_targets"] * ranks, **targets))
+        servers, sizes, _ = manager._collect_vllm_targets()
+        ranks = actor.world_size
+        targets = {"server_handles": [servers] * ranks, "replica_world_sizes": [sizes] * ranks}
+        await asyncio.gather(*actor.execute_checkpoint_engine(["configure_targets"] * ranks, **targets))
         results = await asyncio.gather(*actor.update_weights(global_steps=step, mode=manager.backend))
         metrics = manager._merge_sync_metrics(results)
         self._version = metrics["checkpoint_engine/version"]
-        await self._wait(0)
+        self._fresh.append(metrics["checkpoint_engine/version"])
+        await self._wait(self._fresh[0])
         return metrics
 
     async def wait_committed(self) -> None:

@@ -57,6 +57,13 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         self._settings, self._follow, self._frozen = (model, url, timeout), follow, frozen
         self._is_dtype_given = "rollout_dtype" in options
 
+    def configure_targets(self, server_handles: list[Any], replica_world_sizes: list[int]) -> None:
+        if self._follow and self._client is not None:
+            # They are only asked for their format. verl would disconnect all the earlier ones.
+            self._client.server_handles = server_handles
+        else:
+            super().configure_targets(server_handles, replica_world_sizes)
+
     async def send_weights(self, engine: Any, global_steps: int | None = None) -> dict[str, float] | None:
         start = time.perf_counter()
         version = self._ensure_trainer_engine(engine).send_weights(global_steps)

@@ -107,5 +107,38 @@ def test_a_partial_rollout_has_the_steps_of_its_first_and_last_tokens():
     server, client = mock.Mock(), FullyAsyncLLMServerClient(mock.MagicMock(), mock.Mock())
     server.generate.remote = mock.AsyncMock(return_value=TokenOutput(token_ids=[7, 8], extra_fields=steps))
     client._acquire_server = mock.AsyncMock(return_value=("it", server))
+    client._release_server = mock.Mock()
     answer = asyncio.run(client.generate("it", prompt_ids=[5], sampling_params={"max_tokens": 2}))
     assert steps.items() <= answer.extra_fields.items()
+
+
+def test_a_driver_counts_its_replicas_lag_itself_and_asks_only_those_that_it_has_now():
+    from reshard.verl import _fleet
+    from reshard.verl.engine import CheckpointEngine
+
+    def cut_off_replica():
+        status = SimpleNamespace(ready=True, version=1, error="the cluster is away")
+        server = SimpleNamespace(
+            _reshard=SimpleNamespace(first_version=1, follower=mock.Mock(status=lambda: status))
+        )
+        remote = mock.AsyncMock(side_effect=lambda call, *arguments: call(server, *arguments))
+        return SimpleNamespace(__ray_call__=SimpleNamespace(remote=remote))
+
+    def on_the_rank(methods, **keywords):
+        getattr(engine, methods[0])(**{key: it[0] for key, it in keywords.items()})
+        return []
+
+    def sync(version):
+        replicas = [cut_off_replica()]
+        manager._collect_vllm_targets.return_value = replicas, [1], []
+        manager._merge_sync_metrics.return_value = {"checkpoint_engine/version": version}
+        asyncio.run(fleet.publish(version))
+        assert engine._client.server_handles[0] is replicas[0]
+
+    engine, manager = CheckpointEngine(1 << 20, follow=True), mock.MagicMock()
+    manager.actor_wg.world_size, manager.actor_wg.execute_checkpoint_engine = 1, on_the_rank
+    fleet = _fleet._Fleet(manager, {"max_behind": 1, "timeout": 0})
+    sync(1)
+    sync(2)
+    with pytest.raises(TimeoutError, match="the cluster is away"):
+        sync(3)
