@@ -8,6 +8,8 @@
 
 **Fix.** Each connector, also within a `MultiConnector`, must confirm its reset, or the load is refused. vLLM's connectors that only hand a request's cache to another server are exempt by name; none of those was run. Salting the cache with the version would need each connector to use the salt.
 
+By its code, SGLang's flush also leaves a cache's storage. A load now clears HiCache's and LMCache's, and refuses FlexKV and external linkers. That has run only against a stand-in for the scheduler.
+
 **Test.** `test_a_kv_connector_must_confirm_that_it_has_dropped_its_cache`, in `python/tests/stacks/test_vllm_core.py`.
 
 **Cost.** An engine with such a connector takes no updates, unless its user pauses it with `clear_cache=false`.

@@ -16,7 +16,7 @@ from ._engines import access
 from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
 from ._engines.readiness import Loaded, Note, Readiness
 from ._engines.shared import SharedQuestion
-from ._errors import Error, Timeout
+from ._errors import Conflict, Error, Timeout
 
 __all__ = ["Engine", "Followed", "Loaded", "Receive", "Scope", "Send", "Update", "fingerprint"]
 
@@ -136,21 +136,27 @@ class Followed(ABC):
             return HTTPStatus.BAD_REQUEST, {"reshard_error": f"the engine can't be followed: {error}"}
         try:
             return HTTPStatus.OK, await answer
+        except Conflict as error:
+            return HTTPStatus.CONFLICT, {"reshard_error": str(error)}
         except Exception as error:
             return HTTPStatus.INTERNAL_SERVER_ERROR, {"reshard_error": str(error) or repr(error)}
 
     def _call(self, route: str, scope: Scope, fields: dict[str, Any]) -> Awaitable[dict[str, Any]]:
         engine = self.engine(scope)
         if route == "/reshard/status":
-            judged = fields.pop("judged", True)
-            return self._status(engine, scope, Note(**fields, time=time.monotonic()), judged)
+            judged, is_second = fields.pop("judged", True), fields.pop("is_second", False)
+            return self._status(engine, scope, Note(**fields, time=time.monotonic()), judged, is_second)
         start_by_ms = fields.pop("start_by_ms", None)
         if route == "/reshard/stage":
             return self._stage(engine, _update(**fields))
         return self._apply(engine, _update(**fields), start_by_ms)
 
-    async def _status(self, engine: Engine, scope: Scope, note: Note, judged: bool) -> dict[str, Any]:
+    async def _status(
+        self, engine: Engine, scope: Scope, note: Note, judged: bool, is_second: bool
+    ) -> dict[str, Any]:
         known = self._readiness
+        if is_second:
+            known.wait_for_the_first_follower()
         await known.take(engine, note, judged, STATUS_WAITS_S)
         self._renaming.ask(lambda: self.rename(scope, note.name))
         loaded = known.loaded(note.model)

@@ -178,3 +178,22 @@ def test_a_root_path_hides_no_route(store, model, replica, root_path):
     (server := replica()).root_path = root_path
     assert "no follower" in server.unready()
     assert store.follow(model, server.url).wait(publish(store, model, 7)) == 1
+
+
+def test_a_follower_that_was_second_leaves_a_restarted_engine_to_the_first(
+    store, model, replica, monkeypatch
+):
+    monkeypatch.setattr(readiness, "FOLLOWER_SILENT_S", 1e9)
+    publish(store, model, 7, pin="live")
+    publish(store, model, 8)
+    old, new = replica(), replica()
+    store.follow(model, old.url, pin="live").wait()
+    # Only the second follower finds the engine after its restart.
+    restarted, new._answer = new._answer, old._answer
+    second = store.follow(model, new.url)
+    until(lambda: "another follower keeps" in (second.status().error or ""))
+    new._answer = restarted
+    until(lambda: "before it restarted" in (second.status().error or "") or new.applied)
+    assert new.applied == []
+    monkeypatch.setattr(readiness, "FOLLOWER_SILENT_S", 0)
+    assert second.wait() == 2

@@ -1,7 +1,11 @@
 //! The three routes that reshard's plugin adds to an engine's HTTP server. `python/reshard/serving.py` serves them for
 //! every kind of engine, so nothing here knows one kind from another.
 
-use std::{error::Error as _, time::Duration};
+use std::{
+    error::Error as _,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, StatusCode, Uri, body::Bytes, header::CONTENT_TYPE};
@@ -9,7 +13,7 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
 };
-use reshard_base::{Error, Result, timing::ENGINE_PATIENCE};
+use reshard_base::{Error, ErrorKind, Result, timing::ENGINE_PATIENCE};
 use reshard_client::{Selector, VersionInfo};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -58,6 +62,8 @@ pub struct Engine {
     client: Client<HttpConnector, Full<Bytes>>,
     url: String,
     options: Options,
+    /// Whether the engine had another follower when it last said. It forgets that one if it restarts.
+    is_second: AtomicBool,
 }
 
 impl Engine {
@@ -71,14 +77,21 @@ impl Engine {
         }
         // A server may close an idle connection just as a request takes it, so none is kept.
         let client = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http();
-        Ok(Self { client, url, options: options.clone() })
+        Ok(Self { client, url, options: options.clone(), is_second: AtomicBool::new(false) })
     }
 
     /// Shows the engine that its follower lives, or has it keep its readiness without one.
     pub async fn status(&self, verdict: Verdict, leaving: bool) -> Result<Sighting> {
         let stale = if let Verdict::Stale(version) = verdict { Some(version) } else { None };
-        let body = json!({"stale": stale, "judged": verdict != Verdict::Unknown, "leaving": leaving});
-        self.call("status", body, ENGINE_PATIENCE).await
+        let (judged, is_second) = (verdict != Verdict::Unknown, self.is_second.load(Relaxed));
+        let body = json!({"stale": stale, "judged": judged, "leaving": leaving, "is_second": is_second});
+        let sighting = self.call("status", body, ENGINE_PATIENCE).await;
+        match &sighting {
+            Ok(_) => self.is_second.store(false, Relaxed),
+            Err(error) if error.kind == ErrorKind::Conflict => self.is_second.store(true, Relaxed),
+            Err(_) => {}
+        }
+        sighting
     }
 
     pub async fn stage(&self, cluster: u64, version: &VersionInfo) -> Result<Staged> {
@@ -134,6 +147,7 @@ impl Engine {
         match (status, serde_json::from_slice::<Failure>(&answer).map(|it| it.reshard_error)) {
             (StatusCode::OK, _) => serde_json::from_slice(&answer).map_err(|_| stranger()),
             (StatusCode::FORBIDDEN, Ok(reason)) => Err(Error::denied(reason)),
+            (StatusCode::CONFLICT, Ok(reason)) => Err(Error::conflict(reason)),
             (StatusCode::BAD_REQUEST, Ok(reason)) => Err(Error::invalid(reason)),
             (_, Ok(reason)) => Err(Error::unavailable(reason)),
             (StatusCode::NOT_FOUND, Err(_)) => Err(stranger()),

@@ -60,6 +60,7 @@ class Readiness:
         #: What this process has last loaded, and when.
         self._applied: tuple[Loaded, float] | None = None
         self._unanswered_since: float | None = None
+        self._first_awaited_since: float | None = None
         self._looks = SharedQuestion[None]()
 
     async def look(self, engine: Engine, patience: float) -> None:
@@ -81,6 +82,12 @@ class Readiness:
             note = note._replace(stale=loaded.version if loaded and self._why_not_followed() else None)
         self._keep(note)
         await self.look(engine, patience)
+
+    def wait_for_the_first_follower(self) -> None:
+        """Refuse a follower that was second before a restart, until the first has had its time to call."""
+        since = self._first_awaited_since = self._first_awaited_since or time.monotonic()
+        if self.note is None and time.monotonic() < since + FOLLOWER_SILENT_S:
+            raise Conflict("another follower kept the engine before it restarted, and may yet call")
 
     def note_load(self, loaded: Loaded) -> None:
         self._loaded, self._applied = loaded, (loaded, now := time.monotonic())

@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import logging
+import time
 from typing import Any
+
+from sglang.srt.runtime_context import get_memory
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
@@ -19,6 +22,9 @@ from ._load import Load
 
 logger = logging.getLogger("reshard")
 
+#: A load whose pause lasts this long may have lost its HTTP process, and only another load would end it.
+ABANDONED_S = 30.0
+
 
 class Rank:
     """Only the scheduler's thread uses it.
@@ -31,6 +37,7 @@ class Rank:
     def __init__(self, scheduler: Any) -> None:
         self.listing = RankListing()
         self.reported: tuple[str, int, str] | None = None
+        self._paused_at: float | None = None
         self._loaded: tuple[str, int, str] | None = None
         self._scheduler, self._served = scheduler, Served(scheduler.tp_worker.model_runner)
         #: The model that the rank reads and the follower's cluster, with the connection.
@@ -91,9 +98,15 @@ class Rank:
 
     def pause(self) -> None:
         """SGLang's own request for that has come just before."""
+        self._paused_at = time.monotonic()
 
     def resume(self) -> None:
-        self.reported = self._loaded
+        self.reported, self._paused_at = self._loaded, None
+
+    def check_pause(self) -> None:
+        """Report no version once a pause seems abandoned, so that the follower loads one."""
+        if self._paused_at is not None and time.monotonic() > self._paused_at + ABANDONED_S:
+            self.reported = None
 
     def clear(self, fields: list[Any]) -> None:
         """This comes before the load, so that a failure leaves old caches only beside old weights."""
@@ -103,6 +116,9 @@ class Rank:
                 "SGLang can't drop its KV cache now, as during a transfer of it or a pause with "
                 "mode=in_place, so it keeps its weights"
             )
+        has_storage = self._scheduler.enable_hicache_storage or self._scheduler.enable_lmcache
+        if has_storage and not self._scheduler.tree_cache.clear_storage_backend():
+            raise reshard.Unavailable("SGLang can't clear its KV cache's storage, so it keeps its weights")
 
     def load(self, fields: list[Any]) -> None:
         load = self._ready(update := Update(*fields))
@@ -132,6 +148,10 @@ class Rank:
             raise reshard.Unavailable("the engine has released its weights; call /resume_memory_occupation")
         if updater._session is not None:
             raise reshard.Conflict("one of SGLang's own updates is open; call /end_weight_update")
+        if get_memory().enable_flexkv or get_memory().enable_unified_cache_external_linker:
+            raise reshard.InvalidArgument(
+                "a KV cache in FlexKV or behind an external linker outlives its weights; serve without it"
+            )
         if reason := self._served.obstacle():
             raise reshard.InvalidArgument(reason)
 

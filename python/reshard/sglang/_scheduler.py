@@ -87,6 +87,7 @@ class Desk:
             self._outcomes[id] = Outcome(error=describe(error))
 
     def _post(self) -> None:
+        self.rank.check_pause()
         self._outcomes = dict(list(self._outcomes.items())[-OUTCOMES_KEPT:])
         report = Report(
             self.rank.listing.id, self.rank.reported, get_serving().weight_version, self._outcomes

@@ -13,8 +13,9 @@ import torch
 from conftest import COMMAND
 from test_following import until
 
+import reshard
 from reshard._engines.access import proved
-from reshard.sglang import _pauses
+from reshard.sglang import _pauses, _rank
 from reshard.sglang._serving import Replica
 from reshard.torch import Publisher
 
@@ -188,6 +189,34 @@ def test_a_scheduler_runs_only_once_a_loads_pause_and_a_users_have_both_ended(or
         hook(lambda it, asked: setattr(it, "runs", asked.ends), scheduler, request)
         runs.append(scheduler.runs)
     assert runs == [False] * (len(order) - 1) + [True]
+
+
+@pytest.fixture
+def rank(monkeypatch):
+    """One with a stand-in for its scheduler, and any version staged."""
+    monkeypatch.setattr(_rank, "Served", mock.Mock())
+    monkeypatch.setattr(_rank.Rank, "_ready", mock.Mock())
+    return _rank.Rank(mock.Mock())
+
+
+def test_a_load_counts_only_once_its_pause_has_ended(rank, monkeypatch):
+    """Its HTTP process may die at any step, and the follower must then load again."""
+    for version in (1, 2):
+        rank.resume()
+        rank.pause()
+        rank.load(["policy", version, "it", None, None, 60])
+    assert rank.reported == ("policy", 1, "it")
+    monkeypatch.setattr(_rank, "ABANDONED_S", -1)
+    rank.check_pause()
+    assert rank.reported is None
+    rank.resume()
+    assert rank.reported == ("policy", 2, "it")
+
+
+def test_a_kv_caches_storage_must_confirm_that_it_is_cleared(rank):
+    rank._scheduler.tree_cache.clear_storage_backend.return_value = False
+    with pytest.raises(reshard.Unavailable, match="storage"):
+        rank.clear(["policy", 1, "it", None, None, 60])
 
 
 def test_all_questions_that_come_during_a_step_go_in_one_message():
