@@ -2,7 +2,7 @@
 
 import shutil
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -148,3 +148,27 @@ def test_a_publish_that_cannot_fit_waits_for_no_lease_of_another_model(make_clus
         # A wait for the lease would last two minutes.
         with pytest.raises(reshard.Full):
             writer.publish().wait(100)
+
+
+def test_an_import_waits_for_the_room_of_a_version_that_was_just_removed(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"], ["--disk", "12MiB"]).up()
+    store, array, path = cluster.connect(), noise(8 << 20), cluster.folder / "next.safetensors"
+    save_file({"w": array}, path)
+    trainer = store.writer("m", [reshard.Shard("w", noise(8))], timeout=PATIENCE)
+    with store.writer("old", [reshard.Shard("w", array)], timeout=PATIENCE) as writer:
+        writer.publish()
+
+    def most_room() -> int:
+        return max(it["room_bytes"] for it in until(cluster.status, "a status")["nodes"] if it["store"])
+
+    until(lambda: most_room() < array.size, "the stores to report")
+    for host in cluster.of("store"):
+        host.node.send_signal(signal.SIGSTOP)
+    store.remove("old", timeout=PATIENCE)
+    with ThreadPoolExecutor() as pool:
+        importing = pool.submit(cluster.cli, "import", "m", path, timeout=PATIENCE)
+        wait([importing], timeout=2)
+        for host in cluster.of("store"):
+            host.node.send_signal(signal.SIGCONT)
+        assert importing.result().returncode == 0, importing.result()
+    trainer.close()

@@ -18,6 +18,8 @@ use crate::output;
 
 /// How long an import that lacks room waits for the trainer's open publish to end, before it takes that for stuck.
 const PUBLISH_ENDS_WITHIN: Duration = Duration::from_secs(10);
+/// How long the stores may take to free the versions that were just deleted, and to say so.
+const FREED_WITHIN: Duration = Duration::from_secs(5);
 /// How long an error waits for the names of the open publishes.
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -60,7 +62,7 @@ async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration
             return Ok(());
         }
         let open = Vec::from_iter(open_publishes(&status, model));
-        if open.is_empty() || start.elapsed() > PUBLISH_ENDS_WITHIN {
+        if start.elapsed() > if open.is_empty() { FREED_WITHIN } else { PUBLISH_ENDS_WITHIN } {
             return Err(name_publishes(lack, open));
         }
         tokio::time::sleep(RETRY_AFTER).await;

@@ -610,6 +610,11 @@ impl State {
                 self.reverts.confirmed(step, &self.nodes, &self.repair, call, (ticket, store, result))
             }
             (Pending::Repair(extent), Event::Answered(_, result)) => {
+                if let Some(store) = self.repair.last_resort(extent)
+                    && result.as_ref().is_err_and(|error| error.kind == ErrorKind::Full)
+                {
+                    self.room.make_for_copy(step, &self.holds, extent, store);
+                }
                 self.repair.copied(step, &mut self.nodes, extent, result)
             }
             (Pending::Move(extent), _) => {

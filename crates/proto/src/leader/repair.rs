@@ -136,6 +136,13 @@ impl Repair {
         self.running.contains_key(&extent)
     }
 
+    /// The store that is copying this extent, if the version's safety needs that and every store that could has failed before.
+    pub fn last_resort(&self, extent: ExtentId) -> Option<NodeId> {
+        let Job { to, sources, need, .. } = self.running.get(&extent)?;
+        let is_needed = !matches!(need, Need::Gap | Need::Draining | Need::Levelling);
+        (is_needed && self.strikes.rank(*to, sources) > 0).then_some(*to)
+    }
+
     /// How many extents have waited too long. Those that have lost no copy may take long while repair moves.
     pub fn overdue(&self, now: Time) -> usize {
         let counts_from = |&(since, need): &(Time, Need)| match need {

@@ -1,4 +1,4 @@
-//! Having silent leases, and versions that only an archive keeps, yield their room to a publish.
+//! Having silent leases, and versions that only an archive keeps, yield their room to a publish or to repair.
 //!
 //! Yielding deletes versions. So nothing yields unless the publish could then fit, by an upper bound on the room and a
 //! lower bound on its need, and the publisher's own models go first. `journal/yielding-room.md` has the reasons.
@@ -14,7 +14,7 @@ use reshard_plan::MAX_EXTENT_BYTES;
 
 use super::{Pending, Step, holds::Holds, nodes::Nodes, publishing::Publishes};
 use crate::{
-    Durability, HoldId, Tenure, Time,
+    Durability, ExtentId, HoldId, Tenure, Time,
     catalog::{Command, Version},
     message::Lack,
     sizing::max_file_bytes,
@@ -87,6 +87,26 @@ impl Room {
             give_up(step, &models[..count]);
         }
         true
+    }
+
+    /// The same for a copy that repair can place nowhere. What yields must free as much on the store as the extent has added.
+    pub fn make_for_copy(&mut self, step: &mut Step, holds: &Holds, extent: ExtentId, store: NodeId) {
+        let (catalog, publish) = (step.catalog, extent.publish);
+        let Some(Version { info, extents, .. }) =
+            catalog.version_of(publish).filter(|_| step.now >= self.freeing_until)
+        else {
+            return;
+        };
+        let needed = info.stored_bytes().unwrap_or(info.bytes) / extents.len() as u64;
+        let freed = |(_, it): &(_, Surplus)| it.bytes_now.get(&store).copied().unwrap_or(0);
+        let mut models = Vec::from_iter(surplus(step, holds).into_iter().filter(|it| freed(it) > 0));
+        models.sort_by_key(|it| (Some(it.0) != catalog.model_of(publish), Reverse(freed(it))));
+        if let Some(count) =
+            (1..=models.len()).find(|count| models[..*count].iter().map(freed).sum::<u64>() >= needed)
+        {
+            self.freeing_until = step.now + FREED_WITHIN;
+            give_up(step, &models[..count]);
+        }
     }
 
     /// Gives what all ranks lack together, and whether any that hasn't said so is no longer waited for.

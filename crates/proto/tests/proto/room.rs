@@ -1,8 +1,8 @@
 //! What yields its room to a publish, and what room a drain may take.
 
-use reshard_base::{ErrorKind, NodeId};
+use reshard_base::{Error, ErrorKind, NodeId};
 use reshard_proto::{
-    FeatureLevel, FeatureLevels, Placed, Standing,
+    ExtentId, FeatureLevel, FeatureLevels, Inventory, Placed, PublishId, Standing,
     catalog::{ArchiveChange, Change, Command, Commit, NewGroup},
     message::{CatalogRequest, CatalogResponse, Keeping, Lack},
 };
@@ -105,4 +105,19 @@ fn a_keeper_is_told_of_a_removed_version_on_which_the_next_does_not_rest() {
         let news = &guidance.keepers[MODEL];
         assert_eq!((news.gone.len(), news.needless.is_empty()), (1, is_delta));
     }
+}
+
+#[test]
+fn a_copy_that_no_store_has_room_for_makes_its_own_model_yield() {
+    let rig = &mut with_two_archives();
+    let extent = ExtentId { publish: PublishId { group: 2, sequence: 1 }, index: 0 };
+    let mut beats = beats(0).split_off(1);
+    let CatalogRequest::Heartbeat(beat) = &mut beats[0] else { unreachable!() };
+    beat.inventory = Some(Inventory { sound: [extent].into_iter().collect(), ..Default::default() });
+    let versions = [22, 5].map(|seconds| {
+        rig.pass(seconds, &beats);
+        rig.answer(3, Err(Error::full("no room")));
+        ["a", "b"].map(|model| rig.catalog.models[model].versions.len())
+    });
+    assert_eq!(versions, [[2, 2], [2, 1]]);
 }
