@@ -74,3 +74,5 @@ A node's next process disowns every hold for which it finds no claim. That [took
 | **The id follows from a random token among the claims, and not from the address** | The token is replaced if any file goes missing, and nobody speaks for the old id. It is older than its claims, so a cleaner that goes by age takes it first. |
 
 Deleting only the claims while no node runs would still end their holds.
+
+My first version made the token only with a node's first hold, to leave fewer files behind. The node's id then changed after it had named its lifeline, so a death within the next 3 s had no proof. Two scenarios showed that.

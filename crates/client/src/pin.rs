@@ -50,8 +50,11 @@ impl Store {
             OptionFuture::from(lease.map(Lease::release)).await;
             self.wait_saved_or_replaced(model, version).await.map(|()| version)
         };
-        let what =
-            || format!("pinning a version of model {model:?}, which may still get the pin once it is saved");
+        let what = || {
+            format!(
+                "waiting for a version of model {model:?} to be saved and pinned; the catalog may still make the change"
+            )
+        };
         self.session().within(timeout, what, Box::pin(work)).await
     }
 

@@ -60,8 +60,6 @@ pub(super) struct Leases {
     claimed: BTreeSet<HoldId>,
     /// The holds of other holders whose claims the node has seen open, and then closed.
     inherited: BTreeSet<HoldId>,
-    /// Whether a node has taken a hold, or is about to, so that its claims need a token.
-    wants_token: bool,
     /// The `count` at the last renewal that the leader answered, if that had no hold.
     idle_at: Option<u32>,
     /// Whether it has held for a reader that can't be given its lifeline.
@@ -89,7 +87,6 @@ impl Leases {
             token: None,
             claimed: BTreeSet::new(),
             inherited: BTreeSet::new(),
-            wants_token: false,
             idle_at: None,
             has_reader_apart: false,
             claims_fail: false,
@@ -224,7 +221,7 @@ impl Lease {
     /// Resolves and holds in one step. [`Selector::After`] doesn't wait here.
     pub async fn take(session: &Arc<Session>, model: &str, selector: Selector) -> Result<Self> {
         if session.own.is_some() && session.leases.lock().count == 0 {
-            session.leases.lock().wants_token = true;
+            // Its first round of renewals may not have found the token yet.
             Box::pin(session.survey_claims()).await;
         }
         let id = session.leases.lock().next_id(model);
@@ -424,8 +421,8 @@ impl Session {
     async fn survey_claims(&self) -> bool {
         let Some(claims) = self.leases.lock().claims.clone() else { return true };
         let random = self.environment.random_u64();
-        let spare = self.leases.lock().wants_token.then_some(random);
-        let survey = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.survey(spare))).await;
+        let survey =
+            timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.survey(Some(random)))).await;
         let survey = survey.unwrap_or_else(|_| Err(Error::unavailable("its disk hangs")));
         let mut leases = self.leases.lock();
         if let (false, Err(error)) = (std::mem::replace(&mut leases.surveys_fail, survey.is_err()), &survey) {

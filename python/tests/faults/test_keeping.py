@@ -164,7 +164,7 @@ def test_an_import_waits_for_the_room_of_a_version_that_was_just_removed(make_cl
     until(lambda: most_room() < array.size, "the stores to report")
     for host in cluster.of("store"):
         host.node.send_signal(signal.SIGSTOP)
-    store.remove("old", timeout=PATIENCE)
+    store.remove("old", 1, timeout=PATIENCE)
     with ThreadPoolExecutor() as pool:
         importing = pool.submit(cluster.cli, "import", "m", path, timeout=PATIENCE)
         wait([importing], timeout=2)

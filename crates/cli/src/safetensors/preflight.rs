@@ -44,7 +44,7 @@ pub async fn check_cluster(
 
 /// Fails if the import would take the room of the model's open writers. It waits for a publish that is under way.
 async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<()> {
-    let start = Instant::now();
+    let (start, mut lacking_for) = (Instant::now(), Duration::ZERO);
     let models = store.models(timeout).await?;
     let found = models.iter().find(|found| found.name == model);
     let settings = found.map(|found| found.settings).unwrap_or_default();
@@ -62,7 +62,8 @@ async fn wait_for_room(store: &Store, model: &str, bytes: u64, timeout: Duration
             return Ok(());
         }
         let open = Vec::from_iter(open_publishes(&status, model));
-        if start.elapsed() > if open.is_empty() { FREED_WITHIN } else { PUBLISH_ENDS_WITHIN } {
+        lacking_for += RETRY_AFTER;
+        if lacking_for > FREED_WITHIN && (open.is_empty() || start.elapsed() > PUBLISH_ENDS_WITHIN) {
             return Err(name_publishes(lack, open));
         }
         tokio::time::sleep(RETRY_AFTER).await;

@@ -59,11 +59,7 @@ async fn readers_have_a_version_before_it_is_saved_and_saving_needs_neither_its_
     assert_eq!(worker.fetch(Selector::Latest, &model(2)).await, Ok(2));
     assert_error(commit.wait(Duration::from_millis(50)).await, Timeout, &["to be saved"]);
     assert_error(rank.writer.close(Duration::from_millis(50)).await, Timeout, &["to be saved"]);
-    assert_error(
-        rig.store.pin(MODEL, 2, "other", Duration::from_millis(50)).await,
-        Timeout,
-        &["to be saved"],
-    );
+    assert_error(rig.store.pin(MODEL, 2, "best", Duration::from_millis(50)).await, Timeout, &["to be saved"]);
     let info = async || rig.store.info(MODEL, Selector::Latest, WAIT).await.unwrap().version;
     assert_eq!((info().await.state, info().await.pins), (VersionState::Committed, vec![]));
     let (home, url) = (Home::new(), rig.url().unwrap().reveal());

@@ -111,12 +111,15 @@ fn a_keeper_is_told_of_a_removed_version_on_which_the_next_does_not_rest() {
 fn a_copy_that_no_store_has_room_for_makes_its_own_model_yield() {
     let rig = &mut with_two_archives();
     let extent = ExtentId { publish: PublishId { group: 2, sequence: 1 }, index: 0 };
-    let mut beats = beats(0).split_off(1);
-    let CatalogRequest::Heartbeat(beat) = &mut beats[0] else { unreachable!() };
-    beat.inventory = Some(Inventory { sound: [extent].into_iter().collect(), ..Default::default() });
-    let versions = [22, 5].map(|seconds| {
+    // Store 1 has lost its copy, and store 3 is down.
+    let mut beats = beats(0)[..2].to_vec();
+    for (beat, has) in beats.iter_mut().zip([None, Some(extent)]) {
+        let CatalogRequest::Heartbeat(beat) = beat else { unreachable!() };
+        beat.inventory = Some(Inventory { sound: has.into_iter().collect(), ..Default::default() });
+    }
+    let versions = [5, 5].map(|seconds| {
         rig.pass(seconds, &beats);
-        rig.answer(3, Err(Error::full("no room")));
+        rig.answer(1, Err(Error::full("no room")));
         ["a", "b"].map(|model| rig.catalog.models[model].versions.len())
     });
     assert_eq!(versions, [[2, 2], [2, 1]]);
