@@ -33,4 +33,4 @@ Two families that compute alike, such as Llama and Mistral, are refused by their
 
 The first comparison refused sound versions of seven families. We found that by giving it each family's own config, as a trainer would publish it, which is now a test.
 Six with Mamba's layers have a limit of infinity, which transformers writes as an object and decodes only when it reads a file. For the seventh, vLLM's class of config has another default than transformers'.
-So a value also passes if transformers' class reads it from the engine's file.
+So a value also passes if a trainer that had loaded the engine's file would publish it.

@@ -106,7 +106,7 @@ class Settings:
             return
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
         theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
-        others = _flat(live.to_dict()), _as_a_trainer_reads(saved)
+        others = _flat(live.to_dict()), _after_a_trainer(saved, type(live))
         for name in sorted(theirs.keys() & first.keys()):
             if theirs[name] not in (first[name], *(it[name] for it in others if name in it)):
                 yield name, theirs[name], first[name]
@@ -117,11 +117,12 @@ def _parsed(contents: bytes) -> Any:
     return json.loads(contents, object_hook=lambda it: float(it["__float__"]) if "__float__" in it else it)
 
 
-def _as_a_trainer_reads(saved: dict[str, Any]) -> dict[str, object]:
-    """An engine may have a class of its own for a config, with other defaults than that of transformers."""
+def _after_a_trainer(saved: dict[str, Any], engines_class: Any) -> dict[str, object]:
+    """The engine's file as a trainer would publish it. An engine's own class may have other defaults."""
     try:
         kind = getattr(transformers, CONFIG_MAPPING_NAMES[saved["model_type"]])
-        return _flat(kind.from_dict(copy.deepcopy(saved)).to_dict())
+        published = kind.from_dict(copy.deepcopy(saved)).to_json_string()
+        return _flat(engines_class.from_dict(_parsed(published.encode())).to_dict())
     except Exception:
         # If that class is missing or refuses the file, no trainer has used it.
         return {}
