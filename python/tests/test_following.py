@@ -229,8 +229,9 @@ def test_a_version_that_is_removed_during_a_rollout_goes_no_further(store, model
         server.may_apply.clear()
     publish(store, model, 2)
     until(lambda: any(it.is_paused for it in servers) and all(2 in it.staged for it in servers))
-    store.remove(model, 2)
+    # With no newer version, the replica that has version 2 would go back to 1.
     publish(store, model, 3)
+    store.remove(model, 2)
     for server in servers:
         server.may_apply.set()
     until(lambda: all((it.weights == 3).all() for it in servers))
