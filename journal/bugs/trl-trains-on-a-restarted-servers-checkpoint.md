@@ -6,7 +6,7 @@
 
 **Cause.** TRL's client repeats a request until the server is back, and nothing checked which weights had answered.
 
-**Fix.** After each generation, `synced` checks that the same engines have the last version. If not, it sends that again, and generates again. A fleet's address may be a balancer's, so `published` has each answer name its weights, and repeats a request that names no version. vLLM names none for prompts with images, and `AsyncGRPOTrainer` has a client of its own, so those two still rely on the balancer's probes.
+**Fix.** After each generation, `synced` checks that the same engines have the last version. If not, it sends that again, and generates again. A fleet's address may be a balancer's, so `published` has each answer name its weights, and repeats a request that names no version. That first fix missed prompts with images, for which vLLM names none, and `AsyncGRPOTrainer`, which has a client of its own. So a fleet's requests also carry a header that has a replica with no version refuse them.
 
 **Test.** `test_samples_of_a_server_that_has_lost_the_last_sync_are_made_again`, in `python/tests/stacks/test_trl.py`.
 

@@ -18,11 +18,23 @@ from ._engines.readiness import Loaded, Note, Readiness
 from ._engines.shared import SharedQuestion
 from ._errors import Conflict, Error, Timeout
 
-__all__ = ["Engine", "Followed", "Loaded", "Receive", "Scope", "Send", "Update", "fingerprint"]
+__all__ = [
+    "NEEDS_VERSION",
+    "Engine",
+    "Followed",
+    "Loaded",
+    "Receive",
+    "Scope",
+    "Send",
+    "Update",
+    "fingerprint",
+]
 
 #: How long a question waits for an engine that is in a step or a load. Kubernetes gives a probe one second,
 #: and a follower waits ten for a call that may put two.
 HEALTH_WAITS_S, STATUS_WAITS_S = 0.5, 2.0
+#: A request with this header gets 503 while the engine's weights are no version's.
+NEEDS_VERSION = "x-reshard-needs-version"
 
 
 class Update(NamedTuple):
@@ -116,7 +128,8 @@ class Followed(ABC):
             route = route_of(scope)
             if route in ("/reshard/status", "/reshard/stage", "/reshard/apply") and scope["method"] == "POST":
                 return await reply(send, *await self._serve(route, scope, fields_of(await body_of(receive))))
-            if route in self.health_paths and (reason := await self._why_unready(scope)):
+            why = self._why_unready if route in self.health_paths else self._why_refused
+            if reason := await why(scope):
                 answer = {"status": "not_ready", "reason": "reshard", "message": reason}
                 return await reply(send, HTTPStatus.SERVICE_UNAVAILABLE, answer)
         await self._app(scope, receive, send)
@@ -194,6 +207,13 @@ class Followed(ABC):
                 self._readiness.is_loading = False
             self._readiness.note_load(Loaded(update.model, update.version, update.fingerprint))
             return {"pause_s": time.monotonic() - start}
+
+    async def _why_refused(self, scope: Scope) -> str | None:
+        if NEEDS_VERSION.encode() not in dict(scope["headers"]) or self._readiness.has_a_version():
+            return None
+        # Another process may have loaded one.
+        await self._readiness.look(self.engine(scope), STATUS_WAITS_S)
+        return None if self._readiness.has_a_version() else "it has no version"
 
     async def _why_unready(self, scope: Scope) -> str | None:
         try:

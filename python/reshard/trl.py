@@ -30,7 +30,7 @@ from reshard.torch._pretrained import config_files, model_within
 from reshard.vllm._precision import Precision
 from reshard.vllm._publishing import Publishing
 from reshard.vllm._questions import patience, served_format
-from reshard.vllm._samples import insist_on_a_version, insist_on_the_last_sync
+from reshard.vllm._samples import insist_on_a_version, insist_on_the_last_sync, insisting_loop
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 Trainer = TypeVar("Trainer")
@@ -252,6 +252,9 @@ def _asynchronous(trainer: type[Any], sender_of: Callable[[Any], _FleetSender]) 
                 "replica for it, and none is ready before the first version"
             )
         self.weight_transfer, self._fleet_sender = None, sender_of(self)
+        # Only the main process has a worker, and one of the user's own may make its requests otherwise.
+        if loop := getattr(self.rollout_worker, "_loop_cls", None):
+            self.rollout_worker._loop_cls = functools.partial(insisting_loop, loop)
 
     def _sync_weight_merged(self: Any, start: float) -> tuple[float, float, float]:
         self._fleet_sender.send()

@@ -1,6 +1,8 @@
 """A replica is ready only on evidence: of its ranks, of its follower, and of the catalog."""
 
 import asyncio
+import contextlib
+import http.client
 import threading
 import time
 
@@ -197,3 +199,16 @@ def test_a_follower_that_was_second_leaves_a_restarted_engine_to_the_first(
     assert new.applied == []
     monkeypatch.setattr(readiness, "FOLLOWER_SILENT_S", 0)
     assert second.wait() == 2
+
+
+def test_a_request_that_needs_a_version_is_refused_until_there_is_one(store, model, replica):
+    def status(headers) -> int:
+        with contextlib.closing(http.client.HTTPConnection(server.url.removeprefix("http://"))) as connection:
+            connection.request("POST", "/generate", headers=headers)
+            return connection.getresponse().status
+
+    server, needs = replica(optional=True), {serving.NEEDS_VERSION: "1"}
+    # The engine within has no such route.
+    assert (status({}), status(needs)) == (404, 503)
+    store.follow(model, server.url).wait(publish(store, model, 7))
+    assert status(needs) == 404

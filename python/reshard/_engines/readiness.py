@@ -98,6 +98,9 @@ class Readiness:
     def loaded(self, model: str) -> Loaded | None:
         return self._loaded if self._loaded and self._loaded.model == model else None
 
+    def has_a_version(self) -> bool:
+        return self._loaded is not None
+
     def silent_s(self) -> float:
         return 0.0 if self._unanswered_since is None else time.monotonic() - self._unanswered_since
 

@@ -7,12 +7,16 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+import requests
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard.serving import NEEDS_VERSION
 
-from .trainer import TrainerEngine
+if TYPE_CHECKING:
+    from .trainer import TrainerEngine
 
 #: How many times one batch is generated, if the server loses its weights each time.
 MAX_TRIES = 3
@@ -39,25 +43,43 @@ def insist_on_the_last_sync(client: Any, engine: TrainerEngine) -> None:
 
 
 def insist_on_a_version(client: Any, timeout: float | None) -> None:
-    """Repeat each request to a fleet until a replica answers it that has a version."""
-    post = client._post
+    """Repeat each request to a fleet until a replica answers it that has a version.
+
+    A proxy may drop the header that has the others refuse, so an answer's label counts too, where it has one.
+    """
+    post, client.session.headers[NEEDS_VERSION] = client._post, "1"
 
     def ours(url: str, **keywords: Any) -> Any:
-        if not url.endswith(LABELLED):
-            return post(url, **keywords)
-        keywords["json"] = {**keywords["json"], "return_weight_versions": True}
+        if url.endswith(LABELLED):
+            keywords["json"] = {**keywords["json"], "return_weight_versions": True}
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
         while True:
-            answer = post(url, **keywords)
-            labels = {
-                it["version"] for choice in answer["choices"] for it in choice.get("weight_versions") or ()
-            }
-            if all(it.isdigit() for it in labels):
-                return answer
-            if not deadline.left():
-                raise reshard.Timeout(
-                    f"{url} answers with the weights {sorted(labels)}, which are no version"
-                )
+            try:
+                answer = post(url, **keywords)
+            except requests.exceptions.RetryError as error:
+                if not deadline.left():
+                    raise reshard.Timeout(f"no replica with a version has answered: {error}") from error
+            else:
+                spans = [
+                    it for choice in answer.get("choices", ()) for it in choice.get("weight_versions") or ()
+                ]
+                if all(it["version"].isdigit() for it in spans):
+                    return answer
+                if not deadline.left():
+                    raise reshard.Timeout(f"{url} answers with weights that are no version's")
             time.sleep(RETRY_S)
 
     client._post = ours
+
+
+def insisting_loop(kind: type[Any], **keywords: Any) -> Any:
+    """Make an asynchronous trainer's loop, in its own process. It repeats a request that gets 503."""
+    loop = kind(**keywords)
+    post = loop._post
+
+    async def ours(*arguments: Any, **more: Any) -> Any:
+        loop.session.headers[NEEDS_VERSION] = "1"
+        return await post(*arguments, **more)
+
+    loop._post = ours
+    return loop

@@ -199,6 +199,8 @@ def test_a_fleets_request_is_repeated_until_a_replica_with_a_version_answers(
     def follow_again(*_, **__) -> None:
         followers[:] = followers or [store.follow(model, server.url)]
 
+    # As behind a proxy that drops it.
+    assert session.headers.pop("X-Reshard-Needs-Version")
     session.hooks["response"].append(follow_again)
     assert greedy(trainer) == expected
     followers[0].wait()
