@@ -170,6 +170,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [checkpoint-folders](checkpoint-folders.md) | How `export` replaces a folder's checkpoint, and how `import` picks files. | An import fences only [by committing](bugs/import-fences-and-then-fails.md). |
 | [object-storage](object-storage.md) | Uploads carry an MD5, and one loop repeats every request to S3. | |
 | [streaming-imports](streaming-imports.md) | An import sweeps its files once, and a bucket follows the rules for folders. | |
+| [exports-to-a-bucket](exports-to-a-bucket.md) | New shards come first, then the index, and the deletions last. | |
 | [quantising](quantising.md) | Each rank quantises its own shards, and the ranks exchange the maxima of blocks that straddle them. | |
 | [what-is-quantised](what-is-quantised.md) | A checkpoint has scales only where loaders take them, and a sweep of transformers' families checks that. | |
 | [what-fits-an-engine](what-fits-an-engine.md) | An engine takes shapes and settings from its own config, and never from a version. | |

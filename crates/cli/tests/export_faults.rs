@@ -304,7 +304,7 @@ fn a_new_config_is_without_weights_for_long_enough_that_a_running_loader_misses_
     fs::write(home.path("in/config.json"), "{\"rope_theta\": 2}").unwrap();
     site.cluster.json(&["import", "m", "in"]);
     site.export(1, FOUR);
-    Ran::of(&mut site.traced(&["-ttt", "-s", "4096", "--trace=/^rename"], 3, FOUR)).ok();
+    Ran::of(site.traced(&["-ttt", "-s", "4096", "--trace=/^rename"], 3, FOUR).arg("--replace-config")).ok();
     let trace = fs::read_to_string(home.path("trace")).unwrap();
     let first = |name: &str| -> f64 {
         trace.lines().find(|line| line.contains(name)).unwrap().split_once(' ').unwrap().0.parse().unwrap()

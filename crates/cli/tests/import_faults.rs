@@ -96,6 +96,21 @@ fn a_file_that_another_replaces_by_name_is_imported_as_it_was() {
 }
 
 #[test]
+fn a_shard_that_another_replaces_by_name_is_refused() {
+    let cluster = Cluster::start();
+    let [first, second, next] =
+        ["in/1.safetensors", "in/2.safetensors", "next"].map(|name| cluster.home.path(name));
+    for (path, step, name) in [(&second, 1, "b"), (&first, 2, "a"), (&next, 2, "b")] {
+        save(&random_model(step, &[(name, U8, &[1000])]), path, None);
+    }
+    let go_on_saving = || fs::rename(&next, &second).unwrap();
+    assert_eq!(
+        import_stopped_at(&cluster, &cluster.home.path("in"), ("pread64", &first), go_on_saving),
+        Some(4)
+    );
+}
+
+#[test]
 fn a_folder_that_an_export_replaces_while_its_small_files_are_read_is_refused() {
     let cluster = Cluster::start();
     let (source, out) = (cluster.home.path("in"), cluster.home.path("out"));

@@ -62,6 +62,11 @@ impl Bucket {
         Self { pace: Some(Arc::new(turn)), ..self.clone() }
     }
 
+    /// Whether TLS keeps its answers from damage on the way.
+    pub fn has_tls(&self) -> bool {
+        self.settings.has_tls
+    }
+
     /// What the keys are relative to.
     pub fn location(&self) -> &Location {
         &self.location

@@ -1,6 +1,6 @@
 //! The files of one commit of a model on the Hugging Face Hub.
 
-use std::{collections::BTreeMap, fmt, fs, io, ops::Range, path::PathBuf, str::FromStr};
+use std::{collections::BTreeMap, fmt, fs, io, ops::Range, path::PathBuf, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -22,6 +22,8 @@ const MAX_REDIRECTS: usize = 10;
 /// These stop a server that never ends its answer. A page lists 1,000 files, and a folder may have 10,000.
 const MAX_PAGE_BYTES: u64 = 64 << 20;
 const MAX_PAGES: usize = 1000;
+/// The Hub counts requests in windows of five minutes.
+const LONGEST_WINDOW: Duration = Duration::from_secs(300);
 
 /// `hf://org/repo[@revision][/path]`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -121,6 +123,11 @@ impl Hub {
         &self.commit
     }
 
+    /// Whether TLS keeps its answers from damage on the way.
+    pub fn has_tls(&self) -> bool {
+        self.endpoint.scheme() == "https"
+    }
+
     /// The files directly in `folder`, and the keys of the folders directly in it.
     pub async fn children(&self, folder: &str) -> Result<(Vec<Object>, Vec<String>)> {
         #[derive(Deserialize)]
@@ -214,6 +221,10 @@ impl Hub {
             if response.status().is_success() {
                 return Ok((url, response));
             }
+            if let Some(wait) = rate_limit_ends_in(&response) {
+                tracing::warn!("waiting {} s for the Hub's rate limit", wait.as_secs());
+                tokio::time::sleep(wait).await;
+            }
             let next = header_of(&response, "location").filter(|_| response.status().is_redirection());
             let next = next.and_then(|next| url.join(next).ok()).ok_or_else(|| self.refusal(&response))?;
             if !["https", url.scheme()].contains(&next.scheme()) {
@@ -249,6 +260,15 @@ impl Hub {
 
 fn header_of<'a>(response: &'a HttpResponse, name: &str) -> Option<&'a str> {
     response.headers().get(name)?.to_str().ok()
+}
+
+/// The Hub says it in `RateLimit`, and other servers in `Retry-After`.
+fn rate_limit_ends_in(response: &HttpResponse) -> Option<Duration> {
+    let window = header_of(response, "ratelimit").unwrap_or_default();
+    let window = window.split([';', ',']).find_map(|field| field.trim().strip_prefix("t="));
+    let seconds = window.or(header_of(response, "retry-after"))?.parse().ok()?;
+    (response.status() == StatusCode::TOO_MANY_REQUESTS)
+        .then(|| LONGEST_WINDOW.min(Duration::from_secs(seconds)))
 }
 
 async fn read_body(response: HttpResponse, limit: u64) -> Result<Payload> {

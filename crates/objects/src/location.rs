@@ -34,6 +34,11 @@ impl Location {
         Self { bucket: self.bucket.clone(), prefix: format!("{}{slash}{key}", self.prefix) }
     }
 
+    /// Fails unless an object can have this name.
+    pub fn check(&self) -> Result<()> {
+        self.path().map(drop)
+    }
+
     pub(crate) fn path(&self) -> Result<Path> {
         Path::parse(&self.prefix).ok().filter(|_| !self.prefix.starts_with('/')).ok_or_else(|| {
             Error::invalid(format!(

@@ -5,7 +5,11 @@
 use std::io;
 
 use http_body_util::BodyExt;
-use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
+use object_store::{
+    client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse},
+    path::Path,
+};
+use quick_xml::{DeError, Reader, events::Event};
 use serde::Deserialize;
 
 /// The variant's name is that of the document's root.
@@ -27,7 +31,35 @@ pub async fn check(response: HttpResponse) -> Result<HttpResponse, HttpError> {
         let message = format!("the server answered {}, but not with a whole listing", head.status);
         return Err(HttpError::new(HttpErrorKind::Decode, io::Error::other(message)));
     }
+    let body = match head.status.is_success() {
+        true => without_odd_keys(&body).map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?.into(),
+        false => body,
+    };
     Ok(HttpResponse::from_parts(head, body.into()))
+}
+
+/// S3 allows keys such as `a//b`, which reshard never names, and for which `object_store` would refuse the whole page.
+fn without_odd_keys(page: &[u8]) -> Result<Vec<u8>, DeError> {
+    #[derive(Deserialize)]
+    struct Entry {
+        #[serde(rename = "Key", alias = "Prefix")]
+        key: String,
+    }
+    let (mut reader, mut kept) = (Reader::from_reader(page), Vec::new());
+    loop {
+        let start = reader.buffer_position() as usize;
+        let is_entry = match reader.read_event()? {
+            Event::Eof => return Ok(kept),
+            Event::Start(tag) if ["Contents", "CommonPrefixes"].contains(&tag.name().as_ref()) => {
+                reader.read_to_end(tag.name()).map(|_| true)?
+            }
+            _ => false,
+        };
+        let text = &page[start..reader.buffer_position() as usize];
+        if !is_entry || Path::parse(quick_xml::de::from_reader::<_, Entry>(text)?.key).is_ok() {
+            kept.extend_from_slice(text);
+        }
+    }
 }
 
 fn is_a_page(body: &[u8]) -> bool {
@@ -41,6 +73,21 @@ fn is_a_page(body: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_that_reshard_never_names_are_left_out() {
+        let page = |keys: &[&str]| {
+            let entries = String::from_iter(keys.iter().map(|key| {
+                format!("<Contents><Key>{key}</Key></Contents><CommonPrefixes><Prefix>{key}/</Prefix></CommonPrefixes>")
+            }));
+            format!(
+                "<?xml version=\"1.0\"?>\n<ListBucketResult><Prefix>a/</Prefix>{entries}</ListBucketResult>"
+            )
+        };
+        let kept =
+            without_odd_keys(page(&["a//b", "a/b &amp; c", "a/../b", "a/Icon&#13;", "a/z"]).as_bytes());
+        assert_eq!(String::from_utf8(kept.unwrap()).unwrap(), page(&["a/b &amp; c", "a/z"]));
+    }
 
     #[test]
     fn a_page_is_a_listing_that_ends_or_says_where_it_goes_on() {

@@ -75,6 +75,7 @@ pub struct Settings {
     pub transport: Transport,
     pub retries: Retries,
     pub is_anonymous: bool,
+    pub has_tls: bool,
 }
 
 impl Settings {
@@ -115,7 +116,7 @@ impl Settings {
         let attempts = (variables.get("AWS_MAX_ATTEMPTS").map(str::parse).transpose())
             .map_err(|_| Error::invalid("AWS_MAX_ATTEMPTS must be a whole number above 0"))?;
         let retries = Retries::new(attempts, SECRETS.iter().filter_map(|name| variables.get(name)));
-        Ok(Self { builder, transport, retries, is_anonymous })
+        Ok(Self { builder, transport, retries, is_anonymous, has_tls: !is_plain })
     }
 }
 

@@ -3,18 +3,23 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
+    time::{Duration, SystemTime},
 };
 
+use futures::future::try_join_all;
 use reshard_base::{Error, Result};
 
 use super::{
     extras::{Extras, file_in},
     header::{Entry, Metadata},
-    index::Index,
+    index::{self, Index},
     part::Part,
     source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, Source, WHOLE_FILE},
-    volume::Volume,
+    volume::{OpenFile, Volume},
 };
+
+/// Shards that are newer than their index may be of a save that is under way, until they have stayed this long.
+const SETTLED_AFTER: Duration = Duration::from_secs(5);
 
 /// One or more safetensors files, and the one that counts for each tensor.
 pub struct Checkpoint {
@@ -23,6 +28,8 @@ pub struct Checkpoint {
     homes: BTreeMap<String, usize>,
     /// The other files of the folder, if a folder was named.
     pub extras: Extras,
+    /// When its index was written, if it has one on this machine.
+    indexed_at: Option<SystemTime>,
 }
 
 impl Checkpoint {
@@ -67,6 +74,8 @@ impl Checkpoint {
         // An export takes this file to mean that the tensors are an adapter.
         if source != Source::Files(vec![path.join(ADAPTER_FILE)]) {
             checkpoint.extras.remove(ADAPTER_CONFIG_FILE);
+        } else if index::is_unfinished(volume, &path.join(ADAPTER_CONFIG_FILE)) {
+            return Err(index::unfinished(&path.join(ADAPTER_CONFIG_FILE)));
         }
         if let Some(reason) = left_out.first() {
             tracing::warn!("leaving out a file: {reason} (files like it: {})", left_out.len());
@@ -86,7 +95,7 @@ impl Checkpoint {
                 )));
             }
         }
-        Ok(Self { parts, homes, extras: Extras::default() })
+        Ok(Self { parts, homes, extras: Extras::default(), indexed_at: None })
     }
 
     /// transformers uses an index only as a list of files. It takes every tensor in them, listed or not, and
@@ -94,10 +103,7 @@ impl Checkpoint {
     fn from_index(volume: &Volume, index: &Index) -> Result<Self> {
         let path = &index.path;
         if index.is_unfinished() {
-            return Err(Error::invalid(format!(
-                "{path:?} is from an export that is still running or was interrupted; wait for it, or export \
-                 again"
-            )));
+            return Err(index::unfinished(path));
         }
         let listed = || index.weight_map.iter().map(|(name, file)| (name, index.locate(file)));
         if let Some((name, file)) = listed().find(|(_, file)| !volume.has(file)) {
@@ -129,7 +135,25 @@ impl Checkpoint {
                 overruled.len()
             );
         }
-        Ok(Self { parts, homes, extras: Extras::default() })
+        Ok(Self { parts, homes, extras: Extras::default(), indexed_at: volume.open(path)?.written_at() })
+    }
+
+    /// Fails if a file has been written since it was opened, or if one of several has been replaced.
+    pub async fn check_unchanged(&self, volume: &Volume) -> Result<()> {
+        let has_several = self.parts.len() > 1;
+        let newest = self.parts.iter().filter_map(|part| part.file.written_at()).max();
+        if let Some(newest) = newest.filter(|_| has_several && newest > self.indexed_at) {
+            tokio::time::sleep(SETTLED_AFTER.saturating_sub(newest.elapsed().unwrap_or_default())).await;
+        }
+        volume.refresh();
+        let check = |file: OpenFile| {
+            tokio::task::spawn_blocking(move || {
+                file.check_unchanged()?;
+                if has_several { file.check_in_place() } else { Ok(()) }
+            })
+        };
+        let checks = self.parts.iter().map(|part| check(part.file.clone()));
+        try_join_all(checks).await.expect("a check doesn't panic").into_iter().collect()
     }
 
     /// Every tensor with the place of its file, in the order of the files.

@@ -12,10 +12,10 @@ use reshard_client::{Layout, Selector};
 use serde_json::json;
 
 use super::{
-    extras::{Extras, file_in, holds_weights},
+    extras::{Extras, file_in},
     header::{Entry, Header},
     meta::Kept,
-    replace::Replacement,
+    replace::{Replacement, check_has_no_weights},
     source::ADAPTER_CONFIG_FILE,
     target,
     volume::{Named, Staged, Volume},
@@ -45,6 +45,9 @@ pub struct ExportArgs {
     /// Write only the small files, such as the config and the tokenizer, for an engine that will follow the model
     #[arg(long, conflicts_with = "shard_size")]
     no_weights: bool,
+    /// Replace a checkpoint that has another config; nothing may be loading the folder meanwhile
+    #[arg(long)]
+    replace_config: bool,
     #[command(flatten)]
     client: Client,
 }
@@ -78,7 +81,7 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     let written = if one_file {
         to_file(&weights, volume, path, &headers[0]).await
     } else {
-        to_folder(&weights, volume, path, &headers).await
+        to_folder(&weights, volume, path, &headers, args.replace_config).await
     };
     // The catalog must hear of the release before the process ends, or the hold lasts until its lease does.
     drop((weights, held));
@@ -95,12 +98,12 @@ pub async fn export(args: ExportArgs) -> Result<()> {
 /// A replica may start before its trainer, so this waits for the model's first version, or for the pin.
 async fn export_small_files(ExportArgs { model, path, version, client, .. }: ExportArgs) -> Result<()> {
     let (volume, path) = path.open().await?;
-    let has_weights = || volume.visible(&path).unwrap_or_default().iter().any(|name| holds_weights(name));
-    if target::is_one_file(&volume, &path)? || has_weights() {
+    if target::is_one_file(&volume, &path)? {
         return Err(Error::invalid(format!(
-            "--no-weights needs a folder without weights, and {path:?} is none"
+            "--no-weights needs a folder without weights, and {path:?} names a file"
         )));
     }
+    check_has_no_weights(&volume, &path)?;
     volume.check_answered()?;
     let selector = match version {
         None => Selector::After(0),
@@ -113,16 +116,15 @@ async fn export_small_files(ExportArgs { model, path, version, client, .. }: Exp
     drop(held);
     store.close(client.timeout()).await;
     let extras = extras?;
-    let files: Vec<_> = extras.names().map(|name| path.join(name).to_string_lossy().into_owned()).collect();
-    if files.is_empty() {
+    if extras.names().next().is_none() {
         return Err(Error::not_found(format!(
             "version {version} of model {model:?} has no small files; give them to its Publisher as files="
         )));
     }
+    let replacement = Replacement::plan(&volume, &path, 0, extras, false)?;
     volume.prepare(&path)?;
-    let drafts = extras.drafts(&volume, &path)?;
-    runtime::last_chance_to_stop().await;
-    volume.place_and_sync(drafts)?;
+    let files = replacement.commit(Vec::new(), &[], client.bulk_timeout()).await?;
+    let files = Vec::from_iter(files.iter().map(|file| file.to_string_lossy()));
     let json = json!({ "model": model, "version": version, "tensors": 0, "bytes": 0, "files": files });
     client.format.announce(json, || {
         format!("Exported {} files of version {version} of {model:?} to {path:?}.", files.len())
@@ -183,9 +185,10 @@ async fn to_folder(
     volume: &Volume,
     folder: &Path,
     headers: &[Header],
+    may_replace_config: bool,
 ) -> Result<Vec<PathBuf>> {
     let extras = Extras::in_version(&weights.held, weights.timeout).await?;
-    let replacement = Replacement::plan(volume, folder, headers.len(), extras)?;
+    let replacement = Replacement::plan(volume, folder, headers.len(), extras, may_replace_config)?;
     volume.prepare(folder)?;
     reshard_net::raise_file_limit();
     let paths = replacement.paths();

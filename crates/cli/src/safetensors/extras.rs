@@ -174,7 +174,8 @@ impl Extras {
         [CONFIG_FILE, ADAPTER_CONFIG_FILE].iter().all(|name| self.is_in(volume, folder, name))
     }
 
-    fn is_in(&self, volume: &Volume, folder: &Path, name: &str) -> bool {
+    /// Whether the folder has this one file already, or the version lacks it.
+    pub fn is_in(&self, volume: &Volume, folder: &Path, name: &str) -> bool {
         self.0.get(name).is_none_or(|bytes| {
             read_if_small(volume, &folder.join(name), bytes.len() as u64)
                 .is_ok_and(|found| found.as_deref() == Some(bytes))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use reshard_base::{Context, Result};
 use reshard_client::{ExtentSource, PublishOptions, Store, WriterOptions};
@@ -87,7 +87,7 @@ async fn publish(
     let sweeper = Arc::new(sweeper);
     // Nothing commits before the stream has ended, and so before this check has passed.
     let change =
-        stream::once(check_unchanged(volume, checkpoint)).filter_map(async |check| check.err().map(Err));
+        stream::once(checkpoint.check_unchanged(volume)).filter_map(async |check| check.err().map(Err));
     let extents = sweeper.clone().read(0..layout.extent_count()).chain(change);
     let again: ExtentSource = Arc::new(move |index| {
         let mut one = sweeper.clone().read(index..index + 1).boxed();
@@ -122,12 +122,4 @@ async fn publish(
             Err(error)
         }
     }
-}
-
-/// Fails if a file has been written since it was opened.
-async fn check_unchanged(volume: &Volume, checkpoint: &Checkpoint) -> Result<()> {
-    volume.refresh();
-    let files = checkpoint.parts.iter().map(|part| part.file.clone());
-    let checks = files.map(|file| tokio::task::spawn_blocking(move || file.check_unchanged()));
-    try_join_all(checks).await.expect("a check doesn't panic").into_iter().collect()
 }

@@ -61,6 +61,18 @@ impl Index {
     }
 }
 
+/// Whether an export that hasn't finished has put its mark in this file's place.
+pub fn is_unfinished(volume: &Volume, path: &Path) -> bool {
+    Index::read(volume, path).is_ok_and(|index| index.is_unfinished())
+}
+
+/// The refusal of a checkpoint with that mark.
+pub fn unfinished(path: &Path) -> Error {
+    Error::invalid(format!(
+        "{path:?} is from an export that is still running or was interrupted; wait for it, or export again"
+    ))
+}
+
 /// Whether a name that a checkpoint's own files give stays in their folder.
 pub fn stays_inside(name: &str) -> bool {
     Path::new(name).components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))

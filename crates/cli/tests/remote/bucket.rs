@@ -33,7 +33,11 @@ fn command(cluster: &Cluster, args: &[&str]) -> Command {
 }
 
 fn export(cluster: &Cluster, version: u64, options: &[&str]) -> Command {
-    command(cluster, &[&["export", "source", OUT, "--version", &version.to_string()], options].concat())
+    let version = version.to_string();
+    command(
+        cluster,
+        &[&["export", "source", OUT, "--replace-config", "--version", &version], options].concat(),
+    )
 }
 
 /// The version of "source" that the prefix holds, if it can be imported. A mixture fails the test.
@@ -79,8 +83,9 @@ async fn a_prefix_gets_and_gives_the_same_files_as_a_folder() {
     let (cluster, bucket) = (Cluster::start(), Bucket::open(&OUT.parse().unwrap()).unwrap());
     for (version, large_bytes, options) in [(1, 17 << 20, &SHARDED[..]), (2, 9, &[])] {
         add_source(&cluster, version, large_bytes);
-        cluster.json(&[&["export", "source", "local"], options].concat());
-        let exported = cluster.json(&[&["export", "source", &format!("{OUT}/")], options].concat());
+        cluster.json(&[&["export", "source", "local", "--replace-config"], options].concat());
+        let exported =
+            cluster.json(&[&["export", "source", &format!("{OUT}/"), "--replace-config"], options].concat());
         assert!(exported["files"].as_array().unwrap().contains(&json!(format!("{OUT}/config.json"))));
         let mut objects = Vec::new();
         for object in bucket.list("").await.unwrap() {
@@ -101,7 +106,7 @@ async fn a_prefix_gets_and_gives_the_same_files_as_a_folder() {
         );
     }
     cluster.json(&["export", "source", &format!("{OUT}/small"), "--no-weights"]);
-    assert_eq!(bucket.list("small").await.unwrap().len(), 5);
+    assert_eq!(bucket.list("small").await.unwrap().len(), 6, "five files and their list");
 
     bucket.put("stray/model.safetensors", "not a checkpoint").await.unwrap();
     let stray = format!("{OUT}/stray");
@@ -125,45 +130,148 @@ async fn a_prefix_gets_and_gives_the_same_files_as_a_folder() {
     }
 }
 
+fn on_bucket<T>(call: impl AsyncFnOnce(Bucket) -> reshard_base::Result<T>) -> T {
+    let call = async { call(Bucket::open(&OUT.parse().unwrap())?).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(call).unwrap()
+}
+
+fn bytes_of_weights() -> u64 {
+    let objects = on_bucket(async |bucket| bucket.list("").await);
+    objects.iter().filter(|object| object.key.ends_with(".safetensors")).map(|object| object.size).sum()
+}
+
+/// What the prefix holds as an export of version 2 over version 1 is cut off later and later.
+fn cut_off_at_each_write(s3: &S3Server, cluster: &Cluster, options: &[&str]) -> Vec<Option<u64>> {
+    let (mut seen, mut first_size) = (Vec::new(), None);
+    for allowed in 0.. {
+        // This also cleans up after the export that was cut off.
+        Ran::of(&mut export(cluster, 1, options)).ok();
+        let one_version = bytes_of_weights();
+        assert_eq!(*first_size.get_or_insert(one_version), one_version, "old shards stay");
+        // A write that is repeated counts once.
+        let writes = Mutex::new(BTreeSet::new());
+        s3.set_faults(move |request| {
+            let md5 = request.header("content-md5").map(str::to_owned);
+            let (write, mut writes) = ((request.method.clone(), request.target.clone(), md5), writes.lock());
+            let is_free = request.method == "GET" || writes.contains(&write);
+            if is_free || (writes.len() < allowed && writes.insert(write)) {
+                Fault::None
+            } else {
+                Fault::Status(403)
+            }
+        });
+        let ran = Ran::of(&mut export(cluster, 2, options));
+        s3.wait_until_idle();
+        s3.heal();
+        seen.push(version_in_bucket(cluster));
+        assert!(bytes_of_weights() >= one_version, "the old weights have gone before the new came");
+        on_bucket(async |bucket| bucket.delete(LOCK).await);
+        if ran.code == Some(0) {
+            break;
+        }
+        ran.fails(Denied, &["403"]);
+    }
+    seen.dedup();
+    seen
+}
+
 #[test]
 fn an_export_that_is_cut_off_at_any_write_leaves_one_version_or_none() {
     let Some(s3) = S3Server::for_this_test() else { return };
     let cluster = Cluster::start();
     (1..=2).for_each(|version| add_source(&cluster, version, 9));
     for options in [&SHARDED[..], &[]] {
-        let mut seen = Vec::new();
-        for allowed in 0.. {
-            // This also cleans up after the export that was cut off.
-            if seen.last() != Some(&Some(1)) {
-                Ran::of(&mut export(&cluster, 1, options)).ok();
-            }
-            // A write that is repeated counts once.
-            let writes = Mutex::new(BTreeSet::new());
-            s3.set_faults(move |request| {
-                let md5 = request.header("content-md5").map(str::to_owned);
-                let (write, mut writes) =
-                    ((request.method.clone(), request.target.clone(), md5), writes.lock());
-                let is_free = request.method == "GET" || writes.contains(&write);
-                if is_free || (writes.len() < allowed && writes.insert(write)) {
-                    Fault::None
-                } else {
-                    Fault::Status(403)
-                }
-            });
-            let ran = Ran::of(&mut export(&cluster, 2, options));
-            s3.wait_until_idle();
-            s3.heal();
-            seen.push(version_in_bucket(&cluster));
-            let unlock = async { Bucket::open(&OUT.parse().unwrap())?.delete(LOCK).await };
-            tokio::runtime::Runtime::new().unwrap().block_on(unlock).unwrap();
-            if ran.code == Some(0) {
-                break;
-            }
-            ran.fails(Denied, &["403"]);
-        }
-        seen.dedup();
-        assert_eq!(seen, [Some(1), None, Some(2)], "{options:?}");
+        assert_eq!(cut_off_at_each_write(&s3, &cluster, options), [Some(1), None, Some(2)], "{options:?}");
     }
+}
+
+/// Imports two versions of "source" that differ only in their weights.
+fn add_two_steps(cluster: &Cluster, weights: &str, config: &str) {
+    for version in 1..=2 {
+        save(&small_model(version), &cluster.home.path("step").join(weights), None);
+        std::fs::write(cluster.home.path("step").join(config), "{}").unwrap();
+        cluster.json(&["import", "source", "step"]);
+    }
+}
+
+#[test]
+fn with_the_same_small_files_a_prefix_loads_at_every_moment() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_two_steps(&cluster, "model.safetensors", "config.json");
+    for options in [&["--shard-size", "30kB"][..], &[]] {
+        assert_eq!(cut_off_at_each_write(&s3, &cluster, options), [Some(1), Some(2)], "{options:?}");
+    }
+}
+
+#[test]
+fn a_deletion_that_takes_effect_again_harms_no_finished_export() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    for (version, options) in [(1, &SHARDED[..]), (2, &SHARDED), (1, &[]), (1, &[]), (2, &[]), (1, &SHARDED)]
+    {
+        let before = s3.requests().len();
+        // Each deletion then has its key in its target.
+        Ran::of(export(&cluster, version, options).env("AWS_DISABLE_BULK_DELETE", "true")).ok();
+        let deletions = Vec::from_iter(s3.requests().drain(before..).filter(|it| it.method == "DELETE"));
+        assert!(!deletions.is_empty());
+        for request in deletions {
+            on_bucket(async |bucket| bucket.delete(request.target.split_once("/runs/out/").unwrap().1).await);
+        }
+        assert_eq!(version_in_bucket(&cluster), Some(version));
+    }
+}
+
+#[test]
+fn an_adapter_is_replaced_whole_and_the_first_export_to_finish_wins() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_two_steps(&cluster, "adapter_model.safetensors", "adapter_config.json");
+    for (slow, fast) in [(1, 2), (2, 1)] {
+        let overtaken = start_until(&s3, export(&cluster, slow, &[]), is_a_part);
+        Ran::of(&mut export(&cluster, fast, &[])).ok();
+        assert_eq!((resume(overtaken), version_in_bucket(&cluster)), (Some(4), Some(fast)));
+    }
+    assert_eq!(cut_off_at_each_write(&s3, &cluster, &[]), [Some(1), Some(2)]);
+}
+
+#[test]
+fn a_name_that_no_object_can_have_is_refused_before_anything_changes() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_source(&cluster, 1, 9);
+    std::fs::write(cluster.home.path("source-1/Icon\r"), "").unwrap();
+    cluster.json(&["import", "source", "source-1"]);
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    Ran::of(&mut export(&cluster, 2, &[])).fails(InvalidArgument, &["Icon", "control character"]);
+    assert_eq!(version_in_bucket(&cluster), Some(1));
+}
+
+#[test]
+fn an_export_without_the_right_to_delete_leaves_the_old_version() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    Ran::of(&mut export(&cluster, 1, &SHARDED)).ok();
+    let deletes = |it: &Request| it.method == "DELETE" || it.target.contains("?delete");
+    s3.set_faults(move |request| if deletes(request) { Fault::Status(403) } else { Fault::None });
+    Ran::of(&mut export(&cluster, 2, &SHARDED)).fails(Denied, &["cannot remove"]);
+    assert_eq!(version_in_bucket(&cluster), Some(1));
+}
+
+#[test]
+fn a_download_that_is_damaged_on_its_way_is_not_imported() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_source(&cluster, 1, 9);
+    Ran::of(&mut export(&cluster, 1, &SHARDED)).ok();
+    let seen = Mutex::new(BTreeSet::new());
+    s3.set_faults(move |request| match request.header("range") {
+        Some(range) if seen.lock().insert((request.target.clone(), range.to_owned())) => Fault::Damage,
+        _ => Fault::None,
+    });
+    assert_eq!(version_in_bucket(&cluster), Some(1));
 }
 
 #[test]

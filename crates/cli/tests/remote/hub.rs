@@ -5,8 +5,12 @@ use std::{
     io::{BufReader, Write},
     net::{SocketAddr, TcpListener},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     thread,
+    time::{Duration, Instant},
 };
 
 use reshard_client::ErrorKind::*;
@@ -55,8 +59,8 @@ fn storage(request: &Request) -> Vec<u8> {
     TOKENS_AT_STORAGE.fetch_add(request.header("authorization").iter().len(), SeqCst);
     let (path, signed_at) = request.target.split_once("?signed=").unwrap();
     let now = DOWNLOADS.load(SeqCst);
-    // The headers of two shards take five requests, with the one that is cut short.
-    if now >= 5 && signed_at.parse::<usize>().unwrap() < 5 {
+    // The headers of two shards take nine requests, with the one that is cut short.
+    if now >= 9 && signed_at.parse::<usize>().unwrap() < 9 {
         return answer(403, "", "");
     }
     DOWNLOADS.fetch_add(1, SeqCst);
@@ -143,5 +147,20 @@ fn an_import_from_the_hub_takes_one_commit_and_shows_its_token_only_there() {
         assert_eq!(imported["commit"], COMMITS[commit]);
         assert_eq!(contents(&cluster, "m", &imported["version"]), contents(&cluster, "source", version));
     }
-    assert!(DOWNLOADS.load(SeqCst) > 6 && TOKENS_AT_STORAGE.load(SeqCst) == 0);
+    assert!(DOWNLOADS.load(SeqCst) > 10 && TOKENS_AT_STORAGE.load(SeqCst) == 0);
+}
+
+#[test]
+fn a_request_is_not_repeated_before_the_rate_limit_ends() {
+    for header in ["ratelimit: \"api\";r=0;t=2\r\n", "retry-after: 2\r\n"] {
+        let refused_at = OnceLock::new();
+        let hub = serve(move |_| match refused_at.set(Instant::now()) {
+            Ok(()) => answer(429, header, ""),
+            Err(_) if refused_at.get().unwrap().elapsed() < Duration::from_secs(2) => answer(403, "", ""),
+            Err(_) => answer(404, "x-error-message: Asked in time\r\n", ""),
+        });
+        let mut import = crate::common::Home::new().command(&["import", "m", "hf://org/repo"]);
+        Ran::of(import.current_dir("/").env("HF_ENDPOINT", format!("http://{hub}")))
+            .fails(NotFound, &["in time"]);
+    }
 }

@@ -10,7 +10,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -79,11 +79,24 @@ impl OpenFile {
     pub fn check_unchanged(&self) -> Result<()> {
         match self {
             Self::Local(file) => file.check_unchanged(),
+            _ => self.check_in_place(),
+        }
+    }
+
+    /// Fails unless its name still leads to it.
+    pub fn check_in_place(&self) -> Result<()> {
+        match self {
+            Self::Local(file) if !self.is_in_place() => Err(changed(&file.path)),
             Self::Remote(remote, object) if !self.is_in_place() => {
                 remote.check_answered().and(Err(changed(&remote.path(&object.key))))
             }
             _ => Ok(()),
         }
+    }
+
+    /// When a local file was last written before it was opened.
+    pub fn written_at(&self) -> Option<SystemTime> {
+        if let Self::Local(file) = self { file.opened.modified().ok() } else { None }
     }
 }
 

@@ -18,6 +18,7 @@ use super::{Found, Staged, Volume};
 use crate::{runtime, safetensors::source::FILE_SUFFIX};
 
 const REQUESTS_AT_ONCE: usize = 16;
+const MAX_DOWNLOADS: usize = 8;
 const LOCK_FILE: &str = ".reshard-export.lock";
 
 /// What a folder holds, by name. An entry with no object is a folder.
@@ -126,6 +127,30 @@ impl Remote {
 
     /// It is a conflict if the object has changed.
     pub(super) async fn read(&self, object: &Object, range: Range<u64>) -> Result<Payload> {
+        let has_tls = match &self.server {
+            Server::Bucket(bucket) => bucket.has_tls(),
+            Server::Hub(hub) => hub.has_tls(),
+        };
+        let first = self.download(object, range.clone()).await?;
+        if has_tls {
+            return Ok(first);
+        }
+        // A range has no checksum, so without TLS only another download can show damage on the way.
+        let mut last = Bytes::from(first);
+        for _ in 1..MAX_DOWNLOADS {
+            let next = Bytes::from(self.download(object, range.clone()).await?);
+            if next == last {
+                return Ok(next.into());
+            }
+            last = next;
+        }
+        let path = self.path(&object.key);
+        Err(Error::unavailable(format!(
+            "each download of {path:?} gives other bytes, so the network damages them"
+        )))
+    }
+
+    async fn download(&self, object: &Object, range: Range<u64>) -> Result<Payload> {
         match &self.server {
             Server::Bucket(bucket) => bucket.read_once(object, range).await,
             Server::Hub(hub) => hub.read_once(object, range).await,
@@ -148,6 +173,19 @@ impl Remote {
         let object = self.object(path).ok();
         self.watched.lock().insert(self.key(path), object);
         self.check_answered()
+    }
+
+    /// Fails if anybody else has written a watched file.
+    pub fn check_watched(&self) -> Result<()> {
+        let watched = self.watched.lock().clone();
+        let changed = watched.iter().find(|(key, old)| self.entry(key).ok().flatten() != **old);
+        self.check_answered()?;
+        changed.map_or(Ok(()), |(key, _)| Err(overtaken(&self.path(key))))
+    }
+
+    /// Fails if no object can have this name.
+    pub fn check_name(&self, path: &Path) -> Result<()> {
+        self.bucket().location().join(&self.key(path)).check()
     }
 
     /// The lock never expires, since an export that is only paused would still write.
@@ -183,9 +221,7 @@ impl Remote {
         let Some(old) = old else { return self.bucket().put(&key, bytes).await };
         let new =
             self.bucket().replace(&key, old.as_ref(), bytes).await.map_err(|error| match error.kind {
-                ErrorKind::Conflict => Error::conflict(format!(
-                    "something else has written {path:?} during this export; export again"
-                )),
+                ErrorKind::Conflict => overtaken(path),
                 _ => error,
             })?;
         self.watched.lock().insert(key, Some(new));
@@ -222,6 +258,10 @@ impl Drop for Lock<'_> {
             tracing::warn!("{error}; delete it before the next export");
         }
     }
+}
+
+fn overtaken(path: &Path) -> Error {
+    Error::conflict(format!("something else has written {path:?} during this export; export again"))
 }
 
 /// A key's folder and its name.

@@ -1,0 +1,33 @@
+# The order of an export to a bucket
+
+## Problem
+
+A bucket followed a local folder's order: spoil the index, delete the old files, name the new ones. On a disk that takes a
+moment, and no step happens twice. In a bucket, [a kill left no weights at all](bugs/killed-export-leaves-no-checkpoint-in-the-bucket.md),
+and [a repeated DELETE removed a new shard](bugs/late-delete-destroys-a-finished-export.md).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the order, and delete with `If-Match` | It mends only the second bug, and not on servers that ignore the header. |
+| A prefix for each export, and a pointer to it | No loader follows the pointer. |
+| **New shards, then the index, then the deletions** | Chosen. The index's one write switches the versions. |
+
+A local folder keeps its order, because [some loaders list the folder](bugs/export-gives-loader-a-mix.md). In a bucket such a
+loader can now find two versions, which is better than a kill leaving none. A hidden object names both versions' shards
+meanwhile, so the next export removes whatever a killed one has left.
+
+## Files with fixed names
+
+| File | Rule |
+|---|---|
+| Small files | They are written only if they differ, and then behind an index that doesn't load. A kill there leaves the weights, but no checkpoint. |
+| `model.safetensors`, with the same small files | One write replaces it. |
+| `model.safetensors`, with other small files | Loaders take it whatever the index says. The first plan was to overwrite it last, but a kill would then leave old weights that load with a new tokenizer. So the new weights get a shard's name, and the old file goes once they are there. |
+| An adapter | It has no index, so its config is spoiled and written last instead. |
+
+## What is left
+
+A DELETE that is so late that it outlasts the *next* export can still remove a small file or a `model.safetensors` that this
+next export has written again.
