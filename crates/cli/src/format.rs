@@ -3,10 +3,10 @@
 use std::{path::PathBuf, time::Duration};
 
 use futures::future::join_all;
-use reshard_base::{Context, Error, ErrorKind, NodeId, Result};
+use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_client::{ConnectOptions, NodeStatus, Store};
 use reshard_net::{Endpoint, Role, Url};
-use reshard_node::{Formatted, Order, Source};
+use reshard_node::{FolderId, Formatted, Order, Source};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,7 +28,7 @@ pub struct FormatArgs {
     /// The folder is a backup, of any age; its node catches up from the others
     #[arg(long, conflicts_with = "moved")]
     restored: bool,
-    /// The folder was copied after `reshard retire`, and is the only copy that will ever run
+    /// The folder was copied after `reshard retire`, to the destination that was named there
     #[arg(long)]
     moved: bool,
     /// Replace a store even if it has the last copies of versions
@@ -120,17 +120,47 @@ fn report(outcomes: Vec<(String, Result<Formatted>)>, format: Format) -> Result<
 }
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("destination").required(true)))]
 pub struct RetireArgs {
     /// The folder of a store or a voter, which must be stopped
     #[arg(long)]
     dir: PathBuf,
+    /// The existing folder that you will copy it into; no copy elsewhere can take its place
+    #[arg(long, group = "destination", value_name = "FOLDER")]
+    to: Option<PathBuf>,
+    /// The same for a folder on another host, as `reshard folder-id` names it there
+    #[arg(long, group = "destination", value_name = "ID")]
+    to_id: Option<FolderId>,
+    /// Call the move off; the copy must never have run, and never run
+    #[arg(long, group = "destination")]
+    undo: bool,
     #[command(flatten)]
     format: Format,
 }
 
-pub fn retire(RetireArgs { dir, format }: RetireArgs) -> Result<()> {
-    let id: NodeId = reshard_node::retire(&dir)?;
-    format.announce(json!({ "dir": dir.to_string_lossy(), "node": id.to_string() }), || {
-        format!("Node {id} no longer runs in {dir:?}. Copy the folder, and run `reshard format --moved` on the copy.")
+pub fn retire(RetireArgs { dir, to, to_id, undo, format }: RetireArgs) -> Result<()> {
+    let id = match to.as_deref().map(FolderId::of).transpose()?.or(to_id) {
+        Some(to) => reshard_node::retire(&dir, to)?,
+        None => reshard_node::undo_retirement(&dir)?,
+    };
+    format.announce(json!({ "dir": dir.to_string_lossy(), "node": id.to_string() }), || match undo {
+        true => format!("Node {id} can run in {dir:?} again."),
+        false => format!(
+            "Node {id} no longer runs in {dir:?}. Copy its files into the destination, and run `reshard format \
+             --moved` there."
+        ),
     })
+}
+
+#[derive(clap::Args)]
+pub struct FolderIdArgs {
+    /// The folder that a node is to move into
+    folder: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn folder_id(FolderIdArgs { folder, format }: FolderIdArgs) -> Result<()> {
+    let id = FolderId::of(&folder)?.to_string();
+    format.print(json!({ "id": id }), || id.clone())
 }

@@ -47,6 +47,8 @@ enum Command {
     Format(format::FormatArgs),
     /// Disable a stopped node's folder, so that a copy can take its place
     Retire(format::RetireArgs),
+    /// Print the id by which `retire` on another host names a folder
+    FolderId(format::FolderIdArgs),
     /// Run one node
     Node(Box<node::NodeArgs>),
     /// Run a cluster inside one batch job
@@ -157,6 +159,7 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Init(args) => init::init(args).map(|()| 0),
         Command::Format(args) => runtime::run(format::format(args)),
         Command::Retire(args) => format::retire(args).map(|()| 0),
+        Command::FolderId(args) => format::folder_id(args).map(|()| 0),
         Command::Node(args) => node::node(*args, &[program, words].concat()).map(|()| 0),
         Command::Job(command) => job::job(command, &program),
         Command::Kubernetes(command) => runtime::run(kubernetes::kubernetes(command)),

@@ -215,11 +215,14 @@ async fn up_runs_on_a_copy_of_its_folder_only_if_the_original_was_retired() {
     nodes.iter().for_each(|node| fs::remove_file(node.dir.join("catalog/log.origin")).unwrap());
     home.run(&up).fails(Conflict, &["are copies", "reshard retire"]);
     on_each(&["format", "--moved"]).into_iter().for_each(|ran| _ = ran.fails(Conflict, &["wasn't retired"]));
-    on_each(&["retire"]).into_iter().for_each(|ran| _ = ran.fails(Conflict, &["is a copy"]));
+    on_each(&["retire", "--to", "original"])
+        .into_iter()
+        .for_each(|ran| _ = ran.fails(Conflict, &["is a copy"]));
 
     fs::remove_dir_all(folder).and_then(|()| fs::rename(&original, folder)).unwrap();
-    on_each(&["retire"]).into_iter().for_each(|ran| _ = ran.ok());
-    copy();
+    let moved = home.path("moved");
+    trial.cluster.retire_and_copy(&moved);
+    fs::rename(folder, &original).and_then(|()| fs::rename(moved, folder)).unwrap();
     on_each(&["format", "--moved"]).into_iter().for_each(|ran| _ = ran.ok());
     home.run(&["up", "--dir", "original"]).fails(Conflict, &["was retired"]);
     trial.start_again();

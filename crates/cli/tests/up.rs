@@ -193,11 +193,11 @@ fn a_copy_of_the_folder_is_never_called_ready_while_the_original_runs() {
                 .ok();
         }
     };
-    on_each(&["retire"], &cluster.dir);
     let copy = home.path("copy");
-    assert!(Command::new("cp").arg("-a").args([&cluster.dir, &copy]).status().unwrap().success());
+    cluster.retire_and_copy(&copy);
     // The operator vouches for both.
-    [&cluster.dir, &copy].into_iter().for_each(|folder| on_each(&["format", "--moved"], folder));
+    on_each(&["format", "--moved"], &copy);
+    on_each(&["retire", "--undo"], &cluster.dir);
     let original = Cluster::start_in(&home, &[]);
     home.run(&["up", "--dir", "copy"]).fails(Unavailable, &["another program", &original.nodes[0].address]);
 }

@@ -4,6 +4,8 @@ mod check;
 mod extents;
 mod format;
 mod label;
+mod locks;
+mod moving;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -20,9 +22,10 @@ use std::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 pub(crate) use check::Roles;
 use check::{Checked, Place, check};
-pub use format::{Formatted, Order, Source, format, retire};
+pub use format::{Formatted, Order, Source, format};
 pub(crate) use format::{adopt, relabel, relabel_late_extents};
 use label::{Label, Part};
+pub use moving::{FolderId, retire, undo_retirement};
 use parking_lot::Mutex;
 use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
@@ -46,19 +49,22 @@ pub(crate) struct Folder {
     /// The log as it was found. Only a voter minds an error.
     log: Result<LogState>,
     _lock: FolderLock,
-    /// Present if it is a store's.
-    _extents_lock: Option<extents::Lock>,
+    _inner_locks: Vec<locks::Lock>,
 }
 
 impl Folder {
-    /// Locks and reads a folder, whatever its labels say, and leaves its record as it is until [`Self::save`].
+    /// Locks all parts of a folder and reads it, whatever its labels say, and leaves its record as it is until [`Self::save`].
     pub fn open(dir: &Path) -> Result<Self> {
+        Self::open_parts(dir, &Part::INNER)
+    }
+
+    fn open_parts(dir: &Path, parts: &[Part]) -> Result<Self> {
         create_dir(dir).context(|| format!("cannot create the folder {dir:?}"))?;
         crate::level::check(dir)?;
         let own =
             Place::open(dir, Part::Folder)?.ok_or_else(|| Error::not_found(format!("{dir:?} is gone")))?;
         let lock = lock(&own.dir, FolderLock::try_take)?;
-        Self::read(own, Vec::from_iter(Place::open(dir, Part::Catalog)?), lock)
+        Self::read(own, Place::open_all(dir, parts)?, lock)
     }
 
     /// Opens the folder for a node with these roles. The inner error says what the node must wait for.
@@ -66,7 +72,7 @@ impl Folder {
         crate::level::check(dir)?;
         adopt(dir, cluster)?;
         if !roles.voter && !roles.store {
-            return Self::open(dir)?.join(cluster).map(Ok);
+            return Self::open_parts(dir, &[Part::Catalog])?.join(cluster).map(Ok);
         }
         // `reshard format` needs the lock while this waits, and may change the labels until it is taken.
         let lock = match check(dir, cluster, roles)? {
@@ -81,7 +87,7 @@ impl Folder {
         let mut folder = Self::read(own, inner, lock)?;
         folder.record.get_mut().cluster = Some(cluster);
         *folder.label.get_mut() = folder.own.label().cloned();
-        folder.lock_extents(cluster)?;
+        folder.place(Part::Extents).map_or(Ok(()), |place| extents::check_cluster(&place.dir, cluster))?;
         if folder.place(Part::Catalog).is_some_and(|log| reshard_raft::is_original(&log.dir.path())) {
             folder.change_label(|label| label.has_restored_log = false)?;
         }
@@ -96,6 +102,7 @@ impl Folder {
 
     /// A folder without a label is a stager's, and gets a new id if it has no record.
     fn read(own: Place, inner: Vec<Place>, lock: FolderLock) -> Result<Self> {
+        let _inner_locks = locks::take(&own, &inner)?;
         let mut record = match Record::read(&own.dir.path())? {
             Found::Sound(record) => *record,
             _ => Record::new(NodeId(random_u64())),
@@ -107,7 +114,7 @@ impl Folder {
         // older contents stay as they are, since this release reads them.
         record.format = FORMAT;
         let (id, label, record) = (record.id, Mutex::default(), record.into());
-        Ok(Self { id, own, inner, label, record, log, _lock: lock, _extents_lock: None })
+        Ok(Self { id, own, inner, label, record, log, _lock: lock, _inner_locks })
     }
 
     fn place(&self, part: Part) -> Option<&Place> {
@@ -188,14 +195,23 @@ impl Folder {
         }
         self.record.get_mut().cluster = Some(cluster);
         self.inner.clear();
+        self._inner_locks.clear();
         Ok(self)
     }
 
-    fn lock_extents(&mut self, cluster: u64) -> Result<()> {
-        let Some(Place { dir, .. }) = self.place(Part::Extents) else { return Ok(()) };
-        extents::check_cluster(dir, cluster)?;
-        self._extents_lock = extents::Lock::take(dir, &self.own.dir)?;
-        Ok(())
+    /// Fails if it is a copy whose link still leads to a part of its original, which may only be stopped for now.
+    pub fn check_stands_alone(&self) -> Result<()> {
+        let Some(own) = self.own.found.as_ref().filter(|found| found.is_copy) else { return Ok(()) };
+        let is_the_originals = |place: &&Place| {
+            place.dir.name().is_symlink() && place.belongs_to(&own.label) && !place.is_copy(&own.label)
+        };
+        self.inner.iter().find(is_the_originals).map_or(Ok(()), |place| {
+            Err(Error::conflict(format!(
+                "{:?} is a link to the original node's files, which this would change. Copy them too, as `cp -aL` \
+                 does. If they are this folder's own, run `reshard format --restored` first",
+                place.dir.name()
+            )))
+        })
     }
 
     /// Whether its store may replace one with last copies, for all that is known.

@@ -34,7 +34,7 @@ use std::{
 
 use catalog::{CatalogServer, CurrentVoter};
 use folder::{Folder, Roles};
-pub use folder::{Formatted, Order, Source, format, retire};
+pub use folder::{FolderId, Formatted, Order, Source, format, retire, undo_retirement};
 use futures::{FutureExt, future::OptionFuture};
 use heartbeat::Pulse;
 pub use http::HttpConfig;

@@ -67,6 +67,12 @@ impl Birth {
         Ok(Self { time: time.filter(|time| !time.is_zero()), handle: file_handle(file), inode: status.ino() })
     }
 
+    /// A number that a copy doesn't share, if the file system gives handles or times. Files of one tick share their time.
+    pub fn fingerprint(&self) -> u64 {
+        let time = self.time.unwrap_or_default().as_nanos().to_le_bytes();
+        checksum(self.handle.as_deref().unwrap_or(&time))
+    }
+
     /// Whether both may be of one file. A copy has neither the time nor the handle, so one is enough. Where the file
     /// system gives neither, nothing tells a copy.
     pub fn may_be(&self, other: &Self) -> bool {

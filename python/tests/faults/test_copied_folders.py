@@ -18,8 +18,10 @@ def copy(host, to):
 def move(host, to):
     host.stop(signal.SIGTERM)
     to.role = host.role
-    assert host.cluster.offline("retire", "--dir", host.folder).returncode == 0
-    shutil.copytree(host.folder, to.folder)
+    to.folder.mkdir()
+    named = host.cluster.offline("folder-id", to.folder).stdout.strip()
+    assert host.cluster.offline("retire", "--dir", host.folder, "--to-id", named).returncode == 0
+    shutil.copytree(host.folder, to.folder, dirs_exist_ok=True)
     to.format("--moved")
 
 

@@ -135,13 +135,12 @@ def test_no_number_is_given_again_on_the_originals_below_absent_disks(make_clust
     publish(cluster.connect(), "m", 1)
     stop(cluster.hosts)
 
-    def copy_to_disk(host):
-        disk = new_disk(host.folder.with_suffix(".disk"))
+    def copy_to_disk(host, disk):
         shell(f"cp -a {host.folder / place}/. {disk}; mount --bind {disk} {host.folder / place}")
 
     # Without `retire` the originals could still run, so the copies don't, whatever is deleted in them.
     for host in cluster.hosts:
-        copy_to_disk(host)
+        copy_to_disk(host, new_disk(host.folder.with_suffix(".disk")))
     if place != "extents":
         shell(f"rm {cluster.folder}/h?/catalog/log.origin")
     start_waiting(cluster.hosts, "is a copy", "reshard retire")
@@ -150,7 +149,8 @@ def test_no_number_is_given_again_on_the_originals_below_absent_disks(make_clust
     stop(cluster.hosts)
     for host in cluster.hosts:
         shell(f"umount {host.folder / place} {host.folder}.disk")
-        host.move_with(lambda host=host: copy_to_disk(host))
+        disk = new_disk(host.folder.with_suffix(".disk"))
+        host.move_with(disk, lambda host=host, disk=disk: copy_to_disk(host, disk))
     assert publish(cluster.up().connect(), "m", 2) == 2
 
     stop(cluster.hosts)

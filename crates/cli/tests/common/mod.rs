@@ -224,6 +224,16 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Begins to move the stopped cluster's folder.
+    pub fn retire_and_copy(&self, to: &Path) {
+        for node in &self.nodes {
+            let destination = to.join(node.dir.file_name().unwrap());
+            std::fs::create_dir_all(&destination).unwrap();
+            Ran::of(self.home.command(&["retire", "--dir"]).arg(&node.dir).arg("--to").arg(destination)).ok();
+        }
+        assert!(Command::new("cp").arg("-aT").args([&self.dir, to]).status().unwrap().success());
+    }
+
     /// Three nodes in a home of their own.
     pub fn start() -> Self {
         Self::start_in(&Home::new(), &[])

@@ -45,6 +45,11 @@ impl Place {
         Ok(Some(Self { part, found: Label::read(&dir, part)?, dir }))
     }
 
+    /// Opens those of the parts that exist.
+    pub fn open_all(folder: &Path, parts: &[Part]) -> Result<Vec<Self>> {
+        parts.iter().filter_map(|part| Self::open(folder, *part).transpose()).collect()
+    }
+
     pub fn label(&self) -> Option<&Label> {
         self.found.as_ref().map(|found| &found.label)
     }
@@ -106,15 +111,19 @@ impl Place {
                 "{name:?} is not the one that this node's folder was formatted with. Mount the right disk, or run \
                  `reshard format --restored` if this is an earlier one of this node's"
             )
+        } else if self.is_retired() && self.is_copy(folder) {
+            format!(
+                "{name:?} is the copy of a folder that was retired. Run `reshard format --moved` to end the move"
+            )
         } else if self.is_retired() {
             format!(
-                "{name:?} was retired. If it is the original, mount or start its copy instead. If it is the copy that \
-                 takes the original's place, run `reshard format --moved`"
+                "{name:?} was retired, and is the original. Mount or start its copy, and run `reshard format --moved` \
+                 unless you have"
             )
         } else if self.is_copy(folder) {
             format!(
                 "{name:?} is a copy, so it may be out of date. Run `reshard format --restored` if it is a backup. To move \
-                 a node, run `reshard retire` on the original, copy it again, and run `reshard format --moved`"
+                 a node, run `reshard retire --to` on the original, copy it again, and run `reshard format --moved`"
             )
         } else {
             return None;

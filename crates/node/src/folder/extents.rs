@@ -1,17 +1,9 @@
-//! Keeping a folder of extents to one store, and to one cluster.
-//!
-//! A link or a mount can give two nodes the same one. Their two copies would then be on one disk, and each would take
-//! the other's files for its own at its next start, and free them.
+//! Keeping a folder of extents to one cluster.
 
-use std::{
-    collections::BTreeSet,
-    fs::{self, File, TryLockError},
-    io,
-    path::Path,
-};
+use std::{collections::BTreeSet, fs, io, path::Path};
 
 use reshard_base::{Error, Result};
-use reshard_net::{FolderLock, OpenDir, shown};
+use reshard_net::OpenDir;
 
 use super::record::is_garbled;
 
@@ -58,36 +50,4 @@ pub(super) fn check_cluster(dir: &OpenDir, own: u64) -> Result<()> {
          if that cluster is gone for good",
         dir.name()
     )))
-}
-
-#[allow(dead_code, reason = "the fields do their work when they are dropped")]
-pub(super) enum Lock {
-    Everywhere(FolderLock),
-    OnThisMachine(File),
-}
-
-impl Lock {
-    /// Locks the extents of a node's `folder`, unless they lie in that itself, and so have its lock.
-    pub fn take(extents: &OpenDir, folder: &OpenDir) -> Result<Option<Self>> {
-        let take = || super::lock(extents, |path| Self::try_take(path, extents.name().is_symlink()));
-        (!extents.is_at(&folder.path())?).then(take).transpose()
-    }
-
-    /// Gives `None` if another store has the folder. A link or a network file system gets a lock that other machines
-    /// see. A local disk doesn't, since that lock would keep it from being made read-only.
-    ///
-    /// A disk that can't take that lock, as when it is read-only or damaged, may have last copies, so the store starts.
-    fn try_take(dir: &Path, is_link: bool) -> io::Result<Option<Self>> {
-        let may_be_shared = is_link || FolderLock::is_needed_across_machines(dir);
-        match may_be_shared.then(|| FolderLock::try_take(dir)) {
-            Some(Ok(lock)) => return Ok(lock.map(Self::Everywhere)),
-            Some(Err(error)) => {
-                tracing::warn!(%error, "cannot keep other machines' stores out of {:?}", shown(dir))
-            }
-            None => {}
-        }
-        let folder = File::open(dir)?;
-        let is_taken = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
-        Ok((!is_taken).then_some(Self::OnThisMachine(folder)))
-    }
 }

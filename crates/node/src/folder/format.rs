@@ -1,4 +1,4 @@
-//! Writing labels: `reshard format`, `reshard retire`, and the folders of releases that had none.
+//! Writing labels: `reshard format`, and the folders of releases that had none.
 //!
 //! Each writes the folder's own label last, and can be run again after a crash.
 
@@ -13,7 +13,7 @@ use super::{
     check::Place,
     extents, foreign,
     label::{Label, Part},
-    lock,
+    lock, locks,
     record::{self, LAST_FORMAT_WITHOUT_LABELS, Record, is_garbled},
 };
 
@@ -55,32 +55,33 @@ pub struct Formatted {
 }
 
 /// A stopped node's folder, locked.
-struct Stopped {
-    folder: Place,
-    inner: Vec<Place>,
-    record: Option<Record>,
-    _lock: FolderLock,
+pub(super) struct Stopped {
+    pub folder: Place,
+    pub inner: Vec<Place>,
+    pub record: Option<Record>,
+    _locks: (FolderLock, Vec<locks::Lock>),
 }
 
 impl Stopped {
-    fn open(dir: &Path) -> Result<Self> {
+    pub fn open(dir: &Path) -> Result<Self> {
         let missing = || Error::not_found(format!("there is no folder {dir:?}"));
         let opened = Place::open(dir, Part::Folder)?.ok_or_else(missing)?.dir;
-        let _lock = lock(&opened, FolderLock::try_take)?;
+        let own_lock = lock(&opened, FolderLock::try_take)?;
         let folder = Place { part: Part::Folder, found: Label::read(&opened, Part::Folder)?, dir: opened };
-        let inner = Part::INNER.iter().filter_map(|part| Place::open(dir, *part).transpose());
+        let inner = Place::open_all(dir, &Part::INNER)?;
+        let _locks = (own_lock, locks::take(&folder, &inner)?);
         let record = match Record::read(&folder.dir.path())? {
             record::Found::Sound(record) => Some(*record),
             _ => None,
         };
-        Ok(Self { inner: inner.collect::<Result<_>>()?, folder, record, _lock })
+        Ok(Self { inner, folder, record, _locks })
     }
 
-    fn places(&self) -> impl Iterator<Item = &Place> {
+    pub fn places(&self) -> impl Iterator<Item = &Place> {
         self.inner.iter().chain([&self.folder])
     }
 
-    fn log(&self) -> Result<Option<&Place>> {
+    pub fn log(&self) -> Result<Option<&Place>> {
         let catalog = self.inner.iter().find(|place| place.part == Part::Catalog);
         Ok(if catalog.map(Place::has_files).transpose()? == Some(true) { catalog } else { None })
     }
@@ -105,7 +106,7 @@ impl Stopped {
     }
 
     /// Labels the parts that hold the files of a release without labels.
-    fn adopt(&mut self, cluster: u64) -> Result<()> {
+    pub fn adopt(&mut self, cluster: u64) -> Result<()> {
         let is_old = |record: &&Record| record.format <= LAST_FORMAT_WITHOUT_LABELS;
         let mut label = match (self.folder.label(), self.record.as_ref().filter(is_old)) {
             (Some(label), _) if self.folder.obstacle(label).is_none() => label.clone(),
@@ -172,50 +173,6 @@ impl Stopped {
         Ok(())
     }
 
-    /// The folder's label, if all the parts that it lists are there and `is_fit`.
-    fn whole(&self, is_fit: impl Fn(&Place, &Label) -> Result<()>) -> Result<Label> {
-        let name = self.folder.dir.name();
-        let label = self.folder.label().ok_or_else(|| Error::invalid(format!("{name:?} has no label")))?;
-        is_fit(&self.folder, label)?;
-        for part in label.parts.keys() {
-            let place = self.inner.iter().find(|place| place.part == *part && place.belongs_to(label));
-            let absent = || {
-                let place = part.place(name);
-                Error::conflict(format!(
-                    "{place:?} lacks this node's label. Mount its disk, or copy all of it"
-                ))
-            };
-            is_fit(place.ok_or_else(absent)?, label)?;
-        }
-        Ok(label.clone())
-    }
-
-    fn set_retired(&mut self, folder: Label, is_retired: bool) -> Result<()> {
-        for place in self.inner.iter_mut().filter(|place| place.belongs_to(&folder)) {
-            let own = place.label().expect("it belongs to the folder").clone();
-            place.write(Label { is_retired, ..own })?;
-        }
-        self.folder.write(Label { is_retired, ..folder })
-    }
-
-    fn finish_move(&mut self) -> Result<Formatted> {
-        let label = self.whole(|place, _| match place.found.as_ref() {
-            // An interrupted call may have done an inner part.
-            Some(found) if found.label.is_retired || place.part != Part::Folder && !found.is_copy => Ok(()),
-            _ => Err(Error::conflict(format!(
-                "{:?} wasn't retired before it was copied, so its original may still run, or be newer. Run `reshard \
-                 retire` on the original and copy it again, or use --restored",
-                place.dir.name()
-            ))),
-        })?;
-        if let Some(log) = self.log()?.filter(|_| !label.has_restored_log) {
-            reshard_raft::renew(&log.dir.path())
-                .context(|| format!("cannot write in {:?}", log.dir.name()))?;
-        }
-        let id = label.node;
-        self.set_retired(label, false).map(|()| Formatted { id, has_changed: true })
-    }
-
     /// Gives new labels to the parts that `is_kept` doesn't name, and then writes the folder's.
     fn label_all(&mut self, mut folder: Label, is_kept: impl Fn(&Place) -> bool) -> Result<()> {
         for part in Part::INNER {
@@ -225,17 +182,12 @@ impl Stopped {
                 self.inner.extend(Place::open(self.folder.dir.name(), part)?);
             }
         }
-        // A link or a mount may lead to the extents of a store that runs.
-        let extents = self.inner.iter().filter(|place| place.part == Part::Extents);
-        let _locks = extents
-            .map(|place| extents::Lock::take(&place.dir, &self.folder.dir))
-            .collect::<Result<Vec<_>>>()?;
         for place in self.inner.iter_mut().filter(|place| !is_kept(place)) {
             let own = Label::new(folder.cluster, folder.node);
             folder.parts.insert(place.part, own.serial);
             place.write(own)?;
         }
-        self.folder.write(Label { is_retired: false, ..folder })
+        self.folder.write(Label { is_retired: false, successor: None, ..folder })
     }
 
     /// The extents, unless they have neither a label nor files, and so may be the mount point of a disk that comes later.
@@ -335,26 +287,6 @@ pub fn format(dir: &Path, cluster: u64, order: &Order) -> Result<Formatted> {
         Source::Moved => stopped.finish_move(),
         Source::New | Source::Restored => stopped.format(cluster, order),
     }
-}
-
-/// Disables a stopped node's folder, so that one copy of it can take its place. Returns the node's id.
-pub fn retire(dir: &Path) -> Result<NodeId> {
-    let mut stopped = Stopped::open(dir)?;
-    if let Some(cluster) = stopped.record.as_ref().and_then(|record| record.cluster) {
-        stopped.adopt(cluster)?;
-    }
-    let mut label = stopped.whole(|place, label| match place.is_copy(label) {
-        true => Err(Error::conflict(format!("{:?} is a copy; retire its original", place.dir.name()))),
-        false => Ok(()),
-    })?;
-    label.has_restored_log &= stopped.log()?.is_some_and(|log| !reshard_raft::is_original(&log.dir.path()));
-    let id = label.node;
-    // An earlier release knows nothing of labels, and must refuse the folder too.
-    if let Some(record) = &mut stopped.record {
-        record.format = record::FORMAT;
-        record.save(&stopped.folder.dir.path())?;
-    }
-    stopped.set_retired(label, true).map(|()| id)
 }
 
 /// Gives a stopped node's folder, or a copy of it, to another cluster. The node keeps its id and its files. Its log counts

@@ -14,6 +14,8 @@ use reshard_raft::Birth;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
+use super::FolderId;
+
 /// A longer file is no label.
 const MAX_BYTES: u64 = 4096;
 
@@ -63,6 +65,9 @@ pub(super) struct Label {
     pub has_restored_log: bool,
     /// Its store may replace one with last copies. No leader has ruled that out yet, and no operator has allowed it.
     pub is_on_trial: bool,
+    /// The one folder in which its copy may run, if it is retired. Release 0.5 named none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<FolderId>,
 }
 
 /// One of a label's two files.
@@ -93,6 +98,7 @@ impl Label {
             parts: BTreeMap::new(),
             has_restored_log: false,
             is_on_trial: false,
+            successor: None,
         }
     }
 

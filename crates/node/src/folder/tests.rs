@@ -45,6 +45,11 @@ impl Home {
         format(&self.path(name), CLUSTER, &Order { source, ..Order::default() })
     }
 
+    fn retire(&self, name: &str, to: &str) -> Result<NodeId> {
+        self.run(&format!("mkdir -p {to}"));
+        retire(&self.path(name), FolderId::of(&self.path(to))?)
+    }
+
     fn is_log_a_copy(&self, name: &str) -> bool {
         reshard_raft::was_copied(&self.path(name).join("catalog"))
     }
@@ -89,8 +94,8 @@ fn a_restored_log_stays_a_copy_without_its_mark_and_over_a_move() {
     home.format("b", Source::Restored).unwrap();
     home.run("rm b/catalog/log.origin");
     assert_eq!((home.wait("b").as_str(), home.is_log_a_copy("b")), ("", true));
-    retire(&home.path("b")).unwrap();
-    home.run("cp -a b c");
+    home.retire("b", "c").unwrap();
+    home.run("cp -a b/. c");
     home.format("c", Source::Moved).unwrap();
     assert_eq!((home.wait("c").as_str(), home.is_log_a_copy("c")), ("", true));
 }
@@ -99,13 +104,14 @@ fn a_restored_log_stays_a_copy_without_its_mark_and_over_a_move() {
 fn only_a_whole_copy_of_a_retired_folder_has_moved() {
     let home = Home::new();
     home.run("cp -a a early");
-    retire(&home.path("a")).unwrap();
-    home.run(
-        "cp -a a b; cp -a a partial; rm -r partial/extents; cp -a a mixed; cp early/catalog/* mixed/catalog",
-    );
-    for name in ["early", "partial", "mixed"] {
-        assert!(home.format(name, Source::Moved).is_err() && !home.wait(name).is_empty(), "{name}");
+    home.retire("a", "b").unwrap();
+    for copy in
+        ["cp -a early/. b", "cp -a a/. b; rm -r b/extents", "cp -a a/. b; cp early/catalog/* b/catalog"]
+    {
+        home.run(&format!("rm -rf b/*; {copy}"));
+        assert!(home.format("b", Source::Moved).is_err() && !home.wait("b").is_empty(), "{copy}");
     }
+    home.run("rm -r b/*; cp -a a/. b");
     home.format("b", Source::Moved).unwrap();
     assert_eq!((home.wait("b").as_str(), home.is_log_a_copy("b")), ("", false));
 }
@@ -113,8 +119,54 @@ fn only_a_whole_copy_of_a_retired_folder_has_moved() {
 #[test]
 fn a_retired_folder_runs_no_more() {
     let home = Home::new();
-    retire(&home.path("a")).unwrap();
+    home.retire("a", "b").unwrap();
     assert!(home.wait("a").contains("was retired") && home.format("a", Source::New).is_err());
+}
+
+#[test]
+fn only_the_copy_in_the_named_folder_has_moved() {
+    let home = Home::new();
+    home.retire("a", "b").unwrap();
+    home.run("cp -a a/. b; cp -a a second; cp -a b third");
+    home.format("b", Source::Moved).unwrap();
+    assert!(home.retire("a", "second").is_err() && undo_retirement(&home.path("second")).is_err());
+    for name in ["a", "second", "third"] {
+        assert!(home.format(name, Source::Moved).is_err() && !home.wait(name).is_empty(), "{name}");
+    }
+}
+
+#[test]
+fn one_part_moves_alone_and_a_move_can_be_called_off() {
+    let home = Home::new();
+    home.retire("a", "unused").unwrap();
+    undo_retirement(&home.path("a")).unwrap();
+    assert_eq!((home.wait("a").as_str(), home.is_log_a_copy("a")), ("", false));
+    home.retire("a", "disk").unwrap();
+    home.run("cp -a a/extents/. disk; mv a/extents old; ln -s ../disk a/extents");
+    home.format("a", Source::Moved).unwrap();
+    assert_eq!(home.wait("a"), "");
+    home.run("rm a/extents; mv old a/extents");
+    assert!(home.format("a", Source::Moved).is_err() && undo_retirement(&home.path("a")).is_err());
+}
+
+#[test]
+fn no_command_on_a_copy_changes_the_original_through_a_link() {
+    for part in ["extents", "catalog"] {
+        let home = Home::new();
+        home.run(&format!("mv a/{part} disk; ln -s ../disk a/{part}; cp -a a b"));
+        let running = Folder::open_as(&home.path("a"), CLUSTER, BOTH).unwrap().unwrap();
+        home.run("cp -a disk before");
+        let restoration: crate::Restoration =
+            format!("{CLUSTER:016x}-{:016x}-{:016x}", 8, 9).parse().unwrap();
+        let refusals = [restoration.join(&home.path("b")).err(), home.format("b", Source::Restored).err()];
+        assert!(
+            refusals.into_iter().all(|it| it.unwrap().message.contains("another node is using")),
+            "{part}"
+        );
+        drop(running);
+        assert!(restoration.join(&home.path("b")).unwrap_err().message.contains("is a link"), "{part}");
+        home.run("diff -r before disk");
+    }
 }
 
 #[test]

@@ -85,6 +85,7 @@ fn the_level_only_rises_and_a_node_that_lacks_it_is_refused() {
 #[test]
 fn each_old_process_and_each_absent_member_is_an_obstacle() {
     let mut rig = Rig::new();
+    rig.catalog.apply(Command::RaiseLevel { to: FeatureLevels::own().highest }).unwrap();
     let all = [(1, true), (2, true), (3, true), (4, true)];
     for (nodes, client_is_next, obstacle) in [
         (&[(1, false), (2, false)][..], false, None),
