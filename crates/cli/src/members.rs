@@ -181,6 +181,13 @@ pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
         let log = reshard_node::survey(&args.dir)?.log;
         let log =
             log.ok_or_else(|| Error::not_found(format!("{:?} has no Raft log that can be read", args.dir)))?;
+        if log.is_newly_forced {
+            return Err(Error::conflict(format!(
+                "{:?} was forced already and hasn't led since, so its log can't be ranked. If the other voters have gone \
+                 on since that force, choose among them. If not, start this one",
+                args.dir
+            )));
+        }
         let (term, entry) = log.end.unwrap_or_default();
         let committed = log.certain.saturating_sub(1);
         let json = json!({ "dir": dir, "term": term, "entry": entry, "committed": committed });

@@ -6,7 +6,6 @@ use std::{
     fs,
     net::TcpListener,
     os::unix::fs::PermissionsExt,
-    process::Command,
     thread,
     time::{Duration, Instant},
 };

@@ -85,6 +85,7 @@ impl Folder {
             Err(obstacle) => return Ok(Err(obstacle)),
         };
         let mut folder = Self::read(own, inner, lock)?;
+        folder.inner.iter().for_each(Place::make_private);
         folder.record.get_mut().cluster = Some(cluster);
         *folder.label.get_mut() = folder.own.label().cloned();
         folder.place(Part::Extents).map_or(Ok(()), |place| extents::check_cluster(&place.dir, cluster))?;

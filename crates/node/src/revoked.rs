@@ -9,14 +9,20 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::Context;
+use reshard_base::{Context, Result};
+use reshard_net::{Access, Endpoint};
 use reshard_proto::catalog::Warrants;
 use reshard_session::Session;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
-use crate::{folder::Folder, summed};
+use crate::{NodeConfig, folder::Folder, seen, summed};
 
 const FILE: &str = "seen-revoked";
+/// The catalog may be waiting for the very node that asks.
+const ASK_FOR: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// The cluster's id, and its revocations.
@@ -32,6 +38,18 @@ fn load(dir: &Path, cluster: u64) -> (BTreeSet<u64>, Warrants) {
 pub(crate) fn recall(folder: &Folder, dir: &Path, cluster: u64) {
     let (revoked, warrants) = load(dir, cluster);
     folder.revoke(&revoked, &warrants);
+}
+
+/// Refuses a revoked caller of a node that has yet to join. If no leader answers, the folder's list must do.
+pub(crate) async fn check_caller(config: &NodeConfig, caller: &Access) -> Result<()> {
+    let (dir, cluster) = (config.dir.clone(), config.url.cluster_id());
+    let read = move || (load(&dir, cluster).0, seen::load(&dir));
+    let (saved, seen) = spawn_blocking(read).await.expect("loading doesn't panic");
+    let session = Session::new(Endpoint::new(&config.url)?, config.delta, None);
+    session.recall(seen);
+    _ = timeout(ASK_FOR, session.exchange_revocations()).await;
+    session.endpoint.revoke(&saved);
+    session.endpoint.check_not_revoked(caller)
 }
 
 /// They are in force already, so a disk that fails or hangs holds up nothing but this.

@@ -4,6 +4,7 @@ use std::{
     ffi::OsStr,
     fs::{self, File},
     io::{self, ErrorKind, Write},
+    os::unix::fs::OpenOptionsExt,
     path::Path,
 };
 
@@ -41,7 +42,7 @@ fn summed(value: &impl Serialize) -> Vec<u8> {
 /// Writes the file in place, with no sync. A crash of the machine may leave the old value, or a damaged file.
 pub(crate) fn overwrite(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let (bytes, mut file) =
-        (summed(value), File::options().create(true).write(true).truncate(false).open(path)?);
+        (summed(value), File::options().create(true).write(true).truncate(false).mode(0o600).open(path)?);
     file.write_all(&bytes)?;
     file.set_len(bytes.len() as u64)
 }

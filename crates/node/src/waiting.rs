@@ -1,6 +1,6 @@
 //! A store or a voter that waits for its disk or for an operator, and the orders that `reshard format` sends to nodes.
 
-use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use futures::future::OptionFuture;
 use reshard_base::Result;
@@ -14,7 +14,7 @@ use tokio::{
 use crate::{
     NodeConfig,
     folder::{self, Folder, Formatted, Order, Roles},
-    http,
+    http, revoked,
     server::ACCEPT_PAUSE,
 };
 
@@ -85,7 +85,7 @@ pub(crate) async fn for_folder(
     let answer = async {
         _ = reason.changed().await;
         let page = OptionFuture::from(web.map(|web| web.run(http::Subject::Waiting)));
-        tokio::join!(take_orders(tcp, config.dir.as_path().into(), config.url.cluster_id()), page).0
+        tokio::join!(take_orders(tcp, config), page).0
     };
     tokio::select! {
         folder = look => folder,
@@ -107,19 +107,22 @@ fn try_to_open(config: &NodeConfig) -> Result<Result<Folder>> {
     }
 }
 
-async fn take_orders(tcp: &Listener, dir: Arc<Path>, cluster: u64) -> Infallible {
+async fn take_orders(tcp: &Listener, config: &NodeConfig) -> Infallible {
     loop {
         let Ok(incoming) = tcp.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let dir = dir.clone();
+        let config = config.clone();
         // It outlasts the wait, which its own order ends.
         tokio::spawn(async move {
             let greeted = incoming.greet().await?;
             match greeted.lane() {
                 Lane::Operator => {
-                    obey(greeted.establish().await?, move |order| folder::format(&dir, cluster, &order)).await
+                    let connection = greeted.establish().await?;
+                    let allowed = revoked::check_caller(&config, connection.peer_access()).await;
+                    let format = move |order| folder::format(&config.dir, config.url.cluster_id(), &order);
+                    obey(connection, |order| allowed.and_then(|()| format(order))).await
                 }
                 _ => Ok(()),
             }

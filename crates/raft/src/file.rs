@@ -197,7 +197,7 @@ impl Files {
 
 /// Builds the database under another name, so that a crash leaves none or a whole one.
 fn create(dir: &Path) -> Result<(), Failure> {
-    fs::create_dir_all(dir)?;
+    reshard_net::create_dir(dir)?;
     replace_file(&File::open(dir)?, DATABASE, |file| {
         let database = Database::builder().create_with_backend(FileBackend::new(file.try_clone()?))?;
         commit(&database, 0, false, []).map(drop)

@@ -34,6 +34,8 @@ pub enum LogState {
 /// What a sound log says about its voter and its group.
 #[derive(Debug)]
 pub struct LogSummary {
+    /// Whether a majority was forced on it, and its voter has yet to lead. Its end then says nothing of its commits.
+    pub is_newly_forced: bool,
     /// The voter that wrote it. Unknown until a voter first runs on it.
     pub author: Option<NodeId>,
     /// The term and index of its last entry. Of two logs, the one with the greater end is the newer.
@@ -89,6 +91,7 @@ pub fn inspect(dir: &Path) -> Result<LogState> {
             seats: membership.voter_ids().filter_map(seat).collect(),
             certain: contents.certain_count(id),
             is_copy: contents.is_copy,
+            is_newly_forced: contents.standing.lineage.is_newly_forced(),
         }))
     };
     match summarise() {

@@ -6,7 +6,12 @@
 #[cfg(test)]
 mod tests;
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::Path,
+};
 
 use reshard_base::{checksum, decode, encode};
 use rustix::fs::{Advice, fadvise};
@@ -28,8 +33,13 @@ impl Tail {
     /// Reads the commits that follow number `after`, if the database says that the file `is_in_use`. In a copy,
     /// which may be newer than its database, they end at the first gap.
     pub fn open(dir: &Path, is_in_use: bool, after: u64, is_copy: bool) -> Result<Self, Failure> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(dir.join(FILE))?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(dir.join(FILE))?;
         if !is_in_use {
             return Ok(Self { file, commits: None });
         }

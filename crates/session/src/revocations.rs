@@ -81,7 +81,7 @@ impl Session {
     }
 
     /// Takes the catalog's revocations. A voter or a store also gives its own, which a forced majority may have lost.
-    pub(super) async fn exchange_revocations(&self) {
+    pub async fn exchange_revocations(&self) {
         let (mut known, era) = (Warrants::new(), self.era());
         if self.keeps_warrants() {
             known.extend(self.endpoint.revoked().borrow().iter().map(|id| (*id, Default::default())));

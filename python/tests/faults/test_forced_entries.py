@@ -199,3 +199,15 @@ def test_a_hold_in_doubt_gives_no_other_contents_for_its_number(make_cluster, is
     force(cluster, survivor)
     answer = worker(f"held.get('w', timeout={PATIENCE})[0]") if is_answered else worker.receive()
     assert answer.startswith("NotFound") or answer == "7", answer
+
+
+def test_a_force_that_has_never_led_outranks_no_survivor(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    mistaken, survivor, _ = cluster.hosts
+    mistaken.stop()
+    cluster.force(mistaken)
+    survivor.stop()
+    ranks = [
+        cluster.offline("force-majority", "--dir", it.folder, "--dry-run") for it in (mistaken, survivor)
+    ]
+    assert [it.returncode for it in ranks] == [4, 0] and "forced already" in ranks[0].stderr

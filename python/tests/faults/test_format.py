@@ -6,6 +6,7 @@ import shutil
 import signal
 
 import pytest
+from known import known_bug
 
 import reshard
 
@@ -144,3 +145,40 @@ def test_a_label_outlasts_the_loss_of_either_file_and_is_mended(make_cluster):
             harm(file)
         assert cluster.up([voter]).connect().get("m", "w", timeout=PATIENCE)[0] == 1
         until(lambda files=files: all(it.exists() and "cluster" in it.read_text() for it in files), "mending")
+
+
+@pytest.mark.parametrize("is_told_by", ["its folder", "the leader"])
+def test_a_waiting_node_refuses_a_revoked_admin(make_cluster, is_told_by):
+    cluster = make_cluster(["voter", "store", "store"]).up()
+    voter, _, store = cluster.hosts
+    leaked = cluster.folder / "leaked.url"
+    assert cluster.cli("credential", "issue", "admin", "--out", leaked).returncode == 0
+    assert cluster.cli("credential", "revoke", leaked).returncode == 0
+    until((store.folder / "seen-revoked").exists, "the store to record the revocation")
+    store.stop()
+    if is_told_by == "its folder":
+        voter.stop()
+    shutil.rmtree(store.folder / "extents" if is_told_by == "its folder" else store.folder)
+    start_waiting([store], "has no label")
+    ran = cluster.cli("format", store.address, "--lose-data", url=leaked.read_text().strip())
+    assert ran.returncode == 7 and not (store.folder / "extents").exists()
+
+
+def test_other_users_cannot_enter_a_nodes_parts(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    parts = [cluster.hosts[0].folder / name for name in ("catalog", "extents")]
+    assert [part.stat().st_mode & 0o777 for part in parts] == [0o700] * 2
+    for part in parts:
+        part.chmod(0o755)
+    cluster.up()
+    assert [part.stat().st_mode & 0o777 for part in parts] == [0o700] * 2
+
+
+@known_bug("upgrade-with-an-empty-voter-has-no-catalog", certain=True)
+def test_status_says_why_the_voters_wait(make_cluster):
+    cluster = make_cluster(["voter", "store"]).up()
+    voter = cluster.hosts[0]
+    voter.stop()
+    shutil.rmtree(voter.folder / "extents")
+    start_waiting([voter], "has no label")
+    assert "has no label" in cluster.cli("status", timeout=3).stderr

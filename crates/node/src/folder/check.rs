@@ -3,7 +3,12 @@
 //! An empty folder may be a new disk, or the mount point of one that comes later and hides all that was stored meanwhile. A
 //! copy may be a move, or an old backup. A node can't tell, so it runs only where the labels match, and otherwise waits.
 
-use std::{io::ErrorKind, path::Path};
+use std::{
+    fs::{self, Permissions},
+    io::ErrorKind,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
 
 use reshard_base::{Context, Error, Result};
 use reshard_net::{OpenDir, is_damaged_metadata};
@@ -79,6 +84,18 @@ impl Place {
             },
         };
         has_files.context(|| format!("cannot read the folder {:?}", self.dir.name()))
+    }
+
+    /// Keeps other users out. A folder that this user doesn't own stays as its owner has set it.
+    pub fn make_private(&self) {
+        let path = self.dir.path();
+        let narrow = |mode: u32| match mode & 0o077 {
+            0 => Ok(()),
+            _ => fs::set_permissions(&path, Permissions::from_mode(mode & !0o077)),
+        };
+        if let Err(error) = fs::metadata(&path).and_then(|found| narrow(found.permissions().mode())) {
+            tracing::warn!("cannot keep other users out of {:?}: {error}", self.dir.name());
+        }
     }
 
     pub fn is_retired(&self) -> bool {

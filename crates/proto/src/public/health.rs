@@ -110,7 +110,7 @@ impl ClusterStatus {
         })
     }
 
-    /// With two racks, or fewer than three voters, some rack can't be lost whichever nodes vote.
+    /// With two named racks, or fewer than three voters, some rack can't be lost whichever nodes vote.
     fn crowded_voters(&self) -> Option<String> {
         let votes = |node: &&NodeStatus| self.voters.iter().any(|voter| voter.id == node.id);
         let voters = Vec::from_iter(self.nodes.iter().filter(votes).map(|node| &node.place));
@@ -118,8 +118,7 @@ impl ClusterStatus {
         let fullest = voters.iter().find(|place| 2 * count_in(place) > self.voters.len())?;
         let members = self.nodes.iter().filter(|node| node.store || votes(node));
         let near = members.filter(|node| voters.iter().any(|voter| voter.site == node.place.site));
-        let racks =
-            BTreeSet::from_iter(near.map(|it| (&it.place, it.place.rack.is_none().then_some(&it.host))));
+        let racks = BTreeSet::from_iter(near.map(|node| &node.place).filter(|place| place.rack.is_some()));
         let (rack, count, all) = (fullest.rack.as_ref()?, count_in(fullest), self.voters.len());
         (racks.len() >= 3 && all >= 3).then(|| {
             format!("rack {rack:?} has {count} of the {all} voters, so the catalog would stop with it; move a voter to another rack")

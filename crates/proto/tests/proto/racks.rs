@@ -124,6 +124,7 @@ fn the_status_names_a_rack_with_most_voters_if_there_are_three_racks() {
         (&["a", "a", "b", "c"][..], true),
         (&["a", "a", "b", "b", "far"], false),
         (&["a", "b", "", "a"], false),
+        (&["a", "b", "a", ""], false),
     ] {
         let mut rig = Rig::new();
         rig.pass(2, &beats(racks));
