@@ -14,7 +14,7 @@ import numpy as np
 from jax.experimental.multihost_utils import process_allgather
 from numpy.typing import NDArray
 
-from reshard import Commit, InvalidArgument, LastRead, Shard, Store, Unavailable
+from reshard import Commit, InvalidArgument, LastRead, Shard, Store, Unavailable, _native
 
 from ._closing import Closing, ClosingAfterCommits
 
@@ -95,7 +95,9 @@ class Subscriber(Closing):
             leaves = _leaves(like, (jax.Array, jax.ShapeDtypeStruct))
             self._leaves = [_HostLeaf(key, it) for key, it in leaves.items()]
             shards = [it for leaf in self._leaves for it in leaf.shards(cast)]
-            self._reader = store.reader(model, shards, name=name, timeout=timeout)
+            # The host's copies may have a version of which no tree could be made.
+            self._reader = store._unlisted_reader(model, shards, timeout)
+            self._listing: _native.Listing | None = store._listing(model, name, timeout=timeout)
 
     @property
     def last_read(self) -> LastRead | None:
@@ -129,10 +131,13 @@ class Subscriber(Closing):
                 staged.apply(timeout)
                 # The next fetch overwrites the host's copies.
                 arrays = [it.block_until_ready() for it in [leaf.upload() for leaf in self._leaves]]
+        if self._listing is not None:
+            self._listing.set(number)
         return number, jax.tree.unflatten(self._structure, arrays)
 
     def close(self) -> None:
         """Close the reader. Trees that were fetched stay valid."""
+        self._listing = None
         self._reader.close()
 
 

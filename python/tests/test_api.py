@@ -178,7 +178,7 @@ def test_get_indexes_as_numpy_does(store, model):
     tensor = np.arange(5 * 4 * 6).reshape(5, 4, 6)
     publish(store, model, tensor)
 
-    @settings(max_examples=300, deadline=None, suppress_health_check=list(HealthCheck))
+    @settings(derandomize=True, max_examples=300, deadline=None, suppress_health_check=list(HealthCheck))
     @given(basic_indices(tensor.shape, allow_newaxis=True).filter(lambda index: index is not None))
     def check(index):
         got = store.get(model, "w", index=index)

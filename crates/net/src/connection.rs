@@ -151,6 +151,10 @@ impl Connection {
         self.stream.socket.limit_window(bytes);
     }
 
+    pub(crate) fn peer_address(&self) -> Option<std::net::SocketAddr> {
+        self.stream.socket.peer_address()
+    }
+
     /// The bytes that fill one packet, if this is TCP.
     pub fn packet_bytes(&self) -> Option<usize> {
         self.stream.socket.packet_bytes()

@@ -1,4 +1,4 @@
-use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, iter, sync::Arc, time::Duration};
 
 use reshard_base::{Context, Introduction, Result, Scope, timing::FAR_PATIENCE};
 use tokio::sync::watch;
@@ -9,6 +9,7 @@ use crate::{
     credential::Grant,
     handshake,
     listener::SERVER_PATIENCE,
+    names::ResolvedNames,
     pool::ConnectionPool,
     socket::{Meter, Socket},
     stream::Stream,
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     pub trust: Arc<Trust>,
     pub meter: Arc<Meter>,
     pool: Arc<ConnectionPool>,
+    names: Arc<ResolvedNames>,
     /// What it dials in place of the kernel's sockets.
     transport: Option<Box<dyn Transport>>,
 }
@@ -37,6 +39,7 @@ impl Shared {
             trust: Arc::new(Trust::new(url.credential().grant.terms.cluster)),
             meter: Arc::default(),
             pool: Arc::default(),
+            names: Arc::default(),
             transport: None,
         }
     }
@@ -78,12 +81,21 @@ impl Endpoint {
     ///
     /// The server must cover [`crate::Role::Stager`], or [`crate::Role::Node`] on the Raft and catalog lanes.
     pub async fn connect(&self, address: &Address, lane: Lane, patience: Duration) -> Result<Connection> {
-        if let Some(mut connection) = self.0.pool.take(address, lane) {
+        let mut idle = iter::from_fn(|| self.0.pool.take(address, lane));
+        if let Some(mut connection) = idle.find(|connection| !self.leads_astray(connection)) {
             connection.set_patience(patience);
             return Ok(connection);
         }
         // Boxed, because a TLS session would otherwise add kilobytes to every caller's future.
         Box::pin(self.dial(address, lane, patience)).await.context(|| format!("cannot connect to {address}"))
+    }
+
+    /// A node has too many peers on the data lane to look them all up. There the wrong store hangs up.
+    fn leads_astray(&self, connection: &Connection) -> bool {
+        let (Address::Tcp(name), Lane::Raft | Lane::Catalog) = (connection.peer(), connection.lane()) else {
+            return false;
+        };
+        connection.peer_address().is_some_and(|peer| self.0.names.has_left(name, peer))
     }
 
     /// The work of opening two more connections to a peer, if the pool has none. A new connection costs three round

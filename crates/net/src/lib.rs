@@ -22,6 +22,7 @@ mod listener;
 mod lobby;
 mod lock;
 mod losses;
+mod names;
 mod open_dir;
 mod pool;
 mod replace;

@@ -79,6 +79,11 @@ pub trait Link: Send + Sync {
     /// Frees the network at once when this end closes.
     fn discard_unsent_on_close(&self);
 
+    /// The other end's address, if it has one.
+    fn peer_address(&self) -> Option<std::net::SocketAddr> {
+        None
+    }
+
     /// The bytes that fill one of its packets, if it has packets.
     fn packet_bytes(&self) -> Option<usize> {
         None

@@ -279,6 +279,10 @@ impl Link for Socket {
         _ = sockopt::set_socket_recv_buffer_size(&self.fd, bytes);
     }
 
+    fn peer_address(&self) -> Option<SocketAddr> {
+        net::getpeername(&self.fd).ok()??.try_into().ok()
+    }
+
     fn packet_bytes(&self) -> Option<usize> {
         let (mut bytes, mut len): (c_int, _) = (0, size_of::<c_int>() as libc::socklen_t);
         let (fd, value) = (self.fd.as_raw_fd(), (&raw mut bytes).cast());

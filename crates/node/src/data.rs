@@ -30,8 +30,13 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()>
             continue;
         }
         visit.note_request(&request);
+        let is_astray = meant_store(&request).is_some_and(|id| id != node.peer.id);
         match dispatch(node, &mut connection, request).await {
             Ok(()) => {}
+            // The peer then looks its name up again.
+            Err(Failure::Refused(error)) if is_astray => {
+                return connection.send(&Err::<DataResponse, _>(error)).await;
+            }
             Err(Failure::Refused(error)) => connection.send(&Err::<DataResponse, _>(error)).await?,
             Err(Failure::Broken(error)) => return Err(error),
         }
@@ -174,6 +179,19 @@ async fn vet(node: &Node, scope: &Scope, subject: Subject) -> Result<()> {
         Ok(Err(error)) if error.kind == ErrorKind::Conflict => Err(Error::not_found("that version is gone")),
         Ok(vetted) => vetted,
         Err(_) => Err(Error::unavailable("the catalog hasn't said whether the credential is for that data")),
+    }
+}
+
+fn meant_store(request: &DataRequest) -> Option<NodeId> {
+    use DataRequest::*;
+    match request {
+        Put { store, .. }
+        | CatchUp { store, .. }
+        | Confirm { store, .. }
+        | ReadBack { store, .. }
+        | Repair { store, .. }
+        | Archive { store, .. } => Some(*store),
+        _ => None,
     }
 }
 

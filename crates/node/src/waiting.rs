@@ -122,7 +122,7 @@ async fn take_orders(tcp: &Listener, config: &NodeConfig) -> Infallible {
                     let connection = greeted.establish().await?;
                     let allowed = revoked::check_caller(&config, connection.peer_access()).await;
                     let format = move |order| folder::format(&config.dir, config.url.cluster_id(), &order);
-                    obey(connection, |order| allowed.and_then(|()| format(order))).await
+                    obey(connection, move |order| allowed.and_then(|()| format(order))).await
                 }
                 _ => Ok(()),
             }

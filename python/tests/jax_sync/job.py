@@ -116,6 +116,13 @@ with pytest.raises(reshard.NotFound if process else reshard.Unavailable, match="
     subscriber.fetch(99 if process else 3)
 assert_holds(subscriber.fetch()[1], 3)
 
+# A fetch that fails as it makes the tree leaves the worker listed with the version that it has.
+named = Subscriber(store, model, target, cast=True, name=f"process {process}")
+named.fetch(1)
+with mock.patch("jax.make_array_from_callback", side_effect=MemoryError), pytest.raises(MemoryError):
+    named.fetch(2)
+assert store.wait_applied(model, 1, names=[f"process {process}"], timeout=120)
+
 for like, message in (
     ({"a": 1.5}, "'a' is a float"),
     ({"key": jax.random.key(0)}, "key_data"),

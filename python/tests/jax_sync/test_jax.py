@@ -3,16 +3,48 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+from known import known_bug
 
-def test_two_processes_publish_rows_and_fetch_blocks(store, cluster, model, monkeypatch):
+
+@pytest.fixture
+def start_job(cluster, model, monkeypatch):
+    """The coordinator's port stays bound, without listening, so that no other test gets it."""
     monkeypatch.setenv("JAX_PLATFORMS", "cpu")
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    command = [sys.executable, Path(__file__).with_name("job.py"), cluster.url, model, str(port)]
-    jobs = [subprocess.Popen([*command, it], stdout=subprocess.PIPE, text=True) for it in "01"]
-    try:
-        assert all(it.communicate(timeout=300)[0].endswith("passed\n") for it in jobs)
-    finally:
-        for it in jobs:
-            it.kill()
+    processes = []
+
+    def start(script, *arguments):
+        command = [sys.executable, Path(__file__).with_name(script), cluster.url, model, str(port)]
+        for process in "01":
+            processes.append(
+                subprocess.Popen([*command, process, *arguments], stdout=subprocess.PIPE, text=True)
+            )
+        return processes
+
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        port = reserved.getsockname()[1]
+        yield start
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def has_passed(process):
+    return process.communicate(timeout=300)[0].endswith("passed\n")
+
+
+def test_two_processes_publish_rows_and_fetch_blocks(store, model, start_job):
+    assert all(map(has_passed, start_job("job.py")))
     assert store.latest(model) == 3
+
+
+@known_bug("jax-fetch-ignores-its-timeout")
+def test_a_fetch_keeps_its_timeout_while_another_process_is_away(start_job):
+    assert has_passed(start_job("stranded.py", "absent")[0])
+
+
+@known_bug("jax-interrupted-fetch-strands-the-other-process")
+def test_an_interrupted_fetch_fails_in_the_other_process(start_job):
+    assert has_passed(start_job("stranded.py", "interrupted")[0])

@@ -98,7 +98,7 @@ def sync(store, model: str, case: list[tuple]) -> None:
     phases=[Phase.generate],
     max_examples=40,
     deadline=None,
-    print_blob=True,
+    derandomize=True,
     suppress_health_check=list(HealthCheck),
 )
 @given(case=st.lists(tensors(), min_size=6, max_size=8))

@@ -6,7 +6,7 @@ use reshard_client::{Store, Writer, WriterOptions};
 use reshard_kit::Process;
 use reshard_net::{Endpoint, Role};
 use reshard_proto::{
-    Inventory, Peer, Standing,
+    Condition, Inventory, Peer, Standing,
     message::{CatalogRequest, Heartbeat},
 };
 use reshard_session::Session;
@@ -72,7 +72,10 @@ async fn with_late_heartbeats<T>(rig: &Rig, work: impl Future<Output = T>) -> T 
                 keeping: Default::default(),
                 readings: Default::default(),
                 usage: Default::default(),
-                condition: Default::default(),
+                condition: Condition {
+                    feature_levels: reshard_base::FeatureLevels::own(),
+                    ..Default::default()
+                },
             };
             session.call(&CatalogRequest::Heartbeat(heartbeat)).await.unwrap();
         }

@@ -63,6 +63,8 @@ struct Saver {
     laggards: BTreeSet<NodeId>,
     /// Since when each store has failed every pass.
     failing: BTreeMap<NodeId, Time>,
+    /// The stores whose failures a restart has excused. The next restart excuses none, until the store has answered.
+    excused: BTreeSet<NodeId>,
     longest_pass: Duration,
 }
 
@@ -71,7 +73,7 @@ impl Saver {
         let since = |publish| (publish, self.seen.get(&publish).copied().unwrap_or(step.now));
         self.seen = model.unsaved().map(|version| since(version.info.publish)).collect();
         self.decided.retain(|publish| self.seen.contains_key(publish));
-        self.failing.retain(|id, since| !nodes.has_started_since(*id, *since));
+        self.failing.retain(|id, since| !(nodes.has_started_since(*id, *since) && self.excused.insert(*id)));
         let round = &mut self.round;
         let is_late = step.now > round.began + LAGS_AFTER + self.longest_pass * LAG_FACTOR;
         if is_late && round.answers > round.awaited.len() {
@@ -120,6 +122,7 @@ impl Saver {
             return;
         };
         self.failing.remove(&store);
+        self.excused.remove(&store);
         if !belongs {
             return;
         }

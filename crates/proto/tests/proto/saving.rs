@@ -8,7 +8,7 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, Occasion, SaveQuery},
 };
 
-use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat};
+use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, heartbeat_with};
 
 const EXTENT: ExtentId = ExtentId { publish: FIRST, index: 0 };
 const SAVED: Option<Result<CatalogResponse>> = Some(Ok(CatalogResponse::Done));
@@ -110,6 +110,22 @@ fn a_copy_is_made_early_only_for_a_version_that_is_waited_for() {
     assert_eq!(rig.asked_stores(), [0; 0]);
     rig.await_first();
     rig.pass(2, &beats);
+    assert_eq!(rig.asked_stores(), [3]);
+}
+
+#[test]
+fn a_holder_that_keeps_dying_in_its_pass_is_passed_by() {
+    let mut rig = Rig::with_unsaved();
+    rig.await_first();
+    for process in 1..=4 {
+        rig.read_back(2, &[]);
+        let pass = rig.take_pass(1);
+        rig.handle(Event::ReadBack(pass, Err(Error::unavailable("it has died"))));
+        let inventory = Inventory { sound: [EXTENT].into_iter().collect(), ..Default::default() };
+        let standing = reshard_proto::Standing { process, ..Default::default() };
+        rig.pass(2, &[heartbeat_with(1, Some(inventory), standing), beat(2, true), beat(3, false)]);
+        assert!(process > 1 || rig.asked_stores().is_empty(), "one restart moves nothing");
+    }
     assert_eq!(rig.asked_stores(), [3]);
 }
 
