@@ -20,8 +20,8 @@ use std::{
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-pub(crate) use check::Roles;
 use check::{Checked, Place, check};
+pub(crate) use check::{Roles, check_stands_alone};
 pub use format::{Formatted, Order, Source, format};
 pub(crate) use format::{adopt, relabel, relabel_late_extents};
 use label::{Label, Part};
@@ -198,21 +198,6 @@ impl Folder {
         self.inner.clear();
         self._inner_locks.clear();
         Ok(self)
-    }
-
-    /// Fails if it is a copy whose link still leads to a part of its original, which may only be stopped for now.
-    pub fn check_stands_alone(&self) -> Result<()> {
-        let Some(own) = self.own.found.as_ref().filter(|found| found.is_copy) else { return Ok(()) };
-        let is_the_originals = |place: &&Place| {
-            place.dir.name().is_symlink() && place.belongs_to(&own.label) && !place.is_copy(&own.label)
-        };
-        self.inner.iter().find(is_the_originals).map_or(Ok(()), |place| {
-            Err(Error::conflict(format!(
-                "{:?} is a link to the original node's files, which this would change. Copy them too, as `cp -aL` \
-                 does. If they are this folder's own, run `reshard format --restored` first",
-                place.dir.name()
-            )))
-        })
     }
 
     /// Whether its store may replace one with last copies, for all that is known.

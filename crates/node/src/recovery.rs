@@ -44,8 +44,8 @@ pub struct Restoration {
 impl Restoration {
     /// Plans to found the cluster `into` from the log in `dir`. It changes nothing.
     pub fn plan(dir: &Path, into: u64) -> Result<Self> {
+        folder::check_stands_alone(dir)?;
         let folder = Folder::open(dir)?;
-        folder.check_stands_alone()?;
         let (from, founder) = (cluster_of(&folder, dir)?, folder.id);
         match folder.into_log().is_some_and(|log| log.seats.values().any(|voter| *voter == founder)) {
             true => Ok(Self { from, into, founder }),
@@ -91,8 +91,8 @@ impl Restoration {
 
     /// The new cluster would free the extents of any third one.
     fn open(self, dir: &Path) -> Result<Folder> {
+        folder::check_stands_alone(dir)?;
         let folder = Folder::open(dir)?;
-        folder.check_stands_alone()?;
         match [self.from, self.into].contains(&cluster_of(&folder, dir)?) {
             true => Ok(folder),
             false => Err(Error::invalid(format!(

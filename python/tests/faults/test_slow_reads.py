@@ -1,5 +1,6 @@
 """One store whose disk reads slowly, though not so slowly that it reports trouble."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -41,6 +42,7 @@ def test_sparse_commits_go_on_past_the_length_of_the_trail(make_cluster):
     writer, step, _ = train_beside_a_slow_disk(make_cluster, 3, 16 << 20, 8)
     for version in range(9, 40):
         assert step(writer).wait(20, saved=False) == version
+        time.sleep(1)  # A training step.
 
 
 @known_bug("slow-disk-blocks-a-relaunched-trainer")

@@ -120,7 +120,16 @@ impl Proxy {
             return io::copy(&mut from_server, &mut io::sink()).map(drop);
         }
         client.write_all(head.as_bytes())?;
-        copy(&mut from_server, client, down).map(drop)
+        // The server now and then keeps a connection open for minutes after its answer.
+        let server = from_server.get_ref().try_clone()?;
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                _ = io::copy(&mut client, &mut io::sink());
+                server.shutdown(Shutdown::Both)
+            });
+            let copied = copy(&mut from_server, client, down);
+            client.shutdown(Shutdown::Both).and(copied.map(drop))
+        })
     }
 }
 

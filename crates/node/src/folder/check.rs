@@ -180,3 +180,22 @@ pub(super) fn check(dir: &Path, cluster: u64, roles: Roles) -> Result<Result<Che
     }
     Ok(Ok(Checked { folder, inner }))
 }
+
+/// Fails if `dir` is a copy whose link still leads to a part of its original, which may only be stopped for now.
+pub(crate) fn check_stands_alone(dir: &Path) -> Result<()> {
+    let Some(own) =
+        Place::open(dir, Part::Folder)?.and_then(|place| place.found).filter(|found| found.is_copy)
+    else {
+        return Ok(());
+    };
+    let is_the_originals = |place: &&Place| {
+        place.dir.name().is_symlink() && place.belongs_to(&own.label) && !place.is_copy(&own.label)
+    };
+    Place::open_all(dir, &Part::INNER)?.iter().find(is_the_originals).map_or(Ok(()), |place| {
+            Err(Error::conflict(format!(
+                "{:?} is a link to the original node's files, which this would change. Copy them too, as `cp -aL` \
+                 does. If they are this folder's own, run `reshard format --restored` first",
+                place.dir.name()
+            )))
+        })
+}
