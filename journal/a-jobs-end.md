@@ -24,6 +24,8 @@ leaves its folders, each with a `job.env` from which the node starts again.
 
 A node whose folder stays gets SIGINT, for a clean stop. Under Ray it at first never stopped, since it had inherited a worker's mask of signals.
 
+The script at first answered signals inside its traps. Cancelled jobs then hung in `wait` with no child left, so its traps now only take note.
+
 ## Cost
 
 A folder that stays has the job's key, in a file of mode 600, and somebody must delete it. Slurm's first host runs one `srun` for each host. That has run with four hosts at most.

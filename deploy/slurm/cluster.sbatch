@@ -18,8 +18,7 @@ RESHARD_JOB_HOSTS=$(printf "%s:${RESHARD_JOB_PORT:-7400}\n" "${hosts[@]}" | past
 export RESHARD_JOB_SECRET RESHARD_JOB_HOSTS SLURM_OVERLAP=1 SLURM_EXPORT_ENV=ALL
 # The submitting shell's would be another cluster's.
 unset RESHARD_SOCKET
-finish=(reshard job finish)
-[[ -n ${RESHARD_JOB_ARCHIVE-} ]] || finish+=(--if-reachable)
+finish=(reshard job finish --if-reachable)
 # Each host has a pipe here, from which its node hears `delete` or `keep`. Nothing else ends a node.
 pipes=$(mktemp -d)
 
@@ -67,9 +66,7 @@ use_grace() {
 }
 
 on_warning() {
-    if [[ -z $command ]]; then
-        exit $((128 + $(kill -l "$1")))
-    elif [[ $1 != TERM ]] || ! is_cancelled; then
+    if [[ $1 != TERM ]] || ! is_cancelled; then
         kill "-$1" -- "-$command" 2>/dev/null
     elif [[ -z $watchdog ]]; then
         # Slurm has told the command's steps, and srun would answer a signal of its own by killing them.
@@ -83,10 +80,11 @@ on_warning() {
 
 # From here on, each background job has a process group of its own, and no failure may skip the end.
 set -m +e
-warnings=(HUP INT QUIT USR1 USR2 ALRM TERM XCPU) command='' watchdog='' verdict=delete
+warnings=(HUP INT QUIT USR1 USR2 ALRM TERM XCPU) warned=() watchdog='' verdict=delete
 trap end_nodes EXIT
+# A trap only takes note, since bash can lose track of its children if one runs commands during a wait.
 # shellcheck disable=SC2064 # Each trap has its own signal's name.
-for signal in "${warnings[@]}"; do trap "on_warning $signal" "$signal"; done
+for signal in "${warnings[@]}"; do trap "warned+=($signal)" "$signal"; done
 for index in "${!hosts[@]}"; do
     mkfifo "$pipes/$index.pipe" || exit
     # Slurm may signal all of this script's descendants, and srun would answer SIGTERM by killing its node.
@@ -98,11 +96,15 @@ export RESHARD_URL
 unset RESHARD_JOB_SECRET
 [[ -z ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]] || reshard job resume || exit
 
+((${#warned[@]} == 0)) || exit $((128 + $(kill -l "${warned[0]}")))
 verdict=keep
 "$@" &
 command=$!
 set +m
-while kill -0 "$command" 2>/dev/null; do wait "$command"; done
+heeded=0
+while kill -0 "$command" 2>/dev/null; do
+    if ((heeded < ${#warned[@]})); then on_warning "${warned[heeded++]}"; else sleep 0.2; fi
+done
 wait "$command"
 status=$?
 

@@ -167,7 +167,7 @@ def cluster(
             yield url
         finally:
             try:
-                _run(["finish"] if archive else ["finish", "--if-reachable"], own)
+                _run(["finish", "--if-reachable"], own)
             except BaseException as error:
                 error.add_note(_FOLDERS_STAY)
                 raise

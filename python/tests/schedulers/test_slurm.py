@@ -98,6 +98,15 @@ def test_a_job_brings_a_cluster_that_outlives_a_crash_and_leaves_nothing():
     assert s3.versions(client.MODEL) == [2, 3]
     assert not slurm.leftovers()
 
+    script = f"trap '' TERM; {CLIENT} publish 4; touch fourth; until [[ -e end ]]; do sleep 0.1; done"
+    job = slurm.submit("cluster.sbatch", script, RESHARD_JOB_ARCHIVE_EVERY="0")
+    until("a command that outlives SIGTERM has published", Path("fourth").exists)
+    run("scancel", job)
+    until("its version is archived within the grace", lambda: 4 in s3.versions(client.MODEL))
+    Path("end").touch()
+    slurm.finish(job)
+    assert not slurm.leftovers()
+
 
 @needs("slurmctld", "slurmd", "sbatch", "munged", "weed")
 @isolated
