@@ -121,7 +121,7 @@ class Pod:
         variables |= {"KUBERNETES_SERVICE_HOST": GATEWAY, "KUBERNETES_SERVICE_PORT": str(PORT)}
         variables |= {key: os.environ[key] for key in ("PATH", "PYTHONPATH", "RESHARD_THREADS")}
         # This stands for the image's /tmp.
-        variables["RESHARD_RUNTIME_DIR"] = "/run/tmp"
+        variables.setdefault("RESHARD_RUNTIME_DIR", "/run/tmp")
         script = ["mount -t tmpfs none /run", "mount -t tmpfs none /var/lib"]
         for it in container["volumeMounts"]:
             options = "bind,ro" if it.get("readOnly") else "bind"
