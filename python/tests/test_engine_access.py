@@ -95,3 +95,12 @@ def test_only_an_open_socket_of_this_users_own_stands_for_its_token(monkeypatch)
                 patch.setenv("RESHARD_ENGINE_TOKEN", "one")
                 assert not access.could_read_token(scope)
         assert not access.could_read_token(scope)
+
+
+def test_a_unix_socket_that_only_this_user_can_reach_stands_for_its_token(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with socket.socket(socket.AF_UNIX) as server:
+        server.bind("it")
+        for mode, admits in [(0o755, True), (0o775, False), (0o757, False)]:
+            os.chmod("it", mode)
+            assert access.could_read_token({"client": None, "server": ("it", None), "headers": []}) == admits

@@ -17,7 +17,8 @@ from .asgi import Scope
 TOKEN_VARIABLE = "RESHARD_ENGINE_TOKEN"
 REFUSAL = (
     "this call needs the engine's token: make it on the engine's host, as its user and with its "
-    f"$RESHARD_RUNTIME_DIR, or give both sides the same ${TOKEN_VARIABLE}"
+    f"$RESHARD_RUNTIME_DIR, or give both sides the same ${TOKEN_VARIABLE}; a call of your own gives it in "
+    "the header X-Reshard-Token"
 )
 FORWARDING_HEADERS = frozenset({b"forwarded", b"via", b"x-forwarded-for", b"x-forwarded-proto", b"x-real-ip"})
 #: A socket's state in the kernel's tables. One that is closing may be shown as root's.
@@ -51,6 +52,9 @@ def could_read_token(scope: Scope) -> bool:
     """Whether the token is in its file, and the kernel says that the caller's socket is this user's."""
     if os.environ.get(TOKEN_VARIABLE) or not FORWARDING_HEADERS.isdisjoint(dict(scope["headers"])):
         return False
+    path, number = scope.get("server") or (None, None)
+    if path and number is None:
+        return _is_private(path)
     try:
         ends = [(_address(host), port) for host, port in (scope["client"], scope["server"])]
     except (KeyError, TypeError, ValueError):
@@ -62,6 +66,15 @@ def could_read_token(scope: Scope) -> bool:
                 if state == ESTABLISHED and [_end(local), _end(remote)] == ends:
                     return int(user) == os.geteuid()
     return False
+
+
+def _is_private(path: str) -> bool:
+    """Only those who may write to a Unix socket's file can connect to it."""
+    try:
+        found = os.stat(path)
+    except (OSError, ValueError):
+        return False
+    return found.st_uid == os.geteuid() and not found.st_mode & 0o022
 
 
 def _end(text: str) -> tuple[object, int]:

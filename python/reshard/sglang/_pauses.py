@@ -8,23 +8,42 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any
 
+from sglang.srt.managers import io_struct
 from sglang.srt.managers.io_struct import ContinueGenerationReqInput, PauseGenerationReqInput
 
 from ._calls import ReshardCall
 
 #: The `rid` of a load's requests.
 LOAD = "reshard-load"
+#: These wait for the end of a load's pause, since they could start work that keeps the cache from a flush.
+NEW_WORK = (
+    io_struct.BatchTokenizedEmbeddingReqInput,
+    io_struct.BatchTokenizedGenerateReqInput,
+    io_struct.TokenizedEmbeddingReqInput,
+    io_struct.TokenizedGenerateReqInput,
+)
 
 
 def add_requests(state: Any, received: list[Any], **keywords: Any) -> tuple[tuple[Any, ...], dict[str, Any]]:
     """Put SGLang's own request before each of our calls for one, so that a pipeline drains before a pause."""
-    requests = []
+    requests: list[Any] = []
+    held: list[Any] | None = getattr(state, "reshard_held", None)
     for it in received:
-        if isinstance(it, ReshardCall) and it.method == "pause":
+        method = it.method if isinstance(it, ReshardCall) else None
+        if method == "pause":
             requests.append(PauseGenerationReqInput(rid=LOAD, mode="retract"))
-        elif isinstance(it, ReshardCall) and it.method == "resume":
-            requests.append(ContinueGenerationReqInput(rid=LOAD, torch_empty_cache=False))
+            held = held or []
+        elif method == "resume":
+            requests += [ContinueGenerationReqInput(rid=LOAD, torch_empty_cache=False), *(held or ())]
+            held = None
+        elif held is not None and isinstance(it, NEW_WORK):
+            held.append(it)
+            continue
+        elif held and isinstance(it, io_struct.AbortReq):
+            # It may name a request that is held.
+            held.append(it)
         requests.append(it)
+    state.reshard_held = held
     return (state, requests), keywords
 
 

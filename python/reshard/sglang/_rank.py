@@ -111,7 +111,14 @@ class Rank:
     def clear(self, fields: list[Any]) -> None:
         """This comes before the load, so that a failure leaves old caches only beside old weights."""
         self._ready(Update(*fields))
-        if not self._scheduler.flush_cache(empty_cache=False):
+        # Requests that wait for a grammar have no KV cache, and only a step would take them off this queue.
+        grammars = self._scheduler.grammar_manager
+        waiting, grammars.grammar_queue = grammars.grammar_queue, []
+        try:
+            is_flushed = self._scheduler.flush_cache(empty_cache=False)
+        finally:
+            grammars.grammar_queue = waiting
+        if not is_flushed:
             raise reshard.Unavailable(
                 "SGLang can't drop its KV cache now, as during a transfer of it or a pause with "
                 "mode=in_place, so it keeps its weights"

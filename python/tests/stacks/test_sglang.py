@@ -16,6 +16,7 @@ from test_following import until
 import reshard
 from reshard._engines.access import proved
 from reshard.sglang import _pauses, _rank
+from reshard.sglang._calls import ReshardCall
 from reshard.sglang._serving import Replica
 from reshard.torch import Publisher
 
@@ -211,6 +212,21 @@ def test_a_load_counts_only_once_its_pause_has_ended(rank, monkeypatch):
     assert rank.reported is None
     rank.resume()
     assert rank.reported == ("policy", 2, "it")
+
+
+def test_requests_that_wait_for_a_grammar_keep_no_cache_from_a_flush(rank):
+    grammars = rank._scheduler.grammar_manager
+    grammars.grammar_queue = ["a request"]
+    rank._scheduler.flush_cache = lambda **_: not grammars.grammar_queue
+    rank.clear(["policy", 1, "it", None, None, 60])
+    assert grammars.grammar_queue == ["a request"]
+
+
+def test_a_request_that_comes_in_a_loads_pause_waits_for_its_end():
+    state, request = SimpleNamespace(), mock.Mock(_pauses.NEW_WORK[-1])
+    steps = [[ReshardCall(method="pause")], [request], [ReshardCall(method="resume")], [request]]
+    taken = [_pauses.add_requests(state, it)[0][1] for it in steps]
+    assert [request in it for it in taken] == [False, False, True, True]
 
 
 def test_a_kv_caches_storage_must_confirm_that_it_is_cleared(rank):
