@@ -79,6 +79,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [spill](spill.md) | A whole version that doesn't fit in memory goes through a file. | [sorted-spills](sorted-spills.md) changes its order and its checksums. |
 | [sorted-spills](sorted-spills.md) | The node sorts each spilled parcel by view, and a reader reads only its own pages. | |
 | [short-calls](short-calls.md) | A call that times out keeps its work for the next call. | Its overruns of the timeout are superseded by [watches](watches.md). |
+| [polls-and-removals](polls-and-removals.md) | A poll asks whether its staged version has been removed, and so does work that waits for one. | |
 | [watches](watches.md) | Calls with the same `after=` count as one, and none overruns its timeout. | Calls by number [count as one too](checking-launches-holds-and-watches.md#polls-by-number). |
 | [moving-on](moving-on.md) | A read that named no number leaves a version that can't be read. | |
 | [lapsed-holds](lapsed-holds.md) | A holder takes a lapsed hold again, and a cancelled read leaves one whole version. | The hour for every hold is superseded by [holds-and-leases](holds-and-leases.md). |

@@ -56,8 +56,9 @@ class Reader(Closing):
         """The version that the arrays hold, also after Ctrl-C.
 
         It is None until they have been filled, after `rebind`, and after a read that failed in mid-write.
+        Arrays that map a file or shared memory are summed, and it is None if something else has written them.
         """
-        return self._arrays.version
+        return self._native.version(self._arrays)
 
     @property
     def last_read(self) -> LastRead | None:
@@ -82,8 +83,8 @@ class Reader(Closing):
 
         A call that times out or is cancelled leaves its work running, and the next one with the same
         arguments continues it. With `after`, that call returns the finished work even if a newer version has
-        come since, unless this store has been told of it. With a number it returns the finished work too. Any
-        other call asks the catalog again.
+        come since, unless this store has been told of it. With a number it returns the finished work too.
+        Both drop a version that has been removed. Any other call asks the catalog again.
 
         A failure leaves the arrays half written only in the rare cases that docs/guarantees.md lists, and
         `Reader.version` is then None.

@@ -183,6 +183,15 @@ impl LocalNode {
         Some(keepers)
     }
 
+    /// Asks the catalog through the node. One of an earlier release refuses.
+    async fn has_version(&self, model: &str, number: u64) -> Result<bool> {
+        let mut connection = self.connect().await?.trusted_with(Some(model))?;
+        let request = DataRequest::HasVersion { model: model.into(), number };
+        let answer = self.exchange(&mut connection, &request).await?;
+        connection.recycle();
+        expect!(answer, DataResponse::HasVersion(exists) => exists)
+    }
+
     /// Has the node resolve and hold a version. Other readers may share the hold, unless it `is_own`.
     pub async fn hold(&self, model: &str, selector: &Selector, is_own: bool) -> Result<NodeHold> {
         let (asked, response) = self.ask_for_hold(model, selector, (None, is_own), None).await?;
@@ -212,6 +221,25 @@ impl LocalNode {
 }
 
 impl Store {
+    /// Returns once this host's node answers, but no sooner than `after`.
+    pub(crate) async fn node_answers(&self, after: Duration) {
+        let Some(node) = self.node() else { return std::future::pending().await };
+        tokio::time::sleep(after).await;
+        while node.identify().await.is_none() {
+            tokio::time::sleep(LOOK_FOR_NODE_EVERY).await;
+        }
+    }
+
+    /// Whether the catalog says that a version no longer exists. It is false if the question fails.
+    pub(crate) async fn is_removed(&self, model: &str, number: u64) -> bool {
+        if let Some(node) = self.node()
+            && let Ok(exists) = node.has_version(model, number).await
+        {
+            return !exists;
+        }
+        self.without_node(self.session().has_version(model, number)).await == Some(Ok(false))
+    }
+
     /// Does `work` over the network in the place of a node that has failed. This client may have no network, or have lost
     /// it. So if nothing comes from there and its node is back, it stops with `None`, and should ask that again.
     pub(crate) async fn without_node<T>(&self, work: impl Future<Output = T>) -> Option<T> {

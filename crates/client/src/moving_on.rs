@@ -13,6 +13,8 @@ use crate::{Held, Store};
 
 /// How long a read waits for another version before it tries a lost one again, whose disks may have come back.
 const RETRY_LOST_AFTER: Duration = Duration::from_secs(30);
+/// How often a read that waits asks whether its version has been removed.
+pub(crate) const LOOK_FOR_REMOVAL_EVERY: Duration = Duration::from_secs(1);
 
 /// The last version that some reads have failed to read.
 #[derive(Default)]
@@ -63,6 +65,16 @@ impl MovingOn {
             Selector::Changed(pin, _) => Selector::Changed(pin.clone(), number),
             _ => Selector::After(number),
         };
-        _ = tokio::time::timeout(RETRY_LOST_AFTER, Box::pin(Held::take(store, model, beyond, true))).await;
+        let removal = async {
+            while !store.is_removed(model, number).await {
+                tokio::time::sleep(LOOK_FOR_REMOVAL_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = Box::pin(Held::take(store, model, beyond, true)) => {}
+            () = Box::pin(removal) => {}
+            () = tokio::time::sleep(RETRY_LOST_AFTER) => {}
+        }
     }
 }

@@ -138,6 +138,12 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             )
             .await
         }
+        HasVersion { model, number } => {
+            let ask = tokio::time::timeout(NODE_PATIENCE, Box::pin(node.session.has_version(&model, number)));
+            let late = |_| Err(Error::unavailable("the node doesn't reach the catalog"));
+            let exists = working(connection, async { ask.await.unwrap_or_else(late) }).await?;
+            reply(connection, DataResponse::HasVersion(exists), &[]).await
+        }
         Register { model, view } => Box::pin(node.stager.register(connection, &model, view)).await,
         Hold { model, selector, waiter, is_own } => {
             Box::pin(node.stager.hold(connection, &model, selector, waiter, is_own)).await

@@ -146,7 +146,9 @@ impl Needs {
             Stats | Voters => needs(Reader, []),
             // These follow a `Hold` on its connection, and concern the version that it holds.
             Stage { .. } | Keep(_) | Ping | Release => needs(Reader, []),
-            Register { model, .. } | Hold { model, .. } | Keepers { model } => needs(Reader, [named(model)]),
+            Register { model, .. } | Hold { model, .. } | Keepers { model } | HasVersion { model, .. } => {
+                needs(Reader, [named(model)])
+            }
             Adopt { model, hold, .. } => needs(Reader, [named(model), Subject::Hold(*hold)]),
             Report(report) => needs(Reader, [named(&report.model)]),
             Expect(notice) => needs(Reader, [named(&notice.model)]),

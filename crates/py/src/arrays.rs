@@ -269,6 +269,12 @@ impl<'a> Locked<'a> {
         }
     }
 
+    /// It is `None` during another thread's call on these arrays.
+    pub fn idle_destinations(&self) -> Option<MutexGuard<'a, dyn ViewMemory + 'static>> {
+        let Pointers::Destinations(destinations) = self.0 else { return None };
+        destinations.try_lock().ok()
+    }
+
     /// Waits for another thread's call on these arrays, and gives what is left of `timeout` too.
     pub async fn destinations(
         &self,

@@ -88,6 +88,20 @@ impl Reader {
         })
     }
 
+    /// The version that the arrays hold. Shared ones are read for that, unless the reader is closed or a call is using them.
+    fn version(&self, py: Python<'_>, arrays: &Arrays) -> Option<u64> {
+        let version = arrays.readers_version()?;
+        if let Ok(reader) = self.handle.get()
+            && reader.shares_arrays()
+            && let Ok((locked, _owners)) = arrays.lock(py)
+            && let Some(destinations) = locked.idle_destinations()
+            && py.detach(|| reader.finds_overwritten(&*destinations))
+        {
+            return None;
+        }
+        Some(version)
+    }
+
     fn keep_mirror(&self) -> PyResult<()> {
         self.handle.get().map(|reader| reader.keep_mirror())
     }

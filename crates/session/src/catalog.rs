@@ -177,6 +177,13 @@ impl Session {
         Ok(response)
     }
 
+    /// Whether a version is committed and not deleted. The user isn't told of the numbers, so no mark rises.
+    pub async fn has_version(&self, model: &str, number: u64) -> Result<bool> {
+        let request = CatalogRequest::Versions { model: model.to_owned() };
+        let response = Box::pin(self.call_leader(&request, &mut 0)).await?;
+        crate::expect!(response, CatalogResponse::Numbers(numbers) => numbers.contains(&number))
+    }
+
     async fn call_leader(&self, request: &CatalogRequest, lost: &mut u32) -> Result<CatalogResponse> {
         let answer = self.search_and_ask(request, lost).await;
         if self.revocations.last_heard().is_some_and(|theirs| self.lacks_revocations(theirs)) {

@@ -11,6 +11,7 @@ mod depot;
 mod host;
 mod keep;
 mod notices;
+mod outage;
 mod patches;
 mod peers;
 mod planning;

@@ -1,6 +1,6 @@
 //! Waiting for a version's pulls, while following its extents as repair moves them.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use reshard_base::{Error, Result, timing::UNREADABLE_AFTER};
 use reshard_proto::{
@@ -10,10 +10,12 @@ use reshard_proto::{
 };
 use reshard_session::Session;
 
-use crate::pull::Pull;
+use crate::{outage::Outage, pull::Pull};
 
 /// How long stuck pulls wait between asking where their extents are now.
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
+/// How long a pull may bring nothing before the catalog is asked whether its version can be read at all.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
 
 /// What a task that pulls reports.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +49,50 @@ pub(crate) async fn await_completion(
         biased;
         true = complete => Ok(()),
         Err(error) = repairs => Err(error),
+        error = Box::pin(leave_if_unreadable(session, model, (hold, selector), resolved, pull)) => Err(error),
+    }
+}
+
+/// Returns once the pull has stalled, the selector means another version, and all stores of some extent are down.
+/// At a far site a parcel is stuck only minutes later, since each relay and keeper on its route waits for the same stores.
+async fn leave_if_unreadable(
+    session: &Session,
+    model: &str,
+    (hold, selector): (HoldId, &Selector),
+    resolved: &Resolved,
+    pull: &Pull,
+) -> Error {
+    let number = resolved.version.number;
+    loop {
+        let before = pull.arrived.load(Relaxed);
+        tokio::time::sleep(STALLED_AFTER).await;
+        if pull.arrived.load(Relaxed) == before
+            && !matches!(selector, Selector::Number(_))
+            && let Ok(current) = session.resolve_same(model, &resolved.version, hold).await
+            && means_another(selector, &current)
+            && let Ok(CatalogResponse::Status(status)) = session.call(&CatalogRequest::Status).await
+        {
+            let outage = session.environment.global::<Outage>();
+            outage.note(status);
+            if current.manifest.located().any(|extent| outage.hides(&extent)) {
+                return left(model, number);
+            }
+        }
+    }
+}
+
+fn left(model: &str, number: u64) -> Error {
+    Error::not_found(format!(
+        "no store gives all of version {number} of model {model:?}, and the call no longer means that version"
+    ))
+}
+
+/// Returns once no source has given some part for a while.
+pub(crate) async fn await_unreadable(pull: &Pull) {
+    let is_unreadable =
+        |it: &Progress| matches!(it, Progress::Stuck { lasted, .. } if *lasted >= UNREADABLE_AFTER);
+    if pull.progress.clone().wait_for(is_unreadable).await.is_err() {
+        std::future::pending().await
     }
 }
 
@@ -71,9 +117,7 @@ async fn follow_repairs(
         };
         let current = session.resolve_same(model, &resolved.version, hold).await?;
         if lasted >= UNREADABLE_AFTER && means_another(selector, &current) {
-            return Err(Error::not_found(format!(
-                "no store gives all of version {number} of model {model:?}, and the call no longer means that version"
-            )));
+            return Err(left(model, number));
         }
         let current = current.manifest;
         let keeps_lacking = loss.next_round(&current, lacking.is_some());

@@ -147,7 +147,7 @@ impl Slots {
             let Space::File(file) = &slots.space else { unreachable!("the caller has looked") };
             work(file).inspect_err(|error| _ = slots.failure.set(error.clone()))
         };
-        let outcome = file.folder.watch(&self.environment, work).await;
+        let outcome = file.folder().watch(&self.environment, work).await;
         outcome.inspect_err(|error| {
             if self.failure.set(error.clone()).is_ok() {
                 tracing::warn!("readers of model {:?} must do without this node: {error}", self.model);

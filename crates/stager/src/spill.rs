@@ -11,7 +11,10 @@ use std::{
     },
     path::{Path, PathBuf},
     pin::pin,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -70,15 +73,14 @@ impl SpillFolder {
         let len = file_len(plan);
         self.time_left()?;
         self.budget.claim(len).map_err(|error| no_room(&no_memory, &error))?;
-        Ok(SpillFile {
-            id: unique,
+        let room = Room {
             folder: self.clone(),
-            seams,
-            spares: Spares::default(),
             len,
             no_memory,
             files: OnceLock::new(),
-        })
+            refuses_writes: false.into(),
+        };
+        Ok(SpillFile { id: unique, seams, spares: Spares::default(), room: Arc::new(room) })
     }
 
     /// The folder, if its disk counts as hung.
@@ -163,9 +165,15 @@ impl Drop for Call {
 /// The node's side of one spill file. Its calls block.
 pub(crate) struct SpillFile {
     pub id: u64,
-    pub folder: Arc<SpillFolder>,
     pub seams: Seams,
     pub spares: Spares,
+    room: Arc<Room>,
+}
+
+/// A file on the disk, and its share of the budget.
+struct Room {
+    folder: Arc<SpillFolder>,
+    refuses_writes: AtomicBool,
     len: u64,
     no_memory: Error,
     /// For writing, and for reading.
@@ -173,11 +181,22 @@ pub(crate) struct SpillFile {
 }
 
 impl SpillFile {
+    /// The same file under a new id, to be filled once more with the same bytes. Its readers may go on reading meanwhile.
+    pub fn again(&self, id: u64) -> Option<Self> {
+        let again =
+            || Self { id, seams: self.seams.clone(), spares: Spares::default(), room: self.room.clone() };
+        (!self.room.refuses_writes.load(Relaxed)).then(again)
+    }
+
+    pub fn folder(&self) -> &Arc<SpillFolder> {
+        &self.room.folder
+    }
+
     /// Makes the file, unless that has been tried.
     pub fn files(&self) -> Result<&(File, File)> {
-        let Self { id, folder, len, no_memory, files, .. } = self;
+        let Room { folder, len, no_memory, files, .. } = &*self.room;
         let create = || {
-            let files = folder.create(*len, *id);
+            let files = folder.create(*len, self.id);
             let files = files.context(|| format!("cannot stage {len} bytes in {:?}", folder.dir));
             files.map_err(|error| no_room(no_memory, &error))
         };
@@ -185,7 +204,9 @@ impl SpillFile {
     }
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.files()?.0.write_all_at(bytes, offset).context(|| "cannot write the spill file")
+        let written = self.files()?.0.write_all_at(bytes, offset);
+        self.room.refuses_writes.fetch_or(written.is_err(), Relaxed);
+        written.context(|| "cannot write the spill file")
     }
 
     pub fn read(&self, offset: u64, bytes: &mut [u8]) -> Result<()> {
@@ -198,7 +219,7 @@ impl SpillFile {
     }
 }
 
-impl Drop for SpillFile {
+impl Drop for Room {
     fn drop(&mut self) {
         self.folder.budget.give_back(self.len);
     }

@@ -1,7 +1,7 @@
 //! The whole stagings of one model: the newest, and any that a reader or a relay still uses.
 
 use std::sync::{
-    Arc, OnceLock,
+    Arc, OnceLock, Weak,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -47,6 +47,8 @@ pub struct Stagings {
     /// Without them, all pulls go to stores.
     pub(super) peers: Option<Arc<Peers>>,
     stagings: Mutex<Vec<Arc<Staging>>>,
+    /// Those whose spill files are damaged. They take room for as long as a reader has them on loan.
+    condemned: Mutex<Vec<Weak<Staging>>>,
     /// Each with the demand that it is for.
     plans: Recent<(Demand, Arc<Plan>), PLANS_KEPT>,
     plan_budget: Arc<PlanBudget>,
@@ -69,6 +71,7 @@ impl Stagings {
             spill: None,
             peers: None,
             stagings: Mutex::default(),
+            condemned: Mutex::default(),
             plans: Recent::default(),
             plan_budget: Arc::default(),
             patchings: Patchings::new(Arc::default()),
@@ -169,9 +172,27 @@ impl Stagings {
 
     /// Forgets a spill file that a reader couldn't read, so that its version is pulled afresh.
     pub(crate) fn condemn(&self, file: u64) {
-        self.stagings
-            .lock()
-            .retain(|staging| !matches!(&staging.slots.space, Space::File(it) if it.id == file));
+        let has_file =
+            |staging: &mut Arc<Staging>| matches!(&staging.slots.space, Space::File(it) if it.id == file);
+        let (mut stagings, mut condemned) = (self.stagings.lock(), self.condemned.lock());
+        condemned.retain(|staging| staging.strong_count() > 0);
+        condemned.extend(stagings.extract_if(.., has_file).map(|staging| Arc::downgrade(&staging)));
+    }
+
+    /// A damaged file that has this demand, with its staging. It is filled again, since there may be no room for two.
+    fn file_to_mend(
+        &self,
+        publish: PublishId,
+        layout: Hash,
+        demand: &Demand,
+    ) -> Option<(Arc<Staging>, Space)> {
+        self.condemned.lock().iter().filter_map(Weak::upgrade).find_map(|old| {
+            let Space::File(file) = &old.slots.space else { return None };
+            let serves = (old.publish(), old.layout()) == (publish, layout)
+                && (old.demand.hash() == demand.hash() || old.demand.covers(demand));
+            let file = serves.then(|| file.again(self.session.environment.random_u64()))??;
+            Some((old, Space::File(file)))
+        })
     }
 
     /// Frees room for a read that doesn't fit, by evicting whatever no reader or relay uses: versions that have been
@@ -239,7 +260,10 @@ impl Stagings {
         if need == Need::Speculative && stagings.iter().any(|staging| staging.publish() > publish) {
             return Err(Error::unavailable("this host has moved on to a newer version"));
         }
-        let (demand, plan) = self.plan(layout, demand);
+        let ((demand, plan), mended) = match self.file_to_mend(publish, layout.hash(), demand) {
+            Some((old, file)) => ((old.demand.clone(), old.plan().clone()), Some(file)),
+            None => (self.plan(layout, demand), None),
+        };
         if let Some(staging) = begun(&demand) {
             return Ok(staging);
         }
@@ -249,7 +273,7 @@ impl Stagings {
             publish,
             layout: layout.hash(),
             demand: demand.hash(),
-            space: self.space(&plan, || Seams::of(layout, views), need)?,
+            space: mended.map_or_else(|| self.space(&plan, || Seams::of(layout, views), need), Ok)?,
             filled: (0..plan.parcel_count()).map(|_| OnceLock::new()).collect(),
             failure: OnceLock::new(),
             environment: self.session.environment.clone(),

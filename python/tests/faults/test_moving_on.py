@@ -182,3 +182,46 @@ def test_a_replica_follows_a_pin_back_from_a_version_that_only_one_rank_has(make
     store.pin("m", 1, "prod", move=True)
     print(file=ranks[1].stdin, flush=True)
     assert [rank.stdout.read() for rank in ranks] == ["1 [1]\n", "pulled\n1 [1]\n"]
+
+
+def test_a_reader_starts_although_the_version_that_it_assumes_cannot_be_read(make_cluster, caplog):
+    cluster, store = start(make_cluster)
+    for host in strand(cluster, store, 1, pin="base"):
+        host.stop()
+    publish(store, "m", 2)
+    weights = np.ones(SIZE, np.int32)
+    reader = store.reader("m", [reshard.Shard("w", weights)], assume="base", timeout=PATIENCE)
+    assert reader.fetch() == 2 and set(weights) == {2}
+    assert "that it assumed: no store gives all of version 1" in caplog.text
+
+
+def test_a_watch_goes_back_at_once_when_its_lost_version_is_removed(make_cluster, caplog):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    store = cluster.connect()
+
+    def files():
+        return {file for host in cluster.hosts[1:] for file in (host.folder / "extents").iterdir()}
+
+    publish(store, "m", 1)
+    sound = files()
+    publish(store, "m", -1)
+    for host in cluster.hosts[1:]:
+        host.stop()
+    for file in files() - sound:
+        if file.read_bytes()[8:15] == b"RSHDEXT":
+            file.unlink()
+    for host in cluster.hosts[1:]:
+        host.start()
+    watcher = store.reader("m", [reshard.Shard("w", np.zeros(SIZE, np.int32))])
+    with watcher.stage(after=0, wait=False) as staged:
+
+        def is_at_dead_end():
+            # Only a call that waits passes the log on.
+            with contextlib.suppress(reshard.Timeout):
+                staged.apply(0.5)
+            return "waits for another version" in caplog.text
+
+        until(is_at_dead_end, "the dead end")
+        store.remove("m", 2)
+        # It would try again by itself after 30 s.
+        assert staged.apply(25) == 1

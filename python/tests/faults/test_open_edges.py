@@ -1,10 +1,11 @@
-"""Spill files that fail with no store in reach."""
+"""Spill files that fail, with no store in reach or no room for another."""
 
 import contextlib
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -12,14 +13,14 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE, publish, until
+from .rig import PATIENCE, Remote, publish, until
 
 
-def spill(make_cluster, size):
+def spill(make_cluster, size, *flags):
     """A cluster, a staged version of ones, the array of zeros that it is for, and its spill file."""
     cluster = make_cluster(["voter"] * 2 + ["stager"])
     host, out = cluster.hosts[2], np.zeros(size, np.int32)
-    host.flags = ["--stage-memory", "1MiB"]
+    host.flags = ["--stage-memory", "1MiB", *flags]
     store = reshard.connect(cluster.up().url, socket=host.socket, timeout=PATIENCE)
     store.configure("m", durability="memory")
     publish(store, "m", 1, out.size)
@@ -100,3 +101,23 @@ def test_a_read_finishes_without_the_spill_disk_that_has_died_in_mid_write(make_
     folder.touch()
     checked.write(PATIENCE)
     assert (out == 1).all()
+
+
+def test_a_damaged_spill_file_needs_no_room_for_a_second(make_cluster):
+    _, staged, out, file = spill(make_cluster, 4 << 20, "--spill-disk", "20MiB")
+    os.truncate(file, 0)
+    assert staged.apply(timeout=PATIENCE) == 1 and (out == 1).all()
+
+
+def test_a_reader_with_no_network_finishes_from_a_file_that_has_failed_in_mid_write(make_cluster):
+    cluster, _staged, out, file = spill(make_cluster, 4 << 20, "--spill-disk", "20MiB")
+
+    def popen(command, **options):
+        return cluster.hosts[2].popen(["unshare", "--net", *command], **options)
+
+    worker = Remote(SimpleNamespace(popen=popen))
+    worker(f"out = np.zeros({out.size}, np.int32)\n0")
+    worker("staged = reshard.connect().reader('m', [reshard.Shard('w', out)]).stage()\n0")
+    assert worker(f"checked = staged._check({PATIENCE})\n0") == "0"
+    os.truncate(file, out.nbytes // 2)
+    assert worker(f"checked.write({PATIENCE})\nbool((out == 1).all())") == "True"

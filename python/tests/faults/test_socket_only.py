@@ -89,3 +89,12 @@ def test_its_wait_outlasts_a_pause_and_a_restart_of_its_node_which_then_renews_i
         )
 
     until(is_renewed, "the new node to renew the hold")
+
+
+def test_it_applies_a_version_that_was_staged_before_its_node_restarted(start):
+    cluster, worker, step = start()
+    second = step()
+    assert worker("staged = reader.stage(2)\nstaged.version") == "2"
+    cluster.hosts[3].stop(signal.SIGTERM)
+    cluster.up(cluster.hosts[3:])
+    assert worker(f"out[:] = 0\nstaged.apply({PATIENCE}), int(out.sum())") == str(second)

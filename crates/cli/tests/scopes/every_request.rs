@@ -111,9 +111,14 @@ fn from_node(request: &DataRequest) -> Gets {
         | ReadChunkScraps { .. }
         | ReadExtent { .. }
         | CountHops { .. } => Gets::Refusal,
-        Ask(_) | Expect(_) | Keepers { .. } | Register { .. } | Hold { .. } | Adopt { .. } | Report(_) => {
-            Gets::Refusal
-        }
+        Ask(_)
+        | Expect(_)
+        | Keepers { .. }
+        | HasVersion { .. }
+        | Register { .. }
+        | Hold { .. }
+        | Adopt { .. }
+        | Report(_) => Gets::Refusal,
     }
 }
 
@@ -334,6 +339,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         Ping,
         Release,
         Keepers { model: OTHER.into() },
+        HasVersion { model: OTHER.into(), number: 1 },
         Report(forged_reader()),
     ];
     let name = ParcelName { digest, demand: known.view.hash(), order: Hash::default(), index: 0 };

@@ -2,7 +2,7 @@
 //!
 //! A call that times out leaves its attempt running, and the next call with the same selector waits for that attempt.
 //! The calls of a *watch* count as one, so that call takes what the attempt has staged. [`Selector::After`] is a watch, and so
-//! is a number, which never means another version. With any other selector an answer must be no older than its call,
+//! is a number, which never means another version. A watch drops a version that has been removed. With any other selector an answer must be no older than its call,
 //! which therefore asks the catalog again.
 
 use std::{
@@ -16,13 +16,13 @@ use std::{
 
 use parking_lot::{Mutex, Once};
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{PublishId, Relapse, Selector, Tenure};
+use reshard_proto::{Relapse, Selector, Tenure};
 use tokio::time::Instant;
 
 use super::{
     base::Standing,
     hold::Hold,
-    registration::Registration,
+    presence::Presence,
     source::Source,
     stage::Stage,
     supply::{Request, Supply},
@@ -47,17 +47,40 @@ type Finished = (u64, Outcome);
 
 enum Outcome {
     /// `confirmation` is a later hold, which has shown that the selector still means this version.
-    Staged { stage: Arc<Stage>, confirmation: Option<Box<Held>>, keeps_loan: bool },
-    /// The selector is known to have meant this publish, if any, before the attempt.
-    Failed(Error, Option<PublishId>),
+    Staged {
+        stage: Arc<Stage>,
+        confirmation: Option<Box<Held>>,
+        keeps_loan: bool,
+    },
+    Failed(Error, Tried),
     /// It took this long. The node has the version whole, and may use its room if another read needs it.
     LeftWithNode(Duration),
+}
+
+/// Which try has failed.
+enum Tried {
+    First,
+    /// The question that was to confirm an earlier outcome.
+    Question,
+    /// A second attempt, before which the selector meant this version.
+    Again(Arc<Presence>),
 }
 
 impl Outcome {
     /// Whether a later call must ask the catalog before it gives this. A number that was refused may have been committed since.
     fn needs_confirming(&self, selector: &Selector) -> bool {
-        !is_watch(selector) || matches!((self, selector), (Self::Failed(..), Selector::Number(_)))
+        match (self, selector) {
+            (Self::Failed(_, Tried::First), _) | (Self::Failed(..), Selector::Number(_)) => true,
+            _ => !is_watch(selector),
+        }
+    }
+
+    fn presence(&self) -> Option<&Arc<Presence>> {
+        match self {
+            Self::Staged { stage, .. } => Some(&stage.presence),
+            Self::Failed(_, Tried::Again(presence)) => Some(presence),
+            _ => None,
+        }
     }
 
     fn has_less_than(&self, tenure: Tenure) -> bool {
@@ -74,13 +97,14 @@ impl Outcome {
         match stage.hold.keeper.keep(tenure).await {
             Ok(()) => self,
             Err(error) if error.kind == ErrorKind::NotFound => Self::LeftWithNode(Duration::ZERO),
-            Err(error) => Self::Failed(error, None),
+            Err(error) => Self::Failed(error, Tried::First),
         }
     }
 }
 
 /// Makes an outcome fit to wait for the next call.
 fn keepable((call, outcome): Finished) -> Finished {
+    outcome.presence().inspect(|presence| presence.set_parked(true));
     let outcome = match outcome {
         Outcome::Staged { stage, keeps_loan: false, .. } if stage.is_only_a_loan() => {
             Outcome::LeftWithNode(stage.meter.read().stage)
@@ -115,7 +139,6 @@ pub(super) struct Attempts {
 struct Stager {
     source: Arc<Source>,
     standing: Arc<Standing>,
-    registration: Registration,
     moving_on: MovingOn,
     /// Whether a second call has come for a watch's work. Borrowing the node's buffer again may outlast any of its calls.
     is_polled: AtomicBool,
@@ -124,12 +147,11 @@ struct Stager {
 }
 
 impl Attempts {
-    pub fn new(source: Source, standing: Standing, registration: Registration) -> Self {
+    pub fn new(source: Source, standing: Standing) -> Self {
         let (source, standing, stages) = (Arc::new(source), Arc::new(standing), Arc::new(()));
         let stager = Arc::new(Stager {
             source: source.clone(),
             standing: standing.clone(),
-            registration,
             moving_on: MovingOn::default(),
             is_polled: AtomicBool::new(false),
             stages: Arc::downgrade(&stages),
@@ -149,9 +171,10 @@ impl Attempts {
         &self,
         selector: &Selector,
         (preferred, tenure): (Option<u64>, Tenure),
+        timeout: Duration,
         setback: &Mutex<&'static str>,
     ) -> Result<(Arc<Stage>, Option<Held>)> {
-        let call = self.calls.fetch_add(1, Relaxed) + 1;
+        let (call, began) = (self.calls.fetch_add(1, Relaxed) + 1, Instant::now());
         let told = if matches!(selector, Selector::After(_)) { self.stager.told() } else { 0 };
         let begin = |spent| self.begin(call, selector, (preferred, tenure), spent);
         let mut errand = match self.errands.resume(&self.source.session().environment, selector) {
@@ -165,10 +188,20 @@ impl Attempts {
             }
         };
         let answer = loop {
-            let (begun_in, outcome) = errand.await;
+            let (begun_in, mut outcome) = errand.await;
             let is_unconfirmed = begun_in != call && outcome.needs_confirming(selector);
             if is_unconfirmed {
                 *setback.lock() = UNCONFIRMED;
+            }
+            let presence = outcome.presence().cloned();
+            let is_overtaken = presence.as_ref().is_some_and(|it| it.is_overtaken_by(told));
+            if let Some(presence) =
+                presence.as_ref().filter(|_| begun_in != call && !is_unconfirmed && !is_overtaken)
+            {
+                // As an errand, the work outlasts a call that is cancelled meanwhile.
+                let parked = self.errand(begun_in, selector, ready(outcome));
+                presence.refresh(began, timeout.saturating_sub(began.elapsed()) / 2).await;
+                (_, outcome) = parked.await;
             }
             errand = match outcome {
                 Outcome::LeftWithNode(took) => begin(took),
@@ -177,13 +210,22 @@ impl Attempts {
                     selector,
                     self.stager.clone().confirm(selector.clone(), outcome, tenure),
                 ),
-                // Work that began after the client was told of a version is below it only if that version is gone.
-                Outcome::Staged { stage, .. } if stage.hold.version.number < told && stage.told < told => {
+                _ if presence.is_some_and(|it| it.is_removed()) => match selector {
+                    Selector::Number(number) => {
+                        let model = &self.source.wanted.model;
+                        break Err(Error::not_found(format!(
+                            "version {number} of model {model:?} no longer exists"
+                        )));
+                    }
+                    _ => begin(Duration::ZERO),
+                },
+                _ if is_overtaken => {
                     *setback.lock() = OVERTAKEN;
                     begin(Duration::ZERO)
                 }
                 outcome if outcome.has_less_than(tenure) => self.errand(call, selector, outcome.kept(tenure)),
                 Outcome::Staged { stage, confirmation, .. } => {
+                    stage.presence.set_parked(false);
                     break Ok((stage, confirmation.map(|held| *held)));
                 }
                 Outcome::Failed(error, _) if self.makes_room_after(&error) => begin(Duration::ZERO),
@@ -234,7 +276,10 @@ impl Attempts {
         let (stager, key, selector) = (self.stager.clone(), selector, selector.clone());
         let attempt = async move {
             let staged = stager.attempt(&selector, preferred, tenure).await;
-            stager.outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), None).kept(tenure).await
+            stager
+                .outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), Tried::First)
+                .kept(tenure)
+                .await
         };
         self.errand(call, key, attempt)
     }
@@ -245,13 +290,13 @@ impl Stager {
         self.source.session().marks.lock().of(&self.source.wanted.model).told()
     }
 
-    fn outcome(&self, staged: Result<Arc<Stage>>, meant: Option<PublishId>) -> Outcome {
+    fn outcome(&self, staged: Result<Arc<Stage>>, tried: Tried) -> Outcome {
         match staged {
             Ok(stage) => {
                 let keeps_loan = is_watch(&stage.selector) && self.is_polled.load(Relaxed);
                 Outcome::Staged { stage, confirmation: None, keeps_loan }
             }
-            Err(error) => Outcome::Failed(error, meant),
+            Err(error) => Outcome::Failed(error, tried),
         }
     }
 
@@ -262,14 +307,15 @@ impl Stager {
             Selector::Changed(pin, from) => (Selector::Pin(pin.clone()), Some(*from)),
             other => (other.clone(), None),
         };
+        let told = self.told();
         let held = match Held::take(&self.source.store, &self.source.wanted.model, question, true).await {
             Ok(held) => Some(held).filter(|held| Some(held.version().number) != unwanted),
             Err(error) if error.kind == ErrorKind::NotFound && selector.waits() => None,
-            Err(error) => return Outcome::Failed(error, None),
+            Err(error) => return Outcome::Failed(error, Tried::Question),
         };
         // A revert has the same publish under another number, which the reader would go on to misreport.
         let meant = held.as_ref().map(|held| (held.version().publish, held.version().number));
-        let publish = meant.map(|(publish, _)| publish);
+        let number = meant.map(|(_, number)| number);
         match earlier {
             Outcome::Staged { stage, .. }
                 if meant == Some((stage.hold.version.publish, stage.hold.version.number)) =>
@@ -277,12 +323,18 @@ impl Stager {
                 return Outcome::Staged { stage, confirmation: held.map(Box::new), keeps_loan: false };
             }
             // An old error counts only once it has come twice for the same version.
-            Outcome::Failed(error, before) if before.is_some() && before == publish => {
-                return Outcome::Failed(error, before);
+            Outcome::Failed(error, Tried::Again(before)) if Some(before.number()) == number => {
+                return Outcome::Failed(error, Tried::Again(before));
             }
             stale => drop((stale, held)),
         }
-        self.outcome(self.attempt(&selector, None, tenure).await, publish)
+        let again = |number| Tried::Again(self.presence(number, Instant::now(), told));
+        let tried = number.map_or(Tried::First, again);
+        self.outcome(self.attempt(&selector, None, tenure).await, tried)
+    }
+
+    fn presence(&self, number: u64, since: Instant, told: u64) -> Arc<Presence> {
+        Arc::new(Presence::new(&self.source.store, &self.source.wanted.model, number, since, told))
     }
 
     async fn attempt(
@@ -300,7 +352,8 @@ impl Stager {
         }
         standing.note_staged(hold.version.publish, is_dense);
         let siblings = self.stages.upgrade().unwrap_or_default();
-        let stage = Arc::new(Stage::new(hold, supply, selector.clone(), told, siblings));
+        let presence = self.presence(hold.version.number, hold.since, told);
+        let stage = Arc::new(Stage::new(hold, supply, selector.clone(), presence, siblings));
         // Then an engine that stages while it sleeps never falls behind. But a mirror that ran ahead of another staged
         // version would cost that one the whole view.
         if standing.wants_mirror.load(Relaxed) && stage.is_alone() {
@@ -333,7 +386,7 @@ impl Stager {
                 relapse: (source.session().delta && !standing.keeps_base()).then_some(Relapse::AllDense),
                 held: &Mutex::new(preferred.take()),
             };
-            let error = match source.stage(&self.registration, &request).await {
+            let error = match source.stage(&request).await {
                 Ok((hold, supply)) => match (standing.reason_to_distrust(&hold.version, &supply), supply) {
                     (Some(why), Supply::Patches(_)) => {
                         match Box::pin(source.stage_again((&hold, selector), None, why)).await {

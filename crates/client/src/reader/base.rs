@@ -63,6 +63,9 @@ impl Base {
     }
 }
 
+/// A view, and the sum of each of its pieces.
+type Left = (Arc<Bound>, Arc<[Sum]>);
+
 /// What a reader and its staged versions share.
 pub(super) struct Standing {
     has_deltas: bool,
@@ -82,6 +85,8 @@ pub(super) struct Standing {
     pub base: Mutex<Base>,
     /// If the arrays differ from a base that was only assumed: its layout, and those pieces with the sums that they had.
     pub misassumed: Mutex<Option<(Hash, BTreeMap<usize, Sum>)>>,
+    /// The sums that the last write gave the arrays, if other processes can reach them.
+    pub left_in_shared: Mutex<Option<Left>>,
     /// For how many more versions the last overwrite of the arrays counts.
     overwrite_counts_for: Mutex<u32>,
     /// How many versions the model had lost when this reader first took one that wasn't saved yet.
@@ -101,6 +106,7 @@ impl Standing {
             last_read: Mutex::default(),
             base: Mutex::default(),
             misassumed: Mutex::default(),
+            left_in_shared: Mutex::default(),
             overwrite_counts_for: Mutex::default(),
             losses_known: Mutex::default(),
         }
@@ -119,6 +125,13 @@ impl Standing {
 
     pub fn sharing_of(&self, memory: &dyn ViewMemory) -> Sharing {
         if self.has_private_arrays.load(Relaxed) { Sharing::Private } else { memory.sharing() }
+    }
+
+    pub fn finds_overwritten(&self, memory: &dyn ViewMemory) -> bool {
+        let Some((bound, left)) = self.left_in_shared.lock().clone() else { return false };
+        let Some(pieces) = bound.array_pieces() else { return false };
+        let _turn = self.turns.to_read(memory);
+        !memory.fits(&bound.view).and_then(|()| memory.sum(pieces, None)).is_ok_and(|found| *found == *left)
     }
 
     /// Whether a whole version becomes the base.

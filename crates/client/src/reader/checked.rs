@@ -191,6 +191,7 @@ impl Checked {
                     (bound.own_plan(), mirror.bytes()),
                     (view, apply),
                 ))?;
+                self.note_left(&mirror.state.sums);
                 Ok(self.compare_aliases(&mirror.state.sums, memory))
             }
             Work::Rest(rest) => Ok(self.settle(rest.write(memory)?, memory)),
@@ -201,12 +202,22 @@ impl Checked {
         &self.stage.hold.bound
     }
 
+    /// Records the sums of the version that all of the view has been given.
+    fn note_left(&self, sums: &[Sum]) {
+        if let Some(sharing) = self.sharing {
+            let left = || (self.stage.hold.bound.clone(), sums.into());
+            *self.standing.left_in_shared.lock() = (sharing != Sharing::Private).then(left);
+        }
+    }
+
     fn note(&self, written: &Written) {
         if matches!(written, Written::All) && !self.is_empty {
             *self.standing.last_read.lock() = Some(self.stage.meter.clone());
         }
         match (written, self.sharing, &self.work) {
-            (Written::All, Some(_), _) => {
+            (Written::All, Some(sharing), _) => {
+                let is_comparable = sharing != Sharing::Private && self.bound().array_pieces().is_some();
+                self.standing.left_in_shared.lock().take_if(|_| !is_comparable);
                 self.standing.note_taken(&self.stage.hold.version);
                 self.standing.set_version(Some(self.stage.hold.version.number));
                 self.stage.forget_progress();
@@ -238,6 +249,7 @@ impl Checked {
         if let Patched::Lacking { is_torn } = memory.patch(pieces, &patches.set, prior)? {
             return Ok(Written::Lacking { is_torn });
         }
+        self.note_left(&patches.target.sums);
         self.standing.note_written(patches.target.clone(), self.was_overwritten);
         Ok(Written::All)
     }
@@ -250,7 +262,7 @@ impl Checked {
         apply: &ApplyPlan,
         arrays: &mut dyn ViewMemory,
     ) -> Result<Written, WriteError> {
-        let is_summed = self.sharing.is_some_and(|sharing| self.is_base() || sharing == Sharing::Aliased);
+        let is_summed = self.sharing.is_some_and(|sharing| self.is_base() || sharing != Sharing::Private);
         let summed = is_summed.then(|| self.bound().array_pieces()).flatten();
         // Another process may write the next version to shared memory at any time, and its sums would pass for this
         // one's. So those are taken from the staged bytes.
@@ -289,6 +301,7 @@ impl Checked {
     }
 
     fn conclude_copy(&self, whole: &Whole, sums: Vec<Sum>, arrays: &dyn ViewMemory) -> Written {
+        self.note_left(&sums);
         let written = self.compare_aliases(&sums, arrays);
         if self.is_base() {
             let state = State { contents: whole.contents.clone(), sums: sums.into() };

@@ -19,6 +19,7 @@ mod last_read;
 mod mirror;
 mod patches;
 mod plans;
+mod presence;
 mod registration;
 mod rest;
 mod source;
@@ -38,7 +39,7 @@ use reshard_base::Result;
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{Selector, Tenure, VersionInfo, limits::check_name};
 
-use self::{attempts::Attempts, base::Standing, plans::Wanted, registration::Registration, source::Source};
+use self::{attempts::Attempts, base::Standing, plans::Wanted, source::Source};
 pub use self::{
     checked::Checked,
     last_read::LastRead,
@@ -59,14 +60,13 @@ impl Reader {
         store.session().environment.check_running()?;
         let wanted = Wanted::new(model, shards, store.session().environment.threads())?;
         let standing = Standing::new(store.session());
-        let (source, registration) = (Source::new(store.clone(), Arc::new(wanted)), Registration::default());
+        let source = Source::new(store.clone(), Arc::new(wanted));
         if let Some(node) = store.node()
-            && let Err(NodeError::Refused(error)) =
-                registration.ensure(node, &source.wanted, &source.mappings).await.map_err(NodeError::from)
+            && let Err(NodeError::Refused(error)) = source.register(node).await.map_err(NodeError::from)
         {
             return Err(error);
         }
-        Ok(Self { attempts: Arc::new(Attempts::new(source, standing, registration)), listing: None })
+        Ok(Self { attempts: Arc::new(Attempts::new(source, standing)), listing: None })
     }
 
     pub(crate) fn listed_by(self, listing: Option<Listing>) -> Self {
@@ -84,6 +84,17 @@ impl Reader {
     /// has returned leaves this as it was, like the destinations.
     pub fn version(&self) -> Option<u64> {
         Some(self.attempts.standing.version.load(Relaxed)).filter(|number| *number > 0)
+    }
+
+    /// Whether these arrays are shared memory that no longer holds what this reader left there, as after another process
+    /// has written them, or has died while it did. That takes a pass over them. It can't tell for shards that cast or overlap.
+    pub fn finds_overwritten(&self, arrays: &dyn ViewMemory) -> bool {
+        self.attempts.standing.finds_overwritten(arrays)
+    }
+
+    /// Whether [`Self::finds_overwritten`] has anything to compare.
+    pub fn shares_arrays(&self) -> bool {
+        self.attempts.standing.left_in_shared.lock().is_some()
     }
 
     /// What the last read that wrote anything has cost.
@@ -131,8 +142,9 @@ impl Reader {
     ///
     /// If it times out or is dropped, staging goes on for a while, and the next call with this selector continues it.
     /// With [`Selector::After`] that call gives the staged version even if a newer one has come since, unless this
-    /// client has been told of that. With a number it gives that version even if it has been removed since. With any other
-    /// selector it asks the catalog again, within its timeout.
+    /// client has been told of that. With that selector or a number, it waits for half of its timeout to hear whether
+    /// the version has been removed, and otherwise goes by a question that is asked each second. With any other selector it
+    /// needs the catalog's answer within its timeout.
     ///
     /// Unless the selector is a number, it leaves a version that can't be read for the one that the selector means by then.
     /// The version that it returns stays held until that is dropped, as by [`Store::hold`].
@@ -157,7 +169,7 @@ impl Reader {
         let (session, model) = (self.attempts.source.session(), &self.attempts.source.wanted.model);
         session.environment.check_running()?;
         let setback = Mutex::new("");
-        let stage = self.attempts.stage(&selector, (preferred, tenure), &setback);
+        let stage = self.attempts.stage(&selector, (preferred, tenure), timeout, &setback);
         let what = || self.describe(&selector) + *setback.lock();
         let staged = Staged::new(&self.attempts, session.within(timeout, what, stage).await?, timeout);
         session.marks.lock().note_returned(model, staged.version().number);

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{Relapse, Selector, message::Resolved};
+use reshard_proto::{HoldId, Relapse, Selector, message::Resolved};
 use reshard_session::Session;
 use reshard_stager::{Stagings, pull_pieces};
 
@@ -26,7 +26,11 @@ use super::{
     supply::{Arrival, Request, Supply},
     whole::Whole,
 };
-use crate::{Store, keeper::Keeper, local::NodeError};
+use crate::{
+    Store,
+    keeper::Keeper,
+    local::{LOOK_FOR_NODE_EVERY, LocalNode, NodeError},
+};
 
 /// Pieces that are pulled by themselves are on the heap. They may have this many bytes together, or a sixteenth of
 /// the view if that is more. Past that the view is staged whole, within the budget for that.
@@ -46,7 +50,8 @@ pub(super) fn may_pull_pieces(bound: &Bound, pieces: &[usize]) -> bool {
 pub(super) struct Source {
     pub store: Store,
     pub wanted: Arc<Wanted>,
-    pub mappings: Arc<Mappings>,
+    mappings: Arc<Mappings>,
+    registration: Registration,
     /// For reading without the node.
     own_stages: Mutex<Option<Arc<Stagings>>>,
     last_was_whole: AtomicBool,
@@ -59,6 +64,7 @@ impl Source {
             store,
             wanted,
             mappings: Arc::default(),
+            registration: Registration::default(),
             own_stages: Mutex::default(),
             last_was_whole: AtomicBool::new(false),
             warned: AtomicBool::new(false),
@@ -69,13 +75,26 @@ impl Source {
         self.store.session()
     }
 
-    /// Holds a version and brings it here, as patches from the base where that is less.
-    pub async fn stage(
+    /// Puts the view in its host's demand, unless it is there.
+    pub async fn register(&self, node: &LocalNode) -> Result<()> {
+        self.registration.ensure(node, &self.wanted, &self.mappings).await
+    }
+
+    /// Every conversation with the node begins here, since the node may have restarted and forgotten the view.
+    async fn by_node(
         &self,
-        registration: &Registration,
+        node: &LocalNode,
+        mappings: &Mappings,
         request: &Request<'_>,
-    ) -> Result<(Arc<Hold>, Supply)> {
-        let (hold, mut arrival) = self.arrive(registration, request).await?;
+        under: Option<HoldId>,
+    ) -> Result<(Arc<Hold>, Arrival)> {
+        self.register(node).await?;
+        ByNode { store: &self.store, node, wanted: &self.wanted, mappings, request, under }.arrive().await
+    }
+
+    /// Holds a version and brings it here, as patches from the base where that is less.
+    pub async fn stage(&self, request: &Request<'_>) -> Result<(Arc<Hold>, Supply)> {
+        let (hold, mut arrival) = self.arrive(request).await?;
         if let (Arrival::Whole { reason, .. }, Some(relapse)) = (&mut arrival, request.relapse) {
             *reason = relapse.reason().into();
         }
@@ -103,8 +122,7 @@ impl Source {
         };
         let resolved = loop {
             if let Some(node) = store.node() {
-                let arrive =
-                    async |under| ByNode { store, node, wanted, mappings, request, under }.arrive().await;
+                let arrive = async |under| self.by_node(node, mappings, request, under).await;
                 let arrived = match Box::pin(arrive(None)).await {
                     // A version that a user has removed takes no new hold, and can still be read under the old one.
                     Err(error) if error.kind == ErrorKind::NotFound && request.held.lock().is_none() => {
@@ -229,19 +247,12 @@ impl Source {
         }
     }
 
-    async fn arrive(
-        &self,
-        registration: &Registration,
-        request: &Request<'_>,
-    ) -> Result<(Arc<Hold>, Arrival)> {
+    async fn arrive(&self, request: &Request<'_>) -> Result<(Arc<Hold>, Arrival)> {
         let (store, wanted, mappings) = (&self.store, &*self.wanted, &*self.mappings);
+        let mut stays_away = LOOK_FOR_NODE_EVERY;
         loop {
             if let Some(node) = store.node() {
-                let by_node = async {
-                    registration.ensure(node, &self.wanted, &self.mappings).await?;
-                    ByNode { store, node, wanted, mappings, request, under: None }.arrive().await
-                };
-                match by_node.await.map_err(NodeError::from) {
+                match self.by_node(node, mappings, request, None).await.map_err(NodeError::from) {
                     Ok(arrived) => {
                         self.warned.store(false, Relaxed);
                         *self.own_stages.lock() = None;
@@ -263,8 +274,20 @@ impl Source {
                 .get_or_insert_with(|| Arc::new(store.own_stages(&wanted.model)))
                 .clone();
             let alone = Alone { store, wanted, stages: &stages };
-            if let Some(arrived) = store.without_node(alone.arrive(request)).await {
-                return arrived;
+            // A wait goes back to its node, so that the host takes the version once. A pull that has begun goes on.
+            let may_go_back = async {
+                store.node_answers(stays_away).await;
+                request.held.lock().is_none()
+            };
+            tokio::select! {
+                biased;
+                arrived = store.without_node(alone.arrive(request)) => {
+                    if let Some(arrived) = arrived {
+                        return arrived;
+                    }
+                }
+                // A node that answers, and yet fails every read, must not keep interrupting.
+                true = Box::pin(may_go_back), if request.held_as.waits() => stays_away *= 2,
             }
         }
     }

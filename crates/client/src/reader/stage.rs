@@ -17,6 +17,7 @@ use super::{
     last_read::Meter,
     mirror::Mirror,
     patches::Patches,
+    presence::Presence,
     source::{Read, Source},
     state::State,
     supply::Supply,
@@ -54,8 +55,7 @@ pub(super) struct Stage {
     pub hold: Arc<Hold>,
     /// What the caller asked for.
     pub selector: Selector,
-    /// The highest version that the client had been told of when staging began.
-    pub told: u64,
+    pub presence: Arc<Presence>,
     /// Whether a pull fails once the version can't be read and the selector means another. Otherwise it goes on waiting.
     pub gives_way: AtomicBool,
     /// Whether a pull has come to that, or has found the version lost.
@@ -72,12 +72,18 @@ pub(super) struct Stage {
 }
 
 impl Stage {
-    pub fn new(hold: Arc<Hold>, supply: Supply, selector: Selector, told: u64, siblings: Arc<()>) -> Self {
+    pub fn new(
+        hold: Arc<Hold>,
+        supply: Supply,
+        selector: Selector,
+        presence: Arc<Presence>,
+        siblings: Arc<()>,
+    ) -> Self {
         Self {
             meter: Meter::of_staging(&hold, &supply),
             hold,
             selector,
-            told,
+            presence,
             gives_way: AtomicBool::new(false),
             is_unreadable: AtomicBool::new(false),
             supply,

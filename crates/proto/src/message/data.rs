@@ -135,6 +135,8 @@ pub enum DataRequest {
     /// Lists a local reader until the connection closes. It sends this again whenever it has changed or has heard of a
     /// roll call, and every few seconds. Each is answered with `Heard`, which also comes whenever that changes.
     Report(ReaderReport),
+    /// Has the node ask the catalog whether a version exists. Answered with `HasVersion`.
+    HasVersion { model: String, number: u64 },
 }
 
 /// A node's answer. See [`DataRequest`] for which goes with which.
@@ -169,6 +171,7 @@ pub enum DataResponse {
     Hops(Vec<Option<u32>>),
     Keepers(super::Keepers, crate::Place),
     Declined,
+    HasVersion(bool),
     /// `order` is the place of the order that it answers. If it `is_coded`, its bytes follow as entropy-coded blocks.
     Parcel {
         order: u32,

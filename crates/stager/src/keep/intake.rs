@@ -25,6 +25,7 @@ use super::{
     chain::{Base, Link},
 };
 use crate::{
+    outage::Outage,
     pull::{Pull, Sink, Transfer},
     uncut::{read_deltas, read_whole},
 };
@@ -68,7 +69,13 @@ impl Keep {
         }
         let intake = self.intake(job, may_be_whole);
         intake.pull.locate_each(vec![Located::clone(&job.extent)]);
-        intake.pull.hurry(job.extent.index, job.extent.clone()).await;
+        // The next version's fetch of this extent waits for this one.
+        let outage = self.session.environment.global::<Outage>();
+        tokio::select! {
+            biased;
+            () = outage.until_it_hides(&job.extent) => {}
+            () = intake.pull.hurry(job.extent.index, job.extent.clone()) => {}
+        }
         if intake.inlet.ended.lock().insert(job.extent.index) {
             failures.lock().push((fetch, Instant::now()));
         }

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Tally,
     pull::{Pull, Reach, Transfer},
-    repairs::await_completion,
+    repairs::{await_completion, await_unreadable},
     staging::check_same_order,
 };
 
@@ -207,7 +207,14 @@ async fn pull_each<T>(
     let orders = Arc::new(Orders { are_fingerprints, ..Orders::of_pieces(pieces) });
     let patching =
         Patching::start(session, goal, &layout, orders.clone(), Reach::Keepers(keepers.into()), None);
-    patching.fill(read, resolved).await?;
+    tokio::select! {
+        biased;
+        filled = patching.fill(read, resolved) => filled?,
+        // Fingerprints only save time, so they aren't worth waiting for an absent store.
+        () = await_unreadable(&patching.pull), if are_fingerprints => {
+            return Err(Error::unavailable(format!("no store gives all of version {}", resolved.version.number)));
+        }
+    }
     let patches = patching.patches_at(0).expect("without a budget it never gives up");
     let checked = |(at, (_, patch))| match patch {
         Patch::Whole(bytes) => check(at, bytes),

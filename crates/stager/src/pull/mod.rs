@@ -3,7 +3,10 @@
 mod request;
 mod task;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::AtomicUsize},
+};
 
 use reshard_base::{Hash, Result};
 use reshard_net::Connection;
@@ -102,6 +105,8 @@ enum Input {
 pub(crate) struct Pull {
     inputs: mpsc::UnboundedSender<Input>,
     pub progress: watch::Receiver<Progress>,
+    /// How many parcels have come.
+    pub arrived: Arc<AtomicUsize>,
 }
 
 impl Pull {
@@ -110,8 +115,10 @@ impl Pull {
         let ((inputs, receiver), (sender, progress)) =
             (mpsc::unbounded_channel(), watch::channel(Progress::Pulling));
         let environment = transfer.session.environment.clone();
-        environment.spawn(task::Puller::new(transfer, sink, sender).run(receiver));
-        Self { inputs, progress }
+        let puller = task::Puller::new(transfer, sink, sender);
+        let arrived = puller.here.clone();
+        environment.spawn(puller.run(receiver));
+        Self { inputs, progress, arrived }
     }
 
     /// Whether every parcel has come, or the sink has failed.

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -66,7 +69,7 @@ pub(super) struct Puller<S> {
     stages: Vec<Stage>,
     /// How many parcels have been located, and how many have come.
     located: usize,
-    here: usize,
+    pub here: Arc<AtomicUsize>,
     wants: usize,
     /// An extent has gone, as after an aborted publish. Pulling rests until extents are located again.
     is_halted: bool,
@@ -94,7 +97,7 @@ impl<S: Sink> Puller<S> {
             sink,
             progress,
             located: 0,
-            here: 0,
+            here: Arc::default(),
             wants: 0,
             is_halted: false,
             requests: JoinSet::new(),
@@ -124,7 +127,7 @@ impl<S: Sink> Puller<S> {
         self.plan(&mut roster).await;
         let mut check = tokio::time::interval(CHECK_EVERY);
         check.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while self.here < self.stages.len() && !self.sink.has_failed() {
+        while self.here.load(Relaxed) < self.stages.len() && !self.sink.has_failed() {
             self.act();
             let (before, is_asking) = (Instant::now(), !self.requests.is_empty());
             tokio::select! {
@@ -331,8 +334,8 @@ impl<S: Sink> Puller<S> {
     fn arrived(&mut self, Arrival { request, parcel, bytes, has_crossed_link, far_round_trip }: Arrival) {
         far_round_trip.inspect(|round_trip| self.link.far_window.lock().round_trip = *round_trip);
         let now = self.now();
-        (self.stages[parcel as usize], self.here, self.bytes) =
-            (Stage::Here, self.here + 1, self.bytes + bytes);
+        (self.stages[parcel as usize], self.bytes) = (Stage::Here, self.bytes + bytes);
+        self.here.fetch_add(1, Relaxed);
         self.waiters.remove(&parcel);
         self.stuck_since.remove(&parcel);
         if let Reach::Peers { peers, .. } = &self.transfer.reach {

@@ -99,7 +99,7 @@ async fn a_call_never_returns_what_was_right_only_for_an_earlier_one() {
             assert_eq!(fetch_within(&mut worker, selector, WAIT).await, Ok(newer));
             worker.assert_holds(&job, newer);
         }
-        // A refusal doesn't outlast its cause, and a removed version is refused once a call has returned it.
+        // A refusal doesn't outlast its cause, and a removed version is refused although it is staged.
         let next = Selector::Number(job.newest() + 1);
         assert_eq!(
             fetch_within(&mut worker, next.clone(), WAIT).await.unwrap_err().kind,
@@ -109,7 +109,6 @@ async fn a_call_never_returns_what_was_right_only_for_an_earlier_one() {
         let version = job.step().await;
         leave_finished(&worker, &next).await;
         job.store.remove(MODEL, Some(version), WAIT).await.unwrap();
-        assert_eq!(fetch_within(&mut worker, next.clone(), WAIT).await, Ok(version));
         assert_eq!(fetch_within(&mut worker, next, WAIT).await.unwrap_err().kind, ErrorKind::NotFound);
     }
 }

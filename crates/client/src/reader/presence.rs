@@ -1,0 +1,90 @@
+//! Noticing that a version was removed while its work waited for the next poll. See `journal/polls-and-removals.md`.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Store, moving_on::LOOK_FOR_REMOVAL_EVERY};
+
+/// Whether the version of some finished work still exists.
+pub(super) struct Presence {
+    version: Arc<Version>,
+    /// When the version was held.
+    since: Instant,
+    /// The highest version that the client had been told of when the work began.
+    told: u64,
+    is_parked: watch::Sender<bool>,
+    /// Stays set if a call is cancelled while it asks.
+    is_being_asked: AtomicBool,
+    _watcher: AbortOnDropHandle<()>,
+}
+
+struct Version {
+    store: Store,
+    model: String,
+    number: u64,
+    is_removed: AtomicBool,
+}
+
+impl Version {
+    async fn ask(&self) {
+        self.is_removed.fetch_or(self.store.is_removed(&self.model, self.number).await, Relaxed);
+    }
+}
+
+impl Presence {
+    pub fn new(store: &Store, model: &str, number: u64, since: Instant, told: u64) -> Self {
+        let version = Version { store: store.clone(), model: model.into(), number, is_removed: false.into() };
+        let (version, (is_parked, mut parked)) = (Arc::new(version), watch::channel(false));
+        let (watched, mut asked) = (version.clone(), since);
+        let watcher = store.session().environment.spawn(async move {
+            while !watched.is_removed.load(Relaxed) {
+                sleep_until(asked + LOOK_FOR_REMOVAL_EVERY).await;
+                if parked.wait_for(|is_parked| *is_parked).await.is_err() {
+                    return;
+                }
+                asked = Instant::now();
+                watched.ask().await;
+            }
+        });
+        let _watcher = AbortOnDropHandle::new(watcher);
+        Self { version, since, told, is_parked, is_being_asked: false.into(), _watcher }
+    }
+
+    /// Says whether the work waits for a call. While it does, the catalog is asked in the background.
+    pub fn set_parked(&self, is_parked: bool) {
+        self.is_parked.send_replace(is_parked);
+    }
+
+    /// Asks the catalog, unless the version was held after the call `began`. A caller that has cancelled one question
+    /// might cancel every one, so the next call goes without.
+    pub async fn refresh(&self, began: Instant, patience: Duration) {
+        if self.since < began && !patience.is_zero() && !self.is_being_asked.swap(true, Relaxed) {
+            _ = timeout(patience, Box::pin(self.version.ask())).await;
+            self.is_being_asked.store(false, Relaxed);
+        }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.version.number
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.version.is_removed.load(Relaxed)
+    }
+
+    /// Work that began after the client was told of a version is below it only if that version is gone.
+    pub fn is_overtaken_by(&self, told: u64) -> bool {
+        self.version.number < told && self.told < told
+    }
+}
