@@ -40,6 +40,10 @@ FREE = re.compile(
         ]
     )
 )
+#: The others are old names, or copies of settings outside `rope_parameters`.
+OPTIONAL_FOR_ROPE = re.compile(
+    r"rope_parameters\.(?!(.*\.)?(type|rope_type|rope_theta|partial_rotary_factor|original_max_\w+)$)"
+)
 
 
 class Settings:
@@ -107,9 +111,11 @@ class Settings:
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
         theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
         others = _flat(live.to_dict()), _after_a_trainer(saved, type(live))
-        for name in sorted(theirs.keys() & first.keys()):
-            if theirs[name] not in (first[name], *(it[name] for it in others if name in it)):
-                yield name, theirs[name], first[name]
+        # It fills in none among RoPE's, so there a setting that one side lacks differs too.
+        lone = {name for name in theirs.keys() ^ first.keys() if OPTIONAL_FOR_ROPE.search(name)}
+        for name in sorted(theirs.keys() & first.keys() | lone):
+            if theirs.get(name) not in (first.get(name), *(it[name] for it in others if name in it)):
+                yield name, theirs.get(name), first.get(name)
 
 
 def _parsed(contents: bytes) -> Any:
