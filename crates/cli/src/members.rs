@@ -87,7 +87,8 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
         Error::timeout(format!("{left} extents are still on node {id}; it goes on draining, so wait again"))
     })??;
     drop(bar);
-    if let Some(unsaved) = crate::inspect::once_saved(&store, &client, |_| true).await?.1.first() {
+    let status = store.status(client.timeout()).await?;
+    if let Some(unsaved) = crate::inspect::once_saved(&store, &client, status, |_| true).await?.1.first() {
         return Err(Error::timeout(format!("node {id} is empty, but {unsaved}; wait again")));
     }
     client.format.announce(json, || format!("Node {id} is drained, and can be removed."))

@@ -29,8 +29,8 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     let asked = async {
         let store = args.client.connect().await?;
         match args.check {
-            true => once_saved(&store, &args.client, |status| status.problems().is_empty()).await,
-            false => Ok((store.status(args.client.timeout()).await?, Vec::new())),
+            true => check(&store, &args.client).await,
+            false => Ok((store.status(args.client.timeout()).await?, None)),
         }
     };
     let (status, unsaved) = asked.await.map_err(|error| match error.kind {
@@ -64,16 +64,36 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     if args.check && !problems.is_empty() {
         return Err(Error::unavailable(format!("the cluster is {health}: {}", problems.join("; "))));
     }
-    unsaved.first().map_or(Ok(()), |version| Err(Error::unavailable(version.to_string())))
+    unsaved.map_or(Ok(()), |why| Err(Error::unavailable(why)))
 }
 
-/// Waits for the versions that are unsaved now, for as long as `goes_on` says. Gives the last status, and those that are left.
+/// Gives the last status, and what is wrong with a version that was unsaved at first.
+async fn check(store: &Store, client: &Client) -> Result<(ClusterStatus, Option<String>)> {
+    let first = store.status(client.timeout()).await?;
+    let awaited = first.unsaved.clone();
+    tracing::debug!("the check waits for {} versions", awaited.len());
+    let (status, left) = once_saved(store, client, first, |status| status.problems().is_empty()).await?;
+    if let Some(version) = left.first() {
+        return Ok((status, Some(version.to_string())));
+    }
+    // A version that is no longer unsaved may be lost.
+    for UnsavedStatus { model, version, .. } in awaited {
+        match store.wait_saved(&model, version, client.timeout()).await {
+            Err(error) if error.kind != ErrorKind::NotFound => return Ok((status, Some(error.message))),
+            _ => {}
+        }
+    }
+    Ok((status, None))
+}
+
+/// Waits for the versions that are unsaved in `status`, for as long as `goes_on` says. Gives the last status, and those that are left.
 pub async fn once_saved(
     store: &Store,
     client: &Client,
+    mut status: ClusterStatus,
     goes_on: impl Fn(&ClusterStatus) -> bool,
 ) -> Result<(ClusterStatus, Vec<UnsavedStatus>)> {
-    let (began, mut status) = (Instant::now(), store.status(client.timeout()).await?);
+    let began = Instant::now();
     let name = |it: &UnsavedStatus| (it.model.clone(), it.version);
     let awaited = BTreeSet::from_iter(status.unsaved.iter().map(name));
     loop {

@@ -78,6 +78,24 @@ async fn readers_have_a_version_before_it_is_saved_and_saving_needs_neither_its_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_check_fails_if_a_version_is_lost_while_it_waits() {
+    use std::io::{BufRead, BufReader};
+
+    let (rig, mut rank) = started().await;
+    rig.pace_disk(1, DiskPace::ReadsHang).unwrap();
+    assert_eq!(rank.publish(&model(2), None).await.wait_committed(WAIT).await, Ok(2));
+    let home = Home::new();
+    let mut command = home.command(&["status", "--check"]);
+    command.env("RESHARD_URL", rig.url().unwrap().reveal()).env("RESHARD_LOG", "debug");
+    let mut check = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(check.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("the check waits for 1 versions")));
+    rig.store.remove(MODEL, Some(2), WAIT).await.unwrap();
+    log.for_each(drop);
+    assert_eq!(check.wait().unwrap().code(), Some(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_base_that_fails_its_read_back_is_mended_before_the_version_is_acknowledged() {
     let (rig, mut rank) = started().await;
     empty_caches(&rig).await;

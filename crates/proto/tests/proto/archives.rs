@@ -402,3 +402,14 @@ fn a_store_whose_uploads_hang_is_raced_and_gets_none_of_the_next_version() {
     }
     assert_eq!(rig.archive().newest, Some(2));
 }
+
+#[test]
+fn repair_is_offered_the_archive_only_if_no_store_has_a_sound_copy() {
+    for has_one in [true, false] {
+        let mut rig = Rig::archiving(1, 1);
+        rig.save_next(1, Default::default());
+        rig.upload_all();
+        rig.pass(5, &[report(1, false), report(2, has_one)]);
+        assert_eq!(rig.last_repair.unwrap().archived.is_none(), has_one);
+    }
+}

@@ -115,6 +115,7 @@ pub struct Rig {
     pub asked: Vec<(u64, Ticket)>,
     /// The passes of reading that they haven't answered, each with its store and its number of versions.
     pub passes: Vec<(u64, Ticket, usize)>,
+    pub last_repair: Option<reshard_proto::salvage::RepairOrder>,
     /// The uploads that they haven't answered.
     pub uploads: Vec<(u64, Ticket, ArchiveOrder)>,
     pub last_occasion: Option<Occasion>,
@@ -138,6 +139,7 @@ impl Rig {
             asked,
             passes,
             uploads: Vec::new(),
+            last_repair: None,
             last_occasion,
             leader,
             now,
@@ -182,7 +184,10 @@ impl Rig {
                     self.passes.push((store.id.0, ticket, parts.len()))
                 }
                 Action::Archive { ticket, store, order } => self.uploads.push((store.id.0, ticket, *order)),
-                Action::Repair { ticket, store, .. } => self.asked.push((store.id.0, ticket)),
+                Action::Repair { ticket, store, order } => {
+                    self.last_repair = Some(order);
+                    self.asked.push((store.id.0, ticket));
+                }
                 Action::Confirm { ticket, store, occasion, .. } => {
                     self.last_occasion = Some(occasion);
                     self.asked.push((store.id.0, ticket));

@@ -6,7 +6,10 @@ use reshard_base::NodeId;
 
 use crate::{
     ExtentId, Peer, Time,
-    leader::{Action, Pending, Step, nodes::Source},
+    leader::{
+        Action, Pending, Step,
+        nodes::{Has, Source},
+    },
     salvage::RepairOrder,
 };
 
@@ -38,7 +41,11 @@ pub(in crate::leader) fn order_copy(
         sources: sources.iter().map(|source| catalog.address(source.store)).collect(),
         wanted_for: since.map_or(Duration::MAX, |since| step.now.saturating_sub(since)),
         insists,
-        archived: catalog.archived_source(id).map(Box::new),
+        // A bucket that is silent would hold up a copy that the stores can make by themselves.
+        archived: catalog
+            .archived_source(id)
+            .filter(|_| sources.iter().all(|it| it.has != Has::Sound))
+            .map(Box::new),
         lacks_only_deltas,
         min_room_bytes,
     };
