@@ -24,6 +24,8 @@ __all__ = [
     "check_cancelled",
     "check_pin",
     "draw_launch",
+    "engine_proof",
+    "engine_token",
     "hide_credentials",
     "main",
     "refuse_mapped_twice",

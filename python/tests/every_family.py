@@ -8,6 +8,7 @@ from pathlib import Path
 import torch
 import transformers
 from conftest import COMMAND
+from transformers.initialization import no_init_weights
 from transformers.models.auto import modeling_auto
 
 from reshard import InvalidArgument
@@ -93,7 +94,7 @@ def tiny(family: str) -> torch.nn.Module:
         if (size := kind(copy.deepcopy(config)).num_parameters()) > MAX_PARAMETERS:
             raise ValueError(f"it has {size} parameters")
     torch.manual_seed(0)
-    with transformers.initialization.no_init_weights():
+    with no_init_weights():
         model = kind(config)
     model.tie_weights()
     with torch.no_grad():

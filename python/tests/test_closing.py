@@ -62,6 +62,18 @@ def test_a_commit_that_was_given_up_for_a_new_writer_is_not_raised_at_the_end(cl
         assert [commit.wait(PATIENCE) for commit in [it.publish(step=2) for it in writers]] == [1, 1]
 
 
+def test_a_single_ranks_poll_gives_no_publish_up(own_cluster, model):
+    shards = [Shard("w", np.arange(4_000_000))]
+    with reshard.connect(own_cluster.url, node=False) as store:
+        writer = store.writer(model, shards)
+        with own_cluster.paused():
+            commit = writer.publish(pin="best")
+            with pytest.raises(reshard.Timeout):
+                commit.wait(0)
+        assert store.writer(model, shards).publish().wait(PATIENCE) == 2
+        assert store.info(model, "best").version == 1
+
+
 @pytest.mark.parametrize("closer", ["thread", "signal"])
 def test_close_keeps_its_timeout_beside_a_publish_that_waits(cluster, store, model, closer):
     own, outcomes = reshard.connect(cluster.url), []

@@ -369,3 +369,11 @@ def test_a_versions_number_as_text_is_not_taken_for_a_missing_checkpoint(store, 
         CheckpointReader(store, model, "1").exists()
     with pytest.raises(reshard.InvalidArgument, match="version number"):
         store.info(model, "1")
+
+
+def test_a_pickle_has_no_credential(cluster, store, model, monkeypatch):
+    saved = pickle.dumps((CheckpointWriter(store, model), CheckpointReader(store, model)))
+    assert cluster.url.split("//")[1].split("@")[0].encode() not in saved
+    monkeypatch.setattr("reshard.torch._checkpoint.link._urls", {})
+    monkeypatch.setenv("RESHARD_URL", cluster.url)
+    assert not pickle.loads(saved)[1].exists()

@@ -79,9 +79,11 @@ impl Fate {
         })
     }
 
-    /// Whether the caller's last wait for it has ended with an error, if only a timeout.
+    /// Whether the caller's last wait for it has ended with an error. A timeout counts only among several ranks, where it
+    /// is how a rank learns that another is missing.
     fn has_troubled_caller(&self) -> bool {
-        self.seen.get().is_some() || self.progress.lock().was_awaited_in_vain(self.number)
+        self.seen.get().is_some()
+            || self.name.world_size > 1 && self.progress.lock().was_awaited_in_vain(self.number)
     }
 
     /// Its name, if it is no version though its caller has had no error for it.

@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
+import hashlib
 import os
+from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
-from reshard import Store, connect
+from reshard import InvalidArgument, Store, connect
 from reshard._arguments import refuse
+
+#: The URLs that this process has been given, by their hashes. A pickle has only the hash.
+_urls: dict[bytes, str] = {}
 
 
 class Link:
@@ -18,12 +23,20 @@ class Link:
         #: Names the cluster, without the credential.
         self.cluster = repr(store)
         self._arguments = {**store._connect_arguments(), "timeout": timeout}
+        self._url_hash = _remember(self._arguments.pop("url"))
         self._stores = {os.getpid(): store}
 
     def store(self) -> Store:
         """It connects on first use, since an error while unpickling would end torch's saving process."""
         if os.getpid() not in self._stores:
-            self._stores = {os.getpid(): connect(**self._arguments)}
+            store = connect(_urls.get(self._url_hash), **self._arguments)
+            if self._url_hash not in _urls and (found := repr(store)) != self.cluster:
+                store.close()
+                raise InvalidArgument(
+                    f"a pickle has no credential, and this process connects to {found}; set $RESHARD_URL to "
+                    f"a URL of {self.cluster}"
+                )
+            self._stores = {os.getpid(): store}
         return self._stores[os.getpid()]
 
     def opened(self) -> Store | None:
@@ -32,3 +45,20 @@ class Link:
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_stores": {}}
+
+
+def _remember(url: str) -> bytes:
+    _urls[digest := hashlib.sha256(url.encode()).digest()] = url
+    return digest
+
+
+def _receive(state: dict[str, Any], url: str | None) -> Link:
+    link = Link.__new__(Link)
+    vars(link).update(state)
+    if url is not None:
+        _remember(url)
+    return link
+
+
+# Only `multiprocessing`, by which torch reaches its saving process, passes the credential on.
+ForkingPickler.register(Link, lambda link: (_receive, (link.__getstate__(), _urls.get(link._url_hash))))

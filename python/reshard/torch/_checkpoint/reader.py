@@ -59,7 +59,7 @@ class CheckpointReader(StorageReader):
     A failed load has `NotFound` among its `failures` only if there is no such checkpoint.
 
     Args:
-        store: From `reshard.connect`. A pickled reader connects anew, so its pickle has the credential.
+        store: From `reshard.connect`. A pickled reader has no credential, and connects anew.
         name: The model's name.
         version: A number or a pin's name, by default the newest. A load's `checkpoint_id` replaces it, for
             later loads too.

@@ -61,7 +61,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     which keeps the checkpoint until `store.unpin` or the next save under that id.
 
     Args:
-        store: From `reshard.connect`. A pickled writer connects anew, so its pickle has the credential.
+        store: From `reshard.connect`. A pickled writer has no credential, and connects anew.
         name: The model's name.
         meta: Anything that JSON can hold, kept with the version as it is when each save is called.
         timeout: Seconds for each wait: for an earlier save, for the other ranks, and for the commit.
