@@ -76,7 +76,13 @@ fn conversation(group: u64) -> Vec<u8> {
         let extents = layout.extents_of(rank).map(|index| (index, placed)).collect();
         let publish = PublishId { group, sequence: 0 };
         requests.push(Request::Attend { group, rank, stores: Hash::of(&[]), own_store: None, site: None });
-        requests.push(Request::Align { publish, rank, first_step: 0, step: 1, beginning: Default::default() });
+        requests.push(Request::Align {
+            publish,
+            rank,
+            first_step: 0,
+            step: 1,
+            beginning: Default::default(),
+        });
         requests.push(Request::Receipt(Receipt { publish, rank, extents, closing: Some(closing) }));
     }
     let changes = [
