@@ -53,6 +53,12 @@ impl Lag {
         }
     }
 
+    /// Whether the catalog still remembers committing the version with this number and commit time.
+    pub fn vouches_for(&self, number: u64, time_ms: Option<u64>) -> bool {
+        let History { listed, retired, .. } = &self.history;
+        (listed.contains_key(&number) || retired.contains_key(&number)) && !self.is_withdrawn(number, time_ms)
+    }
+
     /// How many versions, or moves of the pin, have come since this one. Numbers may leap, so they can't be subtracted.
     pub fn missed(&self, number: u64) -> usize {
         let History { listed, retired, pinned, .. } = &self.history;

@@ -56,6 +56,8 @@ pub enum Verdict {
 struct Served {
     number: u64,
     time_ms: Option<u64>,
+    /// Whether this follower has loaded it, or the catalog has vouched for it. Any other may be another cluster's.
+    is_ours: bool,
     /// When the follower learned that it was removed or lost, or is another cluster's.
     withdrawn_at: Option<Instant>,
     /// Whether that is too long ago for the replica to be ready.
@@ -103,6 +105,7 @@ impl State {
     pub fn note_history(&mut self, history: History, now: Instant) {
         self.lag.get_or_insert_with(|| Lag::new(self.is_pinned)).note(history);
         self.cluster_error = None;
+        self.recognise();
         self.time_withdrawal(now);
     }
 
@@ -125,11 +128,13 @@ impl State {
             self.serve(it.version, it.time_ms);
             self.served.iter_mut().for_each(|served| served.is_marked_stale = it.stale == it.version);
         }
+        self.recognise();
         self.time_withdrawal(now);
     }
 
     pub fn note_load(&mut self, update: Update, time_ms: u64, now: Instant) {
         self.serve(Some(update.version), Some(time_ms));
+        self.served.iter_mut().for_each(|served| served.is_ours = true);
         (self.last_update, self.loaded_at, self.is_stalled) = (Some(update), Some(now), false);
     }
 
@@ -138,10 +143,17 @@ impl State {
             self.served = number.map(|number| Served {
                 number,
                 time_ms,
+                is_ours: false,
                 withdrawn_at: None,
                 is_overdue: false,
                 is_marked_stale: false,
             });
+        }
+    }
+
+    fn recognise(&mut self) {
+        if let (Some(lag), Some(it)) = (&self.lag, &mut self.served) {
+            it.is_ours |= lag.vouches_for(it.number, it.time_ms);
         }
     }
 
@@ -239,7 +251,8 @@ impl State {
 
     /// Whether the replica is ready with this version of this cluster. Without a pin, a later one will do.
     pub fn has_reached(&self, version: Option<u64>) -> bool {
-        let is_confirmed = self.lag.is_some() && !self.is_withdrawn();
+        let is_confirmed =
+            self.lag.is_some() && self.served.is_some_and(|it| it.is_ours) && !self.is_withdrawn();
         is_confirmed && self.status().ready && version.is_none_or(|version| !self.is_news(version))
     }
 

@@ -71,3 +71,17 @@ fn silent_ranks_lose_their_turn_before_the_replica_loses_its_version() {
     state.note_sighting(Ok(Sighting { silent_ms: 30_000, is_hung: true, ..sighting(2) }), now, now);
     assert!(!state.status().ready && state.verdict() == Verdict::Unknown);
 }
+
+#[test]
+fn a_forgotten_version_ends_a_wait_only_if_it_is_known_to_be_this_clusters() {
+    let (now, later) = (Instant::now(), || History { forgotten: 20, pinned: vec![281], ..history(&[281]) });
+    let mut stranger = State { is_pinned: true, max_behind: 3, ..State::default() };
+    stranger.note_sighting(Ok(sighting(2)), now, now);
+    stranger.note_history(later(), now);
+    assert!(!stranger.has_reached(None) && !stranger.has_reached(Some(2)));
+    assert_eq!(stranger.target(), Some(281));
+
+    let mut known = replica(&[2], now);
+    known.note_history(later(), now);
+    assert!(known.has_reached(None));
+}
