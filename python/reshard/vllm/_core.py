@@ -38,6 +38,8 @@ ERRANDS = {
 WRITES = {"finish_weight_update", "reshard_apply", "reload_weights", "reset_weights"}
 #: Those that run one at a time, in the order in which they came.
 IN_TURN = {*ERRANDS, *WRITES, "start_weight_update", "reshard_unprepare_adapter"}
+#: How long the core answers for its workers. Then it asks them again, so that a hung one is noticed.
+REMEMBERS_S = 5.0
 
 
 @functools.cache
@@ -101,6 +103,7 @@ class Updates:
         self._note: str | None = None
         #: The workers' versions, if they were asked since their last update.
         self._loaded: list[Any] | None = None
+        self._answered_at = 0.0
         #: The arguments of the last `reshard_rename`, which comes once a second, unless an update has since.
         self._named: list[Any] | None = None
         #: The paths that each adapter's name has had, ending with its present one.
@@ -124,7 +127,8 @@ class Updates:
             (self._note,) = given["args"] or (self._note,)
             return [self._note]
         if method == "reshard_loaded":
-            self._loaded = self._loaded or call()
+            if not self._loaded or time.monotonic() >= self._answered_at + REMEMBERS_S:
+                self._loaded, self._answered_at = call(), time.monotonic()
             return self._loaded
         if method == "reshard_rename":
             if self._named != list(given["args"]):

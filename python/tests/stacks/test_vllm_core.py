@@ -37,6 +37,20 @@ def test_a_load_that_would_mix_versions_is_refused(is_running, is_paused, resets
     assert (len(loads), core._weight_version) == ((0, "1") if refusal else (1, "2"))
 
 
+def test_an_idle_core_answers_for_its_workers_only_for_a_while():
+    updates, asked = Updates(mock.Mock()), []
+
+    def ask(method):
+        asked.append(now)
+        return [("policy", 1)]
+
+    with mock.patch("reshard.vllm._core.time", monotonic=lambda: now):
+        for second in (100, 101, 110, 111):
+            now = second
+            assert updates.collective_rpc(functools.partial(ask, "reshard_loaded")) == [("policy", 1)]
+    assert asked == [100, 110]
+
+
 def connector(kind=ExampleConnector, **members):
     return object.__new__(type(kind.__name__, (kind,), members))
 
