@@ -138,11 +138,16 @@ def _kind(settings: Mapping[str, Any]) -> object:
     return settings.get("model_type")
 
 
+def _is_unused(name: object, settings: Mapping[Any, Any]) -> bool:
+    """Qwen's `max_window_layers` says which layers have a sliding window, if any may."""
+    return name == "max_window_layers" and settings.get("use_sliding_window") is False
+
+
 def _flat(settings: Mapping[Any, Any], prefix: str = "") -> dict[str, object]:
     """The settings that aren't `FREE`, by their dotted names."""
     flat: dict[str, object] = {}
     for name, value in settings.items():
-        if FREE.fullmatch(str(name)):
+        if FREE.fullmatch(str(name)) or _is_unused(name, settings):
             continue
         if isinstance(value, Mapping):
             flat |= _flat(value, f"{prefix}{name}.")

@@ -7,6 +7,7 @@ import transformers
 from every_family import CLASSES
 from vllm.transformers_utils.config import get_config
 
+import reshard
 from reshard._engines.settings import Settings
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -28,3 +29,16 @@ def test_each_familys_config_passes_once_a_trainer_has_filled_in_its_defaults(tm
         Settings(live, str(folder), None)._compare(published.encode(), 1)
         compared.append(family)
     assert len(compared) > 0.8 * len(CLASSES) and {"falcon_h1", "hy_v4"} <= set(compared)
+
+
+def test_the_layers_with_a_window_are_compared_only_if_windows_are_on(tmp_path):
+    def compare(engine_slides, version_slides):
+        live = transformers.Qwen2Config(use_sliding_window=engine_slides, max_window_layers=24)
+        live.save_pretrained(tmp_path)
+        given = transformers.Qwen2Config(use_sliding_window=version_slides, max_window_layers=21)
+        Settings(live, str(tmp_path), None)._compare(given.to_json_string().encode(), 1)
+
+    compare(False, False)
+    for slides in [(True, True), (True, False), (False, True)]:
+        with pytest.raises(reshard.InvalidArgument, match="of another model"):
+            compare(*slides)
