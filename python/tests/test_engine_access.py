@@ -7,16 +7,27 @@ import json
 import os
 import socket
 import stat
+import subprocess
+import sys
 
 import pytest
 from test_following import command, publish, replica  # noqa: F401
 
+import reshard
 from reshard import _native
 from reshard._engines import access
 
 # ruff: noqa: F811
 
 NOTE = {"model": "policy", "pin": None, "stale": None, "leaving": True}
+ENGINE_THAT_READS_TOKENS = """
+import contextlib, os, sys, reshard, toy_engine
+
+with reshard.connect() as store, contextlib.closing(toy_engine.ToyServer(store)) as server:
+    for token in sys.stdin:
+        os.environ["RESHARD_ENGINE_TOKEN"] = token.strip()
+        print(server.url, flush=True)
+"""
 
 
 def post(server, route, body, headers=()) -> int:
@@ -70,6 +81,31 @@ def test_a_follower_with_another_token_is_refused_with_the_remedy(
     del server._listener.verify_request
     assert "RESHARD_ENGINE_TOKEN" in process.stderr.read() and process.wait() != 0 and server.applied == []
     assert store.follow(model, server.url).wait() == 1
+
+
+def test_wait_is_denied_without_the_engines_token_and_once_that_changes(store, model, monkeypatch):
+    publish(store, model, 1)
+    # The two sides read one variable, so the engine needs a process of its own.
+    monkeypatch.setenv("RESHARD_ENGINE_TOKEN", "one")
+    with subprocess.Popen(
+        [sys.executable, "-c", ENGINE_THAT_READS_TOKENS],
+        cwd=os.path.dirname(__file__),
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as engine:
+
+        def url_with(token):
+            print(token, file=engine.stdin, flush=True)
+            return engine.stdout.readline().strip()
+
+        with pytest.raises(reshard.Denied, match="RESHARD_ENGINE_TOKEN"):
+            store.follow(model, url_with("two")).wait(timeout=120)
+        follower = store.follow(model, url_with("one"))
+        assert follower.wait(timeout=120) == 1
+        url_with("two")
+        with pytest.raises(reshard.Denied, match="RESHARD_ENGINE_TOKEN"):
+            follower.wait(2, timeout=120)
 
 
 def test_the_token_is_made_once_in_a_private_file(tmp_path, monkeypatch):
