@@ -375,11 +375,13 @@ impl Model {
                 && version.holds == 0
                 && self.pins.on(number).next().is_none();
             let version = is_unkept.then(|| self.versions.remove(&number))??;
-            self.saving.crowded.remove(&number);
+            self.saving.note_deleted(&version);
             self.past.iter_mut().for_each(|past| past.note_deleted(&version));
             Some(version)
         };
-        doubtful.into_iter().filter_map(take).collect()
+        let taken = doubtful.into_iter().filter_map(take).collect();
+        self.settle_superseded();
+        taken
     }
 
     /// Moving a pin could let the version that had it be deleted, so the caller must ask for that.

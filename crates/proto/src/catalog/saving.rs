@@ -23,7 +23,7 @@ const OUTCOMES_KEPT: usize = 256;
 pub struct Loss {
     /// Its number.
     pub number: u64,
-    /// The publish that made it.
+    /// The publish that made it. A revert has the default, which is no writer's.
     pub publish: PublishId,
     /// Why, for people.
     pub reason: String,
@@ -37,6 +37,11 @@ impl Loss {
     }
 }
 
+/// A revert shares its original's publish, whose writer must not hear of the revert's loss.
+fn maker_of(Version { info, .. }: &Version) -> PublishId {
+    if info.reverted_to.is_some() { PublishId::default() } else { info.publish }
+}
+
 /// A model's versions that aren't saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Saving {
@@ -48,6 +53,9 @@ pub(super) struct Saving {
     /// Those that have been read back, and wait for a rack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub crowded: BTreeSet<u64>,
+    /// The last ones that retention deleted while they were crowded. A later version decides what their writers are told.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    superseded: BTreeMap<u64, PublishId>,
     /// The last versions that were saved after their commit. Retention may delete one in the very entry that saves it.
     #[serde(default)]
     saved: VecDeque<u64>,
@@ -62,6 +70,24 @@ pub(super) struct Saving {
 impl Saving {
     pub fn begin(&mut self, number: u64, pin: Option<String>) {
         self.unsaved.insert(number, pin);
+    }
+
+    pub fn note_deleted(&mut self, version: &Version) {
+        if self.crowded.remove(&version.info.number) {
+            self.superseded.insert(version.info.number, maker_of(version));
+        }
+        // One more than `losses` holds, so that their loss moves `forgotten` past those that are dropped here.
+        if self.superseded.len() > OUTCOMES_KEPT + 1 {
+            self.superseded.pop_first();
+        }
+    }
+
+    fn forget_old_losses(&mut self) {
+        for loss in self.losses.drain(..self.losses.len().saturating_sub(OUTCOMES_KEPT)) {
+            self.forgotten = self.forgotten.max(Some(loss.publish));
+            // One that was lost while crowded is in both lists.
+            self.saved.retain(|number| *number != loss.number);
+        }
     }
 
     /// Has a version get a pin once it is acknowledged, and no later version that was to get it.
@@ -216,11 +242,25 @@ impl Model {
         self.saving.take_pins(number);
         let version = self.versions.get_mut(&number).expect("just settled");
         version.removed = true;
-        let Saving { losses, forgotten, .. } = &mut self.saving;
-        losses.push_back(Loss { number, publish: version.info.publish, reason: reason.to_owned() });
-        if losses.len() > OUTCOMES_KEPT {
-            *forgotten = losses.pop_front().map(|loss| loss.publish).max(*forgotten);
+        self.saving.losses.push_back(Loss { number, publish: maker_of(version), reason: reason.to_owned() });
+        self.saving.forget_old_losses();
+    }
+
+    /// A version that was deleted while crowded is acknowledged with a later one, and lost once no later one waits.
+    pub(super) fn settle_superseded(&mut self) {
+        if self.saving.superseded.is_empty() {
+            return;
         }
+        let acknowledged = self.acknowledged().next_back().map_or(0, |version| version.info.number);
+        let saving = &mut self.saving;
+        saving.superseded = saving.superseded.split_off(&acknowledged);
+        for (number, publish) in saving.superseded.split_off(saving.crowded.last().unwrap_or(&0)) {
+            let reason = "it never reached a second rack, and the versions that replaced it were removed";
+            // The oldest are forgotten first.
+            let place = saving.losses.iter().take_while(|loss| loss.number < number).count();
+            saving.losses.insert(place, Loss { number, publish, reason: reason.into() });
+        }
+        saving.forget_old_losses();
     }
 }
 
@@ -242,7 +282,7 @@ impl Catalog {
         if let Some(loss) = model.losses().find(|loss| loss.number == number) {
             return Err(loss.error(name));
         }
-        if model.saving.saved.contains(&number) {
+        if model.saving.saved.contains(&number) || model.saving.superseded.contains_key(&number) {
             return Ok(true);
         }
         let is_saved = model.check_saved(number).is_ok();
@@ -306,6 +346,7 @@ impl Catalog {
             && model.settle(number, VersionState::Saved)
         {
             model.saving.crowded.extend(is_crowded.then_some(number));
+            model.settle_superseded();
             for pin in model.saving.take_pins(number) {
                 if model.pins.get(&pin).is_none() {
                     model.insert_pin(pin, number);

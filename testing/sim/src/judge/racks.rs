@@ -13,13 +13,22 @@ use crate::world::{note, now, world};
 /// How far the leader's catalog may be behind the log.
 const LEADER_TRAILS: Duration = Duration::from_secs(1);
 
-/// Since when each model has asked for three copies.
 #[derive(Default)]
-pub(super) struct Record(BTreeMap<String, Time>);
+pub(super) struct Record {
+    /// Since when each model has asked for three copies.
+    threes: BTreeMap<String, Time>,
+    /// The versions that had never been acknowledged before the last entry, by model and number.
+    waiting: BTreeSet<(String, u64)>,
+}
 
 pub(super) fn applied(before: &Catalog, after: &Catalog) {
     let world = world();
-    let record = &mut world.judge.racks.borrow_mut().0;
+    let Record { threes: record, waiting } = &mut *world.judge.racks.borrow_mut();
+    waiting.extend(super::versions(before).map(|(model, version)| (model.clone(), version.info.number)));
+    waiting.retain(|(model, number)| {
+        before.models[model].awaits_racks(*number)
+            || super::state_in(before, model, *number) == Some(VersionState::Committed)
+    });
     let threes = after.models.iter().filter(|(_, model)| model.settings.copies == Copies::THREE);
     *record = threes.map(|(name, _)| (name.clone(), record.get(name).copied().unwrap_or(now()))).collect();
     for (model, version) in super::versions(after) {
@@ -41,12 +50,18 @@ pub(super) fn applied(before: &Catalog, after: &Catalog) {
     }
 }
 
-/// A version that is removed while it waits for a rack was never acknowledged, so it is lost.
+/// A version that is removed while it waits for a rack was never acknowledged, so it is lost. So are the deleted ones
+/// that waited for it alone.
 pub(super) fn removed(before: &Catalog, name: &str, only: Option<u64>) {
     let (world, model) = (world(), &before.models[name]);
-    for &number in
-        model.versions.keys().filter(|it| only.is_none_or(|only| only == **it) && model.awaits_racks(**it))
-    {
+    let goes = |number: u64| only.is_none_or(|only| only == number);
+    let last_left = model.versions.keys().copied().rfind(|it| !goes(*it) && model.awaits_racks(*it));
+    let waited = world.judge.racks.borrow().waiting.clone();
+    let deleted = waited
+        .iter()
+        .filter(|(of, it)| of == name && !model.versions.contains_key(it) && Some(*it) > last_left);
+    let removed = model.versions.keys().filter(|it| goes(**it) && model.awaits_racks(**it));
+    for &number in removed.chain(deleted.map(|(_, number)| number)) {
         let mut history = world.judge.history.borrow_mut();
         history.entry((name.into(), number)).and_modify(|it| it.info.state = VersionState::Lost);
     }

@@ -53,6 +53,7 @@ pub fn answered(question: Question, original: u64, answer: Result<u64>) {
             order::seen(model, number);
         }
         Err(Error { kind: ErrorKind::Timeout, .. }) => {}
+        Err(error) if names_lost_revert(&question, original, &error) => note("revert lost", &error),
         Err(error) => {
             note("revert refused", &error);
             let world = world();
@@ -64,6 +65,20 @@ pub fn answered(question: Question, original: u64, answer: Result<u64>) {
             place.map(|place| wishes.remove(place));
         }
     }
+}
+
+/// Whether the caller is told truly that its revert was committed, and then lost while it waited for a rack.
+fn names_lost_revert(question: &Question, original: u64, error: &Error) -> bool {
+    let numbers = Vec::from_iter(world().judge.history.borrow().keys().map(|(_, number)| *number));
+    let is_named =
+        |number: &u64| *number > question.floor && error.message.starts_with(&format!("version {number} of"));
+    let named = numbers.into_iter().find(is_named).and_then(|number| committed(question.model, number));
+    error.kind == ErrorKind::Lost
+        && named.is_some_and(|it| {
+            it.info.state == reshard_proto::VersionState::Lost
+                && it.info.reverted_to.is_some()
+                && has_contents_of(question.model, original, &it.info)
+        })
 }
 
 fn has_same_contents(model: &str, one: u64, other: u64) -> bool {

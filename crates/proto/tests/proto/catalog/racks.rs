@@ -73,3 +73,49 @@ fn a_revert_waits_for_the_rack_too_and_is_lost_if_it_is_removed() {
     assert_refused(subject.catalog.is_saved(MODEL, 2, None), Lost, "it was removed");
     assert_eq!(subject.stored(), [1]);
 }
+
+fn revert_to(subject: &mut Subject, version: u64) {
+    let revert = Command::Revert { request: 99.into(), model: MODEL.into(), version, time_ms: 1 };
+    subject.catalog.apply(revert).unwrap();
+}
+
+#[test]
+fn the_loss_of_a_revert_is_not_its_originals() {
+    let mut subject = with_racks();
+    revert_to(&mut subject, 1);
+    subject.remove(Some(2)).unwrap();
+    assert_eq!(subject.catalog.trail(1).outcome(1, PublishId { group: 1, sequence: 0 }), Some(Ok(())));
+}
+
+#[test]
+fn a_revert_that_retention_deletes_still_waits_for_the_rack() {
+    let mut subject = with_racks();
+    revert_to(&mut subject, 1);
+    subject.publish(Default::default()).unwrap();
+    assert_eq!((subject.stored(), subject.catalog.is_saved(MODEL, 2, None)), (vec![1, 3], Ok(false)));
+}
+
+#[test]
+fn deleted_versions_are_lost_with_the_last_that_they_waited_for() {
+    for (last, only) in [(4, Some(4)), (4, None), (300, Some(300)), (300, None)] {
+        let mut subject = with_racks();
+        (2..=last).for_each(|_| _ = subject.publish(Default::default()).unwrap());
+        subject.remove(only).unwrap();
+        assert_refused(subject.is_saved(last - 1), Lost, "never reached a second rack");
+        let trail = subject.catalog.trail(1);
+        for number in 2..=last {
+            assert!(subject.is_saved(number).is_err(), "{number}");
+            assert!(subject.catalog.is_saved(MODEL, number, None).is_err(), "{number}");
+            assert_ne!(trail.outcome(number, PublishId { group: 1, sequence: number - 1 }), Some(Ok(())));
+        }
+    }
+}
+
+#[test]
+fn a_removal_takes_no_acknowledgement_back() {
+    let mut subject = with_racks();
+    subject.publish(Default::default()).unwrap();
+    subject.catalog.apply(Command::Commit(Commit { extents: vec![placed([1, 3])], ..commit(1, 2) })).unwrap();
+    subject.remove(Some(3)).unwrap();
+    assert!(is_acknowledged(&subject, 2));
+}
