@@ -15,7 +15,7 @@ I weighed these on paper, and built only the last.
 | Keep the original's time in a restored version | It mends the job that only reads. Two jobs that both train still race in silence, on two hosts' clocks. |
 | One object that names the head, written conditionally | A fork would fail the second job's uploads, and so lose its versions. |
 | Each series names its parent | A fork that an operator has settled stays a fork. Deleting a series in the middle makes its parent a head again. |
-| **A restore records the highest number of every series that it saw** | Whoever restores has passed over all of those, so later versions supersede them. Whatever was added since is a second head, and a `Conflict`. Each head tells the whole story, so old series may be deleted or damaged. |
+| **A restore records the highest number of every series that it saw** | Whoever restores has passed over all of those, so later versions supersede them. Whatever was added since is a second head, and a `Conflict`. Each head tells the whole story, so old series may be deleted or damaged. That proved [wrong for a restored copy](bugs/deleting-an-old-series-rolls-training-back.md). |
 
 The record travels in the restore's own commit. A second entry would have left a moment in which the version could be archived without it.
 It counts only for versions from the restore on. Otherwise an old pinned version, uploaded late, would supersede work that came after it.
