@@ -1,4 +1,4 @@
-# An exported adapter blocked the merged model's export
+# An exported adapter blocks the merged model's export
 
 ## Found by
 
@@ -10,17 +10,18 @@ The second export to the folder was refused for the first one's `adapter_config.
 
 ## Cause
 
-The check didn't ask who had written that file.
+The check doesn't know who wrote the adapter.
 
 ## Fix
 
-An adapter that an export wrote counts as the folder's old checkpoint. An adapter still never replaces a whole model,
-which may be its base.
+None: this is open. The first fix took the adapter for an export's if the folder's list named its config. That [deleted
+a user's own adapter](export-deletes-a-users-own-adapter.md), which is worse, and was undone. The list would need a
+digest of the weights.
 
 ## Test
 
-`a_merged_model_replaces_an_exported_adapter` in `crates/cli/tests/export_again.rs`.
+`test_a_merged_model_replaces_an_exported_adapter` in `python/tests/test_exported_adapters.py`, an expected failure.
 
 ## Cost
 
-None.
+None yet.

@@ -72,12 +72,12 @@ fn a_checkpoints_config_changes_only_at_the_users_word() {
 }
 
 #[test]
-fn a_merged_model_replaces_an_exported_adapter() {
+fn no_export_deletes_an_adapter_that_the_user_saved() {
     let cluster = Cluster::start();
     add(&cluster, "lora", 1, "adapter_model.safetensors", &["adapter_config.json"]);
     add(&cluster, "merged", 1, WHOLE, &["config.json"]);
-    for model in ["lora", "merged"] {
-        cluster.json(&["export", model, "out"]);
-    }
-    assert_files(&cluster, "out", &[WHOLE, INDEX, "config.json"]);
+    cluster.json(&["export", "lora", "out"]);
+    save(&small_model(2), &cluster.home.path("out/adapter_model.safetensors"), None);
+    cluster.run(&["export", "merged", "out"]).fails(InvalidArgument, &["adapter"]);
+    assert_files(&cluster, "out", &["adapter_model.safetensors", "adapter_config.json"]);
 }

@@ -209,3 +209,12 @@ def test_a_store_keeps_both_of_two_files_with_one_id_and_other_bytes(make_cluste
             assert [client.get(model, "w", timeout=PATIENCE)[0] for model in models] == [2] * len(models)
         for host in cluster.hosts:
             host.stop(signal.SIGTERM)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting an image needs root")
+def test_the_roots_of_two_new_disks_are_different_destinations(make_cluster):
+    cluster = make_cluster(["voter"])
+    disks = [cluster.folder / name for name in "ab"]
+    for disk in disks:
+        shell(f"mkdir {disk} && mkfs.ext4 -q {disk}.img 8M && mount -o loop {disk}.img {disk}")
+    assert len({cluster.offline("folder-id", disk).stdout for disk in disks}) == 2

@@ -25,11 +25,12 @@ pub struct Leftovers {
 impl Leftovers {
     /// A version that brings no tokenizer keeps the folder's, and likewise for the config and the processor.
     pub fn find(volume: &Volume, folder: &Path, extras: &Extras) -> Result<Self> {
-        let (path, listed) = (folder.join(LIST_FILE), exported(volume, folder)?);
-        let is_superseded = |old: &String| {
-            !extras.has(old)
-                && (old == ADAPTER_CONFIG_FILE || extras.names().any(|new| Kind::of(old).comes_with(new)))
-        };
+        let path = folder.join(LIST_FILE);
+        let text = if volume.has(&path) { volume.read_text(&path)? } else { "[]".into() };
+        let listed: BTreeSet<String> = serde_json::from_str(&text)
+            .map_err(|error| Error::invalid(format!("{path:?} is damaged ({error}); remove it")))?;
+        let is_superseded =
+            |old: &String| !extras.has(old) && extras.names().any(|new| Kind::of(old).comes_with(new));
         let (stale, mut kept): (BTreeSet<_>, BTreeSet<_>) =
             listed.iter().filter(|name| is_plain(name)).cloned().partition(is_superseded);
         kept.extend(extras.names().map(String::from));
@@ -38,14 +39,6 @@ impl Leftovers {
         list.iter().try_for_each(Staged::sync)?;
         Ok(Self { stale, list })
     }
-}
-
-/// The small files that exports have written to the folder.
-pub fn exported(volume: &Volume, folder: &Path) -> Result<BTreeSet<String>> {
-    let path = folder.join(LIST_FILE);
-    let text = if volume.has(&path) { volume.read_text(&path)? } else { "[]".into() };
-    serde_json::from_str(&text)
-        .map_err(|error| Error::invalid(format!("{path:?} is damaged ({error}); remove it")))
 }
 
 /// The files that a version replaces together, or not at all.

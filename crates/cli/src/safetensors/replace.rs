@@ -16,13 +16,16 @@ use reshard_base::{Error, Result};
 use super::{
     extras::{Extras, holds_weights},
     index::{self, Index},
-    leftovers::{self, Leftovers},
+    leftovers::Leftovers,
     source::{
         ADAPTER_CONFIG_FILE, ADAPTER_FILE, ADAPTER_PICKLE_FILE, CONFIG_FILE, FILE_SUFFIX, INDEX_FILE,
         WHOLE_FILE, configured_weights, has_own_loader,
     },
     volume::Volume,
 };
+
+/// While a bucket has two versions' weights, this names them all, for the next export to remove.
+const PENDING_FILE: &str = ".reshard-export.pending";
 
 /// The files that an export is to put in a folder.
 pub struct Replacement<'a> {
@@ -160,12 +163,15 @@ impl<'a> Replacement<'a> {
         let whole = folder.join(WHOLE_FILE);
         // Asked both before and after the index is read, since another export may be adding or removing it.
         let has_whole = self.volume.has(&whole);
-        let indexed =
-            Index::read(self.volume, &folder.join(INDEX_FILE)).map(|index| index.files()).unwrap_or_default();
+        let lists = [INDEX_FILE, PENDING_FILE].map(|name| Index::read(self.volume, &folder.join(name)));
+        let indexed = Vec::from_iter(lists.iter().flatten().flat_map(Index::files));
         let mut old: BTreeSet<String> = (indexed.iter().map(|name| name.trim_start_matches("./").to_owned()))
             .filter(|name| name.ends_with(FILE_SUFFIX) && !name.contains('/'))
             .collect();
-        if has_whole && !paths.contains(&whole) && !old.contains(WHOLE_FILE) && self.volume.has(&whole) {
+        if has_whole && self.names.len() == 1 {
+            old.insert(WHOLE_FILE.into());
+        }
+        if has_whole && !old.contains(WHOLE_FILE) && self.volume.has(&whole) {
             return Err(Error::invalid(format!(
                 "loaders would take {whole:?} in place of the exported files; remove it, or choose another folder"
             )));
@@ -192,11 +198,7 @@ impl<'a> Replacement<'a> {
             )));
         }
         let adapter = folder.join(ADAPTER_CONFIG_FILE);
-        if self.volume.has(&adapter)
-            && leftovers::exported(self.volume, folder)?.contains(ADAPTER_CONFIG_FILE)
-        {
-            old.extend([ADAPTER_CONFIG_FILE, ADAPTER_FILE].map(String::from));
-        } else if self.volume.has(&adapter) {
+        if self.volume.has(&adapter) {
             return Err(Error::invalid(format!(
                 "{adapter:?} tells transformers to load the folder's adapter; name the {FILE_SUFFIX} file to \
                  write, or choose another folder"

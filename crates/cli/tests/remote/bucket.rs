@@ -261,6 +261,26 @@ fn an_export_without_the_right_to_delete_leaves_the_old_version() {
 }
 
 #[test]
+fn a_single_file_is_replaced_though_no_index_names_it() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    on_bucket(async |bucket| bucket.delete("model.safetensors.index.json").await);
+    Ran::of(&mut export(&cluster, 2, &[])).ok();
+    assert_eq!(version_in_bucket(&cluster), Some(2));
+
+    // This time an export is cut off after it has written its own index.
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    let removes_it = |it: &Request| it.method == "DELETE" && it.target.ends_with("/model.safetensors");
+    s3.set_faults(move |request| if removes_it(request) { Fault::Status(403) } else { Fault::None });
+    Ran::of(export(&cluster, 1, &SHARDED).env("AWS_DISABLE_BULK_DELETE", "true")).fails(Denied, &["403"]);
+    s3.heal();
+    Ran::of(&mut export(&cluster, 2, &SHARDED)).ok();
+    assert_eq!(version_in_bucket(&cluster), Some(2));
+}
+
+#[test]
 fn a_download_that_is_damaged_on_its_way_is_not_imported() {
     let Some(s3) = S3Server::for_this_test() else { return };
     let cluster = Cluster::start();

@@ -25,8 +25,9 @@ impl FolderId {
         if !dir.is_dir() {
             return Err(Error::not_found(format!("there is no folder {dir:?}")));
         }
-        let birth = File::open(dir).and_then(|file| Birth::of(&file));
-        Ok(Self(birth.context(|| format!("cannot open the folder {dir:?}"))?.fingerprint()))
+        // A handle is unique only within its file system, and the roots of all ext4 disks have the same.
+        let identify = |file| Ok(Birth::of(&file)?.fingerprint() ^ rustix::fs::fstatvfs(&file)?.f_fsid);
+        File::open(dir).and_then(identify).map(Self).context(|| format!("cannot open the folder {dir:?}"))
     }
 }
 
@@ -129,10 +130,10 @@ pub fn retire(dir: &Path, to: FolderId) -> Result<NodeId> {
     if stopped.has_part_at(to)? {
         return Err(Error::invalid(format!("the destination is {dir:?} itself, or a part of it")));
     }
-    if label.successor.is_some_and(|earlier| earlier != to) {
+    if label.is_retired {
         return Err(Error::conflict(format!(
-            "{dir:?} was retired to another folder. If that copy has never run, delete it and run `reshard retire \
-             --undo` first"
+            "{dir:?} is retired already. If its copy has run, mount or start that, and don't copy over it. If not, go on \
+             with the move, or delete the copy and run `reshard retire --undo`"
         )));
     }
     label.has_restored_log &= stopped.log()?.is_some_and(|log| !reshard_raft::is_original(&log.dir.path()));

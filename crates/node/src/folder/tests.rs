@@ -129,6 +129,7 @@ fn only_the_copy_in_the_named_folder_has_moved() {
     home.retire("a", "b").unwrap();
     home.run("cp -a a/. b; cp -a a second; cp -a b third");
     home.format("b", Source::Moved).unwrap();
+    assert!(home.retire("a", "b").is_err());
     assert!(home.retire("a", "second").is_err() && undo_retirement(&home.path("second")).is_err());
     for name in ["a", "second", "third"] {
         assert!(home.format(name, Source::Moved).is_err() && !home.wait(name).is_empty(), "{name}");

@@ -17,14 +17,14 @@ use std::{collections::BTreeSet, path::PathBuf, thread, time::Duration};
 
 use reshard_base::{Context, Result};
 
-use super::Replacement;
+use super::{PENDING_FILE, Replacement};
 use crate::{
     runtime,
     safetensors::{
         header::Header,
-        index::{self, Index},
+        index,
         leftovers::Leftovers,
-        source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, FILE_SUFFIX, INDEX_FILE, WHOLE_FILE},
+        source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, WHOLE_FILE},
         volume::{Staged, Volume},
     },
 };
@@ -32,8 +32,6 @@ use crate::{
 /// How long a folder doesn't load after its small files have changed. A loader that has just read the old ones then
 /// fails, where it would otherwise go on with the new weights.
 const PAUSE_FOR_LOADERS: Duration = Duration::from_millis(200);
-/// While a bucket has two versions' weights, this names them all, for the next export to remove.
-const PENDING_FILE: &str = ".reshard-export.pending";
 /// It never exists. Deleting it shows, before anything changes, that the export has the right to delete.
 const PROBE_FILE: &str = ".reshard-export.probe";
 
@@ -106,14 +104,10 @@ impl Replacement<'_> {
         extras: Vec<Staged>,
         headers: &[Header],
     ) -> Result<()> {
-        let (volume, folder, mut old) = (self.volume, self.folder, self.old_files()?);
+        let (volume, folder, old) = (self.volume, self.folder, self.old_files()?);
         let pending = folder.join(PENDING_FILE);
-        if volume.has(&pending) {
-            let names = Index::read(volume, &pending)?.files();
-            old.extend(names.into_iter().filter(|name| name.ends_with(FILE_SUFFIX) && !name.contains('/')));
-        }
         let (leftovers, had_weights) = (self.leftovers()?, self.has_weights(&old));
-        let small_files_change = self.changes_small_files(&leftovers) || old.contains(ADAPTER_CONFIG_FILE);
+        let small_files_change = self.changes_small_files(&leftovers);
         volume.remove([folder.join(PROBE_FILE)].into_iter())?;
         if self.names.is_empty() {
             return self.place_small_files(leftovers, extras, false);
@@ -125,8 +119,7 @@ impl Replacement<'_> {
             extras.into_iter().partition(|staged| matches!(staged, Staged::Small(path, _) if *path == entry));
         last.extend(self.index_draft(&index::encode(&self.names, headers))?);
         let unfinished = index::encode_unfinished(&old.iter().chain(&self.names).cloned().collect());
-        let outranks_index =
-            |name: &String| [WHOLE_FILE, ADAPTER_FILE, ADAPTER_CONFIG_FILE].contains(&&**name);
+        let outranks_index = |name: &String| [WHOLE_FILE, ADAPTER_FILE].contains(&&**name);
         let (outranking, shards): (BTreeSet<_>, BTreeSet<_>) =
             old.into_iter().filter(|name| !self.names.contains(name)).partition(outranks_index);
 
