@@ -61,7 +61,8 @@ def refusal(follower, version: int) -> str:
         status = follower.status()
         assert status.version != version
         errors.append(status.error or "")
-        return f"version {version} of" in errors[-1]
+        # A first check can keep starved ranks silent. That decides nothing, and the follower tries again.
+        return f"version {version} of" in errors[-1] and "haven't answered" not in errors[-1]
 
     errors = []
     until(is_decided)

@@ -159,11 +159,9 @@ fn no_command_on_a_copy_changes_the_original_through_a_link() {
         home.run("cp -a disk before");
         let restoration: crate::Restoration =
             format!("{CLUSTER:016x}-{:016x}-{:016x}", 8, 9).parse().unwrap();
-        let refusals = [restoration.join(&home.path("b")).err(), home.format("b", Source::Restored).err()];
-        assert!(
-            refusals.into_iter().all(|it| it.unwrap().message.contains("another node is using")),
-            "{part}"
-        );
+        assert!(restoration.join(&home.path("b")).unwrap_err().message.contains("is a link"), "{part}");
+        let refusal = home.format("b", Source::Restored).unwrap_err();
+        assert!(refusal.message.contains("another node is using"), "{part}");
         drop(running);
         assert!(restoration.join(&home.path("b")).unwrap_err().message.contains("is a link"), "{part}");
         home.run("diff -r before disk");
