@@ -113,7 +113,7 @@ pub struct Standing {
     /// How many of the files that it found at that start it has yet to read back.
     pub unchecked_files: u64,
     /// How often its disk has begun to fail since then. A failure may be over before any heartbeat tells of it.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
     pub disk_failures: u64,
     /// The most that it could keep on its disk.
     pub capacity_bytes: u64,

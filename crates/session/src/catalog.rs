@@ -326,7 +326,14 @@ impl Session {
         };
         let seen = self.bearings.seen.borrow().stamp;
         let wants_stores = self.bearings.search.lock().wants_stores();
-        let call = CatalogCall { wants_stores, may_wait, keepalive_ms, ..CatalogCall::new(seen, errand) };
+        let wants_level = self.bearings.feature_level.borrow().is_first();
+        let call = CatalogCall {
+            wants_stores,
+            wants_level,
+            may_wait,
+            keepalive_ms,
+            ..CatalogCall::new(seen, errand)
+        };
         self.unless_succeeded(address, patience, connection.send(&call)).await?;
         let CatalogReply { sighting, passed_on, revocations, stores, feature_level, response } = loop {
             if let Some(reply) =

@@ -19,6 +19,9 @@ pub struct CatalogCall<'a> {
     /// Whether the leader should fill in [`CatalogReply::stores`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_stores: bool,
+    /// The caller has yet to hear of the second feature level. Other callers are told only of later ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wants_level: bool,
     /// Whether an overloaded leader may answer with `Later`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_wait: bool,
@@ -39,6 +42,7 @@ impl<'a> CatalogCall<'a> {
             seen,
             errand,
             wants_stores: false,
+            wants_level: false,
             may_wait: false,
             keepalive_ms: None,
             #[cfg(feature = "pretend")]

@@ -33,7 +33,7 @@ pub use consensus::Consensus;
 pub(crate) use consensus::CurrentVoter;
 use futures::FutureExt;
 use reshard_base::{
-    Era, Error, ErrorKind, NodeId, Result, Stamp,
+    Era, Error, ErrorKind, FeatureLevel, NodeId, Result, Stamp,
     timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
     wire::decode,
 };
@@ -209,6 +209,7 @@ impl CatalogServer {
                 seen,
                 errand,
                 wants_stores,
+                wants_level,
                 may_wait,
                 keepalive_ms,
                 #[cfg(feature = "pretend")]
@@ -269,7 +270,10 @@ impl CatalogServer {
             {
                 _ = connection.working(self.voter.propose_at_level(Command::PretendToCount(weight))).await?;
             }
-            let feature_level = self.voter.read(Catalog::feature_level);
+            let feature_level = match self.voter.read(Catalog::feature_level) {
+                FeatureLevel::SECOND if !wants_level => FeatureLevel::default(),
+                level => level,
+            };
             let is_leaders = reply.sighting.stamp != Stamp::default();
             let stores = if wants_stores && is_leaders { self.some_stores(call) } else { Vec::new() };
             connection

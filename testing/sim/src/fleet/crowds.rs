@@ -95,7 +95,9 @@ fn a_dead_courier_costs_the_leader_no_second_copy() {
 async fn feign_a_large_fleet() {
     let session = Process::new(0).session(None);
     for node in 0..2048 {
-        let (place, store, inventory, standing, readings, keeping, usage, condition) = Default::default();
+        let (place, store, inventory, standing, readings, keeping, usage) = Default::default();
+        let feature_levels = reshard_base::FeatureLevels::own();
+        let condition = reshard_proto::Condition { feature_levels, ..Default::default() };
         let (peer, host) =
             (Peer { id: NodeId(1 << 40 | node), address: format!("gone{node}:7000") }, "gone".into());
         let beat =
