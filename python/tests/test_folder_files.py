@@ -193,7 +193,7 @@ def test_a_killed_export_never_leaves_one_versions_config_with_anothers_weights(
     for eps, trainer in versions.items():
         trainer.config.rms_norm_eps = eps
         publish(store, model, trainer, names="checkpoint")
-    export = ["export", model, folder, "--shard-size", shard_size]
+    export = ["export", model, folder, "--shard-size", shard_size, "--replace-config"]
     for when in itertools.count(1):
         succeeds(*export, "--version", 1)
         kill = ["strace", "-o", tmp_path / "trace", f"--inject={call}:signal=KILL:when={when}"]

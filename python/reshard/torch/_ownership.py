@@ -23,14 +23,16 @@ def lasting(state: State, found: Found) -> Found:
         return found
     # A function may also make new tensors on every call, and keep them.
     gc.collect()
-    for name, reference in again:
-        if reference() is None:
-            raise InvalidArgument(
-                f"tensor {name!r}: the target function returns a copy that nothing keeps, so filling it "
-                "would change no model; return the model's own tensors, or pass the module itself, which is "
-                "then filled through load_state_dict"
-            )
-    return resolve(state)
+    copies = [name for name, reference in again if reference() is None]
+    # The function may make a collective call, so a rank that refuses it calls it as often as the others.
+    found = resolve(state)
+    if copies:
+        raise InvalidArgument(
+            f"tensor {copies[0]!r}: the target function returns a copy that nothing keeps, so filling it "
+            "would change no model; return the model's own tensors, or pass the module itself, which is "
+            "then filled through load_state_dict"
+        )
+    return found
 
 
 def _memory(found: Found) -> list[tuple[str, object]]:
