@@ -8,13 +8,13 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, ErrorCode, Introduction, Result, timing::KEEPALIVE, wire};
+use reshard_base::{Error, ErrorCode, ErrorKind, Introduction, Result, timing::KEEPALIVE, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
-    Access, Address, Lane, RoundTrip, Traffic, coding::BlockDecoder, pool::ConnectionPool, stream::Stream,
-    trust::Trust,
+    Access, Address, Lane, RoundTrip, Traffic, burden::Burden, coding::BlockDecoder, pool::ConnectionPool,
+    stream::Stream, trust::Trust,
 };
 
 /// The longest message. Payloads don't count.
@@ -33,7 +33,7 @@ const MIN_LOAN_BYTES: usize = 128 << 10;
 /// Which end this is.
 pub(crate) enum Side {
     Client { pool: Weak<ConnectionPool> },
-    Server { _slot: Option<OwnedSemaphorePermit> },
+    Server { _slot: Option<OwnedSemaphorePermit>, burden: Option<Burden> },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -110,6 +110,14 @@ impl Connection {
         match model.map_or(!scope.is_limited(), |model| scope.has(model)) {
             true => Ok(self),
             false => Err(Error::unavailable(format!("the node at {} is for other models", self.peer))),
+        }
+    }
+
+    /// The connections that the client's credential has to this server, with this one. Nodes' aren't counted.
+    pub fn connections_of_peer(&self) -> usize {
+        match &self.side {
+            Side::Server { burden: Some(burden), .. } => burden.connections_of_credential(),
+            _ => 0,
         }
     }
 
@@ -264,6 +272,9 @@ impl Connection {
 
     /// Waits for a message for as long as the peer stays connected, and returns `None` once it has left.
     pub async fn next_request<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
+        if let Side::Server { burden: Some(burden), .. } = &mut self.side {
+            burden.end_request();
+        }
         loop {
             self.check_usable()?;
             self.stream.shrink();
@@ -288,6 +299,11 @@ impl Connection {
         loop {
             let error = match self.next_request().await {
                 Err(error) if error.code == ErrorCode::UnknownMessage => error,
+                // A payload may follow, so the client must try again on another connection.
+                Err(error) if error.kind == ErrorKind::Full => {
+                    self.send(&refusal(Error::unavailable(error.message.clone()))).await?;
+                    return Err(error);
+                }
                 outcome => return outcome,
             };
             self.send(&refusal(error)).await?;
@@ -510,6 +526,14 @@ impl Connection {
             return Err(
                 self.failure(format!("sent a frame of {length} bytes; the limit is {MAX_FRAME_BYTES}"))
             );
+        }
+        if let Side::Server { burden: Some(burden), .. } = &mut self.side
+            && let Err(refusal) = burden.begin_request(length)
+        {
+            // The client reads no answer until it has sent all of its request.
+            self.stream.visit(length, |_| ()).await.map_err(|error| self.failure(error))?;
+            self.state = State::Settled;
+            return Err(refusal);
         }
         let mut body = Vec::new();
         while body.len() < length {

@@ -5,6 +5,7 @@ use tokio::sync::watch;
 
 use crate::{
     Access, Address, Connection, Lane, Link, Listener, MAX_CONNECTIONS, Traffic, Transport, Url, Voucher,
+    burden::Burdens,
     connection::Side,
     credential::Grant,
     handshake,
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     pub tls: Tls,
     pub trust: Arc<Trust>,
     pub meter: Arc<Meter>,
+    pub burdens: Arc<Burdens>,
     pool: Arc<ConnectionPool>,
     names: Arc<ResolvedNames>,
     /// What it dials in place of the kernel's sockets.
@@ -38,6 +40,7 @@ impl Shared {
             tls: Tls::default(),
             trust: Arc::new(Trust::new(url.credential().grant.terms.cluster)),
             meter: Arc::default(),
+            burdens: Arc::default(),
             pool: Arc::default(),
             names: Arc::default(),
             transport: None,
@@ -69,7 +72,14 @@ impl Endpoint {
     /// The server's end of a link that a [`Transport`] has dialled.
     pub fn adopt(&self, link: Box<dyn Link>, peer: Address, lane: Lane) -> Connection {
         let (stream, access) = (Stream::new(link, SERVER_PATIENCE), self.url().access());
-        Connection::new(stream, peer, access, lane, Side::Server { _slot: None }, self.0.trust.clone())
+        Connection::new(
+            stream,
+            peer,
+            access,
+            lane,
+            Side::Server { _slot: None, burden: None },
+            self.0.trust.clone(),
+        )
     }
 
     /// The URL that the endpoint was made from.

@@ -8,6 +8,7 @@
 
 mod access;
 mod address;
+mod burden;
 mod coding;
 mod connection;
 mod create;
@@ -53,7 +54,7 @@ pub use host::{
     raise_file_limit, runtime_dir,
 };
 pub use link::{Dialling, Link, RoundTrip, Transport};
-pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};
+pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS, share_of_files};
 pub use lobby::{Door, Lobby, Seat};
 pub use lock::FolderLock;
 pub use open_dir::{OpenDir, shown};

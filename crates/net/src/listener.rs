@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    Address, Connection, Door, Lane, Lobby, Seat,
+    Address, Connection, Door, Lane, Lobby, Role, Seat,
     connection::Side,
     endpoint::Shared,
     fork::SocketFd,
@@ -157,7 +157,7 @@ impl Incoming {
     /// The least share of the process's limit on open files that was in use when this came. The kernel gives out the
     /// lowest free descriptor, so all below this one were taken.
     pub fn share_of_files_in_use(&self) -> f64 {
-        getrlimit(Resource::Nofile).current.map_or(0.0, |limit| self.descriptor as f64 / limit as f64)
+        share_of_files(self.descriptor)
     }
 
     /// Reads the client's protocol version and lane.
@@ -189,12 +189,13 @@ impl Greeted {
         let terms =
             handshake_step(&peer, &mut seat, Box::pin(handshake::admit(&mut stream, self.hello, &shared)))
                 .await?;
+        let burden = (terms.role != Role::Node).then(|| shared.burdens.add_connection(terms.credential_id));
         Ok(Connection::new(
             stream,
             peer,
             terms,
             lane,
-            Side::Server { _slot: Some(slot) },
+            Side::Server { _slot: Some(slot), burden },
             shared.trust.clone(),
         ))
     }
@@ -209,6 +210,11 @@ async fn handshake_step<T>(
     outcome
         .unwrap_or_else(|_| Err(Error::unavailable("its handshake took too long")))
         .context(|| format!("refused a client at {peer}"))
+}
+
+/// What share of the process's limit on open files so many are.
+pub fn share_of_files(files: u64) -> f64 {
+    getrlimit(Resource::Nofile).current.map_or(0.0, |limit| files as f64 / limit as f64)
 }
 
 fn ip_address(address: SocketAddrAny) -> io::Result<SocketAddr> {

@@ -2,7 +2,7 @@
 //! and the other nodes need. A leader with none would go on leading, and answer nobody.
 
 use reshard_base::{Error, Result, timing::PATIENCE};
-use reshard_net::{Connection, Lane, MAX_CONNECTIONS, Role};
+use reshard_net::{Connection, Lane, MAX_CONNECTIONS, Role, share_of_files};
 use reshard_proto::{
     limits::MAX_WORLD_SIZE,
     message::{DataRequest, DataResponse},
@@ -15,12 +15,17 @@ const FOR_LOCAL_CLIENTS: f64 = 5.0 / 8.0;
 const FOR_DATA: f64 = 6.0 / 8.0;
 /// The same for calls to the catalog. The rest is for voters, stores and files.
 const FOR_THE_CATALOG: f64 = 7.0 / 8.0;
+/// A credential whose connections take under half of this share may pass each of those by this much. So one that has
+/// taken all that it can shuts no other out.
+const FOR_THE_MODEST: f64 = 1.0 / 16.0;
 
 // The leader must take the largest writer group, with a few connections for each rank, and other clients besides.
 const _: () = assert!(4 * MAX_WORLD_SIZE as usize <= MAX_CONNECTIONS);
 
 /// Whether a connection that came while this share of the descriptors was in use may stay.
 pub(crate) fn admits(connection: &Connection, share_in_use: f64) -> bool {
+    let is_modest = share_of_files(connection.connections_of_peer() as u64) < FOR_THE_MODEST / 2.0;
+    let share_in_use = if is_modest { share_in_use - FOR_THE_MODEST } else { share_in_use };
     match connection.lane() {
         _ if connection.peer_access().role == Role::Node => true,
         Lane::Data if connection.is_local() => share_in_use < FOR_LOCAL_CLIENTS,

@@ -4,7 +4,7 @@ use std::{future::pending, sync::Arc};
 
 use futures::future::join_all;
 use reshard_client::{Durability, Result, Selector};
-use reshard_net::{Address, Connection, Endpoint, Lane};
+use reshard_net::{Address, Connection, Endpoint, Lane, Role};
 use reshard_proto::{
     ExtentId, PublishId, Seal,
     message::{DataRequest, DataResponse},
@@ -13,6 +13,12 @@ use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::{sync::Notify, task::JoinSet, time::timeout};
 
 use crate::{common::WAIT, rig::*};
+
+async fn limit_files(rig: &Rig, host: usize, files: u64) {
+    let node = tokio::net::UnixStream::connect(rig.socket(host)).await.unwrap().peer_cred().unwrap().pid();
+    let limit = Rlimit { current: Some(files), maximum: Some(files) };
+    prlimit(rustix::process::Pid::from_raw(node.unwrap()), Resource::Nofile, limit).unwrap();
+}
 
 async fn connect(rig: &Rig, address: Address) -> Connection {
     Endpoint::new(rig.url().unwrap()).unwrap().connect(&address, Lane::Data, WAIT).await.unwrap()
@@ -56,9 +62,7 @@ async fn a_leader_whose_host_takes_all_its_descriptors_goes_on_answering() {
     const LIMIT: u64 = 256;
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;
     rig.publish(&weights(1)).await.unwrap();
-    let node = tokio::net::UnixStream::connect(rig.socket(0)).await.unwrap().peer_cred().unwrap().pid();
-    let limit = Rlimit { current: Some(LIMIT), maximum: Some(LIMIT) };
-    prlimit(rustix::process::Pid::from_raw(node.unwrap()), Resource::Nofile, limit).unwrap();
+    limit_files(&rig, 0, LIMIT).await;
 
     // Each hold by the node takes one of its descriptors. Past its reserve, the client holds by itself.
     let (client, mut holds) = (rig.client_on(0).await, Vec::new());
@@ -82,4 +86,28 @@ async fn a_leader_whose_host_takes_all_its_descriptors_goes_on_answering() {
     }
     rig.publish(&weights(2)).await.unwrap();
     rig.check(2, &weights(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_credential_that_takes_every_connection_it_can_shuts_no_other_out() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+    let greedy = Endpoint::new(&rig.url().unwrap().issue(Role::Reader).unwrap()).unwrap();
+    let address = Address::Tcp(rig.address(1).into());
+    limit_files(&rig, 1, 1024).await;
+    // The node's own files come and go, so one refusal doesn't show that the share is used up.
+    let (mut taken, mut refusals) = (Vec::new(), 0);
+    while refusals < 8 {
+        let mut connection = greedy.connect(&address, Lane::Data, WAIT).await.unwrap();
+        match connection.call::<_, Result<DataResponse>>(&DataRequest::Stats).await.unwrap() {
+            Ok(_) => taken.push(connection),
+            Err(_) => refusals += 1,
+        }
+    }
+    for _ in 0..16 {
+        let mut connection = connect(&rig, address.clone()).await;
+        connection.call::<_, Result<DataResponse>>(&DataRequest::Stats).await.unwrap().unwrap();
+        taken.push(connection);
+    }
+    rig.publish(&weights(1)).await.unwrap();
+    rig.check(1, &weights(1)).await;
 }

@@ -1,8 +1,11 @@
 use std::os::fd::AsFd;
 
-use reshard_base::ErrorKind::{InvalidArgument, Unavailable};
+use reshard_base::{
+    ErrorKind::{Full, InvalidArgument, Unavailable},
+    Result,
+};
 use reshard_memory::{Mapping, Memory};
-use reshard_net::{Role, Traffic};
+use reshard_net::{Connection, Endpoint, Lane, MAX_FRAME_BYTES, Role, Traffic};
 use rustix::io::{FdFlags, fcntl_getfd};
 
 use crate::support::{Rig, TRANSPORTS, Transport, assert_fails, pattern};
@@ -108,4 +111,32 @@ async fn a_descriptor_out_of_place_is_an_error() {
 
     let (mut client, _server) = Rig::new(Transport::Tcp).await.pair().await;
     assert_fails(client.send_fd(file.as_fd()).await, InvalidArgument, "only a Unix socket");
+}
+
+#[tokio::test]
+async fn a_server_holds_only_so_much_of_one_credentials_requests() {
+    let rig = Rig::new(Transport::Unix).await;
+    let request = "x".repeat(MAX_FRAME_BYTES - 16);
+    let ask = async |client: &mut Connection, server: &mut Connection| {
+        let (sent, got) = tokio::join!(client.send(&request), server.next_known_request(Err::<(), _>));
+        sent.and(got).map(|request: Option<String>| assert!(request.is_some()))
+    };
+    let mut waiting = Vec::new();
+    for _ in 0..8 {
+        let (mut client, mut server) = rig.pair().await;
+        ask(&mut client, &mut server).await.unwrap();
+        waiting.push((client, server));
+    }
+    let (mut client, mut server) = rig.pair().await;
+    assert_fails(ask(&mut client, &mut server).await, Full, "2048 MiB of requests");
+    assert_fails(client.recv::<Result<()>>().await.unwrap(), Unavailable, "2048 MiB of requests");
+
+    let other = Endpoint::new(&rig.admin.issue(Role::Reader).unwrap()).unwrap();
+    let (client, server) = rig.attempt(&other, Lane::Data).await;
+    ask(&mut client.unwrap(), &mut server.unwrap()).await.unwrap();
+
+    // The server is done with a request once it waits for the next.
+    assert!(crate::waiting::gives_up(waiting[0].1.next_request::<String>()).await);
+    let (mut client, mut server) = rig.pair().await;
+    ask(&mut client, &mut server).await.unwrap();
 }

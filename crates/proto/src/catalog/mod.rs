@@ -40,7 +40,7 @@ use reshard_base::{Error, Hash, NodeId, Result, Scope};
 pub use saving::Loss;
 pub(crate) use scopes::no_layout;
 use serde::{Deserialize, Serialize};
-pub use size::check_size;
+pub use size::{check_size, past_its_share};
 
 use crate::{
     ExtentId, FeatureLevel, HoldId, Manifest, ManifestEntry, ManifestStore, Place, Placed, PublishId,

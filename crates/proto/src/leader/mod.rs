@@ -245,6 +245,8 @@ struct State {
     rollouts: rollouts::Rollouts,
     /// The catalog's size, and when it is measured next.
     catalog_bytes: (u64, Time),
+    /// Measured with the size.
+    quotas_past_their_share: Vec<Scope>,
 }
 
 impl Leader {
@@ -270,6 +272,7 @@ impl Leader {
             fleets: fleet::Fleets::new(term, now),
             rollouts: rollouts::Rollouts::new(now),
             catalog_bytes: (0, now),
+            quotas_past_their_share: Vec::new(),
         };
         Self { outbox: Outbox::default(), racks: None, state }
     }
@@ -484,17 +487,25 @@ impl State {
     /// earlier release has applied must give the same result again.
     fn check_growth(&mut self, step: &mut Step, request: &CatalogRequest) -> Result<()> {
         use catalog::Change::{MovePin, Pin};
-        let Err(full) = catalog::check_size(self.catalog_bytes.0) else { return Ok(()) };
+        let check = |model: &str| {
+            catalog::check_size(self.catalog_bytes.0)?;
+            match self.quotas_past_their_share.iter().any(|models| models.has(model)) {
+                true => Err(catalog::past_its_share(model)),
+                false => Ok(()),
+            }
+        };
         match request {
             // The rank hears of it as of any end of its group, which also settles that the publish never commits.
-            CatalogRequest::Receipt(receipt) if step.catalog.outcome(receipt.publish) == Ok(None) => {
-                step.propose(
-                    Pending::Nothing,
-                    Command::EndGroup { group: receipt.publish.group, reason: full },
-                );
+            CatalogRequest::Receipt(receipt) => {
+                let group = receipt.publish.group;
+                if let Some(Err(reason)) = step.catalog.groups.get(&group).map(|it| check(&it.sealed.model))
+                    && step.catalog.outcome(receipt.publish) == Ok(None)
+                {
+                    step.propose(Pending::Nothing, Command::EndGroup { group, reason });
+                }
                 Ok(())
             }
-            CatalogRequest::Change { change: Pin { .. } | MovePin { .. }, .. } => Err(full),
+            CatalogRequest::Change { change: Pin { model, .. } | MovePin { model, .. }, .. } => check(model),
             _ => Ok(()),
         }
     }
@@ -669,6 +680,7 @@ impl State {
     fn tick(&mut self, step: &mut Step) {
         if step.now >= self.catalog_bytes.1 {
             self.catalog_bytes = (step.catalog.bytes(), step.now + MEASURE_EVERY);
+            self.quotas_past_their_share = step.catalog.quotas_past_their_share();
         }
         self.nodes.tick(step);
         self.censuses.tick(step, &self.nodes);

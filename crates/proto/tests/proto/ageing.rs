@@ -1,7 +1,7 @@
 //! A catalog with many pins, or past its limit.
 
 use bytes::Bytes;
-use reshard_base::{ErrorKind, Hash};
+use reshard_base::{ErrorKind, Hash, Scope};
 use reshard_proto::{
     HoldId, PublishId, PublishOptions, Selector,
     catalog::{Change, Command, Commit},
@@ -73,4 +73,27 @@ fn past_its_limit_it_takes_no_version_or_pin_until_it_has_shrunk() {
     rig.send(closing(PublishId { group: 2, sequence: 0 }, 0, [1, 2], Default::default()));
     rig.confirm_all();
     assert_eq!(rig.catalog.latest(MODEL), Some(2));
+}
+
+#[test]
+fn the_models_of_one_quota_leave_half_of_the_catalog_to_the_others() {
+    let pin = |rig: &mut Rig, request: u64| {
+        rig.pass(1, &[]);
+        let change = Change::Pin { model: MODEL.into(), version: 1, name: format!("pin-{request}") };
+        rig.ask(CatalogRequest::Change { request: request.into(), change })
+    };
+    let set_quota = |rig: &mut Rig, request: u64, models: &str| {
+        let change = Change::Quota { models: Scope::of([models]).unwrap(), limit_bytes: Some(u64::MAX) };
+        rig.ask(CatalogRequest::Change { request: request.into(), change }).unwrap();
+    };
+    let mut rig = Rig::with_version();
+    let ballast = Bytes::from(vec![0; MAX_CATALOG_BYTES as usize / 2]);
+    *rig.catalog.layouts.values_mut().next().unwrap() = ballast;
+    set_quota(&mut rig, 11, "other/*");
+    pin(&mut rig, 1).unwrap();
+
+    set_quota(&mut rig, 12, MODEL);
+    assert_refused(pin(&mut rig, 2), ErrorKind::Full, "half of the catalog");
+    let refused = rig.ask(closing(PublishId { sequence: 1, ..FIRST }, 0, [1, 2], Default::default()));
+    assert_refused(refused, ErrorKind::Full, "half of the catalog");
 }
