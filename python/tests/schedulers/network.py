@@ -3,6 +3,7 @@
 import functools
 import itertools
 import os
+import shlex
 import shutil
 import subprocess
 import sys
@@ -90,13 +91,22 @@ class Network:
         return host
 
 
+def _emptying(folder):
+    """Commands that hide all in a folder, except the checkout, its Python and the test's own files."""
+    kept = sorted({it for it in (ROOT, Path(sys.prefix), Path.cwd()) if it.is_relative_to(folder)})
+    kept = dict(enumerate((shlex.quote(str(it)) for it in kept), start=3))
+    opening = [f"exec {fd}<{it}" for fd, it in kept.items()]
+    binding = [f"mount --mkdir --no-canonicalize --rbind /proc/self/fd/{fd} {it}" for fd, it in kept.items()]
+    return "; ".join([*opening, f"mount -t tmpfs none {folder}", *binding])
+
+
 class Host:
     """It has its own address, name, /run, /var/lib and /var/tmp. `enter` runs a command there."""
 
     def __init__(self, name, number):
         self.address, self._link = f"192.0.2.{number}", f"host{number}"
         script = f"""hostname {name.split(".")[0]}
-            for it in /run /var/lib /var/tmp; do mount -t tmpfs none $it; done
+            {"; ".join(map(_emptying, ["/run", "/var/lib", "/var/tmp"]))}
             ip link add eth0 type veth peer {self._link} netns {os.getpid()}; ip link set lo up
             ip link set eth0 up; ip address add {self.address}/24 dev eth0; echo; exec sleep infinity"""
         self._keeper = subprocess.Popen(
@@ -106,6 +116,7 @@ class Host:
         run("ip", "link", "set", self._link, "master", "site", "up")
         self.enter = ["nsenter", f"--target={self._keeper.pid}", "--net", "--mount", "--uts", "--wd"]
         self.root = Path(f"/proc/{self._keeper.pid}/root")
+        self.files_at_boot = set(self.root.glob("var/tmp/*"))
 
     def cut_off(self):
         run("ip", "link", "delete", self._link)

@@ -61,6 +61,7 @@ class Slurm:
             for host in self.hosts
             for folder in ("var/tmp", "run/sockets")
             for it in host.root.glob(f"{folder}/*")
+            if it not in host.files_at_boot
         ]
         return files + processes("reshard")
 
