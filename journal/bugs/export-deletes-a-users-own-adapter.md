@@ -23,4 +23,4 @@ That fix was undone.
 
 ## Cost
 
-The refusal is back.
+The refusal was back, until exports recorded checksums.

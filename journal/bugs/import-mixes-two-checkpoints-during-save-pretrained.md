@@ -19,13 +19,21 @@ by renaming.
 Before the commit, each of several files must still be at its name. A quick import could fit between two shards of a
 slow save, so shards that are newer than their index must also have stayed for 5 s.
 
-Refusing such shards outright would refuse most downloads, whose small index arrives first. A save that has died, or
-pauses for longer than both the import and those 5 s, leaves files that nothing tells from a checkpoint.
+That let through a save that had died, or paused for longer. Refusing all such shards would refuse most downloads, whose
+small index arrives first. So would refusing shards on both sides of the index, since a parallel download gives that too.
+But a save writes the config, the shards in turn, and the index. So an import refuses just this order of times: the last
+shards, the index, the config if there is one, the first shards. Tools that go by the alphabet write the config before the
+index. A copy in random order, or an edit by hand, can give that order too, and `--ignore-times` is for those.
+
+**What stays open.** A copy with new times, as in a bucket, has exactly the bytes and names of a sound checkpoint, and
+safetensors has no mark of the save that wrote a shard. No import can tell the two apart. A saver that writes its shards in
+another order also passes after the 5 s.
 
 ## Test
 
-`a_shard_that_another_replaces_by_name_is_refused` in `crates/cli/tests/import_faults.rs`.
+`a_shard_that_another_replaces_by_name_is_refused` and `a_save_that_has_stopped_half_way_is_refused_and_a_download_is_not`
+in `crates/cli/tests/import_faults.rs`. `python/tests/test_half_saved.py` is expected to fail.
 
 ## Cost
 
-An import of shards that were written a moment ago may wait up to 5 s.
+An import of shards that were written a moment ago may wait up to 5 s. A sound folder may need `--ignore-times`.

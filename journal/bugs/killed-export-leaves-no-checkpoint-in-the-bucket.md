@@ -17,7 +17,11 @@ The index was spoiled and the old shards deleted before the new uploads were com
 
 New shards come first, under new names, then the index, and then the deletions. The index is spoiled only while small
 files change, and one version's weights are whole even then. See [exports to a bucket](../exports-to-a-bucket.md). The
-killed export's lock must still be deleted by hand.
+next export on the same machine [removes the lock](killed-exports-and-jobs-leave-files.md).
+
+**What stays open.** A kill while small files change leaves a prefix that doesn't load until the next export. Loaders read
+the config, the tokenizer and the index under fixed names, and S3 can't write two keys at once. So between those writes the
+prefix either loads as a mixture or doesn't load. Exports to a new prefix each have no such moment.
 
 ## Test
 

@@ -4,12 +4,10 @@ import subprocess
 
 import numpy as np
 from conftest import COMMAND
-from known import known_bug
 
 from reshard import Shard
 
 
-@known_bug("export-refuses-its-own-earlier-adapter", certain=True)
 def test_a_merged_model_replaces_an_exported_adapter(cluster, store, model, tmp_path):
     for config in "adapter_config.json", "config.json":
         shards = [Shard("w", np.ones(4)), Shard(f".files/{config}", np.frombuffer(b"{}", np.uint8))]

@@ -81,3 +81,16 @@ fn no_export_deletes_an_adapter_that_the_user_saved() {
     cluster.run(&["export", "merged", "out"]).fails(InvalidArgument, &["adapter"]);
     assert_files(&cluster, "out", &["adapter_model.safetensors", "adapter_config.json"]);
 }
+
+#[test]
+fn a_model_replaces_an_exported_adapter_that_nobody_has_changed() {
+    let cluster = Cluster::start();
+    add(&cluster, "lora", 1, "adapter_model.safetensors", &["adapter_config.json"]);
+    add(&cluster, "merged", 1, WHOLE, &[]);
+    cluster.json(&["export", "lora", "out"]);
+    fs::write(cluster.home.path("out/adapter_config.json"), "2").unwrap();
+    cluster.run(&["export", "merged", "out"]).fails(InvalidArgument, &["adapter"]);
+    fs::write(cluster.home.path("out/adapter_config.json"), "1").unwrap();
+    cluster.json(&["export", "merged", "out"]);
+    assert_files(&cluster, "out", &[WHOLE, INDEX]);
+}

@@ -7,13 +7,14 @@ use std::{
     io::Write,
     path::Path,
     process::{Command, Stdio},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use common::{
     Cluster, Process, Ran, WAIT, eventually,
     tensors::{Model, cut, load, random_model, save, shards, small_model, sources},
 };
-use reshard_client::{PublishOptions, WriterOptions};
+use reshard_client::{ErrorKind::Conflict, PublishOptions, WriterOptions};
 use rustix::process::Signal;
 use safetensors::Dtype::U8;
 
@@ -198,4 +199,28 @@ fn a_checkpoint_of_several_shares_is_one_version_without_a_step() {
     assert_eq!((shown["world_size"].as_u64(), shown["step"].as_u64()), (Some(2), None));
     cluster.json(&["export", "m", "out.safetensors"]);
     assert_eq!(load(&cluster.home.path("out.safetensors")).0, model);
+}
+
+#[test]
+fn a_save_that_has_stopped_half_way_is_refused_and_a_download_is_not() {
+    let cluster = Cluster::start();
+    let [first, second, index, config] =
+        ["1.safetensors", "2.safetensors", "model.safetensors.index.json", "config.json"]
+            .map(|name| cluster.home.path("in").join(name));
+    save(&random_model(2, &[("a", U8, &[1000])]), &first, None);
+    save(&random_model(1, &[("b", U8, &[1000])]), &second, None);
+    fs::write(&index, r#"{"weight_map": {"a": "1.safetensors", "b": "2.safetensors"}}"#).unwrap();
+    fs::write(&config, "{}").unwrap();
+    let import = |order: [&Path; 4], flags: &[&str]| {
+        for (second, path) in (1..).zip(order) {
+            File::open(path).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(second)).unwrap();
+        }
+        cluster.run(&[&["import", "m", "in"], flags].concat())
+    };
+    import([&second, &index, &config, &first], &[]).fails(Conflict, &["2.safetensors", "--ignore-times"]);
+    import([&second, &index, &config, &first], &["--ignore-times"]).ok();
+    import([&config, &first, &second, &index], &[]).ok();
+    import([&config, &index, &second, &first], &[]).ok();
+    import([&config, &first, &index, &second], &[]).ok();
+    import([&config, &second, &index, &first], &[]).ok();
 }

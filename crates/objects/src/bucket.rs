@@ -11,6 +11,7 @@ use object_store::{
     ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
     aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
+    multipart::MultipartStore,
     path::Path,
 };
 use reshard_base::{Context, Error, ErrorKind, Result};
@@ -234,7 +235,27 @@ impl Bucket {
 
     /// Begins an object of any size. It may grow to `expected_bytes` or to 160 GB, whichever is more.
     pub fn upload(&self, key: &str, expected_bytes: u64) -> Upload {
-        Upload::new(self.clone(), key, expected_bytes)
+        self.announced_upload(key, expected_bytes, |_| {})
+    }
+
+    /// Like [`Self::upload`], and tells `on_begin` the id for [`Self::abort_upload`] before any part is sent.
+    pub fn announced_upload(
+        &self,
+        key: &str,
+        expected_bytes: u64,
+        on_begin: impl Fn(&str) + Send + Sync + 'static,
+    ) -> Upload {
+        Upload::new(self.clone(), key, expected_bytes, Box::new(on_begin))
+    }
+
+    /// Removes the parts of an upload, if that is unfinished.
+    pub async fn abort_upload(&self, key: &str, id: &str) -> Result<()> {
+        let id = &id.to_owned();
+        let abort = |path| async move { self.store.abort_multipart(&path, id).await };
+        match self.request("remove the unfinished upload of", key, abort).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
+            aborted => aborted,
+        }
     }
 
     /// Removes an object, if it is there.

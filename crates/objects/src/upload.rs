@@ -10,7 +10,7 @@ use object_store::{
     Attribute, Attributes, GetOptions, MultipartId, ObjectStore,
     multipart::{MultipartStore, PartId},
 };
-use reshard_base::{Error, ErrorKind, Result, random_u64};
+use reshard_base::{Checksum, Error, ErrorKind, Result, random_u64};
 use tokio::{
     sync::{OnceCell, Semaphore},
     task::JoinSet,
@@ -41,10 +41,13 @@ pub struct Upload {
     /// The start of the next part, and its length.
     pending: Vec<Bytes>,
     pending_bytes: usize,
+    sum: u64,
     sending: JoinSet<Result<(usize, PartId)>>,
     /// The receipt for each part that was begun, once it has arrived.
     receipts: Vec<Option<PartId>>,
 }
+
+type OnBegin = Box<dyn Fn(&str) + Send + Sync>;
 
 struct Target {
     bucket: Bucket,
@@ -54,10 +57,11 @@ struct Target {
     id: OnceCell<Result<MultipartId>>,
     /// The requests for an id. They outlive a drop, since only their answer says what to abort.
     beginning: TaskTracker,
+    on_begin: OnBegin,
 }
 
 impl Upload {
-    pub(crate) fn new(bucket: Bucket, key: &str, expected_bytes: u64) -> Self {
+    pub(crate) fn new(bucket: Bucket, key: &str, expected_bytes: u64, on_begin: OnBegin) -> Self {
         let mark = [(Attribute::Metadata("reshard-upload".into()), format!("{:016x}", random_u64()))];
         let (key, mark) = (key.to_owned(), mark.into_iter().collect());
         Self {
@@ -67,17 +71,25 @@ impl Upload {
                 mark,
                 id: OnceCell::new(),
                 beginning: TaskTracker::new(),
+                on_begin,
             }),
             part_bytes: expected_bytes.div_ceil(MAX_PARTS).max(MIN_PART_BYTES) as usize,
             pending: Vec::new(),
             pending_bytes: 0,
+            sum: 0,
             sending: JoinSet::new(),
             receipts: Vec::new(),
         }
     }
 
+    /// The checksum of all that was written.
+    pub fn checksum(&self) -> u64 {
+        self.sum
+    }
+
     /// Appends bytes. It waits while too many parts are in flight, and fails if an earlier part has.
     pub async fn write(&mut self, mut bytes: Bytes) -> Result<()> {
+        self.sum = Checksum::extend(self.sum, &bytes);
         while !bytes.is_empty() {
             let piece = bytes.split_to(bytes.len().min(self.part_bytes - self.pending_bytes));
             self.pending_bytes += piece.len();
@@ -177,7 +189,8 @@ impl Target {
         let Self { bucket, key, mark, id, .. } = &*self;
         let create =
             |path| async move { bucket.store.create_multipart_opts(&path, mark.clone().into()).await };
-        id.get_or_init(|| bucket.request("write", key, create)).await.clone()
+        let begin = async || bucket.request("write", key, create).await.inspect(|id| (self.on_begin)(id));
+        id.get_or_init(begin).await.clone()
     }
 
     async fn is_in_place(&self) -> bool {
@@ -193,11 +206,7 @@ impl Target {
         sending.shutdown().await;
         self.beginning.close();
         self.beginning.wait().await;
-        let (Some(Ok(id)), store) = (self.id.get(), &self.bucket.store) else { return Ok(()) };
-        let abort = |path| async move { store.abort_multipart(&path, id).await };
-        match self.bucket.request("remove the unfinished upload of", &self.key, abort).await {
-            Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
-            aborted => aborted,
-        }
+        let Some(Ok(id)) = self.id.get() else { return Ok(()) };
+        self.bucket.abort_upload(&self.key, id).await
     }
 }

@@ -58,6 +58,10 @@ impl Draft {
         &self.path
     }
 
+    pub fn temporary_path(&self) -> &Path {
+        self.file.path()
+    }
+
     /// Changes the name that it is to get in its folder.
     pub fn set_name(&mut self, name: &str) {
         self.path.set_file_name(name);

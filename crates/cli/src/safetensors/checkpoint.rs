@@ -14,7 +14,7 @@ use super::{
     header::{Entry, Metadata},
     index::{self, Index},
     part::Part,
-    source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, Source, WHOLE_FILE},
+    source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, CONFIG_FILE, INDEX_FILE, Source, WHOLE_FILE},
     volume::{OpenFile, Volume},
 };
 
@@ -30,6 +30,8 @@ pub struct Checkpoint {
     pub extras: Extras,
     /// When its index was written, if it has one on this machine.
     indexed_at: Option<SystemTime>,
+    /// The same for the config beside its index.
+    configured_at: Option<SystemTime>,
 }
 
 impl Checkpoint {
@@ -95,7 +97,7 @@ impl Checkpoint {
                 )));
             }
         }
-        Ok(Self { parts, homes, extras: Extras::default(), indexed_at: None })
+        Ok(Self { parts, homes, extras: Extras::default(), indexed_at: None, configured_at: None })
     }
 
     /// transformers uses an index only as a list of files. It takes every tensor in them, listed or not, and
@@ -135,7 +137,27 @@ impl Checkpoint {
                 overruled.len()
             );
         }
-        Ok(Self { parts, homes, extras: Extras::default(), indexed_at: volume.open(path)?.written_at() })
+        let indexed_at = volume.open(path)?.written_at();
+        let configured_at =
+            indexed_at.and_then(|_| volume.open(&index.locate(CONFIG_FILE)).ok()?.written_at());
+        Ok(Self { parts, homes, extras: Extras::default(), indexed_at, configured_at })
+    }
+
+    /// A save writes the config, then each shard in turn, and then the index. This fails if the files' times show the end
+    /// of one save, and then only the start of another.
+    pub fn check_save_has_ended(&self) -> Result<()> {
+        let is_new = |part: &Part| part.file.written_at() > self.indexed_at;
+        let (new, rest) = self.parts.split_at(self.parts.iter().take_while(|part| is_new(part)).count());
+        let (Some(indexed_at), [first, ..], [old, ..]) = (self.indexed_at, new, rest) else { return Ok(()) };
+        let is_between = |at| indexed_at <= at && Some(at) <= first.file.written_at();
+        if rest.iter().any(is_new) || !self.configured_at.is_none_or(is_between) {
+            return Ok(());
+        }
+        Err(Error::conflict(format!(
+            "{:?} is newer than the index and {:?} is older, so a save is under way or has stopped half way; import \
+             again once one has ended, or add --ignore-times if the shards belong together",
+            first.path, old.path
+        )))
     }
 
     /// Fails if a file has been written since it was opened, or if one of several has been replaced.

@@ -56,7 +56,7 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     if args.no_weights {
         return export_small_files(args).await;
     }
-    let (volume, path) = &args.path.open().await?;
+    let (volume, path) = &args.path.open_to_write().await?;
     let one_file = target::is_one_file(volume, path)?;
     volume.check_answered()?;
     if one_file && args.shard_size.is_some() {
@@ -97,7 +97,7 @@ pub async fn export(args: ExportArgs) -> Result<()> {
 
 /// A replica may start before its trainer, so this waits for the model's first version, or for the pin.
 async fn export_small_files(ExportArgs { model, path, version, client, .. }: ExportArgs) -> Result<()> {
-    let (volume, path) = path.open().await?;
+    let (volume, path) = path.open_to_write().await?;
     if target::is_one_file(&volume, &path)? {
         return Err(Error::invalid(format!(
             "--no-weights needs a folder without weights, and {path:?} names a file"

@@ -174,6 +174,10 @@ impl Extras {
         [CONFIG_FILE, ADAPTER_CONFIG_FILE].iter().all(|name| self.is_in(volume, folder, name))
     }
 
+    pub fn get(&self, name: &str) -> Option<&[u8]> {
+        self.0.get(name).map(|bytes| &bytes[..])
+    }
+
     /// Whether the folder has this one file already, or the version lacks it.
     pub fn is_in(&self, volume: &Volume, folder: &Path, name: &str) -> bool {
         self.0.get(name).is_none_or(|bytes| {

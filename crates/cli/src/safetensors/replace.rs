@@ -4,6 +4,7 @@
 //! A load is no instant, so no shard ever takes a name that an earlier index had: a loader with that index then
 //! misses a file, however slow it is. The config has a fixed name, so it changes only at the user's word.
 
+mod adapter;
 mod swap;
 
 use std::{
@@ -198,10 +199,15 @@ impl<'a> Replacement<'a> {
             )));
         }
         let adapter = folder.join(ADAPTER_CONFIG_FILE);
-        if self.volume.has(&adapter) {
+        // An unfinished export's list is no proof of who wrote these.
+        old.retain(|name| name != ADAPTER_FILE);
+        if !self.volume.has(&folder.join(ADAPTER_PICKLE_FILE)) && adapter::is_exported(self.volume, folder)? {
+            let present = adapter::FILES.into_iter().filter(|name| self.volume.has(&folder.join(name)));
+            old.extend(present.map(String::from));
+        } else if self.volume.has(&adapter) {
             return Err(Error::invalid(format!(
-                "{adapter:?} tells transformers to load the folder's adapter; name the {FILE_SUFFIX} file to \
-                 write, or choose another folder"
+                "{adapter:?} tells transformers to load the folder's adapter, which is not as an export left it; \
+                 name the {FILE_SUFFIX} file to write, or choose another folder"
             )));
         }
         Ok(old)

@@ -329,6 +329,30 @@ fn an_export_that_is_paused_in_its_swap_keeps_others_out() {
     assert_eq!(version_in_bucket(&cluster), Some(2));
 }
 
+#[test]
+fn the_next_export_removes_a_killed_ones_parts_and_lock() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    save(&small_model(1), &cluster.home.path("lora/adapter_model.safetensors"), None);
+    std::fs::write(cluster.home.path("lora/adapter_config.json"), "{}").unwrap();
+    cluster.json(&["import", "lora", "lora"]);
+    cluster.json(&["export", "lora", OUT]);
+    let moments: [fn(&Request) -> bool; 3] = [
+        |it| it.method == "PUT" && it.target.ends_with(LOCK),
+        |it| it.method == "POST" && it.target.contains("uploadId"),
+        |it| it.method == "PUT" && it.target.ends_with("/config.json"),
+    ];
+    for moment in moments {
+        let (mut killed, fate) = start_until(&s3, export(&cluster, 2, &[]), moment);
+        killed.stop(Signal::KILL);
+        fate.set(Fault::Status(503)).unwrap();
+        s3.wait_until_idle();
+        Ran::of(&mut export(&cluster, 1, &[])).ok();
+        assert_eq!((version_in_bucket(&cluster), s3.open_uploads()), (Some(1), 0));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_import_fails_if_an_object_changes_and_fences_nobody() {
     let Some(s3) = S3Server::for_this_test() else { return };

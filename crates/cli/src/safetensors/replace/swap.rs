@@ -15,9 +15,9 @@
 
 use std::{collections::BTreeSet, path::PathBuf, thread, time::Duration};
 
-use reshard_base::{Context, Result};
+use reshard_base::{Context, Result, checksum};
 
-use super::{PENDING_FILE, Replacement};
+use super::{PENDING_FILE, Replacement, adapter};
 use crate::{
     runtime,
     safetensors::{
@@ -45,6 +45,12 @@ impl Replacement<'_> {
     ) -> Result<Vec<PathBuf>> {
         weights.iter().try_for_each(Staged::sync)?;
         let extras = self.extras.drafts(self.volume, self.folder)?;
+        let receipt = match (self.extras.get(ADAPTER_CONFIG_FILE), &weights[..]) {
+            (Some(config), [weights]) => {
+                Some(adapter::receipt(self.volume, self.folder, [checksum(config), weights.checksum()?])?)
+            }
+            _ => None,
+        };
         let _lock = self.volume.lock(self.folder, timeout).await?;
         self.volume.refresh();
         match self.volume {
@@ -54,6 +60,10 @@ impl Replacement<'_> {
                 self.swap_in_bucket(weights, extras, headers)?;
             }
         }
+        if self.has_index() && self.volume.has(&self.folder.join(adapter::RECEIPT_FILE)) {
+            self.remove(&[adapter::RECEIPT_FILE.into()].into())?;
+        }
+        self.volume.place_and_sync(Vec::from_iter(receipt))?;
         Ok(self.paths())
     }
 
@@ -107,7 +117,7 @@ impl Replacement<'_> {
         let (volume, folder, old) = (self.volume, self.folder, self.old_files()?);
         let pending = folder.join(PENDING_FILE);
         let (leftovers, had_weights) = (self.leftovers()?, self.has_weights(&old));
-        let small_files_change = self.changes_small_files(&leftovers);
+        let small_files_change = self.changes_small_files(&leftovers) || old.contains(ADAPTER_CONFIG_FILE);
         volume.remove([folder.join(PROBE_FILE)].into_iter())?;
         if self.names.is_empty() {
             return self.place_small_files(leftovers, extras, false);
@@ -119,7 +129,8 @@ impl Replacement<'_> {
             extras.into_iter().partition(|staged| matches!(staged, Staged::Small(path, _) if *path == entry));
         last.extend(self.index_draft(&index::encode(&self.names, headers))?);
         let unfinished = index::encode_unfinished(&old.iter().chain(&self.names).cloned().collect());
-        let outranks_index = |name: &String| [WHOLE_FILE, ADAPTER_FILE].contains(&&**name);
+        let outranks_index =
+            |name: &String| [WHOLE_FILE, ADAPTER_FILE, ADAPTER_CONFIG_FILE].contains(&&**name);
         let (outranking, shards): (BTreeSet<_>, BTreeSet<_>) =
             old.into_iter().filter(|name| !self.names.contains(name)).partition(outranks_index);
 

@@ -15,9 +15,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, checksum};
+use reshard_base::{Checksum, Error, Result, checksum};
 use reshard_memory::Memory;
-use reshard_objects::{Object, Payload};
+use reshard_objects::{Object, Payload, RANGE_BYTES};
 
 use super::Remote;
 use crate::files::{is_at, path_error};
@@ -54,6 +54,18 @@ impl OpenFile {
     /// Reads from its start, and blocks. A file has only one.
     pub fn reader(&self) -> impl Read {
         Reader { file: self, position: 0 }
+    }
+
+    /// Reads all of it, and blocks.
+    pub fn checksum(&self) -> Result<u64> {
+        let (mut reader, mut sum, mut buffer) =
+            (self.reader(), Checksum::default(), vec![0; RANGE_BYTES as usize]);
+        loop {
+            match reader.read(&mut buffer)? {
+                0 => return Ok(sum.finish()),
+                count => sum.update(&buffer[..count]),
+            }
+        }
     }
 
     pub async fn read(&self, range: Range<u64>) -> Result<Payload> {

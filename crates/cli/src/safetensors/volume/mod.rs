@@ -3,6 +3,7 @@
 //! The rules for folders are written once, over [`Volume`]. A remote file's path is its URL, and every call blocks.
 
 mod file;
+mod note;
 mod remote;
 
 use std::{
@@ -42,6 +43,15 @@ impl Named {
         })
     }
 
+    /// [`Self::open`] for an export. It clears a bucket of what this machine's killed exports to the same URL have left.
+    pub async fn open_to_write(&self) -> Result<(Volume, PathBuf)> {
+        let (volume, path) = self.open().await?;
+        if let Volume::Remote(remote) = &volume {
+            remote.begin_export(&path).await;
+        }
+        Ok((volume, path))
+    }
+
     /// Its volume, and its path as that takes it.
     pub async fn open(&self) -> Result<(Volume, PathBuf)> {
         match self.0.to_str() {
@@ -75,6 +85,14 @@ pub enum Staged {
 }
 
 impl Staged {
+    pub fn checksum(&self) -> Result<u64> {
+        match self {
+            Self::File(draft) => OpenFile::local(draft.temporary_path())?.checksum(),
+            Self::Small(_, bytes) => Ok(reshard_base::checksum(bytes)),
+            Self::Large(upload) => Ok(upload.checksum()),
+        }
+    }
+
     pub fn sync(&self) -> Result<()> {
         if let Self::File(draft) = self { draft.sync() } else { Ok(()) }
     }

@@ -14,7 +14,10 @@ use reshard_base::{Error, ErrorKind, Result, random_u64};
 use reshard_objects::{Bucket, Hub, HubLocation, Location, Object, Payload, Upload, Variables};
 use tokio::runtime::Handle;
 
-use super::{Found, Staged, Volume};
+use super::{
+    Found, Staged, Volume,
+    note::{Begun, Note},
+};
 use crate::{runtime, safetensors::source::FILE_SUFFIX};
 
 const REQUESTS_AT_ONCE: usize = 16;
@@ -41,6 +44,8 @@ pub struct Remote {
     watched: Mutex<BTreeMap<String, Option<Object>>>,
     /// After a request has failed, all others do.
     failure: OnceLock<Error>,
+    /// An export has one.
+    note: OnceLock<Arc<Note>>,
     runtime: Handle,
 }
 
@@ -57,8 +62,8 @@ impl Remote {
 
     fn volume(server: Server, root: impl ToString, named: &str) -> Volume {
         let (root, named, runtime) = (root.to_string().into(), named.to_owned(), Handle::current());
-        let (listings, watched, failure) = Default::default();
-        Volume::Remote(Arc::new(Self { server, root, named, listings, watched, failure, runtime }))
+        let (listings, watched, failure, note) = Default::default();
+        Volume::Remote(Arc::new(Self { server, root, named, listings, watched, failure, note, runtime }))
     }
 
     /// The Hub's commit that all files come from.
@@ -188,12 +193,21 @@ impl Remote {
         self.bucket().location().join(&self.key(path)).check()
     }
 
+    /// An export works without notes too, and only cleans up less.
+    pub(super) async fn begin_export(&self, url: &Path) {
+        let noted = Note::new(url).map(|note| _ = self.note.set(Arc::new(note)));
+        if let Err(error) = noted.and(Note::clear_abandoned(self.bucket(), url).await) {
+            tracing::warn!("the parts and the lock of a killed export may stay in the bucket: {error}");
+        }
+    }
+
     /// The lock never expires, since an export that is only paused would still write.
     pub(super) async fn lock(&self, folder: &Path) -> Result<Lock<'_>> {
         // A signal must not leave the lock behind.
         runtime::last_chance_to_stop().await;
         let (path, owner) = (folder.join(LOCK_FILE), format!("{:016x}\n", random_u64()));
         let key = self.key(&path);
+        self.note.get().inspect(|note| note.add(&Begun::Lock { key: key.clone(), owner: owner.clone() }));
         self.wait(self.bucket().create(&key, owner)).map_err(|error| match error.kind {
             ErrorKind::Conflict => Error::conflict(format!(
                 "another export is replacing these files; if it has ended, delete {path:?} and export again"
@@ -204,7 +218,10 @@ impl Remote {
     }
 
     pub fn upload(&self, path: &Path, bytes: u64) -> Upload {
-        self.bucket().upload(&self.key(path), bytes)
+        let (key, note) = (self.key(path), self.note.get().cloned());
+        self.bucket().announced_upload(&self.key(path), bytes, move |id| {
+            note.iter().for_each(|note| note.add(&Begun::Upload { key: key.clone(), id: id.to_owned() }))
+        })
     }
 
     pub(super) fn place(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
