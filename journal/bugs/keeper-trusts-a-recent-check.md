@@ -29,8 +29,7 @@ A keeper makes the parcel, checksums it, and only then checks the chunks that it
 
 ## What stays trusted
 
-Stores pack from their memory, owners from an extent that came in this sync, and readers copy from a staged buffer, all without a second check. Some copy is always the last, and the arrays themselves have no guard.
-The same check there would put up to 16 more passes on every dense sync. The guarantees now name that assumption.
+Stores, owners and staging buffers were left unchecked, for speed. They were [fixed later](flipped-bit-in-memory-reaches-readers.md).
 
 ## Tests
 

@@ -1,6 +1,11 @@
 //! The reader's copy: from a staging buffer to its arrays.
 
-use std::{borrow::Cow, ops::Range, sync::Arc, thread};
+use std::{
+    borrow::Cow,
+    ops::Range,
+    sync::{Arc, OnceLock},
+    thread,
+};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
@@ -31,6 +36,7 @@ pub struct ApplyPlan {
     staged_bytes: u64,
     /// The size of the view, in its stored dtypes.
     view_bytes: u64,
+    reach: OnceLock<Vec<Range<u64>>>,
 }
 
 impl ApplyPlan {
@@ -74,12 +80,35 @@ impl ApplyPlan {
         }
         let sizes = transfer::batches(&bundles).map(|(bundle, batch)| batch.bytes(bundle));
         let view_bytes = sizes.fold(0, u64::saturating_add);
-        Ok(Self { forms: view.forms.clone(), bundles, staged_bytes: window.end - window.start, view_bytes })
+        Ok(Self {
+            forms: view.forms.clone(),
+            bundles,
+            staged_bytes: window.end - window.start,
+            view_bytes,
+            reach: OnceLock::new(),
+        })
     }
 
     /// Whether it copies nothing.
     pub fn is_empty(&self) -> bool {
         self.view_bytes == 0
+    }
+
+    /// Ranges of the staging buffer that have every byte which it reads. They are sorted, and apart.
+    pub fn reach(&self) -> &[Range<u64>] {
+        self.reach.get_or_init(|| {
+            let mut spans = Vec::from_iter(
+                transfer::batches(&self.bundles).flat_map(|(bundle, batch)| batch.spans(bundle)),
+            );
+            spans.sort_unstable_by_key(|span| span.start);
+            spans.dedup_by(|next, last| {
+                let touches = next.start <= last.end;
+                last.end = if touches { last.end.max(next.end) } else { last.end };
+                touches
+            });
+            spans.shrink_to_fit();
+            spans
+        })
     }
 
     /// Checks that [`ApplyPlan::run`] would accept these destinations.

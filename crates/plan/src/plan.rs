@@ -184,6 +184,12 @@ impl Plan {
         Parcel { extent: share.extent, offset: share.staged + u64::from(start), len }
     }
 
+    /// The parcel that has this byte of the staging buffer, which must be below [`Plan::bytes`].
+    pub fn parcel_at(&self, offset: u64) -> u32 {
+        let share = &self.shares[self.shares.partition_point(|share| share.staged <= offset) - 1];
+        share.first_parcel + (offset - share.staged) as u32 / share.parcel_bytes
+    }
+
     /// The parcels that are cut from an extent.
     pub fn parcels_of(&self, extent: u32) -> Range<u32> {
         let first_parcel =

@@ -8,6 +8,9 @@ use crate::{
     region::{self, Dims},
 };
 
+/// Boxes that are at most this far apart count as one [span](Batch::spans).
+const SPAN_GAP_BYTES: u64 = 32 << 10;
+
 /// Arrays of one form that take part in the same copies.
 #[derive(Debug)]
 pub(crate) struct Bundle {
@@ -76,6 +79,19 @@ impl Batch {
     /// Its size on the packed side.
     pub fn bytes(&self, bundle: &Bundle) -> u64 {
         self.loops().fold(bundle.stored_dtype.bytes(), u64::saturating_mul)
+    }
+
+    /// Each box on the packed side, from its first byte to its last.
+    pub fn spans(&self, bundle: &Bundle) -> impl Iterator<Item = Range<u64>> {
+        let Cut { members, size, strides, .. } = &self.cut;
+        let last: u64 = size.iter().zip(strides).map(|(count, stride)| (count - 1) * stride).sum();
+        let (members, len) = (&bundle.members[members.clone()], last + bundle.stored_dtype.bytes());
+        // Members that follow each other closely make one span, or a plan would have one for each pair of boxes.
+        let runs = members.chunk_by(move |one, next| self.cut.distance(*one, *next) <= len + SPAN_GAP_BYTES);
+        runs.flat_map(move |run| {
+            let [first, last] = [run[0], run[run.len() - 1]].map(|it| self.cut.distance(members[0], it));
+            self.places.iter().map(move |place| place.packed + first..place.packed + last + len)
+        })
     }
 
     /// The lengths of the copy's loops, outermost first: members, places, and the box's axes.

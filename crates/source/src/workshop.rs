@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use crate::{
-    Deltas, Parcel,
+    Deltas, Parcel, Resident,
     notices::{Notices, worth_cutting},
 };
 
@@ -86,23 +86,17 @@ impl Workshop {
         self.reading_turns.clone().acquire_owned().await.ok()
     }
 
-    /// Packs a parcel from the first `len` bytes of `extent`. One contiguous run isn't copied.
-    pub async fn pack(
-        &self,
-        extent: Arc<Buffer>,
-        len: u32,
-        name: ParcelName,
-        gather: &Gather,
-    ) -> Result<Parcel> {
-        let packed_len = gather.check(len.into())? as usize;
+    /// Packs a parcel, after which the caller [checks](Resident::check) the extent. One contiguous run isn't copied.
+    pub async fn pack(&self, extent: &Resident, name: ParcelName, gather: &Gather) -> Result<Parcel> {
+        let packed_len = gather.check(extent.len() as u64)? as usize;
         let (part, permit) = match gather.as_range() {
-            Some(range) => (Part(extent, range), None),
+            Some(range) => (Part(extent.buffer.clone(), range), None),
             None => {
                 let permit = self.packing_turns.clone().acquire_owned().await.ok();
                 *self.used.lock() = Instant::now();
                 // Few sizes, so that buffers are reused.
                 let mut buffer = self.scratch.take(packed_len.next_power_of_two())?;
-                gather.pack(&extent, 0, &mut buffer[..packed_len]);
+                gather.pack(extent, 0, &mut buffer[..packed_len]);
                 (Part(Arc::new(buffer), 0..packed_len), permit)
             }
         };

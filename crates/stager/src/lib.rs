@@ -8,6 +8,7 @@
 
 mod ahead;
 mod depot;
+mod guard;
 mod host;
 mod keep;
 mod notices;
@@ -27,6 +28,7 @@ mod tally;
 mod uncut;
 
 pub use ahead::{Audience, LoneReader};
+pub use guard::Guard;
 pub use host::Stager;
 pub use keep::{Room, Survivors};
 pub use patches::{ViewPatches, pull_fingerprints, pull_pieces};

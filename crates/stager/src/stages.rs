@@ -47,7 +47,7 @@ pub struct Stagings {
     /// Without them, all pulls go to stores.
     pub(super) peers: Option<Arc<Peers>>,
     stagings: Mutex<Vec<Arc<Staging>>>,
-    /// Those whose spill files are damaged. They take room for as long as a reader has them on loan.
+    /// Those that are damaged. They take room for as long as a reader has them on loan.
     condemned: Mutex<Vec<Weak<Staging>>>,
     /// Each with the demand that it is for.
     plans: Recent<(Demand, Arc<Plan>), PLANS_KEPT>,
@@ -170,13 +170,14 @@ impl Stagings {
         evict(&mut self.stagings.lock(), unwanted);
     }
 
-    /// Forgets a spill file that a reader couldn't read, so that its version is pulled afresh.
-    pub(crate) fn condemn(&self, file: u64) {
-        let has_file =
-            |staging: &mut Arc<Staging>| matches!(&staging.slots.space, Space::File(it) if it.id == file);
+    /// Forgets a spill file or a buffer in which a reader has found damage, so that its version is pulled afresh.
+    pub(crate) fn condemn(&self, space: u64) {
         let (mut stagings, mut condemned) = (self.stagings.lock(), self.condemned.lock());
         condemned.retain(|staging| staging.strong_count() > 0);
-        condemned.extend(stagings.extract_if(.., has_file).map(|staging| Arc::downgrade(&staging)));
+        for staging in stagings.extract_if(.., |staging| staging.slots.space.id() == space) {
+            staging.slots.space.buffer().inspect(|buffer| buffer.retire());
+            condemned.push(Arc::downgrade(&staging));
+        }
     }
 
     /// A damaged file that has this demand, with its staging. It is filled again, since there may be no room for two.

@@ -71,6 +71,12 @@ impl Staging {
         self.slots.space.buffer().expect("it is staged in memory")
     }
 
+    /// The checksum that each parcel was cut with, if they are in memory. See [`Guard`](crate::Guard).
+    pub fn sums(&self) -> Vec<u64> {
+        let count = self.slots.space.buffer().map_or(0, |_| self.slots.plan.parcel_count());
+        (0..count).map(|parcel| self.slots.get(parcel).expect("it is complete").sum).collect()
+    }
+
     /// What the parcels are sorted by, if they are in a spill file.
     pub(crate) fn seams(&self) -> Option<Seams> {
         if let Space::File(file) = &self.slots.space { Some(file.seams.clone()) } else { None }

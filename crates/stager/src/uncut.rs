@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use reshard_base::{Error, Result};
-use reshard_memory::{Buffer, Pool};
+use reshard_memory::Pool;
 use reshard_net::Connection;
 use reshard_plan::{CHUNK_BYTES, Layout};
 use reshard_proto::{Located, Seal, message::Hop};
+use reshard_source::Resident;
 
 /// Reads deltas, and checks each against its writer's checksum.
 pub(crate) async fn read_deltas(
@@ -30,13 +31,13 @@ pub(crate) async fn read_deltas(
     Ok(deltas)
 }
 
-/// Reads an extent into the start of a buffer, and checks it against its digest.
+/// Reads an extent, and checks it against its digest.
 pub(crate) async fn read_whole(
     connection: &mut Connection,
     (layout, extent): (&Layout, &Located),
     seal: &Seal,
     pool: &Arc<Pool>,
-) -> Result<Arc<Buffer>> {
+) -> Result<Resident> {
     let len = layout.extent(extent.index).len as usize;
     if seal.digest() != extent.digest || seal.len as usize != len {
         return Err(Error::unavailable("another extent came than was asked for"));
@@ -49,5 +50,5 @@ pub(crate) async fn read_whole(
             return Err(Error::unavailable("the extent's checksum is wrong"));
         }
     }
-    Ok(Arc::new(buffer))
+    Ok(Resident::new(seal.clone(), buffer.into()))
 }

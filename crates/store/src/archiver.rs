@@ -16,6 +16,7 @@ use reshard_proto::{
     message::{ArchiveOrder, ArchivePart, ArchivedExtent, ManifestName, Uploaded},
 };
 use reshard_session::{Recent, Session};
+use reshard_source::Resident;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
@@ -156,8 +157,10 @@ impl Archiver {
             return Ok(object);
         }
         let whole = self.read(copy)?;
-        let compare =
-            |base: &Base| self.chains.proven_delta(seal, lanes, &self.read(&base.copy).ok()?, &whole);
+        let compare = |base: &Base| {
+            let old = Resident::new(base.copy.seal.clone(), self.read(&base.copy).ok()?.into());
+            self.chains.proven_delta(seal, lanes, &old, &whole)
+        };
         let delta = base.and_then(|base| on(&base, compare(&base)?));
         Ok(delta.unwrap_or_else(|| (Header::of_whole(seal), Bytes::from_owner(Whole(whole)))))
     }

@@ -6,9 +6,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_memory::Buffer;
 use reshard_plan::{CHUNK_BYTES, Delta};
 use reshard_proto::{Durability, PublishId};
+use reshard_source::Resident;
 
 use super::{
     copy::ExtentCopy,
@@ -89,7 +89,7 @@ pub(super) struct Rebuilder<'a> {
     chain: &'a Chain,
     wanted: Wanted,
     /// What the deltas are applied to, if not the base's file.
-    start: Option<Arc<Buffer>>,
+    start: Option<Resident>,
     deltas: Vec<(&'a Arc<ExtentCopy>, Delta<'a>)>,
 }
 
@@ -209,7 +209,14 @@ impl Rebuilder<'_> {
         let chunks = start.get(first_chunk * CHUNK_BYTES..).and_then(|rest| rest.get(..bytes.len()));
         let chunks = chunks.ok_or_else(|| blame(self.index, self.chain.head(), "it outgrows its base"))?;
         bytes.copy_from_slice(chunks);
-        Ok(())
+        if start.seal().matches(first_chunk, bytes) {
+            return Ok(());
+        }
+        // The memory is at fault, so no delta is blamed, and what lies below it gives the chunks.
+        let Chain { base, deltas } = self.chain;
+        let below = Chain { base: base.clone(), deltas: deltas[..deltas.len() - self.deltas.len()].to_vec() };
+        below.head().drop_damaged(self.index, start);
+        below.read(self.index, self.wanted, |rebuilder| rebuilder.fill(first_chunk, bytes))
     }
 }
 

@@ -17,6 +17,7 @@ use reshard_proto::{
     chain::{Link, State},
     salvage::{Outline, Scraps},
 };
+use reshard_source::Resident;
 use tokio::time::Instant;
 
 use super::{
@@ -42,7 +43,7 @@ pub(super) struct ExtentCopy {
     /// Present if the copy is a delta.
     pub link: Option<Link>,
     /// The whole extent. Beside a delta, it is only what a read has rebuilt.
-    pub memory: Mutex<Option<Arc<Buffer>>>,
+    pub memory: Mutex<Option<Resident>>,
     pub delta: Mutex<Option<DeltaBuffer>>,
     /// The tail of a whole extent's file, if that was made as the extent arrived and isn't written yet.
     pub tail: Mutex<Option<Tail>>,
@@ -101,7 +102,7 @@ impl ExtentCopy {
     /// A whole extent that has arrived and was checked.
     pub fn of_whole(seal: Seal, buffer: Buffer) -> Arc<Self> {
         let copy = Self::new(seal, None, true);
-        *copy.memory.lock() = Some(Arc::new(buffer));
+        *copy.memory.lock() = Some(Resident::new(copy.seal.clone(), buffer.into()));
         Arc::new(copy)
     }
 
@@ -182,7 +183,7 @@ impl ExtentCopy {
 
     /// The bytes of a delta, and whether they are right. Wrong ones may still be right for most chunks.
     pub fn read_delta(self: &Arc<Self>, index: &Mutex<Index>) -> Result<(Bytes, bool), Fault> {
-        if let Some(delta) = self.cached_delta() {
+        if let Some(delta) = self.cached_delta(index) {
             return Ok((delta, true));
         }
         let link = self.link.as_ref().expect("the copy is a delta");
@@ -199,7 +200,7 @@ impl ExtentCopy {
     /// [`Self::read_delta`] for a rebuild, which checks its result and soon gives the memory back.
     pub fn borrow_delta(self: &Arc<Self>, index: &Mutex<Index>, wanted: Wanted) -> Result<Bytes, Fault> {
         let from_file = || self.file.get()?.borrow_delta(self.link.as_ref()?, wanted).ok();
-        self.cached_delta().or_else(from_file).map_or_else(|| Ok(self.read_delta(index)?.0), Ok)
+        self.cached_delta(index).or_else(from_file).map_or_else(|| Ok(self.read_delta(index)?.0), Ok)
     }
 
     /// Fills `bytes` with a whole copy's chunks from `first_chunk` on, checked, and mended if need be.
@@ -222,8 +223,29 @@ impl ExtentCopy {
         self.file.get().inspect(|file| file.forget_cache());
     }
 
-    pub fn cached_delta(&self) -> Option<Bytes> {
-        self.delta.lock().clone().map(Bytes::from_owner)
+    /// The delta, if it is in memory and is right there.
+    pub fn cached_delta(self: &Arc<Self>, index: &Mutex<Index>) -> Option<Bytes> {
+        let delta = self.delta.lock().clone().map(Bytes::from_owner)?;
+        if checksum(&delta) == self.link.as_ref()?.sum {
+            return Some(delta);
+        }
+        self.delta.lock().take()?.buffer.retire();
+        self.note_damaged_memory(index, self.is_on_disk());
+        None
+    }
+
+    /// Lets go of whole bytes that have failed a check, so that they are read again.
+    pub fn drop_damaged(self: &Arc<Self>, index: &Mutex<Index>, bytes: &Resident) {
+        if self.memory.lock().take_if(|cached| cached.is(bytes)).is_some() {
+            self.note_damaged_memory(index, self.is_on_disk() || self.link.is_some());
+        }
+    }
+
+    fn note_damaged_memory(self: &Arc<Self>, index: &Mutex<Index>, can_be_read_again: bool) {
+        tracing::warn!("{} was damaged in this host's memory", self.seal.id);
+        if !can_be_read_again {
+            index.lock().quarantine(self, "it was only in memory");
+        }
     }
 
     /// Lets go of the whole extent's memory, unless nothing else has its bytes.

@@ -36,6 +36,7 @@ async fn stage_in_another_order(mut connection: Connection, version: VersionInfo
                     live: vec![1],
                     digests: Vec::new(),
                     spilled: None,
+                    sums: Vec::new(),
                     is_dense: true,
                     reason: String::new(),
                 }

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use reshard_base::Result;
 use reshard_proto::{HoldId, Selector, message::Resolved};
-use reshard_stager::{LoneReader, Need, Stagings};
+use reshard_stager::{Guard, LoneReader, Need, Stagings};
 use tokio::time::Instant;
 
 use super::{
+    buffer::{Buffer, Place},
     hold::Hold,
     patches::Received,
     plans::{Bound, Wanted},
     state::{Contents, State},
     supply::{Arrival, Request, verify},
-    whole::Buffer,
 };
 use crate::{Store, keeper::Keeper};
 
@@ -66,10 +66,12 @@ impl Alone<'_> {
         let planned = bound.plan_for(view, || staging.plan().clone())?;
         staging.fill(read, resolved).await?;
         let is_dense = !resolved.manifest.extents.iter().any(|entry| entry.is_delta);
+        let (id, demand) = (staging.buffer().id(), staging.demand().hash());
+        let guard = Guard::new(staging.plan().clone(), demand, contents.digests.clone(), staging.sums());
         Ok(Arrival::Whole {
             contents,
             planned,
-            buffer: Buffer::Own(staging),
+            buffer: Buffer::new(Place::Own(staging, guard), id),
             is_dense,
             reason: reason.into(),
         })

@@ -10,17 +10,17 @@ use reshard_proto::{
     message::{DataRequest, DataResponse, Waiter},
 };
 use reshard_session::unexpected_answer;
-use reshard_stager::{Spilled, check_order};
+use reshard_stager::{Guard, Spilled, check_order};
 use tokio::time::Instant;
 
 use super::{
+    buffer::{Buffer, Place},
     hold::Hold,
     patches::Received,
     plans::{Bound, Wanted},
     registration::Mappings,
     state::{Contents, State},
     supply::{Arrival, Request, verify},
-    whole::Buffer,
 };
 use crate::{
     Store,
@@ -94,7 +94,7 @@ impl ByNode<'_> {
             view: self.wanted.demand.hash(),
             known: known.as_ref().map(Demand::hash),
             basis: base.as_ref().map(|base| base.contents.basis),
-            damaged: *bound.damaged_spill.lock(),
+            damaged: *bound.damaged_buffer.lock(),
             relapse: self.request.relapse,
             selector: Some(self.request.selector.clone()),
         };
@@ -111,7 +111,7 @@ impl ByNode<'_> {
             }
             response = last;
         }
-        let DataResponse::Staged { demand, order, buffer, live, digests, spilled, is_dense, reason } =
+        let DataResponse::Staged { demand, order, buffer, live, digests, spilled, sums, is_dense, reason } =
             response
         else {
             return Err(unexpected_answer());
@@ -123,11 +123,14 @@ impl ByNode<'_> {
         check_order(&planned.plan, order)?;
         let contents = Contents::new(&held.version, digests.clone());
         let buffer = match spilled {
-            Some(seams) => Buffer::spilled(
-                Spilled::new(descriptor, seams, demand.hash(), digests, planned.plan.clone()),
+            Some(seams) => Buffer::new(
+                Place::Spilled(Spilled::new(descriptor, seams, demand.hash(), digests, planned.plan.clone())),
                 buffer,
             ),
-            None => Buffer::Shared(self.mappings.open(buffer, descriptor, &live)?),
+            None => {
+                let guard = Guard::new(planned.plan.clone(), demand.hash(), contents.digests.clone(), sums);
+                Buffer::new(Place::Shared(self.mappings.open(buffer, descriptor, &live)?, guard), buffer)
+            }
         };
         Ok(Arrival::Whole { contents, planned, buffer, is_dense, reason })
     }

@@ -60,10 +60,9 @@ impl<'a> Check<'a> {
     /// Does all that needs no network.
     pub fn assess(&mut self) -> Result<Result<Checked, Lack>> {
         let own_mirror = self.stage.mirror.lock().clone().filter(|_| matches!(self.goal, Goal::Part { .. }));
-        let work = match (own_mirror, self.progress.supply.clone()) {
-            (Some(mirror), _) => Ok(self.copy_from(mirror)?),
-            (None, Supply::Whole(whole)) => self.assess_whole(whole)?,
-            (None, Supply::Patches(patches)) => self.assess_patches(patches)?,
+        let work = match own_mirror {
+            Some(mirror) => Ok(self.copy_from(mirror)?),
+            None => self.assess_supply()?,
         };
         Ok(work.map(|work| Checked {
             standing: self.standing.clone(),
@@ -74,6 +73,19 @@ impl<'a> Check<'a> {
             was_overwritten: self.progress.was_overwritten,
             is_empty: self.goal.is_empty_part(),
         }))
+    }
+
+    fn assess_supply(&mut self) -> Result<Result<Work, Lack>> {
+        let work = match self.progress.supply.clone() {
+            Supply::Whole(whole) => self.assess_whole(whole)?,
+            Supply::Patches(patches) => self.assess_patches(patches)?,
+        };
+        if matches!(&work, Ok(Work::FromMirror { mirror, .. }) if !mirror.is_sound()) {
+            tracing::warn!("bits have flipped in this reader's mirror, so it takes the version whole");
+            *self.standing.base.lock() = Base::Nowhere;
+            return Ok(Err(Lack::Everything(Relapse::SpillFailed)));
+        }
+        Ok(work)
     }
 
     /// Pulls until nothing is lacking.
@@ -112,8 +124,8 @@ impl<'a> Check<'a> {
                 return self.copy_from(mirror).map(Ok);
             }
         }
-        let pieces = if whole.is_spilled() { self.pieces()? } else { Vec::new() };
-        let missing = whole.missing(&pieces)?;
+        let pieces = (whole.is_spilled() || whole.has_flips(&apply)?).then(|| self.pieces()).transpose()?;
+        let missing = whole.missing(pieces.as_deref().unwrap_or_default())?;
         if !missing.is_empty() {
             return Ok(Err(Lack::Damaged(whole, missing)));
         }
@@ -131,7 +143,7 @@ impl<'a> Check<'a> {
     fn pieces(&self) -> Result<Vec<usize>> {
         let bound = self.bound();
         let Goal::Part { view, shards } = &self.goal else { return Ok(bound.all_pieces()) };
-        // The file may have its neighbours' bytes too, but only the view's own can be pulled again.
+        // The buffer may have its neighbours' bytes too, but only the view's own can be pulled again.
         ApplyPlan::new(&bound.layout, bound.own_plan(), view)?;
         let plan = Plan::new(&bound.layout, &Demand::of(shards)?);
         Ok(plan
@@ -171,6 +183,11 @@ impl<'a> Check<'a> {
 
     fn assess_patches(&mut self, patches: Arc<Patches>) -> Result<Result<Work, Lack>> {
         let (bound, turns) = (self.bound(), &self.standing.turns);
+        let damaged = if self.goal.is_empty_part() { Vec::new() } else { patches.damaged(bound) };
+        if !damaged.is_empty() {
+            tracing::warn!("bits have flipped in this reader's patches, so those pieces are pulled whole");
+            return Ok(Err(Lack::Pieces(patches, damaged, Relapse::WrongPatches)));
+        }
         match (&self.goal, self.in_place()) {
             (Goal::Part { view, .. }, _) if self.goal.is_empty_part() => {
                 ApplyPlan::new(&bound.layout, bound.own_plan(), view).map(|_| Ok(Work::Nothing(view.clone())))

@@ -34,11 +34,11 @@ pub(super) enum Work {
     Nothing(Arc<View>),
     /// They are patched in place. Private memory needs no check before that.
     Patch(Arc<Patches>, Option<Found>),
-    /// `pieces` are those that the view takes of, if the version is in a spill file.
+    /// `pieces` are those that the view takes of, if the version is in a spill file or in damaged memory.
     FromWhole {
         whole: Arc<Whole>,
         view: Arc<View>,
-        pieces: Vec<usize>,
+        pieces: Option<Vec<usize>>,
         apply: Arc<ApplyPlan>,
     },
     FromMirror {
@@ -57,7 +57,7 @@ pub(super) enum Written {
     Lacking {
         is_torn: bool,
     },
-    /// A spill file has failed in mid-write.
+    /// A spill file or a staging buffer has failed in mid-write.
     Unfinished(Box<Unfinished>),
     /// The arrays now hold no version.
     Failed(Error),
@@ -91,7 +91,7 @@ impl Unfinished {
 const CHANGED: &str = "something else has written the arrays since they were checked";
 const CONTRADICTORY: &str =
     "some arrays are one memory that is mapped twice, but the version gives them different values";
-const SPILL_FAILED: &str = "the node's spill file failed in mid-write";
+const SPILL_FAILED: &str = "the staging buffer or the spill file failed in mid-write";
 
 impl Written {
     /// Whether the arrays were left with part of the version.
@@ -183,7 +183,9 @@ impl Checked {
         match &self.work {
             Work::Nothing(view) => Ok(memory.fits(view).map(|()| Written::All)?),
             Work::Patch(patches, found) => self.patch(patches, found.as_ref(), is_as_found, memory),
-            Work::FromWhole { whole, view, pieces, apply } => self.copy(whole, (view, pieces), apply, memory),
+            Work::FromWhole { whole, view, pieces, apply } => {
+                self.copy(whole, (view, pieces.as_deref()), apply, memory)
+            }
             Work::FromMirror { mirror, view, apply } => {
                 let bound = self.bound();
                 memory.copy(&Window::all(
@@ -258,7 +260,7 @@ impl Checked {
     fn copy(
         &self,
         whole: &Arc<Whole>,
-        (view, pieces): (&Arc<View>, &[usize]),
+        (view, pieces): (&Arc<View>, Option<&[usize]>),
         apply: &ApplyPlan,
         arrays: &mut dyn ViewMemory,
     ) -> Result<Written, WriteError> {

@@ -14,7 +14,8 @@ use super::{
 };
 use crate::memory::{Packed, Prior, ViewMemory};
 
-/// The view's bytes in the order of its own plan. Nothing else writes them, so their sums are trusted.
+/// The view's bytes in the order of its own plan. Nothing else writes them, but a bit may flip, so each version
+/// that is copied from them [sums them](Self::is_sound) first.
 ///
 /// A copy out of it may be under way on another thread. So it is changed only where it has one owner.
 pub(super) struct Mirror {
@@ -31,7 +32,7 @@ impl Mirror {
         let mut memory = reused.map_or_else(|| Memory::private(len), Ok)?;
         let mut packed = Packed::new(bound.own_plan(), &mut memory);
         let missing = whole
-            .copy_windows((&bound.view, &bound.all_pieces()), &mut packed, None)
+            .copy((&bound.view, Some(&bound.all_pieces())), &whole.planned.apply, &mut packed, None)
             .map_err(|failed| failed.error)?;
         if !missing.is_empty() {
             return Ok(Err(missing));
@@ -85,6 +86,12 @@ impl Mirror {
             .map_err(|failed| failed.error)?;
         *state = patches.target.clone();
         Ok(())
+    }
+
+    /// Whether its bytes have the sums of its state.
+    pub fn is_sound(&self) -> bool {
+        let pieces = self.bound.mirror_pieces();
+        *pieces.sum_each(None, |piece| pieces.plan.sum_in_mirror(piece, &self.memory)) == *self.state.sums
     }
 
     pub fn holds(&self, contents: &Contents) -> bool {

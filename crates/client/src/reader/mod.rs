@@ -11,6 +11,7 @@ mod aside;
 mod assume;
 mod attempts;
 mod base;
+mod buffer;
 mod by_node;
 mod check;
 mod checked;

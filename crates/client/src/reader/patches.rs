@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Checksum, Error, Hash, Result};
 use reshard_plan::{PatchPlan, Sum};
 use reshard_proto::message::{Basis, Bridge, Patch};
 
@@ -18,6 +18,8 @@ pub(super) struct Patches {
     pub base: Arc<State>,
     pub target: Arc<State>,
     pub set: Arc<PatchSet>,
+    /// The checksum that each patch had before it was verified.
+    checksums: Vec<u64>,
 }
 
 /// Patches as they arrived, perhaps before the commit. Each has the digest that it is said to lead to, and the sum that
@@ -26,6 +28,7 @@ pub(super) struct Received {
     base: Arc<State>,
     layout: Hash,
     pieces: Vec<Patch>,
+    checksums: Vec<u64>,
     ends: Vec<Option<(Hash, Sum)>>,
     /// If they start from an origin, which stands for the base in a new layout, the sums that they start from.
     origin: Option<Vec<Sum>>,
@@ -36,6 +39,7 @@ pub(super) struct Draft {
     base: Arc<State>,
     contents: Contents,
     pieces: Vec<Patch>,
+    checksums: Vec<u64>,
     sums: Vec<Option<Sum>>,
 }
 
@@ -49,6 +53,7 @@ impl Received {
             base,
             layout,
             pieces: vec![Patch::Cuts(Vec::new()); count],
+            checksums: vec![0; count],
             ends: vec![None; count],
             origin: (basis.layout != layout || basis.publish.is_origin())
                 .then(|| vec![Sum::default(); count]),
@@ -64,7 +69,7 @@ impl Received {
         let threads = bound.threads.for_patches(patches.iter().map(|(_, patch)| patch.bytes()).sum());
         let detach = |(_, patch): &mut (_, Patch)| self.origin.as_ref().and_then(|_| Bridge::detach(patch));
         let bridges = Vec::from_iter(patches.iter_mut().map(detach));
-        let sums = threads.map(patches.len(), |at| match (pieces[at], &patches[at]) {
+        let verify = |at: usize| match (pieces[at], &patches[at]) {
             (piece, (_, Patch::Whole(bytes))) => sum_of(plan, piece, bytes).map(|sum| (sum, sum)),
             (piece, ((_, new), Patch::Cuts(cuts))) if self.origin.is_some() => {
                 let Bridge { from, sum } = bridges[at]?;
@@ -74,8 +79,10 @@ impl Received {
                 let (old, sum) = (*self.base.contents.digests.get(*extent as usize)?, self.base.sums[piece]);
                 Some((sum, sum + plan.verify_between(piece, cuts, old, *new).ok()?))
             }
-        });
-        for ((piece, ((_, digest), patch)), sums) in pieces.into_iter().zip(patches).zip(sums) {
+        };
+        let sums = threads.map(patches.len(), |at| (checksum_of(&patches[at].1), verify(at)));
+        for ((piece, ((_, digest), patch)), (checksum, sums)) in pieces.into_iter().zip(patches).zip(sums) {
+            self.checksums[piece] = checksum;
             (self.pieces[piece], self.ends[piece]) = (patch, sums.map(|(_, after)| (digest, after)));
             if let (Some(origin), Some((before, _))) = (&mut self.origin, sums) {
                 origin[piece] = before;
@@ -99,6 +106,7 @@ impl Received {
             base: self.origin.map_or(self.base, |sums| Arc::new(origin(sums))),
             contents,
             pieces: self.pieces,
+            checksums: self.checksums,
             sums,
         }
     }
@@ -113,8 +121,9 @@ impl Draft {
     /// Puts whole pieces in the place of their patches.
     pub fn replace(&mut self, bound: &Bound, pieces: &[usize], pulled: Vec<Bytes>) {
         for (&piece, bytes) in pieces.iter().zip(pulled) {
+            self.pieces[piece] = Patch::Whole(bytes.clone());
+            self.checksums[piece] = checksum_of(&self.pieces[piece]);
             self.sums[piece] = sum_of(bound.pieces(), piece, &bytes);
-            self.pieces[piece] = Patch::Whole(bytes);
         }
     }
 
@@ -123,7 +132,7 @@ impl Draft {
         let sums = self.sums.into_iter().collect::<Option<_>>()?;
         let target = Arc::new(State { contents: self.contents, sums });
         let set = PatchSet { base: self.base.sums.clone(), target: target.sums.clone(), pieces: self.pieces };
-        Some(Patches { base: self.base, target, set: Arc::new(set) })
+        Some(Patches { base: self.base, target, set: Arc::new(set), checksums: self.checksums })
     }
 }
 
@@ -132,13 +141,29 @@ fn sum_of(plan: &PatchPlan, piece: usize, bytes: &[u8]) -> Option<Sum> {
     (bytes.len() as u64 == stencil.bytes()).then(|| stencil.sum(bytes))
 }
 
+fn checksum_of(patch: &Patch) -> u64 {
+    match patch {
+        Patch::Whole(bytes) => Checksum::extend(0, bytes),
+        Patch::Cuts(cuts) => cuts.iter().fold(0, |before, cut| Checksum::extend(before, cut)),
+    }
+}
+
 impl Patches {
+    /// The pieces whose patches have changed in memory since they were verified.
+    pub fn damaged(&self, bound: &Bound) -> Vec<usize> {
+        let pieces = &self.set.pieces;
+        let threads = bound.threads.for_reading(pieces.iter().map(|patch| patch.bytes() as usize).sum());
+        let found = threads.map(pieces.len(), |piece| checksum_of(&pieces[piece]));
+        (0..pieces.len()).filter(|&piece| found[piece] != self.checksums[piece]).collect()
+    }
+
     /// A draft of the same patches, in which some can be replaced.
     pub fn reopen(&self) -> Draft {
         Draft {
             base: self.base.clone(),
             contents: self.target.contents.clone(),
             pieces: self.set.pieces.clone(),
+            checksums: self.checksums.clone(),
             sums: self.target.sums.iter().copied().map(Some).collect(),
         }
     }

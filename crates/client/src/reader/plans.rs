@@ -70,7 +70,7 @@ impl Wanted {
             threads: self.threads,
             planned: Mutex::default(),
             own_plan: OnceLock::new(),
-            damaged_spill: Mutex::default(),
+            damaged_buffer: Mutex::default(),
             in_arrays: OnceLock::new(),
             in_mirror: OnceLock::new(),
             from_mirror: OnceLock::new(),
@@ -86,8 +86,8 @@ pub(super) struct Bound {
     pub view: Arc<View>,
     /// Whether some shard casts to a smaller dtype than the stored one.
     pub narrows: bool,
-    /// The last spill file that couldn't be read. The node is told, or it would hand out the same one again.
-    pub damaged_spill: Mutex<Option<u64>>,
+    /// The last spill file or buffer that couldn't be read. The node is told, or it would hand out the same one again.
+    pub damaged_buffer: Mutex<Option<u64>>,
     demand: Demand,
     planned: Mutex<Option<Arc<Planned>>>,
     own_plan: OnceLock<Plan>,

@@ -176,6 +176,20 @@ impl Source {
         self.pull_batch(read, pieces, PIECES_PATIENCE).await
     }
 
+    /// [`Self::pull_pieces`] for those that a buffer has failed to give. A spill file can be filled again, but staging
+    /// in memory again takes a second buffer, for which there may be no room.
+    pub async fn pull_damaged(
+        &self,
+        read @ (hold, _): Read<'_>,
+        whole: &Whole,
+        pieces: &[usize],
+    ) -> Result<Option<Vec<Bytes>>> {
+        match !whole.is_spilled() && hold.bound.bytes_of(pieces.iter().copied()) <= MAX_PULLED_BYTES {
+            true => self.pull_batch(read, pieces, PIECES_PATIENCE).await,
+            false => self.pull_pieces(read, pieces).await,
+        }
+    }
+
     /// The keepers that this process may ask itself. Without a node it knows of none.
     pub async fn keepers(&self) -> reshard_proto::message::Keepers {
         let Some(node) = self.store.node() else { return Default::default() };

@@ -13,6 +13,7 @@ use reshard_base::Result;
 use reshard_proto::{Relapse, Selector};
 
 use super::{
+    buffer::Place,
     hold::Hold,
     last_read::Meter,
     mirror::Mirror,
@@ -21,7 +22,7 @@ use super::{
     source::{Read, Source},
     state::State,
     supply::Supply,
-    whole::{Buffer, Whole},
+    whole::Whole,
 };
 use crate::{errands::Errands, moving_on::may_move_on};
 
@@ -29,7 +30,7 @@ use crate::{errands::Errands, moving_on::may_move_on};
 pub(super) enum Lack {
     /// These pieces, which the patches don't fit.
     Pieces(Arc<Patches>, Vec<usize>, Relapse),
-    /// These pieces, which can't be read from the spill file.
+    /// These pieces, which can't be read from the buffer.
     Damaged(Arc<Whole>, Vec<usize>),
     /// Patches from this state, to which the reader has moved since the version was staged.
     PatchesFrom(Arc<State>),
@@ -112,7 +113,8 @@ impl Stage {
 
     /// Whether all that it has is a buffer which the node lends, and would lend again with no pulling.
     pub fn is_only_a_loan(&self) -> bool {
-        let is_lent = matches!(&self.supply, Supply::Whole(whole) if !matches!(whole.buffer, Buffer::Own(_)));
+        let is_lent =
+            matches!(&self.supply, Supply::Whole(whole) if !matches!(whole.buffer.place, Place::Own(..)));
         is_lent && !self.is_pulling() && self.progress.lock().is_none()
     }
 
@@ -170,7 +172,7 @@ async fn pull(source: &Source, read @ (hold, _): Read<'_>, lack: Lack, meter: &M
             }
             return Ok(supply);
         }
-        Lack::Damaged(whole, pieces) => match source.pull_pieces(read, &pieces).await? {
+        Lack::Damaged(whole, pieces) => match source.pull_damaged(read, &whole, &pieces).await? {
             Some(pulled) => {
                 count_pieces(&pieces, Relapse::SpillFailed);
                 return whole.mend(&pieces, pulled).map(|()| Supply::Whole(whole));

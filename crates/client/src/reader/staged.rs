@@ -170,6 +170,7 @@ impl Staged {
         if self.in_place().is_none()
             || self.stage.is_pulling()
             || self.standing.sharing_of(destinations) != Sharing::Private
+            || !patches.damaged(&self.stage.hold.bound).is_empty()
         {
             return Ok(false);
         }

@@ -8,10 +8,11 @@ use reshard_proto::{Relapse, Selector, message::Patch};
 use reshard_session::Session;
 
 use super::{
+    buffer::Buffer,
     patches::{Draft, Patches, Received},
     plans::{Bound, Planned},
     state::{Contents, State},
-    whole::{Buffer, Whole},
+    whole::Whole,
 };
 
 /// A version as it is on this host, verified.

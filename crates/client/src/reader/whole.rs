@@ -7,38 +7,20 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use reshard_base::{Error, Result};
-use reshard_memory::Mapping;
 use reshard_plan::{ApplyPlan, Sum, View};
-use reshard_stager::{Loan, Spilled};
+use reshard_stager::Spilled;
 
-use super::{hold::Hold, plans::Planned, state::Contents};
+use super::{
+    buffer::{Buffer, Place},
+    hold::Hold,
+    plans::Planned,
+    state::Contents,
+};
 use crate::memory::{ViewMemory, Window, WriteError};
 
 /// A window takes extents of the buffer until it has this many bytes.
 pub(super) const WINDOW_BYTES: u64 = 32 << 20;
-
-/// Where the bytes are.
-pub(super) enum Buffer {
-    Shared(Arc<Mapping>),
-    Own(Loan),
-    Spilled(Spill),
-}
-
-pub(super) struct Spill {
-    file: Spilled,
-    /// The node's name for it.
-    id: u64,
-    /// The pieces that the file has failed to give, with their bytes once they have been pulled again.
-    damaged: Mutex<BTreeMap<usize, Option<Bytes>>>,
-}
-
-impl Buffer {
-    pub fn spilled(file: Spilled, id: u64) -> Self {
-        Self::Spilled(Spill { file, id, damaged: Mutex::default() })
-    }
-}
 
 /// A buffer that has all of the view, among other bytes.
 pub(super) struct Whole {
@@ -53,55 +35,105 @@ pub(super) struct Whole {
     pub hold: Arc<Hold>,
 }
 
-/// The pieces that a spill file couldn't give, and that haven't been pulled again. It is empty if all went well.
+/// The pieces that the buffer couldn't give, and that haven't been pulled again. It is empty if all went well.
 pub(super) type Missing = Vec<usize>;
 
 impl Whole {
     pub fn is_spilled(&self) -> bool {
-        matches!(self.buffer, Buffer::Spilled(..))
+        matches!(self.buffer.place, Place::Spilled(..))
     }
 
-    /// Those of these pieces that a spill file lacks. It reads them all, so that damage is found before any array is written.
+    /// Those of these pieces that the buffer lacks. It reads them all from a spill file, so that damage is found before any
+    /// array is written. For memory, [`Self::has_flips`] does that.
     pub fn missing(&self, pieces: &[usize]) -> Result<Missing> {
-        let Buffer::Spilled(spill) = &self.buffer else { return Ok(Missing::new()) };
-        self.places(pieces)?;
-        let own = self.hold.bound.own_plan();
-        let check = |&piece: &usize| _ = self.gives(spill, piece, |extent| spill.file.check(extent, own));
-        self.hold.bound.threads.for_each(pieces.iter(), check);
-        let damaged = spill.damaged.lock();
+        if let Place::Spilled(file) = &self.buffer.place {
+            self.places(pieces)?;
+            let own = self.hold.bound.own_plan();
+            let check = |&piece: &usize| _ = self.gives(piece, |extent| file.check(extent, own));
+            self.hold.bound.threads.for_each(pieces.iter(), check);
+        }
+        let damaged = self.buffer.damaged.lock();
         Ok(pieces.iter().copied().filter(|piece| damaged.get(piece).is_some_and(Option::is_none)).collect())
     }
 
-    /// Fills the memory of `view`, for which `apply` was planned. From a spill file it reads only `pieces`, and
-    /// each once. If `sums` has a place for each of the reader's pieces, it gets their sums.
+    /// Whether `apply` would read damaged memory.
+    pub fn has_flips(&self, apply: &ApplyPlan) -> Result<bool> {
+        Ok(!self.flipped(apply)?.is_empty())
+    }
+
+    /// Checks the memory that `apply` reads. It notes the pieces that are damaged there, and gives them in order.
+    fn flipped(&self, apply: &ApplyPlan) -> Result<Vec<usize>> {
+        let (Some((bytes, guard)), bound) = (self.buffer.in_memory(), &self.hold.bound) else {
+            return Ok(Vec::new());
+        };
+        let (pages, reach) = (guard.pages(apply.reach()), apply.reach().iter());
+        let threads = bound.threads.for_reading(reach.map(|range| (range.end - range.start) as usize).sum());
+        let are_sound = threads.map(pages.len(), |at| guard.is_sound(bytes, pages[at].0, &pages[at].1));
+        let mut flipped = Vec::new();
+        for ((parcel, _), _) in pages.iter().zip(are_sound).filter(|(_, is_sound)| !is_sound) {
+            let piece = bound.pieces().extents().binary_search(&self.planned.plan.parcel(*parcel).extent);
+            let piece = piece.map_err(|_| Error::invalid("the part is not all in the reader's view"))?;
+            self.note_damage(piece, "bits have flipped in this host's memory");
+            flipped.push(piece);
+        }
+        flipped.dedup();
+        Ok(flipped)
+    }
+
+    /// Fills the memory of `view`, for which `apply` was planned. If `pieces` are given it reads only those, each once, and
+    /// takes the damaged ones from what was pulled. If `sums` has a place for each of the reader's pieces, it gets their sums.
+    ///
+    /// Memory is checked after it was read, so the pieces that are missing may have been written wrongly.
     pub fn copy(
         &self,
-        (view, pieces): (&View, &[usize]),
+        (view, pieces): (&View, Option<&[usize]>),
         apply: &ApplyPlan,
         memory: &mut dyn ViewMemory,
         sums: Option<&mut [Sum]>,
     ) -> Result<Missing, WriteError> {
-        let (bound, mut packed) = (&self.hold.bound, Vec::new());
-        let Some(bytes) = self.in_memory() else {
-            memory.fits(view)?;
-            return self.copy_windows((view, pieces), memory, sums);
+        let unread = pieces.into_iter().flatten().copied().filter(|piece| self.buffer.is_damaged(*piece));
+        let unread = Vec::from_iter(unread);
+        let mut missing = match pieces {
+            Some(pieces) => self.copy_windows((view, pieces), memory, sums)?,
+            None => self.copy_at_once(view, apply, memory, sums)?,
         };
+        missing
+            .extend(self.flipped(apply).map_err(WriteError::torn)?.iter().filter(|it| !unread.contains(it)));
+        missing.sort_unstable();
+        missing.dedup();
+        if !missing.is_empty() {
+            // The buffer may have its neighbours' bytes too, but only the reader's own can be pulled again.
+            let bound = &self.hold.bound;
+            ApplyPlan::new(&bound.layout, bound.own_plan(), view).map_err(WriteError::torn)?;
+        }
+        Ok(missing)
+    }
+
+    fn copy_at_once(
+        &self,
+        view: &View,
+        apply: &ApplyPlan,
+        memory: &mut dyn ViewMemory,
+        sums: Option<&mut [Sum]>,
+    ) -> Result<Missing, WriteError> {
+        let (bound, mut packed, mut missing) = (&self.hold.bound, Vec::new(), Missing::new());
+        let (bytes, _) = self.buffer.in_memory().expect("a spill file is read piece by piece");
         if let Some(sums) = sums {
-            self.for_windows((view, &bound.all_pieces()), |window, pieces| {
+            missing = self.for_windows((view, &bound.all_pieces()), |window, pieces| {
                 self.sum(window, pieces, &mut packed, sums)
             })?;
         }
         memory.copy(&Window::all(&bound.layout, (&self.planned.plan, bytes), (view, apply)))?;
-        Ok(Missing::new())
+        Ok(missing)
     }
 
-    /// [`Self::copy`], one window at a time.
-    pub fn copy_windows(
+    fn copy_windows(
         &self,
-        wanted: (&View, &[usize]),
+        wanted @ (view, _): (&View, &[usize]),
         memory: &mut dyn ViewMemory,
         mut sums: Option<&mut [Sum]>,
     ) -> Result<Missing, WriteError> {
+        memory.fits(view)?;
         let (mut packed, mut has_written) = (Vec::new(), false);
         let copied = self.for_windows(wanted, |window, pieces| {
             sums.as_mut().map_or(Ok(()), |sums| self.sum(window, pieces, &mut packed, sums))?;
@@ -110,7 +142,7 @@ impl Whole {
         copied.map_err(|failed| WriteError { is_torn: failed.is_torn || has_written, ..failed })
     }
 
-    /// [`Self::copy`] for one piece that was pulled in the place of the spill file's.
+    /// [`Self::copy`] for one piece that was pulled in the place of the buffer's.
     pub fn copy_pulled(
         &self,
         view: &View,
@@ -150,24 +182,15 @@ impl Whole {
         Ok(())
     }
 
-    /// Takes pieces that were pulled in the place of a spill file's.
+    /// Takes pieces that were pulled in the place of the buffer's.
     pub fn mend(&self, pieces: &[usize], pulled: Vec<Bytes>) -> Result<()> {
-        let Buffer::Spilled(spill) = &self.buffer else { unreachable!("only a spill file is damaged") };
         for (&piece, bytes) in pieces.iter().zip(pulled) {
             if bytes.len() as u64 != self.hold.bound.bytes_of([piece]) {
                 return Err(Error::unavailable("a store sent a piece of another size"));
             }
-            spill.damaged.lock().insert(piece, Some(bytes));
+            self.buffer.damaged.lock().insert(piece, Some(bytes));
         }
         Ok(())
-    }
-
-    fn in_memory(&self) -> Option<&[u8]> {
-        match &self.buffer {
-            Buffer::Shared(mapping) => Some(mapping),
-            Buffer::Own(staging) => Some(staging.buffer()),
-            Buffer::Spilled(_) => None,
-        }
     }
 
     /// Where a run of pieces lies in the view's own plan.
@@ -201,31 +224,28 @@ impl Whole {
             let start = places[first].start;
             let count = 1 + places[first + 1..].partition_point(|place| place.end - start <= WINDOW_BYTES);
             let range = start..places[first + count - 1].end;
-            let Buffer::Spilled(spill) = &self.buffer else {
-                let bytes = &self.in_memory().expect("it isn't spilled")[start as usize..];
-                visit(
-                    &Window { layout, plan, range, bytes, view, apply: None },
-                    &pieces[first..first + count],
-                )?;
-                first += count;
-                continue;
+            let (sound, bytes) = if let Place::Spilled(file) = &self.buffer.place {
+                buffer.resize((range.end - start) as usize, 0);
+                let is_read =
+                    |&at: &usize| self.read(file, pieces[at], &mut buffer[within(&range, &places[at])]);
+                ((first..first + count).take_while(is_read).count(), &buffer[..])
+            } else {
+                let (bytes, _) = self.buffer.in_memory().expect("it isn't spilled");
+                let sound =
+                    pieces[first..first + count].iter().take_while(|it| !self.buffer.is_damaged(**it));
+                (sound.count(), &bytes[start as usize..])
             };
-            buffer.resize((range.end - start) as usize, 0);
-            let is_read =
-                |&at: &usize| self.read(spill, pieces[at], &mut buffer[within(&range, &places[at])]);
-            let sound = (first..first + count).take_while(is_read).count();
             if sound > 0 {
                 let range = start..places[first + sound - 1].end;
                 visit(
-                    &Window { layout, plan, range, bytes: &buffer, view, apply: None },
+                    &Window { layout, plan, range, bytes, view, apply: None },
                     &pieces[first..first + sound],
                 )?;
                 first += sound;
                 continue;
             }
             let pieces = &pieces[first..=first];
-            let pulled = spill.damaged.lock().get(&pieces[0]).cloned().flatten();
-            match &pulled {
+            match &self.buffer.pulled(pieces[0]) {
                 Some(bytes) => visit(&self.pulled_window(view, pieces[0], bytes), pieces)?,
                 None => missing.push(pieces[0]),
             }
@@ -235,28 +255,32 @@ impl Whole {
     }
 
     /// Reads a piece from the spill file to its places in its extent's part of the buffer, and tells whether that worked.
-    fn read(&self, spill: &Spill, piece: usize, buffer: &mut [u8]) -> bool {
-        self.gives(spill, piece, |extent| {
+    fn read(&self, file: &Spilled, piece: usize, buffer: &mut [u8]) -> bool {
+        self.gives(piece, |extent| {
             let (bound, failure) = (&self.hold.bound, OnceLock::new());
             let threads = bound.threads.for_reading(bound.bytes_of([piece]) as usize);
-            threads.for_each(spill.file.parcels(extent, buffer), |(parcel, bytes)| {
-                _ = spill.file.read(parcel, bound.own_plan(), bytes).map_err(|error| failure.set(error));
+            threads.for_each(file.parcels(extent, buffer), |(parcel, bytes)| {
+                _ = file.read(parcel, bound.own_plan(), bytes).map_err(|error| failure.set(error));
             });
             failure.into_inner().map_or(Ok(()), Err)
         })
     }
 
     /// Whether `read` succeeds for a piece's extent. One that has failed isn't read again.
-    fn gives(&self, spill: &Spill, piece: usize, read: impl FnOnce(u32) -> Result<()>) -> bool {
-        if spill.damaged.lock().contains_key(&piece) {
+    fn gives(&self, piece: usize, read: impl FnOnce(u32) -> Result<()>) -> bool {
+        if self.buffer.is_damaged(piece) {
             return false;
         }
         let Err(error) = read(self.hold.bound.pieces().extents()[piece]) else { return true };
-        spill.damaged.lock().entry(piece).or_default();
-        if self.hold.bound.damaged_spill.lock().replace(spill.id) != Some(spill.id) {
-            tracing::warn!("the node's spill file has failed, so what it lacks is pulled again: {error}");
-        }
+        self.note_damage(piece, &format!("the node's spill file has failed: {error}"));
         false
+    }
+
+    fn note_damage(&self, piece: usize, why: &str) {
+        self.buffer.damaged.lock().entry(piece).or_default();
+        if self.hold.bound.damaged_buffer.lock().replace(self.buffer.id) != Some(self.buffer.id) {
+            tracing::warn!("some of what was staged is pulled again, since {why}");
+        }
     }
 }
 

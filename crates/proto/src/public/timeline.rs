@@ -107,7 +107,7 @@ impl Relapse {
             Self::Overwritten => "its arrays were overwritten; mirror=True keeps a copy to patch",
             Self::MovedOn => "it has applied another version since this one was staged",
             Self::NeedsMirror => "it had no mirror to copy from; mirror=True keeps one from the start",
-            Self::SpillFailed => "its node's spill file failed",
+            Self::SpillFailed => "its node's spill file failed, or staged memory was damaged",
             Self::AllDense => "too much of the last versions has changed, so it has kept none to patch",
             Self::LostVersion => "a version that it may have read was lost before it was saved",
             Self::Misassumed => "its arrays differ from the version that it assumed",

@@ -20,7 +20,7 @@ use reshard_proto::{
     message::{Form, Goal, Head, Hop, Order, Tier},
 };
 use reshard_session::{Session, unexpected_answer};
-use reshard_source::{Deltas, Parcel, Workshop, check_stencils};
+use reshard_source::{Deltas, Parcel, Resident, Workshop, check_stencils};
 pub(crate) use shelves::Due;
 use shelves::{Shelves, Uncut};
 
@@ -157,13 +157,15 @@ impl Intake {
         // That may have made room for the next extent.
         self.pull.wake();
         match (uncut, form) {
-            (Uncut::Whole(bytes, len), Form::Packed(name, gather)) => {
-                workshop.pack(bytes, len, name, &gather).await
+            (Uncut::Whole(bytes), Form::Packed(name, gather)) => {
+                let parcel = workshop.pack(&bytes, name, &gather).await?;
+                self.stock.verify(&bytes, gather.span()).await.map(|()| parcel)
             }
-            (Uncut::Whole(bytes, len), Form::Patches(name, stencils)) => {
-                let (permit, base) = (workshop.reading_turn().await, goal.base);
-                let pack = move || Parcel::of_pieces(name, base, &bytes[..len as usize], &stencils);
-                Ok(session.environment.blocking(pack).await?.counted_by(permit))
+            (Uncut::Whole(bytes), Form::Patches(name, stencils)) => {
+                let (permit, base, packed) = (workshop.reading_turn().await, goal.base, bytes.clone());
+                let pack = move || Parcel::of_pieces(name, base, &packed, &stencils);
+                let parcel = session.environment.blocking(pack).await?.counted_by(permit);
+                self.stock.verify(&bytes, 0..bytes.len()).await.map(|()| parcel)
             }
             (Uncut::Deltas(deltas, seals), Form::Deltas) => Ok(deltas.uncut(seals.to_vec())),
             (Uncut::Deltas(deltas, _), Form::Patches(name, stencils)) => Ok(Parcel::of_patches(
@@ -177,6 +179,15 @@ impl Intake {
 }
 
 impl Stock {
+    /// Checks the bytes that a parcel was made of. If they are damaged the extent goes, and its askers turn to a store.
+    async fn verify(&self, bytes: &Resident, span: Range<usize>) -> Result<()> {
+        bytes.verify(&self.session.environment, span).await.inspect_err(|_| {
+            if self.shelves.lock().drop_extent(bytes.seal().id.index) {
+                tracing::warn!("{} was damaged in this host's memory", bytes.seal().id);
+            }
+        })
+    }
+
     async fn receive_deltas(
         &self,
         extent: &Located,
@@ -199,9 +210,9 @@ impl Stock {
     }
 
     async fn receive_whole(&self, extent: &Located, seal: Seal, connection: &mut Connection) -> Result<u64> {
-        let buffer = read_whole(connection, (&self.layout, extent), &seal, &self.pool).await?;
-        self.keep.offer((&self.goal, &self.layout), extent, &seal, &buffer);
-        self.shelves.lock().keep(extent, Uncut::Whole(buffer, seal.len), seal.len.into());
+        let bytes = read_whole(connection, (&self.layout, extent), &seal, &self.pool).await?;
+        self.keep.offer((&self.goal, &self.layout), extent, &bytes);
+        self.shelves.lock().keep(extent, Uncut::Whole(bytes), seal.len.into());
         Ok(seal.len.into())
     }
 }

@@ -10,9 +10,8 @@ use std::{
 };
 
 use reshard_base::Hash;
-use reshard_memory::Buffer;
 use reshard_proto::{Located, Seal};
-use reshard_source::Deltas;
+use reshard_source::{Deltas, Resident};
 use tokio::time::Instant;
 
 /// An extent may go once other hosts have taken this share of what they were expected to.
@@ -25,8 +24,7 @@ const WAIT_FOR_ASKERS: Duration = Duration::from_secs(1);
 pub(super) enum Uncut {
     /// With the seals that they lead to, for their keeper.
     Deltas(Arc<Deltas>, Arc<[Seal]>),
-    /// The buffer may be longer than the extent.
-    Whole(Arc<Buffer>, u32),
+    Whole(Resident),
 }
 
 /// How much of an extent its owner expects to be asked for.
@@ -143,6 +141,11 @@ impl Shelves {
     fn drop_at(&mut self, place: usize) {
         let extent = self.here.remove(place).expect("the caller has found it");
         self.bytes -= self.extents.insert(extent, None).flatten().expect("it was still here").bytes;
+    }
+
+    /// Tells whether the extent was still here.
+    pub fn drop_extent(&mut self, extent: u32) -> bool {
+        self.here.iter().position(|other| *other == extent).map(|place| self.drop_at(place)).is_some()
     }
 
     pub fn drop_all(&mut self) {

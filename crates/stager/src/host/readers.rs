@@ -86,6 +86,7 @@ async fn lend(
         live: model.stages.buffer_ids(),
         digests: extents.iter().map(|entry| entry.digest).collect(),
         spilled: staging.seams(),
+        sums: staging.sums(),
         is_dense: !extents.iter().any(|entry| entry.is_delta),
         reason: reason.to_owned(),
     };
@@ -236,8 +237,8 @@ impl Stager {
                     return reply(connection, DataResponse::Done, &[]).await;
                 }
                 DataRequest::Stage { view, known, basis, damaged, relapse, selector } if lent.0.is_none() => {
-                    if let Some(file) = damaged {
-                        model.stages.condemn(file);
+                    if let Some(space) = damaged {
+                        model.stages.condemn(space);
                     }
                     let waiter = Waiter { view, basis };
                     let selector = selector.unwrap_or(Selector::Number(step.lease.resolved.version.number));

@@ -1,13 +1,6 @@
 //! What a keeper has of one extent: some of its states whole, and deltas between its states.
 
-use std::{
-    collections::BTreeMap,
-    ops::{Deref, Range},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
-};
+use std::{collections::BTreeMap, ops::Deref, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,10 +8,9 @@ use reshard_base::{
     Error, Result,
     timing::{CUTS_LAST, KEEPER_LINGERS},
 };
-use reshard_memory::Buffer;
 use reshard_plan::{CHUNK_BYTES, Delta};
 use reshard_proto::{PublishId, Seal, chain::State, message::Hop};
-use reshard_source::Deltas;
+use reshard_source::{Deltas, Resident};
 use tokio::time::Instant;
 
 use super::room::{Charge, Room};
@@ -33,73 +25,18 @@ fn damaged() -> Error {
     Error::not_found("it doesn't match its seal")
 }
 
-/// One state of an extent, whole. Only damage changes its bytes, so whatever is made of them needs a [`Base::check`].
+/// One state of an extent, whole. Whatever is made of its bytes needs a [`Resident::check`].
 pub(super) struct Base {
-    pub seal: Seal,
     pub state: State,
-    /// It may be longer than the extent.
-    pub buffer: Arc<Buffer>,
-    /// Counts up, to tell which checks began after which reads.
-    order: AtomicU64,
-    /// For each chunk, where in that order the last check that it passed began.
-    checked: Vec<Mutex<u64>>,
+    pub bytes: Resident,
     used: Mutex<Instant>,
     _charge: Charge,
 }
 
-/// A base's bytes.
-pub(super) struct Whole(pub Arc<Base>);
-
-impl Deref for Whole {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        self.0.bytes()
-    }
-}
-
-impl AsRef<[u8]> for Whole {
-    fn as_ref(&self) -> &[u8] {
-        self
-    }
-}
-
 impl Base {
-    /// Takes bytes that have just been checked against their seal.
-    pub fn new(room: &Arc<Room>, seal: Seal, buffer: Arc<Buffer>) -> Arc<Self> {
-        let (now, _charge) = (Instant::now(), room.charge(seal.len.into()));
-        Arc::new(Self {
-            state: State::of(&seal),
-            order: AtomicU64::default(),
-            checked: (0..seal.len).step_by(CHUNK_BYTES).map(|_| Mutex::default()).collect(),
-            seal,
-            buffer,
-            used: now.into(),
-            _charge,
-        })
-    }
-
-    /// The blocking work of checking the bytes that have been read from `span` before this call. Askers who come
-    /// together share it, but a check that began before a read never counts for that read.
-    pub fn check(self: &Arc<Self>, span: Range<usize>) -> impl FnOnce() -> Result<()> + Send + use<> {
-        let (base, read) = (self.clone(), self.order.fetch_add(1, SeqCst));
-        move || {
-            let chunks = base.bytes().chunks(CHUNK_BYTES).zip(&base.checked).enumerate();
-            for (chunk, (bytes, checked)) in
-                chunks.take(span.end.div_ceil(CHUNK_BYTES)).skip(span.start / CHUNK_BYTES)
-            {
-                let mut checked = checked.lock();
-                if *checked <= read {
-                    let began = base.order.fetch_add(1, SeqCst);
-                    *checked = base.seal.matches(chunk, bytes).then_some(began).ok_or_else(damaged)?;
-                }
-            }
-            Ok(())
-        }
-    }
-
-    fn bytes(&self) -> &[u8] {
-        &self.buffer[..self.seal.len as usize]
+    pub fn new(room: &Arc<Room>, bytes: Resident) -> Arc<Self> {
+        let (used, _charge) = (Instant::now().into(), room.charge(bytes.len() as u64));
+        Arc::new(Self { state: State::of(bytes.seal()), bytes, used, _charge })
     }
 }
 
@@ -136,15 +73,15 @@ impl Recipe {
         let Self(base, links) = self;
         let Some(Link { seal, .. }) = links.last().map(Arc::deref) else { return Ok(base) };
         let deltas = links.iter().map(|link| Delta::parse(&link.bytes)).collect::<Result<Vec<_>>>()?;
-        let len = base.bytes().len();
+        let len = base.bytes.len();
         let mut buffer = room.pool.take(len.next_power_of_two())?;
         for (chunk, (new, old)) in
-            buffer[..len].chunks_mut(CHUNK_BYTES).zip(base.bytes().chunks(CHUNK_BYTES)).enumerate()
+            buffer[..len].chunks_mut(CHUNK_BYTES).zip(base.bytes.chunks(CHUNK_BYTES)).enumerate()
         {
             new.copy_from_slice(old);
             seal.is_reached(chunk, new, &deltas).then_some(()).ok_or_else(damaged)?;
         }
-        Ok(Base::new(room, seal.clone(), buffer.into()))
+        Ok(Base::new(room, Resident::new(seal.clone(), buffer.into())))
     }
 }
 
@@ -285,8 +222,8 @@ impl Chain {
     }
 
     /// Tells whether it had that very base.
-    pub fn drop_base(&mut self, base: &Arc<Base>) -> bool {
-        self.bases.extract_if(.., |other| Arc::ptr_eq(other, base)).count() > 0
+    pub fn drop_base(&mut self, base: &Resident) -> bool {
+        self.bases.extract_if(.., |other| other.bytes.is(base)).count() > 0
     }
 
     pub fn drop_bases(&mut self) {
@@ -322,19 +259,16 @@ impl Chain {
         let flip =
             |bytes: &mut [u8]| (random / 8).checked_rem(bytes.len()).map(|at| bytes[at] ^= 1 << (random % 8));
         if let Some(base) = self.bases.get_mut(place) {
-            let mut buffer = room.pool.take(base.bytes().len()).ok()?;
-            buffer.copy_from_slice(base.bytes());
+            let mut buffer = room.pool.take(base.bytes.len()).ok()?;
+            buffer.copy_from_slice(&base.bytes);
             flip(&mut buffer)?;
             let used = Mutex::new(*base.used.lock());
             // It remembers its checks, since nothing tells a keeper of damage.
             *base = Arc::new(Base {
-                seal: base.seal.clone(),
                 state: base.state,
-                buffer: buffer.into(),
-                order: base.order.load(SeqCst).into(),
-                checked: base.checked.iter().map(|checked| Mutex::new(*checked.lock())).collect(),
+                bytes: base.bytes.damaged_to(buffer),
                 used,
-                _charge: room.charge(base.seal.len.into()),
+                _charge: room.charge(base.bytes.len() as u64),
             });
         } else {
             let link = &mut self.links[place - self.bases.len()];

@@ -136,7 +136,7 @@ impl Keep {
                     (seal.len.into(), read_whole(connection, (layout, extent), &seal, &room.pool).await?);
                 if goal.base.is_none() || room.fits_deltas(bytes) {
                     let others = if self.is_far(extent) { EARLIER_BASES } else { 0 };
-                    kept.chain.lock().add_base(Base::new(room, seal, buffer), others);
+                    kept.chain.lock().add_base(Base::new(room, buffer), others);
                 }
                 bytes
             }

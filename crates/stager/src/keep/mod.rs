@@ -27,15 +27,14 @@ use reshard_base::{
     Error, Hash, Result,
     timing::{KEEPERS_KNOWN_WITHIN, SOURCE_LATE_AT_LEAST},
 };
-use reshard_memory::Buffer;
 use reshard_plan::Layout;
 use reshard_proto::{
-    ExtentId, Located, Manifest, PublishId, Seal,
+    ExtentId, Located, Manifest, PublishId,
     chain::State,
     message::{Buckets, Goal, KeeperNews, Keepers, Keeping},
 };
 use reshard_session::Session;
-use reshard_source::Workshop;
+use reshard_source::{Resident, Workshop};
 pub use room::Room;
 use tokio::{
     sync::{Mutex as AsyncMutex, Notify, Semaphore, watch},
@@ -74,18 +73,18 @@ impl Kept {
         *self.chain.lock() = Chain::default();
     }
 
-    /// [`Base::check`], which drops the extent if it fails. Another asker may have replaced the base by then.
+    /// [`Resident::check`], which drops the extent if it fails. Another asker may have replaced the base by then.
     fn check(
         self: &Arc<Self>,
         model: &str,
-        base: &Arc<Base>,
+        base: &Resident,
         span: Range<usize>,
     ) -> impl FnOnce() -> Result<()> + Send + use<> {
         let (kept, model, base, check) = (self.clone(), model.to_owned(), base.clone(), base.check(span));
         move || {
             check().inspect_err(|error| {
                 if kept.chain.lock().drop_base(&base) {
-                    kept.drop_damaged(&model, base.state, error);
+                    kept.drop_damaged(&model, State::of(base.seal()), error);
                 }
             })
         }
@@ -255,17 +254,11 @@ impl Keep {
     }
 
     /// Keeps an extent that this host has taken and checked as its owner, if it is its keeper too.
-    pub fn offer(
-        &self,
-        (goal, layout): (&Goal, &Arc<Layout>),
-        extent: &Located,
-        seal: &Seal,
-        buffer: &Arc<Buffer>,
-    ) {
+    pub fn offer(&self, (goal, layout): (&Goal, &Arc<Layout>), extent: &Located, bytes: &Resident) {
         if self.should_have(&self.table(), extent.index, false) {
             let job = self.job(goal, layout, Arc::new(extent.clone()));
             if self.reserve_base(&job).is_some() {
-                job.kept.chain.lock().add_base(Base::new(&self.room, seal.clone(), buffer.clone()), 0);
+                job.kept.chain.lock().add_base(Base::new(&self.room, bytes.clone()), 0);
             }
         }
     }

@@ -12,14 +12,9 @@ use reshard_proto::{
     Located, PublishId,
     message::{Form, Goal, Head, Order, Patch, Tier},
 };
-use reshard_source::{Deltas, Parcel, check_stencils};
+use reshard_source::{Deltas, Parcel, Resident, check_stencils};
 
-use super::{
-    Job, Keep,
-    ask::Source,
-    chain::{Base, Whole},
-    intake::EARLIER_BASES,
-};
+use super::{Job, Keep, ask::Source, chain::Base, intake::EARLIER_BASES};
 
 /// How many deltas of one batch are being taken ahead at a time.
 const DELTAS_AHEAD: usize = 256;
@@ -134,22 +129,23 @@ impl Keep {
                 drop(job.kept.crossing.lock().await);
                 let whole = self.rebuilt(job).await.ok_or(Miss::Declined)?;
                 self.check(job, &whole, all).await?;
-                Ok(Parcel::pooled(Head::Extent(whole.seal.clone()), Whole(whole)))
+                Ok(Parcel::pooled(Head::Extent(whole.bytes.seal().clone()), whole.bytes.clone()))
             }
             Form::Packed(name, gather) => {
                 gather.check(job.len())?;
                 self.note_whole_read(job.goal.layout);
                 let whole = self.whole(job, is_far).await?;
-                let parcel = workshop.pack(whole.buffer.clone(), whole.seal.len, *name, gather).await?;
+                let parcel = workshop.pack(&whole.bytes, *name, gather).await?;
                 self.check(job, &whole, gather.span()).await?;
                 // A far site takes a dense version from its keepers, and that is a sync itself.
                 Ok(parcel.yielding(job.extent.is_delta || !is_far))
             }
             Form::Fingerprints(name, stencils) => {
                 check_stencils(stencils, job.len())?;
-                let whole = async { self.rebuilt(job).await.map(Whole).ok_or_else(lacking) };
+                let whole =
+                    async { self.rebuilt(job).await.map(|base| base.bytes.clone()).ok_or_else(lacking) };
                 let (kept, model) = (job.kept.clone(), self.model.clone());
-                let check = move |whole: &Whole| kept.check(&model, &whole.0, all)();
+                let check = move |whole: &Resident| kept.check(&model, whole, all)();
                 let parcel = workshop.fingerprints(job.state(), whole, check, *name, stencils.clone()).await;
                 parcel.map_err(|_| Miss::Declined)
             }
@@ -162,7 +158,7 @@ impl Keep {
                 }
                 // A reader that lacks a few pieces isn't worth a whole extent's crossing.
                 let (whole, name, stencils) = (self.whole(job, false).await?, *name, stencils.clone());
-                let (permit, bytes) = (workshop.reading_turn().await, Whole(whole.clone()));
+                let (permit, bytes) = (workshop.reading_turn().await, whole.bytes.clone());
                 let pack = move || Parcel::of_pieces(name, base, &bytes, &stencils);
                 let parcel = self.session.environment.blocking(pack).await?;
                 self.check(job, &whole, all).await?;
@@ -175,7 +171,8 @@ impl Keep {
     /// damage at the asker.
     async fn check(&self, job: &Job, whole: &Arc<Base>, span: Range<usize>) -> Result<(), Miss> {
         // A short check costs about what the parcel's checksum did, so it waits for no thread, and behind no rebuild.
-        let (is_short, check) = (span.len() <= MAX_PARCEL_BYTES, job.kept.check(&self.model, whole, span));
+        let (is_short, check) =
+            (span.len() <= MAX_PARCEL_BYTES, job.kept.check(&self.model, &whole.bytes, span));
         let checked = if is_short { check() } else { self.room.work(|_| check()).await };
         checked.map_err(|_| Miss::Damaged)
     }

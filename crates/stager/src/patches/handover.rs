@@ -64,9 +64,18 @@ impl Handover {
     /// Sends the next patches. Even an empty message goes, since it stands for the keepalive that the wait before it
     /// was too short for.
     pub async fn send_some(&mut self, connection: &mut Connection) -> Served {
+        let first = self.sent;
         let (extents, patches): (Vec<_>, Vec<_>) = self.next_message().into_iter().unzip();
         let (shapes, body) = Shapes::join(&patches);
-        reply(connection, DataResponse::Patches { extents, shapes, sum: checksum(&body) }, &body).await
+        let sum = checksum(&body);
+        // A cut has a sum that its reader verifies. A whole piece has only this checksum, which mustn't vouch for damage.
+        let has_pieces = patches.iter().any(|patch| matches!(patch, Patch::Whole(_)));
+        if has_pieces && !self.patching.upgrade().is_some_and(|it| it.are_sound(first..self.sent)) {
+            let (extents, (shapes, body)) = (Vec::new(), Shapes::join(&[]));
+            return reply(connection, DataResponse::Patches { extents, shapes, sum: checksum(&body) }, &body)
+                .await;
+        }
+        reply(connection, DataResponse::Patches { extents, shapes, sum }, &body).await
     }
 
     fn next_message(&mut self) -> Vec<((u32, Hash), Patch)> {

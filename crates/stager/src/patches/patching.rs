@@ -1,6 +1,6 @@
 //! The patches of one publish for one set of views, on their way to this host.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
@@ -140,6 +140,24 @@ impl Patching {
         let Wanted { extent, takers, .. } = &self.orders().parcels[parcel as usize];
         let (_, stencil) = takers[takers.binary_search_by_key(&place, |(view, _)| *view).ok()?];
         Some((*extent, shelved.patches[stencil].clone()))
+    }
+
+    /// Whether the parcels that came in these places still have their checksums. A reader pulls what it isn't sent.
+    pub(super) fn are_sound(&self, arrivals: Range<usize>) -> bool {
+        let contents = self.shelf.contents.borrow();
+        let describe = |parcel: &u32| {
+            let Shelved { digest, head, body, .. } = &contents.parcels[parcel];
+            (self.orders().name(*parcel, *digest), head.clone(), body.clone())
+        };
+        let Some(parcels) = contents.arrivals.get(arrivals) else { return false };
+        let parcels = Vec::from_iter(parcels.iter().map(describe));
+        drop(contents);
+        let are_sound =
+            parcels.iter().all(|(name, head, body)| head.split(*name, self.goal.base, body).is_ok());
+        if !are_sound {
+            tracing::warn!("patches of model {:?} were damaged in this host's memory", self.goal.model);
+        }
+        are_sound
     }
 
     /// A parcel for a twin, pulled first if it isn't here yet.

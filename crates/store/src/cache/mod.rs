@@ -5,7 +5,7 @@ mod spares;
 
 use std::{sync::Arc, time::Duration};
 
-pub(crate) use read::Span;
+pub(crate) use read::{Span, Whole};
 use reshard_base::{Result, timing::STORE_MEMORY_WAIT};
 use reshard_memory::{Budget, Pool, memory_available, memory_limit};
 use reshard_proto::{

@@ -5,7 +5,7 @@
 //! through a buffer of one chunk.
 
 use std::{
-    ops::Deref,
+    ops::{Deref, Range},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -14,6 +14,7 @@ use reshard_base::Result;
 use reshard_memory::{Budget, Buffer, Pool};
 use reshard_plan::{CHUNK_BYTES, Gather};
 use reshard_proto::Seal;
+use reshard_source::Resident;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::Instant,
@@ -21,7 +22,7 @@ use tokio::{
 
 use super::Cache;
 use crate::{
-    chains::Part,
+    chains::{Chains, Part},
     copy::{ExtentCopy, Reads},
     fault::Fault,
     file::Wanted,
@@ -80,25 +81,41 @@ impl Permits {
 /// What a parcel is sent from.
 pub(crate) enum Span {
     /// The whole extent.
-    Memory(Arc<Buffer>),
+    Memory(Whole),
     /// The parcel itself.
     Packed(Vec<u8>),
 }
 
-/// All of an extent's bytes.
-pub(crate) enum Whole {
-    Memory(Arc<Buffer>),
-    OverBudget { buffer: Buffer, len: usize, _permit: OwnedSemaphorePermit },
+/// All of an extent's bytes. Whatever is made of them counts only once they have passed a check after that.
+pub(crate) struct Whole {
+    pub bytes: Resident,
+    copy: Arc<ExtentCopy>,
+    chains: Arc<Chains>,
+    /// Counts them, if they are beyond the budget.
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Whole {
+    /// Checks all the bytes, and blocks meanwhile. Damaged ones leave the cache.
+    pub fn check(&self) -> Result<()> {
+        self.bytes.check(0..self.len())().inspect_err(|_| self.drop_damaged())
+    }
+
+    /// [`Self::check`] for the bytes in `span`, without blocking.
+    pub async fn verify(&self, span: Range<usize>) -> Result<()> {
+        self.bytes.verify(&self.chains.environment, span).await.inspect_err(|_| self.drop_damaged())
+    }
+
+    fn drop_damaged(&self) {
+        self.copy.drop_damaged(&self.chains.index, &self.bytes);
+    }
 }
 
 impl Deref for Whole {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        match self {
-            Self::Memory(buffer) => buffer,
-            Self::OverBudget { buffer, len, .. } => &buffer[..*len],
-        }
+        &self.bytes
     }
 }
 
@@ -119,7 +136,7 @@ impl Cache {
         if let Some(memory) =
             self.cached(copy, span.end.div_ceil(CHUNK_BYTES) - span.start / CHUNK_BYTES).await?
         {
-            return Ok(Span::Memory(memory));
+            return Ok(Span::Memory(self.whole(copy, memory, None)));
         }
         let (copy, gather, _permit) = (copy.clone(), gather.clone(), self.reading.scans.acquire().await);
         self.on_disk_for(copy.seal.id, move |part| {
@@ -137,7 +154,7 @@ impl Cache {
     /// Gets a whole extent, checked if it comes from the disk.
     pub(crate) async fn read_whole(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
         match self.cached(copy, copy.seal.sums.len()).await? {
-            Some(memory) => Ok(Whole::Memory(memory)),
+            Some(memory) => Ok(self.whole(copy, memory, None)),
             None => self.read_over_budget(copy, Wanted::Again).await,
         }
     }
@@ -147,18 +164,31 @@ impl Cache {
         self.read_over_budget(copy, Wanted::Once).await
     }
 
+    /// [`Self::read_once`] for bytes that are sent with their seal. Their receiver would find damage too, but can't mend it.
+    pub(crate) async fn read_to_send(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
+        let cached = copy.memory.lock().clone().map(|memory| self.whole(copy, memory, None));
+        match cached {
+            Some(whole) if whole.verify(0..whole.len()).await.is_ok() => Ok(whole),
+            _ => self.read_once(copy).await,
+        }
+    }
+
+    fn whole(&self, copy: &Arc<ExtentCopy>, bytes: Resident, _permit: Option<OwnedSemaphorePermit>) -> Whole {
+        Whole { bytes, copy: copy.clone(), chains: self.chains.clone(), _permit }
+    }
+
     async fn read_over_budget(
         self: &Arc<Self>,
         copy: &Arc<ExtentCopy>,
         wanted: Wanted,
     ) -> Result<Whole, Fault> {
         if let Some(memory) = copy.memory.lock().clone() {
-            return Ok(Whole::Memory(memory));
+            return Ok(self.whole(copy, memory, None));
         }
         let permit = self.reading.extents.clone().acquire_owned().await.expect("it is never closed");
         let _turn = self.reading.turn_over_budget().await;
-        let buffer = self.load(copy, self.reading.extent_buffer(&copy.seal)?, wanted).await?;
-        Ok(Whole::OverBudget { buffer, len: copy.seal.len as usize, _permit: permit })
+        let bytes = self.load(copy, self.reading.extent_buffer(&copy.seal)?, wanted).await?;
+        Ok(self.whole(copy, bytes, Some(permit)))
     }
 
     /// Puts the whole extent at the start of the buffer.
@@ -167,12 +197,12 @@ impl Cache {
         copy: &Arc<ExtentCopy>,
         mut buffer: Buffer,
         wanted: Wanted,
-    ) -> Result<Buffer, Fault> {
+    ) -> Result<Resident, Fault> {
         let copy = copy.clone();
         self.on_disk_for(copy.seal.id, move |part| {
             let bytes = &mut buffer[..copy.seal.len as usize];
             part.chains.rebuild(&copy, wanted, |rebuilder| rebuilder.fill(0, bytes))?;
-            Ok(buffer)
+            Ok(Resident::new(copy.seal.clone(), buffer.into()))
         })
         .await
     }
@@ -182,7 +212,7 @@ impl Cache {
         self: &Arc<Self>,
         copy: &Arc<ExtentCopy>,
         chunks: usize,
-    ) -> Result<Option<Arc<Buffer>>, Fault> {
+    ) -> Result<Option<Resident>, Fault> {
         // Held while it loads, so that reads which come together wait for one load.
         let mut reads = copy.reads.lock().await;
         if let Some(memory) = copy.memory.lock().clone() {
@@ -197,7 +227,7 @@ impl Cache {
             return Ok(None);
         };
         match self.load(copy, buffer, Wanted::Again).await {
-            Ok(loaded) => Ok(Some(copy.memory.lock().insert(Arc::new(loaded)).clone())),
+            Ok(loaded) => Ok(Some(copy.memory.lock().insert(loaded).clone())),
             // The damage may be in chunks that this read doesn't need.
             Err(Fault::Damaged(_)) => Ok(None),
             Err(fault) => Err(fault),

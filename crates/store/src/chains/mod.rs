@@ -19,6 +19,7 @@ use reshard_memory::Budget;
 use reshard_plan::{CHUNK_BYTES, Delta, Lanes, Summed, changes};
 use reshard_proto::{Durability, ExtentId, Seal, chain::State};
 use reshard_session::Environment;
+use reshard_source::Resident;
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
@@ -109,7 +110,13 @@ impl Chains {
     }
 
     /// The delta from `old` to `new`, if it is short and decoding it gives the sealed bytes.
-    pub(crate) fn proven_delta(&self, seal: &Seal, lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Summed> {
+    pub(crate) fn proven_delta(
+        &self,
+        seal: &Seal,
+        lanes: &Lanes,
+        old: &Resident,
+        new: &[u8],
+    ) -> Option<Summed> {
         let summed = Summed::new(changes::encode(lanes, old, new)?);
         let (delta, mut buffer) = (Delta::parse(&summed.bytes).ok()?, self.files.chunk_buffer().ok()?);
         let is_right = old.chunks(CHUNK_BYTES).enumerate().all(|(chunk, old)| {
@@ -117,7 +124,8 @@ impl Chains {
             patched.copy_from_slice(old);
             delta.patch(chunk, patched).is_ok() && seal.matches(chunk, patched)
         });
-        is_right.then_some(summed)
+        // A delta from damaged bytes would pass that proof, and be wrong for everybody else.
+        (is_right && old.check(0..old.len())().is_ok()).then_some(summed)
     }
 
     pub(crate) fn absent(&self, id: ExtentId) -> Fault {

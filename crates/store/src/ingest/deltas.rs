@@ -146,7 +146,7 @@ impl Ingest {
         let old = if link.check().is_ok() { find_old.await } else { None };
         let Some((count, old)) = old else { return self.save(seal, whole, durability).await };
         let (delta, whole) = self
-            .blocking(move |part| (part.chains.proven_delta(&seal, &lanes, &old, &whole.buffer), whole))
+            .blocking(move |part| (part.chains.proven_delta(&seal, &lanes, &old.bytes, &whole.buffer), whole))
             .await;
         if let Some(delta) = delta {
             (link.count, link.len, link.sum) = (count, delta.bytes.len() as u32, delta.checksum);

@@ -58,7 +58,7 @@ impl Server {
         [&from, &to].iter().try_for_each(|copy| lanes.check(copy.seal.len as usize)).ok()?;
         let (old, new) = (self.cache.read_once(&from).await.ok()?, self.cache.read_once(&to).await.ok()?);
         let subtract = move |part: &Self| {
-            let delta = part.chains.proven_delta(&to.seal, &lanes, &old, &new)?;
+            let delta = part.chains.proven_delta(&to.seal, &lanes, &old.bytes, &new)?;
             Some((
                 Hop::new(from.digest, to.digest, delta.bytes.len() as u32, delta.checksum),
                 delta.bytes.into(),

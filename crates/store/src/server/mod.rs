@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reshard_base::{Hash, Result, checksum, timing::CUTS_LAST};
+use reshard_base::{ErrorKind, Hash, Result, checksum, timing::CUTS_LAST};
 use reshard_net::Connection;
 use reshard_plan::{Delta, Gather, Stencil};
 use reshard_proto::{
@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    cache::{Cache, Span},
+    cache::{Cache, Span, Whole},
     chains::{Chains, Part},
     copy::ExtentCopy,
     duties::Duties,
@@ -164,17 +164,34 @@ impl Server {
         let copy = self
             .chains
             .find_readable(ExtentId { publish: goal.publish, index: extent.index }, extent.digest)?;
+        let cached = copy.memory.lock().is_some();
+        match self.make(goal, &copy, form.clone(), asker).await {
+            // Memory that fails its check leaves the cache, and the files may well be right.
+            Err(error) if cached && error.kind == ErrorKind::NotFound => {
+                self.make(goal, &copy, form, asker).await
+            }
+            parcel => parcel,
+        }
+    }
+
+    async fn make(
+        self: &Arc<Self>,
+        goal: &Goal,
+        copy: &Arc<ExtentCopy>,
+        form: Form,
+        asker: Asker,
+    ) -> Result<Parcel> {
         match form {
             Form::Fingerprints(name, stencils) => {
                 check_stencils(&stencils, copy.seal.len.into())?;
-                let bytes = async { Ok(self.cache.read_whole(&copy).await?) };
-                self.workshop.fingerprints(copy.state(), bytes, |_| Ok(()), name, stencils).await
+                let bytes = async { Ok(self.cache.read_whole(copy).await?) };
+                self.workshop.fingerprints(copy.state(), bytes, Whole::check, name, stencils).await
             }
             Form::Uncut | Form::Deltas => {
-                self.uncut(goal.base, &copy, asker, matches!(form, Form::Uncut)).await
+                self.uncut(goal.base, copy, asker, matches!(form, Form::Uncut)).await
             }
-            Form::Packed(name, gather) => self.packed(&copy, name, &gather).await,
-            Form::Patches(name, stencils) => self.patches(goal, &copy, name, stencils).await,
+            Form::Packed(name, gather) => self.packed(copy, name, &gather).await,
+            Form::Patches(name, stencils) => self.patches(goal, copy, name, stencils).await,
         }
     }
 
@@ -203,7 +220,7 @@ impl Server {
             return Err(reshard_base::Error::not_found("no short deltas lead there from that base"));
         }
         let _rebuilding = (asker == Asker::Waiting).then(|| self.chains.rebuilds.begin());
-        Ok(Parcel::pooled(Head::Extent(copy.seal.clone()), self.cache.read_once(copy).await?))
+        Ok(Parcel::pooled(Head::Extent(copy.seal.clone()), self.cache.read_to_send(copy).await?))
     }
 
     /// The seals that hops from `base` to a copy lead to, or none if they lead back.
@@ -236,7 +253,8 @@ impl Server {
         match self.cache.read(copy, gather).await? {
             Span::Memory(extent) => {
                 drop(permit);
-                self.workshop.pack(extent, copy.seal.len, name, gather).await
+                let parcel = self.workshop.pack(&extent.bytes, name, gather).await?;
+                extent.verify(gather.span()).await.map(|()| parcel)
             }
             Span::Packed(bytes) => {
                 Ok(Parcel::new(Head::Packed { sum: name.checksum(&bytes) }, vec![bytes.into()])
@@ -260,12 +278,11 @@ impl Server {
         }
         let permit = self.workshop.reading_turn().await;
         let extent = self.cache.read_whole(copy).await?;
-        let parcel = self
-            .chains
-            .environment
-            .blocking(move || Parcel::of_pieces(name, base, &extent, &stencils))
-            .await?;
-        Ok(parcel.counted_by(permit))
+        let pack = move || {
+            let parcel = Parcel::of_pieces(name, base, &extent, &stencils)?;
+            extent.check().map(|()| parcel)
+        };
+        Ok(self.chains.environment.blocking(pack).await?.counted_by(permit))
     }
 
     async fn cuts(
@@ -307,9 +324,9 @@ impl Server {
                 Bridge { from, sum: stencil.sum_in(&extent) }.attach(patch);
             }
             drop(permit);
-            patches
+            extent.check().map(|()| patches)
         };
-        Ok(self.chains.environment.blocking(attach).await)
+        self.chains.environment.blocking(attach).await
     }
 
     /// The deltas that lead from the extent's state in `base` to this one, in that order, if this store has them all.
@@ -325,7 +342,7 @@ impl Server {
         for copy in copies {
             let link = copy.link.as_ref().expect("the copy is a delta");
             let hop = Hop::new(link.parent.digest, copy.state().digest, link.len, link.sum);
-            let read = match copy.cached_delta() {
+            let read = match copy.cached_delta(&self.chains.index) {
                 Some(bytes) => Ok((bytes, true)),
                 None => self.on_disk(move |part| copy.read_delta(&part.chains.index)).await,
             };
@@ -353,7 +370,7 @@ impl Server {
         digest: Hash,
     ) -> Served {
         let copy = self.chains.find_readable(id, digest)?;
-        let bytes = working(connection, async { Ok(self.cache.read_once(&copy).await?) }).await?;
+        let bytes = working(connection, async { Ok(self.cache.read_to_send(&copy).await?) }).await?;
         reply(connection, DataResponse::Extent(copy.seal.clone()), &bytes).await
     }
 }
