@@ -56,7 +56,9 @@ class Job:
     def worker(self, host, options="") -> Remote:
         worker = Remote(host)
         worker("out = np.zeros((2048, 2048), np.uint8)\n0")
-        assert worker(f"reader = reshard.connect().reader('m', [reshard.Shard('w', out)], {options})\n0") == "0"
+        assert (
+            worker(f"reader = reshard.connect().reader('m', [reshard.Shard('w', out)], {options})\n0") == "0"
+        )
         return worker
 
 
