@@ -14,7 +14,7 @@ Some trainers draw a launch at each opening. Their store names the first launch 
 |---|---|
 | With `launch=`, or a `Publisher` with `relaunch=True` | Never |
 | A single rank without a launch, or JAX's `Publisher` | If its last writer's caller met a failure |
-| The trainer's side of vLLM, TRL and verl | Always |
+| The trainer's side of vLLM, TRL and verl, and a checkpoint's save | Always |
 
 ## Options
 
@@ -32,4 +32,4 @@ then lock the live one out. So those fence each other as before, until the next 
 
 ## Cost
 
-A stray trainer ends the live launch for good, where it used to cost one publish. Checkpoints aren't covered: torch's saving process and its parent take turns on one model.
+A stray trainer ends the live launch for good, where it used to cost one publish.

@@ -1,4 +1,4 @@
-# A woken trainer saves over a later trainer's checkpoint (open)
+# A woken trainer saved over a later trainer's checkpoint
 
 ## Found by
 
@@ -6,17 +6,24 @@ The developer (a model) who made the rule for [replaced launches](../replaced-la
 
 ## How it showed
 
-Two connections save under the id `last` in the order old, new, old. `last` then names the old trainer's state, from which the next start would resume.
+Two connections saved under the id `last` in the order old, new, old. `last` then named the old trainer's state, from which the next start would resume.
 
 ## Cause
 
-Each save is a launch of its own, and a new launch always takes the model over.
+Each save was a launch of its own, and a new launch always takes the model over.
 
 ## Fix
 
-None yet, and none was built. Making each save continue its store's last launch would refuse a job that mixes blocking saves with saves in torch's saving process, which has
-another connection. The first launch's id would have to travel to that process and back.
+A store remembers the first launch of its last writer of each model, and a save continues that. The ranks settle which in their vote. A pickled or forked writer takes it along.
+
+torch's saving process writes it to shared memory as soon as its writer has opened. The save's result would have been a simpler way back, but a trainer that is paused in its first save gets no result.
+
+A trainer that has [never begun a save](first-save-of-a-woken-trainer.md) still takes the model over.
 
 ## Test
 
-`test_a_replaced_trainers_save_does_not_become_the_last_checkpoint` in `python/tests/torch_sync/test_replaced.py` is expected to fail.
+`test_a_replaced_trainers_save_does_not_become_the_last_checkpoint` in `python/tests/torch_sync/test_replaced.py`, and `test_overlapping_saves_in_torchs_saving_process` in `test_checkpoint_saves.py`.
+
+## Cost
+
+Two programs that save one model in turn must connect anew for each turn.

@@ -3,7 +3,7 @@
 import os
 import weakref
 from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NewType
 
 from . import _native
 from ._arguments import (
@@ -35,7 +35,9 @@ if TYPE_CHECKING:
 
 
 #: What a new launch is to the last one that the store was in.
-Succession = Literal["takes over", "continues after a failure", "continues"]
+#: The first of a trainer's launches, which its later ones continue.
+FirstLaunch = NewType("FirstLaunch", str)
+Succession = Literal["takes over", "continues after a failure", "continues"] | FirstLaunch
 
 
 class _SettingsPair(NamedTuple):
@@ -104,6 +106,8 @@ class Store(ClosingAfterCommits):
         self._unfinished = Unfinished()
         #: Whether all its launches are one trainer's, and so never take a model back from another.
         self._is_one_trainer = False
+        #: By model, that of its last writer.
+        self._first_launches: dict[str, FirstLaunch] = {}
 
     def __repr__(self) -> str:
         return f"<reshard.Store {self._native.url}>"
@@ -161,6 +165,7 @@ class Store(ClosingAfterCommits):
         ]
         arrays = examine(shards, writable=False)
         native = self._native.writer(_model(model), arrays, place, pairs, seconds(timeout, TRANSFER_TIMEOUT))
+        self._first_launches[model] = FirstLaunch(native.first_launch())
         self._unfinished.forget_finished()
         writer = Writer(self, native, arrays)
         self._writers[writer] = None

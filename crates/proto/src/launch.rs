@@ -79,7 +79,8 @@ pub(crate) fn newcomer(rank: u32, world_size: u32, launch: LaunchId) -> Error {
 pub(crate) fn replaced(model: &str) -> Error {
     Error::conflict(format!(
         "a later launch has taken model {model:?} over, so this trainer should stop. To take the model back on purpose, \
-         give every rank's writer a new `store.launch()`, make a `Publisher(..., relaunch=True)`, or start the job again"
+         give every rank's writer a new `store.launch()`, make a `Publisher(..., relaunch=True)`, save checkpoints \
+         through a new `reshard.connect()`, or start the job again"
     ))
     .with_code(ErrorCode::LaunchReplaced)
 }

@@ -110,10 +110,12 @@ impl Store {
     ) -> PyResult<Writer> {
         let ((rank, world_size, launch, run, succession), shards) = (place, arrays.shards.clone());
         let succession = succession.map(|name| match name.as_str() {
-            "takes over" => client::Succession::TakesOver,
-            "continues" => client::Succession::Continues,
-            _ => client::Succession::ContinuesAfterFailure,
+            "takes over" => Ok(client::Succession::TakesOver),
+            "continues" => Ok(client::Succession::Continues),
+            "continues after a failure" => Ok(client::Succession::ContinuesAfterFailure),
+            first_launch => first_launch.parse().map(client::Succession::ContinuesFrom),
         });
+        let succession = succession.transpose().map_err(raise)?;
         let writer = self.handle.call_moving(py, arrays.bytes, async |store| {
             let run = run.or_else(|| launch.clone()).unwrap_or_else(|| WriterOptions::default().run);
             let launch = launch.as_deref().map(str::parse).transpose()?;
@@ -121,7 +123,8 @@ impl Store {
             store.writer_in(|rank| arrays.snapshot(rank), model, shards, options, seconds(timeout)).await
         })?;
         let steps = Handle::new("writer", self.handle.process, writer.step_log());
-        Ok(Writer(self.handle.child("writer", Some(writer).into()), steps))
+        let first_launch = writer.first_launch();
+        Ok(Writer(self.handle.child("writer", Some(writer).into()), steps, first_launch))
     }
 
     /// Whether this rank has met a failure in a launch, and whether it would continue in its old group.

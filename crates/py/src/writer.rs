@@ -31,7 +31,11 @@ pub fn draw_launch() -> String {
 /// Empty while it is being closed. No call keeps the lock while it waits, since a signal's handler may close the
 /// writer from inside that wait.
 #[pyclass(frozen, module = "reshard._native")]
-pub struct Writer(pub Handle<Mutex<Option<client::Writer<Snapshot>>>>, pub Handle<client::StepLog>);
+pub struct Writer(
+    pub Handle<Mutex<Option<client::Writer<Snapshot>>>>,
+    pub Handle<client::StepLog>,
+    pub LaunchId,
+);
 
 #[pymethods]
 impl Writer {
@@ -64,6 +68,10 @@ impl Writer {
             drop(turn);
             ready.await
         })
+    }
+
+    fn first_launch(&self) -> String {
+        self.2.to_string()
     }
 
     fn vouch(&self) {

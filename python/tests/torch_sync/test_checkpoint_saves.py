@@ -198,7 +198,21 @@ def save_in_torchs_process(rank: int, url: str, model: str, folder) -> None:
         for step, pin in enumerate(["last", "first", None, "last"])
     ]
     assert [save.result().storage_data for save in saves] == [1, 2, 3, 4]
+    wake_after_a_later_trainer(url, f"{model}-woken")
     dist.destroy_process_group()
+
+
+def wake_after_a_later_trainer(url: str, model: str) -> None:
+    def in_a_process(state, **options):
+        dcp.async_save(state, async_checkpointer_type=AsyncCheckpointerType.PROCESS, **options).result()
+
+    woken, live = (CheckpointWriter(reshard.connect(url), model) for _ in range(2))
+    in_a_process(at(1), storage_writer=woken)
+    for save in (dcp.save, in_a_process, dcp.save):
+        save(at(1000), storage_writer=live)
+    for save in (dcp.save, in_a_process):
+        with pytest.raises(BaseException, match="a later launch"):
+            save(at(2), storage_writer=woken)
 
 
 def test_overlapping_saves_in_torchs_saving_process(cluster, store, model, tmp_path):

@@ -8,7 +8,9 @@ import torch.distributed.checkpoint as dcp
 from known import known_bug
 
 import reshard
-from reshard.torch import CheckpointWriter, Publisher
+from reshard.torch import CheckpointReader, CheckpointWriter, Publisher
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
 
 
 def test_a_replaced_publisher_takes_its_model_back_only_by_relaunching(cluster, store, model):
@@ -23,16 +25,30 @@ def test_a_replaced_publisher_takes_its_model_back_only_by_relaunching(cluster, 
         assert Publisher(woken, model, tensors, relaunch=True).publish().wait() == 2
 
 
-@known_bug("woken-trainer-saves-over-a-later-checkpoint", certain=True)
-@pytest.mark.filterwarnings("ignore:torch.distributed is")
-def test_a_replaced_trainers_save_does_not_become_the_last_checkpoint(cluster, store, model):
-    def save(connection, step):
-        state = {"w": torch.full((1,), step)}
-        dcp.save(state, checkpoint_id="last", storage_writer=CheckpointWriter(connection, model))
+def save(store, model, step):
+    dcp.save(
+        {"w": torch.full((1,), step)}, checkpoint_id="last", storage_writer=CheckpointWriter(store, model)
+    )
 
+
+def test_a_replaced_trainers_save_does_not_become_the_last_checkpoint(cluster, store, model):
     with reshard.connect(cluster.url) as woken:
-        save(woken, 1)
-        save(store, 1000)
+        save(woken, model, 1)
+        save(store, model, 1000)
+        for _ in range(2):
+            with pytest.raises(dcp.CheckpointException, match="a later launch"):
+                save(woken, model, 2)
+    assert store.get(model, "w", "last")[0] == 1000
+    # A trainer's own publisher doesn't replace it.
+    Publisher(store, model, {"w": torch.zeros(1)}, relaunch=True).publish().wait()
+    save(store, model, 1001)
+
+
+@known_bug("first-save-of-a-woken-trainer", certain=True)
+def test_nor_does_its_first_save(cluster, store, model):
+    with reshard.connect(cluster.url) as woken:
+        assert not CheckpointReader(woken, model, "last").exists()
+        save(store, model, 1000)
         with suppress(dcp.CheckpointException):
-            save(woken, 2)
+            save(woken, model, 1)
     assert store.get(model, "w", "last")[0] == 1000

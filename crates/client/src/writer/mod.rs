@@ -289,6 +289,11 @@ impl<Memory: WriterMemory> Writer<Memory> {
         Ok(Commit { launch: self.launch.clone(), given, fate })
     }
 
+    /// The first of the launches that its own continues, or else its own.
+    pub fn first_launch(&self) -> LaunchId {
+        self.rank.first_launch
+    }
+
     /// For a binding whose callers can still offer steps after [`Self::close`].
     #[doc(hidden)]
     pub fn step_log(&self) -> StepLog {

@@ -11,6 +11,7 @@ use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
     HoldStatus, Peer, Place, Placed, PublishId,
+    launch::LaunchId,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
     placement::{Sender, Stores},
 };
@@ -50,6 +51,7 @@ pub(super) struct Rank {
     pub outlook: Mutex<Outlook>,
     pub group: u64,
     pub seat: Arc<Seat>,
+    pub first_launch: LaunchId,
     /// The hash of the rank's declaration.
     pub declared: Hash,
     pub progress: Arc<Mutex<Progress>>,
@@ -129,7 +131,8 @@ impl Rank {
         })?;
         let progress = Arc::new(Mutex::new(Progress::new(footing)));
         *seat.latest.lock() = Some(progress.clone());
-        last_writer.note_group(first_launch.unwrap_or(seat.launch), progress.clone());
+        let first_launch = first_launch.unwrap_or(seat.launch);
+        last_writer.note_group(first_launch, progress.clone());
         Ok(Self {
             session: store.session().clone(),
             rank: options.rank,
@@ -144,6 +147,7 @@ impl Rank {
             outlook: Mutex::new(Outlook::new(stores, durability, copies, predecessor)),
             group,
             seat,
+            first_launch,
             declared,
             progress,
             saves: Saves::new(model, options.rank),

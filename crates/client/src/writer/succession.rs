@@ -20,6 +20,8 @@ pub enum Succession {
     ContinuesAfterFailure,
     /// It continues, if there is a launch to continue.
     Continues,
+    /// It continues the writer that had this [first launch](super::Writer::first_launch), which may be another store's.
+    ContinuesFrom(LaunchId),
 }
 
 /// A store's last writers, by model and rank.
@@ -46,9 +48,12 @@ impl LastWriter {
         group.take_if(|(_, progress)| match succession {
             Succession::TakesOver => true,
             Succession::ContinuesAfterFailure => !progress.lock().has_failed(),
-            Succession::Continues => false,
+            Succession::Continues | Succession::ContinuesFrom(_) => false,
         });
-        group.as_ref().map(|(first_launch, _)| *first_launch)
+        match succession {
+            Succession::ContinuesFrom(first_launch) => Some(first_launch),
+            _ => group.as_ref().map(|(first_launch, _)| *first_launch),
+        }
     }
 
     pub fn note_group(&self, first_launch: LaunchId, progress: Arc<Mutex<Progress>>) {

@@ -9,6 +9,9 @@ from typing import Any
 
 from reshard import InvalidArgument, Store, connect
 from reshard._arguments import refuse
+from reshard._store import FirstLaunch
+
+from .launches import first_launches
 
 #: The URLs that this process has been given, by their hashes. A pickle has only the hash.
 _urls: dict[bytes, str] = {}
@@ -25,6 +28,8 @@ class Link:
         self._arguments = {**store._connect_arguments(), "timeout": timeout}
         self._url_hash = _remember(self._arguments.pop("url"))
         self._stores = {os.getpid(): store}
+        #: Those of the caller's store, when this was pickled.
+        self._inherited: dict[str, FirstLaunch] = {}
 
     def store(self) -> Store:
         """It connects on first use, since an error while unpickling would end torch's saving process."""
@@ -36,6 +41,7 @@ class Link:
                     f"a pickle has no credential, and this process connects to {found}; set $RESHARD_URL to "
                     f"a URL of {self.cluster}"
                 )
+            store._first_launches = self.first_launches()
             self._stores = {os.getpid(): store}
         return self._stores[os.getpid()]
 
@@ -43,8 +49,12 @@ class Link:
         """This process's store, if it has one already."""
         return self._stores.get(os.getpid())
 
+    def first_launches(self) -> dict[str, FirstLaunch]:
+        """By model, the launch that the next save continues. It doesn't connect."""
+        return next(map(first_launches, self._stores.values()), self._inherited)
+
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_stores": {}}
+        return {**vars(self), "_stores": {}, "_inherited": self.first_launches()}
 
 
 def _remember(url: str) -> bytes:

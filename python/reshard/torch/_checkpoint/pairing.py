@@ -18,6 +18,7 @@ import torch
 
 from reshard import InvalidArgument
 from reshard._native import draw_launch
+from reshard._store import FirstLaunch
 
 from .._team import Team
 from .calls import meet_before_each_step
@@ -84,13 +85,24 @@ class _Save(NamedTuple):
     id: str | None
     missed: list[str | None]
     launch: str
+    continues: FirstLaunch | None
     has_timeout: bool
 
 
-def agree_on_save(driver: FrameType, team: Team, entry: Entry, name: str, timeout: float | None) -> str:
-    """Wait for all ranks, and raise on all unless they are at the same save. It returns the save's launch."""
+def agree_on_save(
+    driver: FrameType,
+    team: Team,
+    entry: Entry,
+    name: str,
+    continues: FirstLaunch | None,
+    timeout: float | None,
+) -> tuple[str, FirstLaunch | None]:
+    """Wait for all ranks, and raise on all unless they are at the same save.
+
+    It returns the save's launch, and the one that it continues: that of the first rank which has one.
+    """
     call = team.call(f"save of model {name!r}", timeout)
-    saves = call.agree(lambda: _Save(entry.id, entry.missed(), draw_launch(), timeout is not None))
+    saves = call.agree(lambda: _Save(entry.id, entry.missed(), draw_launch(), continues, timeout is not None))
     ids = {save.id for save in saves}
     if len(ids - {None}) > 1:
         raise InvalidArgument(
@@ -107,7 +119,7 @@ def agree_on_save(driver: FrameType, team: Team, entry: Entry, name: str, timeou
     entry.settle()
     if any(save.has_timeout for save in saves):
         meet_before_each_step(driver, team, f"save of model {name!r}", timeout)
-    return saves[0].launch
+    return saves[0].launch, next((save.continues for save in saves if save.continues), None)
 
 
 def agree_on_load(driver: FrameType, team: Team, entry: Entry, request: str, timeout: float | None) -> None:

@@ -18,6 +18,7 @@ from .._saving import EarlierSaves
 from .._team import Team
 from . import outcomes, pipe
 from .calls import has_saving_process
+from .launches import SharedLaunch
 from .pairing import Entry
 from .staging import copy_sharding, is_plain_memory, sharding_of, snapshot, tensors_in
 from .turns import Turn
@@ -31,6 +32,8 @@ class Save:
         self.entry = Entry(model, team.members, pin)
         #: The writer's `meta` as it was when the save was called.
         self.meta: Any = None
+        #: In process mode, where it leaves its first launch.
+        self.shared_launch: SharedLaunch | None = None
         self._model = model
         self._turn: Turn | None = None
         self._on_the_group: EarlierSaves | None = None

@@ -17,12 +17,14 @@ from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
 from reshard import Error, InvalidArgument, Shard, Store, Writer
+from reshard._store import FirstLaunch
 from reshard._writer import encode_meta
 
 from .._team import Team, describe
 from . import pairing
 from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .items import to_shards
+from .launches import SharedLaunch, shared_launch
 from .link import Link
 from .saves import Save, StagedState, Staging
 from .staging import snapshot
@@ -34,6 +36,8 @@ class _Seat(NamedTuple):
     rank: int
     world_size: int
     launch: str
+    continues: FirstLaunch | None
+    shared_launch: SharedLaunch | None
     pin: str | None
     meta: Any
 
@@ -59,6 +63,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     A process's saves of one model commit in the order of their calls. A save's `checkpoint_id` becomes a pin,
     which keeps the checkpoint until `store.unpin` or the next save under that id.
+
+    A store's first save takes the model over. Its later ones are refused once another trainer has done that.
 
     Args:
         store: From `reshard.connect`. A pickled writer has no credential, and connects anew.
@@ -116,8 +122,9 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         # Saves on one process group would mix their collectives.
         save.wait(for_all_models=team.size > 1)
         save.wait_for_the_group()
-        launch = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, self._timeout)
-        here.agreed = _Seat(team.rank, team.size, launch, save.pin, save.meta)
+        first = self._link.first_launches().get(self._name)
+        launches = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, first, self._timeout)
+        here.agreed = _Seat(team.rank, team.size, *launches, save.shared_launch, save.pin, save.meta)
         return save.pin
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
@@ -167,6 +174,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             save = self._new_save(entrance.team, entrance.checkpoint_id)
             if not entrance.is_in_a_process:
                 save.note_saves_on_the_group(entrance.team)
+            else:
+                save.shared_launch = shared_launch(self._link.store(), self._name)
             stager = self if given is None else given
             is_foreign = not isinstance(stager, CheckpointWriter)
             in_a_process = entrance.team if entrance.is_in_a_process else None
@@ -207,10 +216,10 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             writer.abandon(describe(error))
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
-        rank, world_size, launch, *_ = seat
-        writer = self._link.store().writer(
-            self._name, shards, rank=rank, world_size=world_size, launch=launch, timeout=self._timeout
-        )
+        place = seat.rank, seat.world_size, seat.launch, None
+        writer = self._link.store()._writer(self._name, shards, place, None, self._timeout, seat.continues)
+        if seat.shared_launch is not None:
+            seat.shared_launch.set(writer._native.first_launch())
         # The ranks have planned this save together, and a checkpoint knows no step.
         writer._native.vouch()
         return writer
