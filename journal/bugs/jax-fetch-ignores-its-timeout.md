@@ -14,15 +14,12 @@ The processes agree by `process_allgather`, which has no timeout.
 
 ## Fix
 
-None yet: this is open. A verdict in JAX's key-value store, which the first to write decides, was designed but not
-built. That store is a private interface and lives in process 0, which may be the paused one, and short polls would need
-a grace for late processes.
+The processes [vote in JAX's key-value store](../votes-in-jax.md), and the first verdict that is written counts.
 
 ## Test
 
-`test_a_fetch_keeps_its_timeout_while_another_process_is_away` in `python/tests/jax_sync/test_jax.py`, an expected
-failure.
+`test_a_fetch_fails_in_both_processes_if_one_is_interrupted_late_or_paused` in `python/tests/jax_sync/test_jax.py`.
 
 ## Cost
 
-None yet.
+A job of several processes needs `jax.distributed.initialize()`. A fetch makes six or more requests to process 0, which weren't timed.

@@ -14,13 +14,12 @@ Only an `Exception` is told to the others.
 
 ## Fix
 
-None yet: this is open. Telling them of the interruption by the same collective would make Ctrl-C wait for them, so this
-needs [an exchange that doesn't block](jax-fetch-ignores-its-timeout.md).
+Every way out of a call [writes its verdict](../votes-in-jax.md), and waits for no other process. One that is waiting for a version hears of it when that wait ends.
 
 ## Test
 
-`test_an_interrupted_fetch_fails_in_the_other_process` in `python/tests/jax_sync/test_jax.py`, an expected failure.
+`test_a_fetch_fails_in_both_processes_if_one_is_interrupted_late_or_paused` in `python/tests/jax_sync/test_jax.py`.
 
 ## Cost
 
-None yet.
+None.

@@ -6,22 +6,20 @@ A leaf's name is its path in the tree, joined with dots.
 from __future__ import annotations
 
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from typing import Any
 
 import jax
 import numpy as np
-from jax.experimental.multihost_utils import process_allgather
 from numpy.typing import NDArray
 
-from reshard import Commit, InvalidArgument, LastRead, Shard, Store, Unavailable, _native
+from reshard import Commit, InvalidArgument, LastRead, Shard, Staged, Store, _native
 
 from ._closing import Closing, ClosingAfterCommits
+from ._jax_votes import Calls
 
 __all__ = ["Publisher", "Subscriber"]
 
-#: Room for a launch's id, a version's number, or the start of an error.
-_NOTE_BYTES = 256
 #: For each axis, where a box starts and stops.
 _Box = tuple[tuple[int, int], ...]
 
@@ -43,10 +41,15 @@ class Publisher(ClosingAfterCommits):
         timeout: float | None = None,
     ) -> None:
         self._store_as, rank = store_as, jax.process_index()
-        with _together() as notes:
-            shards = list(self._shards(like, has_values=False))
-            notes.append(store.launch() if rank == 0 else "")
-        seat = (rank, len(notes), notes[0], run)
+        shards: list[Shard] = []
+
+        def prepare() -> str:
+            shards.extend(self._shards(like, has_values=False))
+            return store.launch()
+
+        with Calls().call(timeout) as call:
+            launches = call.agree(prepare, final=True)
+        seat = (rank, len(launches), launches[0], run)
         self._writer = store._writer(model, shards, seat, None, timeout, "continues after a failure")
 
     def publish(self, tree: Any, **options: Any) -> Commit:
@@ -90,14 +93,18 @@ class Subscriber(Closing):
         name: str | None = None,
         timeout: float | None = None,
     ) -> None:
-        self._structure = jax.tree.structure(like)
-        with _together():
+        self._structure, self._calls = jax.tree.structure(like), Calls()
+
+        def prepare() -> None:
             leaves = _leaves(like, (jax.Array, jax.ShapeDtypeStruct))
             self._leaves = [_HostLeaf(key, it) for key, it in leaves.items()]
             shards = [it for leaf in self._leaves for it in leaf.shards(cast)]
             # The host's copies may have a version of which no tree could be made.
             self._reader = store._unlisted_reader(model, shards, timeout)
             self._listing: _native.Listing | None = store._listing(model, name, timeout=timeout)
+
+        with self._calls.call(timeout) as call:
+            call.agree(prepare, final=True)
 
     @property
     def last_read(self) -> LastRead | None:
@@ -116,21 +123,28 @@ class Subscriber(Closing):
 
         All processes get the same version, or else all raise.
         """
-        with ExitStack() as held:
-            with _together() as found:
-                staged = self._reader.stage(
-                    version, after=after, changed_from=changed_from, lease=True, timeout=timeout
-                )
-                found.append(str(held.enter_context(staged).version))
-            number = max(map(int, found))
+        found: list[Staged] = []
+        arrays: list[jax.Array] = []
+
+        def stage() -> int:
+            staged = self._reader.stage(
+                version, after=after, changed_from=changed_from, lease=True, timeout=timeout
+            )
+            found.append(held.enter_context(staged))
+            return staged.version
+
+        def make_tree() -> None:
+            if (staged := found.pop()).version != number:
+                staged.close()
+                staged = held.enter_context(self._reader.stage(number, lease=True, timeout=timeout))
+            staged.apply(timeout)
+            # The next fetch overwrites the host's copies.
+            arrays.extend(it.block_until_ready() for it in [leaf.upload() for leaf in self._leaves])
+
+        with ExitStack() as held, self._calls.call(timeout) as call:
+            number = max(call.agree(stage))
             # Whoever found that version holds it until the others have it too.
-            with _together():
-                if staged.version != number:
-                    staged.close()
-                    staged = held.enter_context(self._reader.stage(number, lease=True, timeout=timeout))
-                staged.apply(timeout)
-                # The next fetch overwrites the host's copies.
-                arrays = [it.block_until_ready() for it in [leaf.upload() for leaf in self._leaves]]
+            call.agree(make_tree, final=True)
         if self._listing is not None:
             self._listing.set(number)
         return number, jax.tree.unflatten(self._structure, arrays)
@@ -209,29 +223,3 @@ def _on_devices(name: str, sharding: Any) -> Any:
             "jax.set_mesh of such a mesh, or give the leaf a sharding with devices"
         )
     return sharding.update(mesh=current)
-
-
-@contextmanager
-def _together() -> Iterator[list[str]]:
-    """Raise in every process if the block does in any.
-
-    The block may put a note in the list, which afterwards has each process's.
-    """
-    notes: list[str] = []
-    try:
-        yield notes
-    except Exception as error:
-        _exchange(f"!{error}")
-        raise
-    heard = _exchange("=" + "".join(notes))
-    for process, note in enumerate(heard):
-        if note.startswith("!"):
-            raise Unavailable(f"process {process} failed: {note[1:]}")
-    notes[:] = [note[1:] for note in heard]
-
-
-def _exchange(note: str) -> list[str]:
-    if jax.process_count() == 1:
-        return [note]
-    own = np.frombuffer(note.encode(errors="replace")[:_NOTE_BYTES].ljust(_NOTE_BYTES), np.uint8)
-    return [row.tobytes().decode(errors="replace").rstrip() for row in process_allgather(own)]

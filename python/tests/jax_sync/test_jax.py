@@ -4,7 +4,6 @@ import sys
 from pathlib import Path
 
 import pytest
-from known import known_bug
 
 
 @pytest.fixture
@@ -40,11 +39,5 @@ def test_two_processes_publish_rows_and_fetch_blocks(store, model, start_job):
     assert store.latest(model) == 3
 
 
-@known_bug("jax-fetch-ignores-its-timeout")
-def test_a_fetch_keeps_its_timeout_while_another_process_is_away(start_job):
-    assert has_passed(start_job("stranded.py", "absent")[0])
-
-
-@known_bug("jax-interrupted-fetch-strands-the-other-process")
-def test_an_interrupted_fetch_fails_in_the_other_process(start_job):
-    assert has_passed(start_job("stranded.py", "interrupted")[0])
+def test_a_fetch_fails_in_both_processes_if_one_is_interrupted_late_or_paused(start_job):
+    assert all(map(has_passed, start_job("stranded.py")))
