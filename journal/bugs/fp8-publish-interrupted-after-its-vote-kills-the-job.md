@@ -14,14 +14,12 @@ A signal is put off only until the vote ends, and the blocks' maxima are exchang
 
 ## Fix
 
-None yet: this is open. Nothing was tried, for lack of time. The values should be exchanged on reshard's own group,
-within the vote.
+The maxima are exchanged [within a vote](../publishing-through-votes.md). A rank that leaves a publish at any point says so in the next roll.
 
 ## Test
 
-`test_a_publish_makes_no_collective_on_the_jobs_group` in `python/tests/torch_sync/test_collectives.py`, an expected
-failure. It shows the cause.
+`test_a_publish_makes_no_collective_on_the_jobs_group` and `test_a_rank_that_leaves_a_publish_fails_the_others_and_all_recover`, in `python/tests/torch_sync/test_collectives.py`.
 
 ## Cost
 
-None yet.
+One more vote in each such publish, and the maxima cross gloo on the host. It wasn't timed.

@@ -14,14 +14,12 @@ The merge gathers the adapter on the job's group.
 
 ## Fix
 
-None yet: this is open. Nothing was tried, for lack of time. The values should be exchanged on reshard's own group,
-within the vote.
+It is gathered [within votes](../publishing-through-votes.md), each of which keeps the timeout and can be interrupted.
 
 ## Test
 
-`test_a_publish_makes_no_collective_on_the_jobs_group` in `python/tests/torch_sync/test_collectives.py`, an expected
-failure. It shows the cause.
+`test_a_publish_makes_no_collective_on_the_jobs_group` and `test_a_rank_that_leaves_a_publish_fails_the_others_and_all_recover`, in `python/tests/torch_sync/test_collectives.py`.
 
 ## Cost
 
-None yet.
+See [the other bug of that cause](merge-lora-strands-ranks-when-one-fails.md).

@@ -15,14 +15,13 @@ The merge gathers the adapter on the job's group, before any vote.
 
 ## Fix
 
-None yet: this is open. Nothing was tried, for lack of time. The values should be exchanged on reshard's own group,
-within the vote.
+The ranks vote first, and then gather the adapter [within further votes](../publishing-through-votes.md), on reshard's own group.
 
 ## Test
 
-`test_a_publish_makes_no_collective_on_the_jobs_group` in `python/tests/torch_sync/test_collectives.py`, an expected
-failure. It shows the cause.
+`test_a_publish_makes_no_collective_on_the_jobs_group` and `test_a_rank_that_leaves_a_publish_fails_the_others_and_all_recover`, in `python/tests/torch_sync/test_collectives.py`.
 
 ## Cost
 
-None yet.
+The adapter crosses gloo and not the job's back end, and each rank has its layers' adapter whole on the host during a publish. It wasn't timed.
+Ranks that merge must be at one step, and `group` must have all ranks over which the LoRA is sharded.

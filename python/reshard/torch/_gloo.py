@@ -48,13 +48,12 @@ class PrivateGroup:
 
     def all_gather(self, mine: torch.Tensor, check_open: Callable[[], None]) -> list[torch.Tensor]:
         everyone = [torch.empty_like(mine) for _ in range(self._size)]
-        work = self._backend.allgather([everyone], [mine])
-        while not work.is_completed():
-            check_open()
-            with contextlib.suppress(RuntimeError):
-                work.wait(SLICE)
-        work.wait()
+        _complete(self._backend.allgather([everyone], [mine]), check_open)
         return everyone
+
+    def maximum(self, values: torch.Tensor, check_open: Callable[[], None]) -> None:
+        """Replace each element with the largest that any rank has in its place."""
+        _complete(self._backend.allreduce(values, dist.ReduceOp.MAX), check_open)
 
     def close(self) -> None:
         """Have a receive time out, which is what makes gloo drop its connections and end its collectives."""
@@ -65,6 +64,14 @@ class PrivateGroup:
                     room = torch.empty(1, device="cpu")
                     self._backend.recv([room], peer, tag).wait(timedelta(milliseconds=1))
         del self._backend
+
+
+def _complete(work: dist.Work, check_open: Callable[[], None]) -> None:
+    while not work.is_completed():
+        check_open()
+        with contextlib.suppress(RuntimeError):
+            work.wait(SLICE)
+    work.wait()
 
 
 def _fresh_prefix(store: Store, size: int, host: str | None, pause: Callable[[], None]) -> Store:

@@ -6,8 +6,9 @@ out again would change them, since both steps round.
 
 from __future__ import annotations
 
-import itertools
-from collections.abc import Hashable, Iterator, Mapping
+import functools
+from collections import ChainMap
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -18,7 +19,7 @@ from peft.tuners.lora.variants import DoraEmbeddingVariant, DoraLinearVariant
 from peft.tuners.tuners_utils import BaseTuner, BaseTunerLayer
 from peft.utils.other import AuxiliaryTrainingWrapper, ModulesToSaveWrapper
 from torch.distributed.device_mesh import DeviceMesh
-from torch.distributed.tensor import DTensor
+from torch.distributed.tensor import DTensor, Placement
 from torch.nn import Module
 
 from reshard import InvalidArgument
@@ -26,7 +27,6 @@ from reshard import InvalidArgument
 from . import _names
 from ._bare import Bare, inside_torch_wrapper, with_tensors
 from ._boxes import Box, Cut, cut_of, views, whole_cut
-from ._saving import EarlierSaves
 from ._values import identity, values_of
 
 #: The layers whose `merge` adds to plain weights. Those for quantised weights would quantise the sum again.
@@ -35,9 +35,6 @@ MERGEABLE = (lora.Linear, lora.Embedding, lora.layer.Conv1d, lora.Conv2d, lora.C
 PLAIN_DTYPES = (torch.float64, torch.float32, torch.bfloat16, torch.float16)
 #: How the names start of the variants of LoRA that can be merged. Others depend on the layer's input.
 MERGEABLE_VARIANTS = ("Dora", "Velora", "BdLora", "Monteclora", "MiCA", "Kasa")
-#: About this much of the LoRA's own tensors is gathered at once. One collective for each would cost more than
-#: all the merging.
-GATHERED_BYTES = 64 << 20
 
 
 class Merge:
@@ -55,35 +52,59 @@ class Merge:
             layer.check(state)
         #: For each weight that an adapter has yet to leave, all keys of that memory. It leaves them all.
         self._sharers = _sharers([key for it in self._layers if it.unmerges for key in it.keys], state)
+        #: The sharded tensors that merging needs whole, on the host.
+        self._wholes: dict[str, torch.Tensor] = {}
 
     def keys(self) -> set[str]:
         """The live model's keys whose values merging changes."""
         return {key for layer in self._layers for key in layer.keys}.union(*self._sharers.values())
 
+    def sharded_sizes(self, ranks: Collection[int]) -> dict[str, int]:
+        """The bytes of each tensor that `take_whole` must be given. These `ranks` must have all its parts."""
+        sizes, others_of = {}, functools.cache(_ranks_with_other_parts)
+        for key in (key for layer in self._layers for key in layer.gathered_keys):
+            it = self._state[key]
+            if isinstance(it, DTensor) and (others := others_of(it.device_mesh, it.placements)):
+                if outside := others.difference(ranks):
+                    raise InvalidArgument(
+                        f"merge_lora needs rank {min(outside)}'s part of {key!r}; make a new Publisher on "
+                        "every rank, with a `group` that has all ranks over which the LoRA is sharded",
+                        code="tensors_changed",
+                    )
+                sizes[key] = it.numel() * it.element_size()
+        return sizes
+
+    def own_bytes(self, key: str) -> torch.Tensor:
+        """Those of the whole tensor, with zeros for what this rank lacks."""
+        return _bytes(_spread(key, self._state[key]))
+
+    def take_whole(self, key: str, data: torch.Tensor) -> None:
+        """Keep a copy of the maxima of all ranks' `own_bytes`."""
+        tensor = self._state[key]
+        self._wholes[key] = whole = data.clone().view(tensor.dtype).view(tensor.shape)
+        if not torch.equal(_bytes(_own_part(whole, _cut(tensor))), _bytes(_local(key, tensor).cpu())):
+            raise InvalidArgument(f"ranks that have the same part of {key!r} have different values in it")
+
     def values(self) -> Iterator[tuple[str, torch.Tensor]]:
-        """This rank's merged part of each of `keys`. It gathers the LoRA's own tensors, if sharded."""
-        # Every rank takes the same layers in the same order, also one that has none of a weight.
-        state = dict(self._state)
+        """This rank's merged part of each of `keys`."""
+        state, wholes, self._wholes = dict(self._state), self._wholes, {}
+
+        def whole(key: str) -> torch.Tensor:
+            return wholes[key].to(state[key].device) if key in wholes else _spread(key, state[key])
+
         for layer in (it for it in self._layers if it.unmerges):
-            factors = _gathered({key: state[key] for key in layer.gathered_keys})
-            for key, local in layer.merged(state, factors).items():
-                if len(sharers := self._sharers[key]) > 1:
+            factors = {key: whole(key) for key in layer.gathered_keys}
+            # A later layer may need all of a weight that it shares with this one.
+            needed = {key: whole(it) for key in layer.keys for it in self._sharers[key] if it in wholes}
+            for key, values in layer.merged(ChainMap(needed, state), factors).items():
+                sharers = self._sharers[key]
+                wholes.update({it: values for it in sharers if it in wholes})
+                local = _own_part(values, _cut(state[key])) if key in needed else values
+                if len(sharers) > 1:
                     state.update(dict.fromkeys(sharers, _cut_like(state[key], local)))
                 yield from ((it, local) for it in sharers)
-        for batch in self._batches():
-            factors = _gathered({key: state[key] for layer in batch for key in layer.gathered_keys})
-            for layer in batch:
-                yield from layer.merged(state, factors).items()
-
-    def _batches(self) -> Iterator[list[_Layer]]:
-        batch, total = [], 0
         for layer in (it for it in self._layers if not it.unmerges):
-            batch.append(layer)
-            total += sum(self._state[key].nbytes for key in layer.gathered_keys)
-            if total >= GATHERED_BYTES:
-                yield batch
-                batch, total = [], 0
-        yield batch
+            yield from layer.merged(state, {key: whole(key) for key in layer.gathered_keys}).items()
 
 
 class _Layer:
@@ -221,28 +242,18 @@ def _cut_like(tensor: torch.Tensor, local: torch.Tensor) -> torch.Tensor:
     return DTensor(local, tensor._spec, requires_grad=False) if isinstance(tensor, DTensor) else local
 
 
-def _gathered(tensors: Mapping[str, torch.Tensor]) -> dict[str, torch.Tensor]:
-    """The whole tensors, with one collective for each dimension of a mesh that cuts some of them."""
-    wholes = {key: _spread(key, it) for key, it in tensors.items()}
-    alike: dict[tuple[DeviceMesh, tuple[bool, ...], torch.dtype], list[torch.Tensor]] = {}
-    for key, it in tensors.items():
-        if isinstance(it, DTensor) and it.device_mesh.get_coordinate() is not None:
-            cutting = tuple(not placement.is_replicate() for placement in it.placements)
-            alike.setdefault((it.device_mesh, cutting, it.dtype), []).append(wholes[key].view(-1))
-    for (mesh, cutting, _), group in alike.items():
-        if not (dims := [dim for dim in itertools.compress(range(mesh.ndim), cutting) if mesh.size(dim) > 1]):
-            continue
-        # Shards that FSDP2 has offloaded are on the host, for which NCCL has no collectives.
-        flat = torch.cat(group).to(mesh.device_type)
-        for dim in dims:
-            if flat.is_cpu:
-                # A save's collectives use only the group's back end for the host.
-                EarlierSaves(mesh.get_group(dim)).wait(None)
-            # Each byte is zero on all ranks but one, so the sum is exact.
-            dist.all_reduce(flat.view(torch.uint8), group=mesh.get_group(dim))
-        for whole, values in zip(group, torch.split(flat, [len(it) for it in group]), strict=True):
-            whole.copy_(values)
-    return wholes
+def _ranks_with_other_parts(mesh: DeviceMesh, placements: tuple[Placement, ...]) -> set[int]:
+    """Those next to this rank along each dimension of the mesh that cuts a tensor."""
+    if mesh.get_coordinate() is None:
+        return set()
+    cutting = [dim for dim, it in enumerate(placements) if not it.is_replicate() and mesh.size(dim) > 1]
+    return {it for dim in cutting for it in dist.get_process_group_ranks(mesh.get_group(dim))} - {
+        mesh.get_rank()
+    }
+
+
+def _bytes(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor.clone(memory_format=torch.contiguous_format).view(-1).view(torch.uint8)
 
 
 def _cut(tensor: torch.Tensor) -> Cut:

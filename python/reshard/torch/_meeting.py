@@ -5,7 +5,7 @@ and a caller may leave that thread waiting. A round has three collectives:
 
 1. One that ends when every rank has come, though some may have left since.
 2. One that says whose callers are there now. Unless all are, those who are begin another round.
-3. The messages. Only this one binds a caller.
+3. The messages. Only this one binds a caller. If all have brought values too, their all-reduce follows.
 
 journal/private-votes.md argues the design.
 """
@@ -17,10 +17,9 @@ import pickle
 import threading
 import time
 import weakref
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import torch
 import torch.distributed as dist
@@ -59,6 +58,10 @@ class Offer:
     message: bytes
     #: Whether it stays for another round if some rank's caller has left.
     waits_for_return: bool
+    #: Unless it is 0, the series of calls that it is in. A rank that has left a series never returns to it.
+    series: int = 0
+    #: Elements on the host, which become the maxima of all ranks'.
+    values: torch.Tensor | None = None
     made_at: float = field(default_factory=time.monotonic)
     #: When the message was sent. From then on the others may get it, whatever its caller does.
     sent_at: float | None = None
@@ -71,6 +74,18 @@ class Offer:
 
     def messages(self) -> list[Any] | None:
         return [pickle.loads(it) for it in self.outcome] if isinstance(self.outcome, list) else None
+
+
+class _Answer(NamedTuple):
+    """One rank's line in the roll."""
+
+    #: Of its message. It is 0 if its caller has left.
+    length: float
+    #: The seconds since its caller came, or left.
+    age: float
+    series: float
+    left_series: float
+    values_bytes: float
 
 
 class Meetings:
@@ -86,6 +101,7 @@ class Meetings:
         self._left_at = 0.0
         #: Whether a caller has come since the last roll. The others learn in the next that it has left.
         self._was_called = False
+        self._left_series = 0
         self._is_closed = False
         #: Why no exchange can ever work again.
         self.failure: str | None = None
@@ -104,6 +120,12 @@ class Meetings:
                 if self._offer is offer:
                     self._offer, self._left_at = None, time.monotonic()
 
+    def leave(self, series: int) -> None:
+        """Tell the other ranks, whenever they come, not to wait for this one in that series."""
+        with self._changed:
+            self._left_series, self._was_called = series, True
+            self._changed.notify_all()
+
     def _wait(self, offer: Offer, timeout: float, is_interruptible: bool) -> None:
         end = time.monotonic() + max(timeout, MIN_WAIT_S)
         while offer.outcome is None:
@@ -114,7 +136,7 @@ class Meetings:
             elif self._offer is None:
                 self._offer, self._was_called = offer, True
                 self._changed.notify_all()
-            if offer.sent_at is None and is_interruptible:
+            if offer.series or (offer.sent_at is None and is_interruptible):
                 with interruptible():
                     _native.check_cancelled()
             if (left := end - time.monotonic()) <= 0:
@@ -144,28 +166,33 @@ class Meetings:
             with contextlib.closing(self._connect(pause)) as group:
                 problem = LOST_TOUCH
                 while True:
-                    self._round(lambda mine: group.all_gather(mine, self._check_open))
+                    self._round(group)
         except Exception as error:
             with self._changed:
                 self.failure = f"{problem}: {error}"
                 self._changed.notify_all()
 
-    def _round(self, gather: Callable[[torch.Tensor], list[torch.Tensor]]) -> None:
+    def _round(self, group: PrivateGroup) -> None:
+        def gather(mine: torch.Tensor) -> list[torch.Tensor]:
+            return group.all_gather(mine, self._check_open)
+
         with self._changed:
             self._changed.wait_for(lambda: self._offer is not None or self._was_called or self._is_closed)
         self._check_open()
         gather(torch.zeros(1, dtype=torch.uint8, device="cpu"))
 
-        with self._changed:
-            offer, self._was_called = self._offer, False
-            age = time.monotonic() - (self._left_at if offer is None else offer.made_at)
-        length = 0 if offer is None else len(offer.message)
-        mine = torch.tensor([length, age], dtype=torch.float64, device="cpu")
-        roll = [(int(length), age) for length, age in torch.stack(gather(mine)).tolist()]
-        if absent := [(age, rank) for rank, (length, age) in enumerate(roll) if not length]:
+        offer, mine = self._answer()
+        answers = gather(torch.tensor(mine, dtype=torch.float64, device="cpu"))
+        roll = [_Answer(*it) for it in torch.stack(answers).tolist()]
+        left_by = {it.left_series: rank for rank, it in enumerate(roll) if it.left_series}
+        if any(it.series in left_by for it in roll):
+            if mine.series in left_by:
+                self._end(offer, left_by[mine.series], is_final=True)
+            return
+        if absent := [(it.age, rank) for rank, it in enumerate(roll) if not it.length]:
             absence, rank = min(absent)
             # Ranks that waited together give up together. Others came after it had left, and await its retry.
-            were_together = any(length and age > absence + TOGETHER_S for length, age in roll)
+            were_together = any(it.length and it.age > absence + TOGETHER_S for it in roll)
             self._end(offer, rank, is_final=were_together)
             return
 
@@ -173,12 +200,26 @@ class Meetings:
         with self._changed:
             is_sent = self._offer is offer
             offer.sent_at = time.monotonic() if is_sent else None
+        lengths = [int(it.length) for it in roll]
         # A pickle never starts with a zero, so that stands for a caller which has left since the roll.
-        padded = bytearray(offer.message if is_sent else b"").ljust(max(length for length, _ in roll), b"\0")
+        padded = bytearray(offer.message if is_sent else b"").ljust(max(lengths), b"\0")
         gathered = gather(torch.frombuffer(padded, dtype=torch.uint8))
-        messages = [it[:length].numpy().tobytes() for it, (length, _) in zip(gathered, roll, strict=True)]
+        messages = [it[:length].numpy().tobytes() for it, length in zip(gathered, lengths, strict=True)]
         leavers = (rank for rank, it in enumerate(messages) if not it[0])
+        # Ranks that differ here are in different calls, which their messages will show.
+        if offer.values is not None and len({(it.series, it.values_bytes) for it in roll}) == 1:
+            group.maximum(offer.values, self._check_open)
         self._end(offer, next(leavers, messages), is_final=True)
+
+    def _answer(self) -> tuple[Offer | None, _Answer]:
+        with self._changed:
+            offer, self._was_called, now = self._offer, False, time.monotonic()
+            if offer is None:
+                return None, _Answer(0, now - self._left_at, 0, self._left_series, 0)
+            size = 0 if offer.values is None else offer.values.nbytes
+            return offer, _Answer(
+                len(offer.message), now - offer.made_at, offer.series, self._left_series, size
+            )
 
     def _end(self, offer: Offer | None, outcome: list[bytes] | int, *, is_final: bool) -> None:
         with self._changed:

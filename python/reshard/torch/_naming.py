@@ -144,7 +144,7 @@ class _RenamedScan(Scan):
         self, state: Mapping[str, Any], live: torch.nn.Module, naming: _Naming, merge: Merge | None
     ) -> None:
         super().__init__(state, last=naming.last)
-        self._state, self._live, self._naming, self._merge = state, live, naming, merge
+        self._state, self._live, self._naming, self.merge = state, live, naming, merge
         self.live, self.keyed_by = None if merge else live, live
         self._positions = {key: position for position, (key, *_) in enumerate(self.fingerprint)}
         if merge is None:
@@ -153,7 +153,7 @@ class _RenamedScan(Scan):
             self.computed = {self._positions[key] for key in merge.keys() & self._positions.keys()}
 
     def compute(self) -> Iterator[tuple[int, torch.Tensor]]:
-        for key, values in self._merge.values() if self._merge else ():
+        for key, values in self.merge.values() if self.merge else ():
             if key in self._positions:
                 yield self._positions[key], values
 
@@ -210,13 +210,13 @@ class _RenamedScan(Scan):
 
     def _adapted(self) -> set[str]:
         """The bare model's keys whose values come from an adapter, and so are tied to no others."""
-        if self._merge is None:
+        if self.merge is None:
             return set()
-        live = self._merge.keys() | {key for key in self._state if ".modules_to_save." in key}
-        return {key for key in map(self._merge.bare.key, live) if key}
+        live = self.merge.keys() | {key for key in self._state if ".modules_to_save." in key}
+        return {key for key in map(self.merge.bare.key, live) if key}
 
     def _bare(self) -> Bare:
-        return self._merge.bare if self._merge else Bare(self._live)
+        return self.merge.bare if self.merge else Bare(self._live)
 
     def _own_entries(self, bare: Bare) -> dict[str, tuple[Entry, torch.Tensor]]:
         """The entries by the bare model's keys, each with its tensor as it was given."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import os
+import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -21,6 +22,7 @@ from ._adapters import Adapters
 from ._base_model import BaseWatch, trained_keys
 from ._binding import Binding
 from ._dtypes import CASTABLE
+from ._exchange import Exchange, sharded_sizes
 from ._frozen import declarations
 from ._model_files import ModelFiles
 from ._naming import Names, scanner
@@ -41,6 +43,8 @@ class _Agreed(NamedTuple):
     survey: Survey | None
     #: What the ranks quantise, if they do.
     totals: Totals | None
+    #: That of their `Exchange`.
+    series: int
 
 
 class _Past(NamedTuple):
@@ -53,6 +57,8 @@ class _Past(NamedTuple):
     scheme: Scheme | None
     #: If the rank quantises, the `model_type` of the config among its files.
     family: str | None
+    #: Whether it merges a LoRA that is sharded.
+    gathers: bool
 
 
 class BySource(NamedTuple):
@@ -116,6 +122,7 @@ class Publisher(ClosingAfterCommits):
         #: The tensors that were trained when the adapter was last checked.
         self._trained: set[str] = set()
         self._base = BaseWatch()
+        self._is_vouched = False
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
 
         key = (os.getpid(), text("the model's name", name))
@@ -136,14 +143,17 @@ class Publisher(ClosingAfterCommits):
             if not (team.rank or isinstance(look, Survey)):
                 self._files.add_own(look[0], self._main_dtype(*look))
             family = None if self._scheme is None else self._files.family()
-            past = _Past(old, has_failed, flag("relaunch", relaunch), store.launch(), self._scheme, family)
+            gathers = not isinstance(look, Survey) and bool(sharded_sizes(look[0], team))
+            past = _Past(
+                old, has_failed, flag("relaunch", relaunch), store.launch(), self._scheme, family, gathers
+            )
             return past, look.wholes() if isinstance(look, Survey) else None
 
         if last is not None and would_continue and not relaunch:
             # Only this rank has had an error, for a skipped publish. The others are in no collective.
             prepare(last.survey)
-            launch, self._aliases, survey, totals = last
-            self._bind_first(*self._quantise(name, team, totals, *self._settle(looks.pop())), team.size)
+            launch, self._aliases, survey, totals, series = last
+            self._bind_first(*self._quantise(totals, *self._settle(looks.pop())), team.size)
         else:
             call = team.call(f"Publisher() of model {name!r}", timeout)
             pasts, wholes = zip(*call.agree(prepare), strict=True)
@@ -152,14 +162,17 @@ class Publisher(ClosingAfterCommits):
             call.agree(lambda: settled.append(self._settle(survey or look)))
             totals = None
             if (scheme := _common_scheme(pasts)) is not None:
-                totals = agree_on_totals(call, team.rank, scheme, *settled[0], pasts[0].family)
-                call.agree(lambda: settled.append(self._quantise(name, team, totals, *settled.pop())))
+                totals = agree_on_totals(call, scheme, *settled[0], pasts[0].family)
+                call.agree(lambda: settled.append(self._quantise(totals, *settled.pop())))
+            is_collective = any(it.gathers for it in pasts) or (totals is not None and totals.straddled)
+            series = 1 + zlib.crc32(pasts[0].drawn.encode()) if is_collective else 0
             scan, entries = settled.pop()
             self._aliases = agree_on_aliases(
                 call, {it: self._memory(it, entry) for it, entry in entries.items()}
             )
             call.agree(lambda: self._bind_first(scan, entries, team.size))
-        _agreed[key] = _Agreed(launch, self._aliases, survey, totals)
+        _agreed[key] = _Agreed(launch, self._aliases, survey, totals, series)
+        self._exchange = Exchange(name, team, series)
         binding = self._binding
         assert binding is not None
         seat = (team.rank, team.size, launch, None)
@@ -184,24 +197,16 @@ class Publisher(ClosingAfterCommits):
         blocks that straddle ranks. The arguments are those of `reshard.Writer.publish`.
         """
         try:
-            if self._binding is None:
-                raise InvalidArgument("the publisher is closed")
-            if self._quantiser is None:
-                scan = self._follow()
-            else:
-                scan = self._quantiser.quantised(self._follow, f"step={step}, version={version}", timeout)
-            binding = self._binding
-            self._base.check(scan, binding.positions)
-            binding.download(scan)
-        except BaseException as error:
-            self._writer._fail_publish(error, step)
+            binding = self._prepare(step, version, timeout)
+            try:
+                return self._writer.publish(
+                    step=step, version=version, meta=meta, pin=pin, move_pin=move_pin, timeout=timeout
+                )
+            finally:
+                binding.let_go()
+        except BaseException:
+            self._exchange.leave()
             raise
-        try:
-            return self._writer.publish(
-                step=step, version=version, meta=meta, pin=pin, move_pin=move_pin, timeout=timeout
-            )
-        finally:
-            binding.let_go()
 
     def close(self, timeout: float | None = None) -> None:
         """Wait until its versions are saved, and end the group. It raises a failure that nobody has seen."""
@@ -210,7 +215,25 @@ class Publisher(ClosingAfterCommits):
 
     def _vouch(self) -> None:
         """The ranks have just voted, and relaunch after any failure, so the next step is only a label."""
+        self._is_vouched = True
         self._writer._native.vouch()
+
+    def _prepare(self, step: int | None, version: int | None, timeout: float | None) -> Binding:
+        """Bring the writer's shards up to date with the source."""
+        try:
+            if self._binding is None:
+                raise InvalidArgument("the publisher is closed")
+            is_vouched, self._is_vouched = self._is_vouched, False
+            label = "" if is_vouched else f"step={step}, version={version}"
+            scan, call = self._exchange.begin(self._follow, label, timeout)
+            if self._quantiser is not None:
+                self._quantiser.quantise(scan, call)
+            self._base.check(scan, self._binding.positions)
+            self._binding.download(scan)
+            return self._binding
+        except BaseException as error:
+            self._writer._fail_publish(error, step)
+            raise
 
     def _first_look(self, survey: Survey | None) -> Survey | tuple[Scan, dict[str, Entry]]:
         """A source that yields may make collective calls, so it isn't run if there is a survey of it."""
@@ -232,7 +255,7 @@ class Publisher(ClosingAfterCommits):
         return scan, self._entries(scan)
 
     def _quantise(
-        self, name: str, team: Team, totals: Totals | None, scan: Scan, entries: dict[str, Entry]
+        self, totals: Totals | None, scan: Scan, entries: dict[str, Entry]
     ) -> tuple[Scan, dict[str, Entry]]:
         """Make the quantiser, if there is to be one."""
         if (self._scheme is None) != (totals is None):
@@ -240,7 +263,7 @@ class Publisher(ClosingAfterCommits):
         if self._scheme is None or totals is None:
             return scan, entries
         self._files.add_quantisation(totals.config(self._scheme))
-        self._quantiser = Quantiser(name, self._scheme, totals, team)
+        self._quantiser = Quantiser(self._scheme, totals)
         return self._quantiser.bound(scan, entries, self._dtypes)
 
     def _bind_first(self, scan: Scan, entries: dict[str, Entry], world_size: int) -> None:

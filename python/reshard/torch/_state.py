@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, 
 from contextlib import contextmanager
 from dataclasses import dataclass
 from operator import is_
-from typing import Any, NamedTuple, TypeAlias
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 import torch
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
@@ -24,6 +24,9 @@ from ._adapters import Adapters
 from ._boxes import Box, Cut, cut_of, views, whole_cut
 from ._modules import plain_state_dict, state_dict_of
 from ._values import backing, identity, is_direct, is_packed, is_wrapper
+
+if TYPE_CHECKING:
+    from ._lora import Merge
 
 #: It stands between the key of a quantised tensor, its format, and the name of one of its parts.
 PART_SEPARATOR = "::"
@@ -173,6 +176,8 @@ class Scan:
         self.tensors: list[torch.Tensor] = []
         #: The positions of the tensors that are published with the values from `compute`, not their own.
         self.computed: Collection[int] = ()
+        #: What computes those.
+        self.merge: Merge | None = None
         #: The tensors as they were given. Of a DTensor or a quantised one, `tensors` has what is inside.
         self.given: list[torch.Tensor] = []
         #: Equal for two scans only if every tensor is the same memory, cut the same way.

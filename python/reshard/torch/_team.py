@@ -7,7 +7,9 @@ says which call it belongs to, and counts only if all ranks say the same.
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
+import hashlib
 import math
 import pickle
 import threading
@@ -121,7 +123,7 @@ class Team:
         others[name], own = subscriber, id(subscriber)
         return lambda: id(others.get(name)) == own and others.pop(name)
 
-    def call(self, name: str, timeout: float | None = None, detail: Hashable = None) -> Call:
+    def call(self, name: str, timeout: float | None = None, detail: Hashable = None, series: int = 0) -> Call:
         """Begin a call that all ranks make, once this rank's asynchronous saves on the group have ended.
 
         Args:
@@ -130,8 +132,15 @@ class Team:
                 a late rank is awaited up to the process group's timeout.
             detail: What tells this call from others of the same name. Ranks that are known to be in step
                 may differ in it.
+            series: A number for calls after whose first failure there are no more, as a publisher's. Any of
+                their votes may be interrupted, and a rank at which one fails must `leave` the series.
         """
-        return Call(self, name, self._after_saves(timeout), detail)
+        return Call(self, name, self._after_saves(timeout), detail, series)
+
+    def leave(self, series: int) -> None:
+        """Have the other ranks' calls of that series fail. It waits for none of them."""
+        if self._standing is not None:
+            self._standing.meetings.leave(series)
 
     def outwait_saves(self) -> None:
         """Wait for those saves without a limit, so that they use none of the next call's timeout."""
@@ -153,8 +162,10 @@ class Team:
 class Call:
     """The votes of one call. Whether to hold another must follow from the earlier ones alone."""
 
-    def __init__(self, team: Team, name: str, timeout: float | None, detail: Hashable) -> None:
-        self._team, self._name, self._detail = team, name, detail
+    def __init__(self, team: Team, name: str, timeout: float | None, detail: Hashable, series: int) -> None:
+        self._team, self._name, self._detail, self._series = team, name, detail, series
+        #: What the next vote takes the maxima of.
+        self._values: torch.Tensor | None = None
         self.timeout = timeout
         #: Whether the other ranks may have gone on after a vote whose outcome this rank hasn't learnt.
         self.is_in_doubt = False
@@ -184,7 +195,7 @@ class Call:
                 with contextlib.nullcontext() if finishes else interruptible():
                     result = step()
             except BaseException as error:
-                if not (isinstance(error, Exception) or self._votes):
+                if not isinstance(error, Exception) and (self._series or not self._votes):
                     # Whoever interrupts a call doesn't want to wait for ranks that may never come.
                     deadline = Deadline(0, 0)
                 # This rank's own failure says more than that another rank is late.
@@ -202,6 +213,30 @@ class Call:
                         f"rank {rank} of the group failed, so {outcome}: {other.message}", other.code
                     )
             return results
+
+    def distinct(self, step: Callable[[], T]) -> list[T]:
+        """The different results that aren't empty. For long ones, since only one rank with each sends it."""
+        own, rank = functools.cache(step), self._team.rank
+        digests = self.agree(lambda: hashlib.sha256(repr(own()).encode()).digest())
+        return [
+            it for it in self.agree(lambda: own() if digests.index(digests[rank]) == rank else None) if it
+        ]
+
+    def maximum(self, step: Callable[[], torch.Tensor]) -> torch.Tensor:
+        """For each element of what `step` gives up, the largest of any rank, on the host.
+
+        An earlier vote must have shown that all ranks give the same size and dtype.
+        """
+
+        def bring() -> None:
+            self._values = step().cpu()
+
+        try:
+            self.agree(bring)
+            assert self._values is not None
+            return self._values
+        finally:
+            self._values = None
 
     def _deadline(self) -> Deadline | None:
         return None if self.timeout is None else Deadline(self.timeout, math.inf)
@@ -231,7 +266,9 @@ class Call:
 
     def _exchange(self, standing: _Standing, ballot: Ballot, deadline: Deadline) -> list[Ballot]:
         is_first = not self._votes
-        offer = Offer(pickle.dumps(ballot), waits_for_return=is_first)
+        offer = Offer(
+            pickle.dumps(ballot), waits_for_return=is_first, series=self._series, values=self._values
+        )
         try:
             standing.meetings.exchange(offer, deadline.left(), is_interruptible=is_first)
         except BaseException:

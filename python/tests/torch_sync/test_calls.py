@@ -58,7 +58,7 @@ def around_ballots(action):
 
     def instead(group, mine: torch.Tensor, *arguments):
         exchange = partial(gather, group, mine, *arguments)
-        return action(exchange) if len(mine) > 2 else exchange()
+        return action(exchange) if mine.dtype == torch.uint8 and len(mine) > 1 else exchange()
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(_gloo.PrivateGroup, "all_gather", instead)

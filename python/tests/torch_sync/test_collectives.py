@@ -1,22 +1,24 @@
 """A collective on the job's own group has no timeout, and pairs with whatever a failed rank calls next."""
 
+import signal
 from unittest import mock
 
 import peft
 import pytest
 import torch
 import torch.distributed as dist
-from known import known_bug
 from torch.distributed.fsdp import fully_shard
 
-from reshard.torch import Part, Publisher
+import reshard
+from reshard.torch import Part, Publisher, _meeting
 
 from .families import build
+from .ranks import mesh
 
 
-def merging(store, model):
+def merging(store, model, **options):
     tuned = peft.get_peft_model(build("llama", 1), peft.LoraConfig(r=8, target_modules=["q_proj"]))
-    return Publisher(store, model, fully_shard(tuned), names="checkpoint", merge_lora=True)
+    return Publisher(store, model, fully_shard(tuned), names="checkpoint", merge_lora=True, **options)
 
 
 def quantising(store, model):
@@ -25,21 +27,69 @@ def quantising(store, model):
 
 
 def count_collectives(store, model, make):
-    with (
-        make(store, model) as publisher,
-        mock.patch.object(dist, "all_reduce", wraps=dist.all_reduce) as calls,
-    ):
+    with make(store, model) as publisher:
+        groups = list(dist.distributed_c10d._world.pg_map)
+        before = sum(it._get_sequence_number_for_group() for it in groups)
         publisher.publish(step=1)
-    groups = [it.kwargs.get("group", [*it.args, None, None][2]) for it in calls.call_args_list]
-    return sum(it in (None, dist.group.WORLD) for it in groups)
+        return sum(it._get_sequence_number_for_group() for it in groups) - before
 
 
-@pytest.mark.parametrize(
-    "make",
-    [
-        pytest.param(merging, marks=known_bug("merge-lora-strands-ranks-when-one-fails")),
-        pytest.param(quantising, marks=known_bug("fp8-publish-interrupted-after-its-vote-kills-the-job")),
-    ],
-)
+@pytest.mark.parametrize("make", [merging, quantising])
 def test_a_publish_makes_no_collective_on_the_jobs_group(ranks, model, make):
     assert not any(ranks.run(count_collectives, model, make))
+
+
+def interrupt():
+    signal.raise_signal(signal.SIGINT)
+
+
+def leave_a_publish(store, model, make, way):
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    publisher, exchange = make(store, model), _meeting.Meetings.exchange
+
+    def exchange_and_interrupt(*arguments, **keywords):
+        exchange(*arguments, **keywords)
+        interrupt()
+
+    # Unless there is to be a vote, the others come only after rank 0 has left.
+    if dist.get_rank() and way != "after the vote":
+        dist.barrier()
+    if dist.get_rank():
+        with pytest.raises(reshard.Error, match="of the group failed"):
+            publisher.publish(step=1)
+    elif way == "timeout":
+        with pytest.raises(reshard.Timeout):
+            publisher.publish(step=1, timeout=0)
+    else:
+        signalling = {
+            "while waiting": mock.patch.object(reshard._native, "check_cancelled", interrupt),
+            "after the vote": mock.patch.object(_meeting.Meetings, "exchange", exchange_and_interrupt),
+        }
+        with signalling[way], pytest.raises(KeyboardInterrupt):
+            publisher.publish(step=1)
+    if not dist.get_rank() or way == "after the vote":
+        dist.barrier()
+    with pytest.raises(reshard.Conflict, match="make a new Publisher"):
+        publisher.publish(step=2)
+    with make(store, model) as publisher:
+        return publisher.publish(step=3).wait()
+
+
+@pytest.mark.parametrize("way", ["timeout", "while waiting", "after the vote"])
+@pytest.mark.parametrize("make", [merging, quantising])
+def test_a_rank_that_leaves_a_publish_fails_the_others_and_all_recover(ranks, model, make, way):
+    assert set(ranks.run(leave_a_publish, model, make, way)) == {1}
+
+
+def merge_unsound_shards(store, model):
+    with pytest.raises(reshard.InvalidArgument, match="over which the LoRA is sharded"):
+        merging(store, model, group=mesh((2, 4)).get_group(1))
+    tuned = peft.get_peft_model(build("llama", 1), peft.LoraConfig(r=8, target_modules=["q_proj"]))
+    fully_shard(tuned, mesh=mesh((2, 4)))
+    next(it for it in tuned.parameters() if it.requires_grad).detach().to_local().fill_(dist.get_rank())
+    with pytest.raises(reshard.Error, match="different values"):
+        Publisher(store, model, tuned, merge_lora=True).publish(step=1).wait()
+
+
+def test_a_lora_is_not_merged_from_too_few_shards_or_from_replicas_that_differ(ranks, model):
+    ranks.run(merge_unsound_shards, model)

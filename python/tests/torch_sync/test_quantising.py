@@ -14,6 +14,7 @@ from torch.distributed.tensor.placement_types import _StridedShard
 
 import reshard
 from reshard.torch import Part, Publisher
+from reshard.torch._gloo import PrivateGroup
 from reshard.torch._quantising import buffers, kernels, scheme
 
 from .families import assert_same, build, logits, saved, stored, under_fsdp
@@ -94,7 +95,9 @@ def _publish_all_formats(store, model, cut):
         source.update(sharded(step, cut))
         reductions = []
         for publisher in publishers:
-            with mock.patch.object(dist, "all_reduce", wraps=dist.all_reduce) as all_reduce:
+            with mock.patch.object(
+                PrivateGroup, "maximum", autospec=True, side_effect=PrivateGroup.maximum
+            ) as all_reduce:
                 publisher.publish(step=step).wait()
             reductions.append(all_reduce.call_count)
     return reductions

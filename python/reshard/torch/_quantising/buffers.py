@@ -6,6 +6,7 @@ few kernels. A block's scale is published by the ranks that have the block's fir
 
 from __future__ import annotations
 
+import functools
 import itertools
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -13,11 +14,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import torch
-import torch.distributed as dist
 
 from .._boxes import Box, Cut, views
 from .._devices import make_ready
 from .._state import Entry, Local, Scan
+from .._team import Call
 from .._values import values_of
 from . import kernels
 from .kernels import FP8, Span
@@ -80,7 +81,6 @@ class Buffers:
         self,
         scheme: Scheme,
         totals: Totals,
-        group: dist.ProcessGroup | None,
         scan: Scan,
         entries: Mapping[str, Entry],
         dtypes: Mapping[str, torch.dtype | None],
@@ -89,12 +89,11 @@ class Buffers:
         self._forms = _forms(scan, entries, dtypes)
         #: The positions of the tensors that are published as they are, at least in part.
         self._plain: set[int] = set()
-        #: The ranks that exchange maxima in each publish, if any do.
-        self._group = group
-        self._exchange_device = _exchange_device(group, totals.devices)
         counts = [math.prod(scheme.grid_of(it)) for it in totals.straddled.values()]
         self._exchanged = sum(counts)
         self._batches = list(self._batched(scan, totals, dtypes))
+        devices = (it.kind.device for it in self._batches if it.kind.is_straddled)
+        self._exchange_device = next(devices, torch.device("cpu"))
         #: For each device, its weights and then its scales.
         self._buffers: dict[tuple[torch.device, str], torch.Tensor] = {}
         # A buffer made in inference mode could not be written outside it.
@@ -149,11 +148,18 @@ class Buffers:
         return result
 
     @torch.no_grad()
-    def begin(self, scan: Extended) -> Callable[[], None]:
-        """Do all that needs no other rank. The result does the rest, with one all-reduce."""
+    def quantise(self, scan: Extended, call: Call) -> None:
+        """Bring the buffers up to date, with one all-reduce if any rank has only part of a block."""
+        waiting: list[tuple[_Batch, list[torch.Tensor]]] = []
+        begin = functools.partial(self._begin, scan, waiting)
+        maxima = (call.maximum(begin) if self._exchanged else begin()).to(self._exchange_device)
+        for batch, tiles in waiting:
+            self._write(batch, _blocks(batch, tiles), maxima[batch.places].to(batch.kind.device))
+
+    def _begin(self, scan: Extended, waiting: list[tuple[_Batch, list[torch.Tensor]]]) -> torch.Tensor:
+        """Do all that needs no other rank. It gives this rank's maxima for the batches left `waiting`."""
         make_ready(scan.plain.tensors)
         maxima = torch.zeros(self._exchanged, dtype=torch.int32, device=self._exchange_device)
-        waiting: list[tuple[_Batch, list[torch.Tensor]]] = []
         for batch, tiles in self._filled(scan):
             own = kernels.maxima_of(blocks := _blocks(batch, tiles))
             if batch.kind.is_straddled:
@@ -161,15 +167,7 @@ class Buffers:
                 waiting.append((batch, tiles))
             else:
                 self._write(batch, blocks, own)
-
-        @torch.no_grad()
-        def finish() -> None:
-            if self._group is not None:
-                dist.all_reduce(maxima, dist.ReduceOp.MAX, self._group)
-            for batch, tiles in waiting:
-                self._write(batch, _blocks(batch, tiles), maxima[batch.places].to(batch.kind.device))
-
-        return finish
+        return maxima
 
     def _write(self, batch: _Batch, blocks: torch.Tensor, maxima: torch.Tensor) -> None:
         scaled, scales = kernels.quantise(blocks, maxima, self._scheme)
@@ -246,7 +244,7 @@ class Extended(Scan):
             self._add("the quantised weights", buffer, None)
 
     def values(self, positions: Collection[int], kept: Collection[int]) -> Iterator[tuple[int, torch.Tensor]]:
-        """Those of some tensors. Merging is collective, so it saves those at `kept` for `compute`."""
+        """Those of some tensors. Merging is slow, so it saves those at `kept` for `compute`."""
         for position, values in self.plain.compute():
             if position in positions:
                 yield position, values
@@ -287,9 +285,3 @@ def _runs(box: Box, step: int, elements: int) -> Iterator[tuple[int, int]]:
 def _box(view: torch.Tensor, offset: tuple[int, ...]) -> Box:
     """A view of a flat buffer, as a box of it."""
     return Box(offset, (int(view.storage_offset()),), tuple(view.shape), tuple((it,) for it in view.stride()))
-
-
-def _exchange_device(group: dist.ProcessGroup | None, kinds: Sequence[str]) -> torch.device:
-    """All ranks must use one back end. Offloaded shards are on the host, where NCCL has no collectives."""
-    usable = list(kinds) if group is None else sorted(it.type for it in group._device_types)
-    return torch.device(min(usable, key=lambda it: (it not in kinds, it != "cpu"), default="cpu"))

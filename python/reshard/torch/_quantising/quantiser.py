@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 import torch
 
 from reshard import InvalidArgument
 
 from .._state import Entry, Scan
-from .._team import Team
+from .._team import Call
 from .buffers import Buffers, Extended
 from .scheme import Scheme
 from .weights import Totals, weights_of
@@ -18,9 +18,8 @@ from .weights import Totals, weights_of
 class Quantiser:
     """It turns each scan of the source into one of the quantised model."""
 
-    def __init__(self, model: str, scheme: Scheme, totals: Totals, team: Team) -> None:
-        self._model, self._scheme, self._totals, self._team = model, scheme, totals, team
-        self._is_collective = bool(totals.straddled) and team.size > 1
+    def __init__(self, scheme: Scheme, totals: Totals) -> None:
+        self._scheme, self._totals = scheme, totals
         self._buffers: Buffers | None = None
 
     def bound(
@@ -36,8 +35,7 @@ class Quantiser:
             )
         chosen = {name: entries[name] for name in names}
         if self._buffers is None or not self._buffers.fits(scan, chosen, dtypes):
-            group = self._team.group if self._is_collective else None
-            self._buffers = Buffers(self._scheme, self._totals, group, scan, chosen, dtypes)
+            self._buffers = Buffers(self._scheme, self._totals, scan, chosen, dtypes)
         dtypes.update({name + ending: None for name in names for ending in ("", self._scheme.suffix)})
         extended = self._buffers.extended(scan)
         return extended, self._buffers.replaced(extended, entries)
@@ -47,26 +45,7 @@ class Quantiser:
         assert self._buffers is not None
         return self._buffers.extended(scan)
 
-    def quantised(self, look: Callable[[], Scan], label: str, timeout: float | None) -> Scan:
-        """Take an extended scan, and bring its quantised tensors up to date.
-
-        The ranks vote before their all-reduce. Otherwise one that has failed would leave the others in it,
-        and one that is a step behind would give them the maxima of other weights.
-        """
-        begun: list[tuple[Scan, Callable[[], None]]] = []
-
-        def begin() -> str:
-            scan = look()
-            assert self._buffers is not None and isinstance(scan, Extended)
-            begun.append((scan, self._buffers.begin(scan)))
-            return label
-
-        if not self._is_collective:
-            begin()
-        elif len(labels := set(self._team.call(f"publish() of {self._model!r}", timeout).agree(begin))) > 1:
-            raise InvalidArgument(
-                f"ranks that quantise together must be at one step, but gave {' and '.join(sorted(labels))}"
-            )
-        scan, finish = begun.pop()
-        finish()
-        return scan
+    def quantise(self, scan: Scan, call: Call) -> None:
+        """Bring an extended scan's quantised tensors up to date."""
+        assert self._buffers is not None and isinstance(scan, Extended)
+        self._buffers.quantise(scan, call)

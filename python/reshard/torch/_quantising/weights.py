@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import functools
-import hashlib
-from collections.abc import Callable, Collection, Mapping
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Collection, Mapping
+from typing import Any, NamedTuple
 
 import torch
 
@@ -20,8 +18,6 @@ from .._team import Call
 from .loadable import check_family, joined, names_of_layers, unloadable
 from .scheme import NEVER, Scheme, is_matrix, layer_of
 
-T = TypeVar("T")
-
 #: A checkpoint leaves out a head that is tied, but its config must still say that the head is plain.
 HEAD = "lm_head"
 
@@ -34,8 +30,6 @@ class Totals(NamedTuple):
     #: The layers whose matrices stay plain.
     plain: list[str]
     quantises: bool
-    #: The kinds of device that the straddled ones are on.
-    devices: list[str]
     #: The layers that stay plain because some rank has found them `unloadable`.
     held_back: frozenset[str] = frozenset()
 
@@ -72,8 +66,7 @@ def weights_of(
         if not all(_covers_its_blocks(it, shape, scheme.block_of(shape)) for it in boxes):
             straddled[name] = shape
     plain = _plain_layers(scheme, scan, entries, chosen)
-    devices = sorted({scan.tensors[at].device.type for name in straddled for at, _ in entries[name].locals})
-    return names, Totals(straddled, plain, bool(names) or scheme.is_served, devices)
+    return names, Totals(straddled, plain, bool(names) or scheme.is_served)
 
 
 def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chosen: set[str]) -> list[str]:
@@ -88,23 +81,16 @@ def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chos
     return sorted(set(names_of_layers(scheme, scan, plain)))
 
 
-def _gathered(call: Call, rank: int, look: Callable[[], T]) -> list[T]:
-    """Most ranks have the same long lists, so only the first with each sends them."""
-    own = functools.cache(look)
-    digests = call.agree(lambda: hashlib.sha256(repr(own()).encode()).digest())
-    return [it for it in call.agree(lambda: own() if digests.index(digests[rank]) == rank else None) if it]
-
-
 def agree_on_totals(
-    call: Call, rank: int, scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], family: str | None
+    call: Call, scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], family: str | None
 ) -> Totals:
     """`family` is the `model_type` in the version's config, if it has one. Its export must then load."""
     held_back: frozenset[str] = frozenset()
     # An engine has shown what it loads.
     if family is not None and not scheme.is_served:
         call.agree(lambda: check_family(scheme, family, entries))
-        held_back = held_back.union(*_gathered(call, rank, lambda: unloadable(scheme, scan, entries)))
-    sent = _gathered(call, rank, lambda: weights_of(scheme, scan, entries, held_back)[1])
+        held_back = held_back.union(*call.distinct(lambda: unloadable(scheme, scan, entries)))
+    sent = call.distinct(lambda: weights_of(scheme, scan, entries, held_back)[1])
     if not any(it.quantises for it in sent):
         if misfit := min((it for it in held_back if not NEVER.search(it)), default=None):
             raise InvalidArgument(
@@ -120,7 +106,7 @@ def agree_on_totals(
         if straddled.setdefault(name, shape) != shape:
             raise InvalidArgument(f"the ranks give tensor {name!r} the shapes {straddled[name]} and {shape}")
     plain = sorted({layer for it in sent for layer in it.plain})
-    return Totals(straddled, plain, True, sorted({kind for it in sent for kind in it.devices}), held_back)
+    return Totals(straddled, plain, True, held_back)
 
 
 def _of_other_layers(module: torch.nn.Module | None) -> set[str]:
