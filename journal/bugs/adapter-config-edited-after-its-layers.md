@@ -13,6 +13,6 @@ alone. So a LoRA layer must now have exactly the alpha that PEFT's own matching 
 publish the plain values that each layer keeps for the adapter, in `adapter_layers.json`, and the worker compares its own. Making each layer anew from the config would cover
 both, but initialisations that read data and quantised bases can't be repeated on a stand-in.
 
-An export of another kind still has the edited config, just as `save_pretrained` writes it.
+Exports of other kinds got [a fix of their own](export-has-an-edited-adapter-config.md).
 
 **Tests.** `test_an_edit_that_moves_an_alpha_to_another_layer_is_refused` and `test_an_edited_config_of_another_kind_is_refused_on_either_side` in `python/tests/torch_sync/test_adapter_configs.py`.

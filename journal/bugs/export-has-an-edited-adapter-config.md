@@ -1,10 +1,28 @@
-# An export has an adapter's edited config
+# An export had an adapter's edited config
 
-**Open.** It is what [an earlier fix](adapter-config-edited-after-its-layers.md) left.
+## Found by
 
-If the config of an adapter other than LoRA is edited after its layers were made, its export computes otherwise than the trainer, as the folder of PEFT's `save_pretrained` does. A `Subscriber` refuses that version.
+The developer (a model) of [an earlier fix](adapter-config-edited-after-its-layers.md), which left it.
 
-The publish could compare each value that a layer keeps with the config's setting of the same name. We didn't build that: a kind of adapter may rename a setting, derive it, or take it from a pattern,
-so the comparison would both miss edits and refuse sound adapters. It needs a checked rule for each kind.
+## How it showed
 
-`test_the_export_of_an_edited_loha_computes_alike_or_is_refused`, in `python/tests/torch_sync/test_adapter_bases.py`, shows it.
+The config of an adapter other than LoRA was edited after its layers were made. Its export then computed otherwise than the trainer.
+
+## Cause
+
+PEFT reads a config only when it makes the layers, and a loader of the export has only the config.
+
+## Fix
+
+A `Publisher` of such an adapter has PEFT make it anew, on stand-ins without memory, and compares the values that the layers keep.
+Comparing those with the config's settings by name doesn't work: of PEFT 0.22's kinds, HRA and DEFT rename them, and BOFT and OFT derive them.
+
+A kind whose initialisation reads the weights can't be made on stand-ins. It is published unchecked, with a warning. Nor is a setting checked that no layer keeps as a plain value.
+
+## Test
+
+`test_an_adapters_export_computes_alike_and_an_edited_config_is_refused`, in `python/tests/torch_sync/test_adapter_bases.py`.
+
+## Cost
+
+The adapter is made once more for each `Publisher`.

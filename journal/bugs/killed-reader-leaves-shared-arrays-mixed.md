@@ -1,16 +1,31 @@
 # `version` named a version for shared arrays that held a mix
 
-**Found by** an independent tester of the documented limits (a model).
+## Found by
 
-**How it showed.** Two processes had readers on one mapped file. One was killed while it applied version 2, and the survivor's `reader.version` still said 1. Two live readers that applied different versions at once also left a mix.
+An independent tester of the documented limits (a model).
 
-**Cause.** `version` was the reader's memory of its own last write. Such readers share no state.
+## How it showed
 
-**Fix.** A reader keeps the sums of the version that it gave to shared memory. `reader.version` sums the arrays again, and is `None` if they differ. In Rust that is `Reader::finds_overwritten`.
+Two processes had readers on one mapped file. One was killed while it applied version 2, and the survivor's `reader.version` still said 1. Two live readers that applied different versions at once also left a mix.
+
+## Cause
+
+`version` was the reader's memory of its own last write. Such readers share no state.
+
+## Fix
+
+A reader keeps the sums of the version that it gave to shared memory. `reader.version` sums the arrays again, and is `None` if they differ. In Rust that is `Reader::finds_overwritten`.
 A shared lock and dirty mark would be cheaper to read, but [processes that share memory needn't share a place for them](../shared-memory.md), and they wouldn't notice a writer that is no reader.
 
-**Still open.** The mix is detected, not prevented. Shards that cast or overlap have no sums to compare. `Subscriber.version` and the list of readers still give the last write. There was no time for those.
+Shards that cast or overlap have no sums. They get a checksum, from a private copy, since a peer may write the arrays at any time. `Subscriber.version` does the same through weak references.
+Where the target's own code fills it, the checksum can only come from its tensors, just after the load.
 
-**Test.** `python/tests/test_shared_arrays.py`. Its case that casts is an expected failure.
+The mix is detected, not prevented. **The list of readers still gives the last write.** It could know better only if every report summed the arrays.
 
-**Cost.** Each use of `reader.version` passes over arrays that map a file or shared memory, and a whole version is always summed for such arrays. Neither was timed. Private arrays pay nothing.
+## Test
+
+`python/tests/test_shared_arrays.py`, whose test of the list is an expected failure, and `test_a_subscriber_names_no_version_for_tensors_that_another_has_half_written` in `python/tests/torch_sync/test_other_mappings.py`.
+
+## Cost
+
+Each use of `version` passes over arrays that map a file or shared memory, and a whole version is always summed for them. If they cast, each apply also makes a temporary copy. None of it was timed. Private arrays pay nothing.

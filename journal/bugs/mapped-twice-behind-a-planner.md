@@ -1,14 +1,30 @@
-# A file mapped twice passed behind a custom planner
+# Memory that is mapped twice passed behind a custom planner, and on a device
 
-**Fixed for planners that keep a `state_dict`.** A reader of the documents (a model) listed it from their caveats.
+## Found by
 
-**How it showed.** A checkpoint's load into two mappings of one file succeeded with any planner but torch's default, and one tensor overwrote the other.
+A reader of the documents (a model), from their caveats.
 
-**Cause.** The check asks the planner for each tensor, and only the default planner is known to give the same one when asked twice.
+## How it showed
 
-**Fix.** With another planner, the tensors of its `state_dict` that the plan names are checked, before anything is written. Keeping each tensor that the planner hands out would cover the rest,
-but would keep its scratch memory alive, and refuse only after the writes. So tensors outside that dict stay unchecked. So does a device's memory, whose mappings the kernel doesn't list.
+A load into two mappings of the same memory succeeded, and one tensor overwrote the other.
 
-**Test.** `test_a_file_mapped_twice_is_refused_behind_a_planner_of_the_callers_own`, in `python/tests/torch_sync/test_checkpoint_loads.py`.
+## Cause
 
-**Cost.** One look at each tensor's storage in such a load.
+The check asks the planner for each tensor, and only torch's default planner is known to give the same one when asked twice. It then asks the kernel, which doesn't list a device's mappings.
+
+## Fix
+
+The tensors of a planner's `state_dict` are checked before anything is written. Others on the host are remembered weakly, and those that outlive the load are checked then.
+
+Device tensors that torch didn't allocate go through host buffers, and are read back once all are written. If one differs, the call raises, and the target has no version.
+A probe with marks would refuse before the write, but would disturb an engine that is serving, or another process that shares the memory.
+
+Device tensors stay unchecked if a module's own loading code fills them, or a planner keeps them outside its `state_dict`. This has run only on the simulated device.
+
+## Test
+
+`test_a_file_mapped_twice_is_refused_behind_a_planner_of_the_callers_own` in `python/tests/torch_sync/test_checkpoint_loads.py`, and `test_device_memory_that_is_mapped_twice_is_refused` and the test after it in `python/tests/torch_sync/test_other_mappings.py`.
+
+## Cost
+
+Device tensors that torch didn't allocate cross the bus twice in each apply.

@@ -16,13 +16,13 @@ thread, so it made the third call alone.
 
 ## Fix
 
-Every rank makes all three calls before it raises. A copy that gloo keeps alive on every rank at once would still pass;
-that wasn't seen.
+Every rank makes all three calls before it raises. That left the race itself: a rank whose copy lingered
+took it for one that the function keeps, and went on alone. So new tensors now pass only once they have lived for 2 s.
 
 ## Test
 
-That test, in `python/tests/torch_sync/test_computing.py`. Nothing forces the race.
+That test, in `python/tests/torch_sync/test_computing.py`. `test_so_is_a_copy_that_lingers_as_in_a_thread_of_gloos` forces the race.
 
 ## Cost
 
-One more call of a function that is refused.
+One more call of a function that is refused. One that makes new tensors and keeps them waits 2 s, once.

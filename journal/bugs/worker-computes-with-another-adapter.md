@@ -1,10 +1,26 @@
-# A worker with another active adapter computes otherwise
+# A worker with another active adapter computed otherwise
 
-**Open.** [An independent check](../check-of-adapters-and-votes.md) (by a model) found it.
+## Found by
 
-With `names="module"`, a fetch fills all adapters and switches none. A worker that has another one active than its trainer has the version's bytes, and other outputs.
+[An independent check](../check-of-adapters-and-votes.md) (by a model).
 
-We left it. A reference policy does exactly this on purpose, so a refusal would stop programs that are right, and nothing tells them from a slip. The caller would have to say which it means.
-A dict as the target is alike: it names no module, so [no load hook can run](../loading-modules.md).
+## How it showed
 
-`test_a_worker_with_another_active_adapter_computes_alike_or_is_refused`, in `python/tests/torch_sync/test_adapter_bases.py`, shows it.
+A worker that had another adapter active than its trainer got the version's bytes, and other outputs.
+
+## Cause
+
+With `names="module"`, a fetch fills all adapters and switches none. The version didn't say which were active.
+
+## Fix
+
+A version with several adapters says so, in `active_adapters.json`. A strict subscriber takes it only if the target has those active, or had when the subscriber was made.
+So a worker may still switch to its reference policy and back at any time. Switching for it would have changed a reference policy's outputs in silence.
+
+## Test
+
+`test_a_worker_with_another_active_adapter_is_refused_unless_it_has_chosen_that`, in `python/tests/torch_sync/test_adapter_bases.py`.
+
+## Cost
+
+A worker that is meant to compute with other adapters than its trainer needs `strict=False`. Each publish of such a module walks it once more.

@@ -7,10 +7,8 @@ from known import known_bug
 
 import reshard
 
-CASTS = pytest.param(np.float16, marks=known_bug("killed-reader-leaves-shared-arrays-mixed", certain=True))
 
-
-@pytest.mark.parametrize("dtype", [np.float32, CASTS])
+@pytest.mark.parametrize("dtype", [np.float32, np.float16])
 def test_a_reader_names_no_version_for_arrays_that_another_has_half_written(store, model, tmp_path, dtype):
     ours = np.memmap(tmp_path / "weights", dtype, "w+", shape=100_000)
     theirs, weights = np.memmap(tmp_path / "weights", dtype, "r+"), np.ones(ours.size, np.float32)
@@ -34,3 +32,28 @@ def test_readers_of_one_version_keep_their_number_until_one_moves_on(store, mode
     assert (first.fetch(), second.fetch(), first.version, second.version) == (1, 1, 1, 1)
     publish(store, model, 2)
     assert (second.fetch(), first.version, second.version) == (2, None, 2)
+
+
+def test_strided_shards_with_overlapping_boxes_are_watched_without_their_gaps(store, model, tmp_path):
+    weights = np.random.default_rng(0).random((300, 200), np.float32)
+    store.writer(model, [reshard.Shard("w", weights)]).publish().wait()
+    shared = np.memmap(tmp_path / "weights", np.float32, "w+", shape=(3, 400, 400))
+    views = [shared[0, :300, :200], shared[1, ::-2, :250].T, shared[2, :0, :200]]
+    reader = store.reader(model, [reshard.Shard("w", it, (0, 0), weights.shape) for it in views])
+    reader.fetch()
+    shared[:, :, 300:] = 1
+    for view in views[:2]:
+        assert reader.version == 1
+        view[-1, -1] *= -1
+        assert reader.version is None
+        view[-1, -1] *= -1
+
+
+@known_bug("killed-reader-leaves-shared-arrays-mixed", certain=True)
+def test_the_list_names_no_version_for_arrays_that_another_has_half_written(store, model, tmp_path):
+    shared = np.memmap(tmp_path / "weights", np.int32, "w+", shape=1024)
+    publish(store, model, 1)
+    with store.reader(model, [reshard.Shard("w", shared)], name="ours") as reader:
+        store.wait_applied(model, reader.fetch(), names=["ours"])
+        shared[:512] += 1
+        assert [it.version for it in store.readers(model)] == [None]

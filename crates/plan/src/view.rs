@@ -33,6 +33,16 @@ impl View {
         self.forms.check(&destinations.0)
     }
 
+    /// The bytes of each shard's array.
+    pub fn array_bytes(&self) -> impl Iterator<Item = usize> {
+        self.forms.iter().map(|form| form.bytes() as usize)
+    }
+
+    /// The checksum of these arrays' elements, as if they were row-major and followed each other.
+    pub fn checksum(&self, destinations: &Destinations<'_>) -> Result<u64> {
+        self.check(destinations).map(|()| destinations.held(&self.forms).checksum())
+    }
+
     /// Refuses an unknown tensor, a box out of range, and a shape or dtype that differs from the stored one.
     pub fn bind(layout: &Layout, shards: &[Shard]) -> Result<Self> {
         shard::check_count(shards)?;

@@ -88,18 +88,25 @@ impl Reader {
         })
     }
 
-    /// The version that the arrays hold. Shared ones are read for that, unless the reader is closed or a call is using them.
+    /// The version that the arrays hold.
     fn version(&self, py: Python<'_>, arrays: &Arrays) -> Option<u64> {
-        let version = arrays.readers_version()?;
+        arrays.readers_version().filter(|_| !self.finds_overwritten(py, arrays))
+    }
+
+    fn shares_arrays(&self) -> bool {
+        self.handle.get().is_ok_and(|reader| reader.shares_arrays())
+    }
+
+    /// Shared arrays are read for that, unless the reader is closed or a call is using them.
+    fn finds_overwritten(&self, py: Python<'_>, arrays: &Arrays) -> bool {
         if let Ok(reader) = self.handle.get()
             && reader.shares_arrays()
             && let Ok((locked, _owners)) = arrays.lock(py)
             && let Some(destinations) = locked.idle_destinations()
-            && py.detach(|| reader.finds_overwritten(&*destinations))
         {
-            return None;
+            return py.detach(|| reader.finds_overwritten(&*destinations));
         }
-        Some(version)
+        false
     }
 
     fn keep_mirror(&self) -> PyResult<()> {

@@ -18,6 +18,7 @@ from torch.nn import Module
 from reshard import InvalidArgument
 
 from . import _names
+from ._remaking import remade
 
 #: PEFT's own file, for a version that has one adapter and no base weights.
 ONE_CONFIG = "adapter_config.json"
@@ -25,6 +26,8 @@ ONE_CONFIG = "adapter_config.json"
 ALL_CONFIGS = "adapter_configs.json"
 #: What each layer took from its config, for kinds of adapter whose layers we can't check against it.
 LAYERS = "adapter_layers.json"
+#: Which adapters the trainer had active, for a version that has several.
+ACTIVE = "active_adapters.json"
 #: Settings that may differ. Any other must be equal, so one that a later PEFT adds is compared.
 LABELS = ("auto_mapping", "base_model_name_or_path", "revision", "peft_version", "task_type")
 OF_TRAINING = ("inference_mode", "runtime_config", "megatron_config", "megatron_core", "eva_config")
@@ -64,7 +67,50 @@ class Adapters:
     def files(self) -> dict[str, bytes | str]:
         """For a version that has the whole module."""
         settings = {key: _settings(it) for key, it in self._configs.items()}
-        return {ALL_CONFIGS: json.dumps(settings, indent=2), **self.layers_file(None)} if self else {}
+        files = {ALL_CONFIGS: json.dumps(settings, indent=2), **self.layers_file(None)} if self else {}
+        return files | ({ACTIVE: json.dumps(switches)} if (switches := self.switches()) else {})
+
+    def switches(self) -> dict[str, int]:
+        """If there are several adapters, 1 for each that is active and 0 for the rest. Its size is fixed."""
+        if len(names := sorted({key.rpartition(".")[2] for key in self._configs})) < 2:
+            return {}
+        active = {name for _, _, layer, _ in self._layers() for name in layer.active_adapters}
+        return {name: int(name in active) for name in names}
+
+    def compare_switches(self, contents: bytes, at_first: Mapping[str, int], version: str) -> None:
+        """Refuse a target that has other adapters active than the trainer, and had so `at_first` too."""
+        try:
+            stored = dict(json.loads(contents))
+        except (TypeError, ValueError) as error:
+            raise InvalidArgument(f"{ACTIVE} of {version} is no JSON object: {error}") from error
+        now = self.switches()
+        theirs, ours, first = ([name for name in now if it.get(name)] for it in (stored, now, at_first))
+        if theirs and ours and theirs not in (ours, first):
+            raise InvalidArgument(
+                f"the trainer of {version} has the adapters {theirs} active, and the target has {ours}; call "
+                "set_adapter on the target, or give strict=False if it is meant to compute with others"
+            )
+
+    def check_config(self, active: Any) -> None:
+        """Refuse a config from which a loader of the adapter's export would make other layers."""
+        if not (ours := self._layers_settings(active)):
+            return
+        bases = {key: layer.get_base_layer() for _, key, layer, _ in self._layers() if key in ours}
+        if not (again := Adapters(remade(active, bases))):
+            return
+        (config,) = again._configs.values()
+        theirs = again._layers_settings(config)
+        for key, settings in ours.items():
+            if names := [
+                name
+                for name, it in settings.items()
+                if theirs.get(key, {}).get(name) != it and name[0] != "_"
+            ]:
+                raise InvalidArgument(
+                    f"layer {key!r} has {_listed(settings, names)}, and its adapter's config gives it "
+                    f"{_listed(theirs.get(key, {}), names)}. Editing a config changes no layer, so make the "
+                    "adapter anew"
+                )
 
     def layers_file(self, active: Any) -> dict[str, bytes | str]:
         """For a version that has the adapter with the `active` config, or all adapters."""

@@ -15,9 +15,9 @@ from reshard._shard import Views
 from ._boxes import Cut, views
 from ._devices import make_ready, sample
 from ._mirrors import Mirrors
-from ._overlap import refuse_overlap
+from ._overlap import is_foreign, overwritten, refuse_overlap
 from ._state import Entry, Local, Scan
-from ._values import assign, is_direct, values_of
+from ._values import assign, bytes_of, is_direct, values_of
 from ._workspace import Workspace, is_switched_on, readers_workspace, writers_workspace
 
 
@@ -64,12 +64,13 @@ class Binding:
         #: The positions of the scan's tensors that have shards.
         self.positions = used.keys()
         self._used = {position: name for position, name in used.items() if name not in discarded}
+        foreign = [] if publishes else [at for at in self._mirrored if is_foreign(scan.tensors[at])]
         self.workspace: Workspace | None = None
         if publishes:
             self._stay_to_publish(
                 scan, [(local, options(name)["store_as"]) for name, local in chosen], previous, files
             )
-        elif may_stay and not files and len(self._mirrored) == len(used) and is_switched_on():
+        elif may_stay and not (files or foreign) and len(self._mirrored) == len(used) and is_switched_on():
             self.workspace = readers_workspace(self._remote(scan), previous.workspace if previous else None)
             self._mirrored = [] if self.workspace else self._mirrored
         remote = self._remote(scan)
@@ -77,6 +78,7 @@ class Binding:
             previous._mirrors if previous and previous._mirrors.fit(remote) else Mirrors(remote)
         )
         buffers.update(zip(self._mirrored, self._mirrors.buffers, strict=True))
+        self._read_back = {position: buffers[position] for position in foreign}
         #: Whether some shards are the caller's own memory.
         self.borrows = len(buffers) < len(used)
         self._sampled = sample(scan.tensors)
@@ -181,6 +183,9 @@ class Binding:
             tensor = scan.tensors[position]
             # A copy, since a wrapper may keep what it is given.
             assign(name, tensor, buffer.to(tensor.device, copy=True))
+        for position, buffer in self._read_back.items():
+            if not torch.equal(bytes_of(scan.tensors[position].cpu()), bytes_of(buffer)):
+                raise overwritten(self._used[position])
 
 
 def room_like(tensor: torch.Tensor) -> torch.Tensor:

@@ -27,7 +27,7 @@ from reshard import InvalidArgument
 from . import _names
 from ._bare import Bare, inside_torch_wrapper, with_tensors
 from ._boxes import Box, Cut, cut_of, views, whole_cut
-from ._values import identity, values_of
+from ._values import bytes_of, identity, values_of
 
 #: The layers whose `merge` adds to plain weights. Those for quantised weights would quantise the sum again.
 MERGEABLE = (lora.Linear, lora.Embedding, lora.layer.Conv1d, lora.Conv2d, lora.Conv3d, lora.ParamWrapper)
@@ -76,13 +76,13 @@ class Merge:
 
     def own_bytes(self, key: str) -> torch.Tensor:
         """Those of the whole tensor, with zeros for what this rank lacks."""
-        return _bytes(_spread(key, self._state[key]))
+        return bytes_of(_spread(key, self._state[key]))
 
     def take_whole(self, key: str, data: torch.Tensor) -> None:
         """Keep a copy of the maxima of all ranks' `own_bytes`."""
         tensor = self._state[key]
         self._wholes[key] = whole = data.clone().view(tensor.dtype).view(tensor.shape)
-        if not torch.equal(_bytes(_own_part(whole, _cut(tensor))), _bytes(_local(key, tensor).cpu())):
+        if not torch.equal(bytes_of(_own_part(whole, _cut(tensor))), bytes_of(_local(key, tensor).cpu())):
             raise InvalidArgument(f"ranks that have the same part of {key!r} have different values in it")
 
     def values(self) -> Iterator[tuple[str, torch.Tensor]]:
@@ -250,10 +250,6 @@ def _ranks_with_other_parts(mesh: DeviceMesh, placements: tuple[Placement, ...])
     return {it for dim in cutting for it in dist.get_process_group_ranks(mesh.get_group(dim))} - {
         mesh.get_rank()
     }
-
-
-def _bytes(tensor: torch.Tensor) -> torch.Tensor:
-    return tensor.clone(memory_format=torch.contiguous_format).view(-1).view(torch.uint8)
 
 
 def _cut(tensor: torch.Tensor) -> Cut:

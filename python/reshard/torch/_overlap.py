@@ -7,7 +7,7 @@ from collections.abc import Iterable
 import torch
 from torch.nn.parameter import is_lazy
 
-from reshard import _native
+from reshard import InvalidArgument, _native
 
 from ._values import backing, storages
 
@@ -29,7 +29,7 @@ def refuse_mapped_twice(tensors: Iterable[torch.Tensor]) -> None:
     """Refuse tensors that have one byte of a file at two addresses."""
     inner = (it for tensor in tensors if not is_lazy(tensor) for it in backing(tensor))
     spans: list[tuple[int, int]] = []
-    for start, end in sorted(_span(it) for it in inner if _may_be_mapped(it)):
+    for start, end in sorted(_span(it) for it in inner if it.is_cpu and is_foreign(it)):
         if spans and start <= spans[-1][1]:
             spans[-1] = spans[-1][0], max(spans[-1][1], end)
         else:
@@ -38,10 +38,19 @@ def refuse_mapped_twice(tensors: Iterable[torch.Tensor]) -> None:
         _native.refuse_mapped_twice(spans)
 
 
-def _may_be_mapped(tensor: torch.Tensor) -> bool:
-    """Asking the kernel is slow, and torch's own allocator maps no file."""
-    is_foreign = (it.is_shared() or not it.resizable() for it in storages(tensor))
-    return tensor.is_cpu and tensor.numel() > 0 and any(is_foreign)
+def is_foreign(tensor: torch.Tensor) -> bool:
+    """Whether its memory may have other addresses too. torch's own allocator maps nothing twice."""
+    # torch calls all of a GPU's memory shared.
+    kinds = (not it.resizable() or (tensor.is_cpu and it.is_shared()) for it in storages(tensor))
+    return any(kinds) and tensor.numel() > 0
+
+
+def overwritten(name: str) -> InvalidArgument:
+    """Nobody lists a device's mappings, so there the tensors are read back."""
+    return InvalidArgument(
+        f"tensor {name!r} didn't keep the values that it was given, so the target holds no version: its "
+        "memory is mapped twice, or another process wrote it; give each tensor memory of its own"
+    )
 
 
 def _span(tensor: torch.Tensor) -> tuple[int, int]:

@@ -242,6 +242,8 @@ class Publisher(ClosingAfterCommits):
             scan = scan_of(found, self._scanner)
             entries, self._configs = self._entries(scan), Adapters(scan.live).computed_with()
             self._check_adapters(scan)
+            if len(scan.adapters) == 1:
+                Adapters(scan.live).check_config(scan.lone_adapter())
             return scan, entries
         # This refuses the options that need a module.
         self._scanner({}, None)

@@ -225,7 +225,7 @@ class Scan:
 
     def settings(self) -> object:
         """It is quicker to take than the model's config files, and changes whenever they do."""
-        return None
+        return Adapters(self.module).switches() or None
 
     def lone_adapter(self) -> Any:
         """The config of the adapter that the names stand for, if they leave its base model out."""

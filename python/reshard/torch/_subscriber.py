@@ -139,8 +139,14 @@ class Subscriber(Closing):
         """The version that the target holds.
 
         It is None at first, after a load that failed halfway, and after a vote whose outcome was lost.
+        Tensors that map a file or shared memory are summed. It is None if something else has written them.
         """
-        return self._target.version
+        try:
+            with self._turns.take(0):
+                is_overwritten = self._target.is_overwritten(has_turn=True)
+        except Timeout:
+            is_overwritten = self._target.is_overwritten(has_turn=False)
+        return None if is_overwritten else self._target.version
 
     @property
     def last_read(self) -> LastRead | None:

@@ -17,7 +17,7 @@ from reshard._files import FILE_PREFIX
 from reshard._info import file_size
 
 from . import _fsdp
-from ._adapters import ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
+from ._adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
 from ._binding import Binding, shards_of
 from ._devices import make_ready, refuse_unmapped
 from ._keys import Keys, match
@@ -25,7 +25,8 @@ from ._loading import Loader
 from ._modules import plain_state_dict
 from ._offloading import named, refuse_offloaded, with_elements
 from ._overlap import refuse_mapped_twice
-from ._ownership import lasting
+from ._ownership import Ownership
+from ._sharing import Left
 from ._state import Found, Scan, Scanner, State, resolve
 
 
@@ -110,7 +111,10 @@ class Target:
         self._preloaded: Staged | None = None
         #: The version and the ties that `_check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
-        look = Look(lasting(state, resolve(state)), strict, scanner, None)
+        self._left: Left | None = None
+        self._ownership = Ownership(state)
+        look = Look(self._ownership.lasting(resolve(state)), strict, scanner, None)
+        self._first_switches = Adapters(look.scan.live).switches()
         self._bind(look, None)
         self.let_go()
 
@@ -136,7 +140,7 @@ class Target:
         look = Look(found, self._strict, self._scanner, self._matched)
         if look.loader is not None or not binding.fits(look.scan):
             refuse_offloaded(look.own_tensors(), self._had_elements)
-            if (kept := lasting(self._state, found)) is not found:
+            if (kept := self._ownership.lasting(found)) is not found:
                 look = Look(kept, self._strict, self._scanner, self._matched)
             self._bind(look, self._matched)
         else:
@@ -191,7 +195,11 @@ class Target:
         for config in self._configs:
             staged.copy([room := Shard(config.name, config.array.clone())], timeout)
             file, version = config.name.removeprefix(FILE_PREFIX), f"version {staged.version}"
-            self._adapters.compare(file, room.array.numpy().tobytes(), self._lone_adapter, version)
+            contents = room.array.numpy().tobytes()
+            if file == ACTIVE:
+                self._adapters.compare_switches(contents, self._first_switches, version)
+            else:
+                self._adapters.compare(file, contents, self._lone_adapter, version)
 
     def _check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
@@ -270,6 +278,10 @@ class Target:
                 _fsdp.notice_writes(look.scan.tensors)
             else:
                 look.loader.load(self.keys)
+            if look.may_fail:
+                self._left = Left.by_code(it for _, it in look.own_tensors())
+            else:
+                self._left = Left.by_reader(reader, binding, look.scan.tensors)
             self.version = staged.version
         except BaseException:
             if checked is None or checked.wrote:
@@ -282,6 +294,11 @@ class Target:
             # The module may have kept the filled tensors, and otherwise their memory can go.
             look.fit(self._matched)
             self._bind(look, self._matched)
+
+    def is_overwritten(self, *, has_turn: bool) -> bool:
+        """Whether the tensors are shared memory that something has written since."""
+        opened, left = self._open, self._left
+        return opened is not None and left is not None and left.is_overwritten(*opened, has_turn=has_turn)
 
     def close(self) -> None:
         opened, self._open, self._preloaded = self._open, None, None
@@ -322,8 +339,9 @@ class Target:
         keys = match(look.scan, entries, info, look.offered)
         adapters, lone_adapter = Adapters(look.scan.live), look.scan.lone_adapter()
         file = ALL_CONFIGS if lone_adapter is None else ONE_CONFIG
+        files = (file, LAYERS, ACTIVE) if self._strict else (file, LAYERS)
         # The config is staged with the tensors, so it takes no further round trip.
-        rooms = [_room_for(it, info) for it in (file, LAYERS)] if adapters and info is not None else []
+        rooms = [_room_for(it, info) for it in files] if adapters and info is not None else []
         configs = [it for it in rooms if it is not None]
         # Where the host must keep a copy anyway, pinned buffers are the fastest.
         may_stay = look.loader is None and not self._mirror and not self._casts(look.scan, keys, info)

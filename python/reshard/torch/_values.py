@@ -42,6 +42,11 @@ def values_of(name: str, tensor: torch.Tensor) -> torch.Tensor:
     return values
 
 
+def bytes_of(tensor: torch.Tensor) -> torch.Tensor:
+    """A flat copy of a plain tensor's bytes."""
+    return tensor.detach().clone(memory_format=torch.contiguous_format).view(-1).view(torch.uint8)
+
+
 def assign(name: str, tensor: torch.Tensor, values: torch.Tensor) -> None:
     """Give `tensor` these values with `copy_`, as `load_state_dict` does."""
     mode = torch.inference_mode() if tensor.is_inference() else torch.no_grad()

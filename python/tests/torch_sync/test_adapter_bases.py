@@ -1,13 +1,11 @@
 """An adapter is published alone only while the rest of its model is what a worker has."""
 
-import contextlib
 import subprocess
 
 import peft
 import pytest
 import torch
 from conftest import COMMAND
-from known import known_bug
 from torch.distributed.fsdp import FullyShardedDataParallel
 
 from reshard import InvalidArgument
@@ -95,24 +93,48 @@ def test_merge_lora_refuses_at_once_what_it_cannot_merge(store, model):
             Publisher(store, model, trainer, merge_lora=True)
 
 
-@known_bug("worker-computes-with-another-adapter", certain=True)
-def test_a_worker_with_another_active_adapter_computes_alike_or_is_refused(store, model):
+def test_a_worker_with_another_active_adapter_is_refused_unless_it_has_chosen_that(store, model):
     for it in (trainer := adapted(), worker := adapted()):
         it.add_adapter("reference", peft.LoraConfig(target_modules=["q_proj"]))
     worker.set_adapter("reference")
-    version = publish(store, model, trained(trainer))
-    with contextlib.suppress(InvalidArgument):
-        Subscriber(store, model, worker).fetch(version)
-        torch.testing.assert_close(logits(worker), logits(trainer))
+    publisher, subscriber = Publisher(store, model, trained(trainer)), Subscriber(store, model, worker)
+    publisher.publish().wait()
+    with pytest.raises(InvalidArgument, match=r"\['default'\] active, and the target has \['reference'\]"):
+        subscriber.fetch()
+    assert Subscriber(store, model, worker, strict=False).fetch() == 1
+
+    worker.set_adapter("default")
+    subscriber.fetch()
+    torch.testing.assert_close(logits(worker), logits(trainer))
+    switching = Subscriber(store, model, worker)
+    trainer.set_adapter("reference")
+    publisher.publish().wait()
+    with pytest.raises(InvalidArgument, match=r"\['reference'\] active"):
+        switching.fetch()
+    worker.set_adapter("reference")
+    assert (switching.fetch(1), switching.fetch(2)) == (1, 2)
 
 
-@known_bug("export-has-an-edited-adapter-config", certain=True)
-def test_the_export_of_an_edited_loha_computes_alike_or_is_refused(store, model, tmp_path):
-    config = peft.LoHaConfig(target_modules=["q_proj", "v_proj"], alpha=8)
+@pytest.mark.parametrize(
+    ("kind", "edit"),
+    [
+        (peft.LoHaConfig, {"alpha": 16}),
+        (peft.LoKrConfig, {"alpha_pattern": {"v_proj": 3}}),
+        (peft.HRAConfig, {"apply_GS": True}),
+        (peft.VeraConfig, {"target_modules": {"q_proj"}}),
+    ],
+)
+def test_an_adapters_export_computes_alike_and_an_edited_config_is_refused(
+    store, model, tmp_path, kind, edit
+):
+    config = kind(target_modules=["q_proj", "v_proj"])
     trainer = trained(peft.get_peft_model(build("llama", 1), config).eval())
-    config.alpha = 16
-    with contextlib.suppress(InvalidArgument):
+    chance = torch.get_rng_state()
+    publish(store, model, trainer, names="checkpoint")
+    assert torch.equal(chance, torch.get_rng_state())
+    vars(config).update(edit)
+    with pytest.raises(InvalidArgument, match="Editing a config"):
         publish(store, model, trainer, names="checkpoint")
-        subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
-        loaded = peft.PeftModel.from_pretrained(build("llama", 1), tmp_path)
-        torch.testing.assert_close(logits(loaded), logits(trainer))
+    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+    loaded = peft.PeftModel.from_pretrained(build("llama", 1), tmp_path)
+    torch.testing.assert_close(logits(loaded), logits(trainer))

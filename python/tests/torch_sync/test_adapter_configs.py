@@ -223,6 +223,10 @@ def test_an_edited_config_of_another_kind_is_refused_on_either_side(store, model
 
     assert_follows(store, model, made(16, 16), made(16, 16), names)
     assert_refused(store, model, made(8, 16), names, "Editing a config")
+    if names == "checkpoint":
+        with pytest.raises(InvalidArgument, match="Editing a config"):
+            publish(store, model, made(8, 16), names=names)
+        return
     publish(store, model, trained(made(8, 16)), names=names)
     assert_refused(store, model, made(16, 16), names, "Editing a config")
 

@@ -306,3 +306,16 @@ def test_a_module_that_was_made_in_inference_mode_runs_its_load_hooks(store, mod
     Subscriber(store, model, target(worker)).fetch(publish(store, model, trainer))
     with torch.inference_mode():
         assert same_bits(worker(X), trainer(X))
+
+
+def test_so_is_a_copy_that_lingers_as_in_a_thread_of_gloos(store, model, monkeypatch):
+    lingering = []
+
+    def copies():
+        lingering.append(torch.ones(4))
+        return {"w": lingering[-1]}
+
+    # That thread gets its turn only when this one waits.
+    monkeypatch.setattr("time.sleep", lambda _: lingering.clear())
+    with pytest.raises(reshard.InvalidArgument, match="a copy that nothing keeps"):
+        Subscriber(store, model, copies)

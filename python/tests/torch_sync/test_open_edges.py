@@ -1,10 +1,15 @@
-"""What is known to go wrong with views."""
+"""What is known to go wrong with tensors that hide where they are from."""
+
+from contextlib import suppress
 
 import pytest
 import torch
 from known import known_bug
 
 import reshard
+from reshard.torch import Subscriber
+
+from .traits import publish
 
 
 def test_a_tensor_that_torch_made_over_one_that_has_moved_is_refused(store, model):
@@ -24,3 +29,13 @@ def test_so_is_one_whose_original_moved_before_it_was_first_given(store, model):
     tensor.untyped_storage()._swap_data_ptr_(keeper)
     with pytest.raises(reshard.InvalidArgument):
         store.writer(model, [reshard.Shard("w", view)]).publish().wait()
+
+
+@known_bug("dict-target-runs-no-load-hooks", certain=True)
+def test_a_dict_of_a_modules_tensors_runs_its_load_hooks_or_is_refused(store, model):
+    worker, loads = torch.nn.Linear(2, 2), []
+    worker.register_load_state_dict_post_hook(lambda *_: loads.append(1))
+    publish(store, model, torch.nn.Linear(2, 2))
+    with suppress(reshard.InvalidArgument):
+        Subscriber(store, model, dict(worker.named_parameters())).fetch()
+        assert loads

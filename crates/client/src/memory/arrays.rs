@@ -33,6 +33,10 @@ impl ViewMemory for Destinations<'_> {
         Ok(pieces.sum_each(only, |piece| pieces.plan.sum(piece, self)))
     }
 
+    fn checksum(&self, view: &View) -> Option<u64> {
+        view.checksum(self).ok()
+    }
+
     fn read(&self, pieces: Pieces<'_>, piece: usize) -> Option<Vec<u8>> {
         Some(pieces.plan.read(piece, self))
     }

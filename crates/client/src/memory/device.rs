@@ -41,7 +41,7 @@ pub trait Device: Send + Sync {
     fn run_kept(&self, batches: &[Self::Kept]) -> Result<Vec<Vec<i64>>>;
 }
 
-/// Arrays on a device, as a reader's memory. The host keeps no copy of them. No other process may write them during a read.
+/// Arrays on a device, as a reader's memory. The host keeps no copy of them.
 pub struct DeviceMemory<D: Device> {
     device: D,
     arrays: DeviceArrays,
@@ -232,7 +232,10 @@ impl<D: Device> ViewMemory for DeviceMemory<D> {
         if !patches.lacking(found).is_empty() {
             return Ok(Patched::Lacking { is_torn: false });
         }
-        self.write(pieces, patches, found).map(|()| Patched::All).map_err(WriteError::torn)
+        self.write(pieces, patches, found).map_err(WriteError::torn)?;
+        // Nothing tells whether another process has this memory too, and has added the same steps.
+        let is_exact = self.sum(pieces, None).map_err(WriteError::torn)?[..] == patches.target[..];
+        Ok(if is_exact { Patched::All } else { Patched::Lacking { is_torn: true } })
     }
 
     fn copy(&mut self, window: &Window<'_>) -> Result<(), WriteError> {

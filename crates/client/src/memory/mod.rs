@@ -64,6 +64,11 @@ pub trait ViewMemory: Send + Sync {
     /// The sums of all pieces, or `only` of these. It is called only after [`Self::fits`] or a write has succeeded.
     fn sum(&self, pieces: Pieces<'_>, only: Option<&[usize]>) -> Result<Vec<Sum>>;
 
+    /// The [`View::checksum`] of memory that may be shared.
+    fn checksum(&self, _view: &View) -> Option<u64> {
+        None
+    }
+
     /// One piece's packed bytes, if the host can read them. Only [`Reader::assume`](crate::Reader::assume) asks, after
     /// [`Self::fits`].
     fn read(&self, _pieces: Pieces<'_>, _piece: usize) -> Option<Vec<u8>> {

@@ -63,8 +63,14 @@ impl Base {
     }
 }
 
-/// A view, and the sum of each of its pieces.
-type Left = (Arc<Bound>, Arc<[Sum]>);
+/// How to recognise a version in the arrays.
+#[derive(Clone)]
+pub(super) enum Left {
+    /// Those of the pieces.
+    Sums(Arc<[Sum]>),
+    /// For arrays that cast or overlap, which have no pieces.
+    Checksum(u64),
+}
 
 /// What a reader and its staged versions share.
 pub(super) struct Standing {
@@ -86,7 +92,7 @@ pub(super) struct Standing {
     /// If the arrays differ from a base that was only assumed: its layout, and those pieces with the sums that they had.
     pub misassumed: Mutex<Option<(Hash, BTreeMap<usize, Sum>)>>,
     /// The sums that the last write gave the arrays, if other processes can reach them.
-    pub left_in_shared: Mutex<Option<Left>>,
+    pub left_in_shared: Mutex<Option<(Arc<Bound>, Left)>>,
     /// For how many more versions the last overwrite of the arrays counts.
     overwrite_counts_for: Mutex<u32>,
     /// How many versions the model had lost when this reader first took one that wasn't saved yet.
@@ -129,9 +135,16 @@ impl Standing {
 
     pub fn finds_overwritten(&self, memory: &dyn ViewMemory) -> bool {
         let Some((bound, left)) = self.left_in_shared.lock().clone() else { return false };
-        let Some(pieces) = bound.array_pieces() else { return false };
         let _turn = self.turns.to_read(memory);
-        !memory.fits(&bound.view).and_then(|()| memory.sum(pieces, None)).is_ok_and(|found| *found == *left)
+        match left {
+            Left::Sums(left) => bound.array_pieces().is_some_and(|pieces| {
+                !memory
+                    .fits(&bound.view)
+                    .and_then(|()| memory.sum(pieces, None))
+                    .is_ok_and(|found| *found == *left)
+            }),
+            Left::Checksum(left) => memory.checksum(&bound.view) != Some(left),
+        }
     }
 
     /// Whether a whole version becomes the base.

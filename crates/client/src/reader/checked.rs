@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use reshard_base::{Error, Result};
-use reshard_memory::{Sharing, refuse_mapped_twice};
-use reshard_plan::{ApplyPlan, Sum, View};
+use reshard_base::{Error, Result, checksum};
+use reshard_memory::{Memory, Sharing, refuse_mapped_twice};
+use reshard_plan::{ApplyPlan, Destinations, Sum, View};
 
 use super::{
-    base::{Base, Standing},
+    base::{Base, Left, Standing},
     mirror::Mirror,
     patches::Patches,
     plans::Bound,
@@ -174,7 +174,7 @@ impl Checked {
             Err(WriteError { error, is_torn: true }) => Written::Failed(error),
             Err(WriteError { error, is_torn: false }) => return Err(error),
         };
-        self.note(&written);
+        self.note(&written, memory);
         Ok(written)
     }
 
@@ -187,12 +187,7 @@ impl Checked {
                 self.copy(whole, (view, pieces.as_deref()), apply, memory)
             }
             Work::FromMirror { mirror, view, apply } => {
-                let bound = self.bound();
-                memory.copy(&Window::all(
-                    &bound.layout,
-                    (bound.own_plan(), mirror.bytes()),
-                    (view, apply),
-                ))?;
+                memory.copy(&self.window(mirror, view, apply))?;
                 self.note_left(&mirror.state.sums);
                 Ok(self.compare_aliases(&mirror.state.sums, memory))
             }
@@ -207,19 +202,47 @@ impl Checked {
     /// Records the sums of the version that all of the view has been given.
     fn note_left(&self, sums: &[Sum]) {
         if let Some(sharing) = self.sharing {
-            let left = || (self.stage.hold.bound.clone(), sums.into());
+            let left = || (self.stage.hold.bound.clone(), Left::Sums(sums.into()));
             *self.standing.left_in_shared.lock() = (sharing != Sharing::Private).then(left);
         }
     }
 
-    fn note(&self, written: &Written) {
+    /// The view's checksum, from a private copy, since another process may have written the arrays already.
+    fn staged_checksum(&self) -> Option<u64> {
+        let bound = self.bound();
+        let mut room = Memory::private(bound.view.array_bytes().sum()).ok()?;
+        let mut free = &mut room[..];
+        let mut arrays =
+            Destinations::contiguous(bound.view.array_bytes().map_while(|len| free.split_off_mut(..len)));
+        let is_filled = match &self.work {
+            Work::FromWhole { whole, view, pieces, apply } => whole
+                .copy((view, pieces.as_deref()), apply, &mut arrays, None)
+                .is_ok_and(|missing| missing.is_empty()),
+            Work::FromMirror { mirror, view, apply } => {
+                arrays.copy(&self.window(mirror, view, apply)).is_ok()
+            }
+            _ => false,
+        };
+        is_filled.then(|| checksum(&room))
+    }
+
+    fn window<'a>(&'a self, mirror: &'a Mirror, view: &'a View, apply: &'a ApplyPlan) -> Window<'a> {
+        Window::all(&self.bound().layout, (self.bound().own_plan(), mirror.bytes()), (view, apply))
+    }
+
+    fn note(&self, written: &Written, memory: &dyn ViewMemory) {
         if matches!(written, Written::All) && !self.is_empty {
             *self.standing.last_read.lock() = Some(self.stage.meter.clone());
         }
         match (written, self.sharing, &self.work) {
             (Written::All, Some(sharing), _) => {
-                let is_comparable = sharing != Sharing::Private && self.bound().array_pieces().is_some();
-                self.standing.left_in_shared.lock().take_if(|_| !is_comparable);
+                if sharing == Sharing::Private {
+                    *self.standing.left_in_shared.lock() = None;
+                } else if self.bound().array_pieces().is_none() {
+                    let sum = self.staged_checksum().or_else(|| memory.checksum(&self.bound().view));
+                    *self.standing.left_in_shared.lock() =
+                        sum.map(|it| (self.stage.hold.bound.clone(), Left::Checksum(it)));
+                }
                 self.standing.note_taken(&self.stage.hold.version);
                 self.standing.set_version(Some(self.stage.hold.version.number));
                 self.stage.forget_progress();

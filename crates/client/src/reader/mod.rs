@@ -88,7 +88,7 @@ impl Reader {
     }
 
     /// Whether these arrays are shared memory that no longer holds what this reader left there, as after another process
-    /// has written them, or has died while it did. That takes a pass over them. It can't tell for shards that cast or overlap.
+    /// has written them, or has died while it did. That takes a pass over them.
     pub fn finds_overwritten(&self, arrays: &dyn ViewMemory) -> bool {
         self.attempts.standing.finds_overwritten(arrays)
     }

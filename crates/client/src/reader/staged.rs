@@ -179,7 +179,11 @@ impl Staged {
             Written::All => Ok(true),
             torn => {
                 on_torn();
-                torn.into_result().map(|()| true)
+                if matches!(torn, Written::Lacking { .. }) {
+                    Ok(false)
+                } else {
+                    torn.into_result().map(|()| true)
+                }
             }
         }
     }

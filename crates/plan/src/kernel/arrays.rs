@@ -2,7 +2,7 @@
 
 use std::{marker::PhantomData, ops::Range, sync::Arc};
 
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Checksum, Context, Error, Result};
 
 use super::Buffer;
 use crate::{DType, Shard, codec::Interner, names::Names, overlap, region::Dims};
@@ -51,7 +51,7 @@ impl Form {
         Self { dtype: shard.dtype, size: Dims::from_slice(&shard.size) }
     }
 
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         self.size.iter().product::<u64>() * self.dtype.bytes()
     }
 }
@@ -75,6 +75,10 @@ impl Forms {
 
     pub fn get(&self, shard: u32) -> &Form {
         &self.distinct[self.numbers[shard as usize] as usize]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Form> {
+        self.numbers.iter().map(|&number| &self.distinct[number as usize])
     }
 
     pub fn name(&self, shard: u32) -> &str {
@@ -172,6 +176,48 @@ impl<'a> Held<'a> {
         match self.arrays.kind(shard as usize) {
             Kind::Contiguous(_) => (form, None),
             Kind::Strided(strides, _) => (form, Some(strides)),
+        }
+    }
+
+    /// That of all arrays' elements, each array in row-major order.
+    pub fn checksum(self) -> u64 {
+        const CHUNK_BYTES: usize = 1 << 16;
+        let (mut sum, mut chunk, mut filled) = (Checksum::default(), vec![0; CHUNK_BYTES], 0);
+        for shard in 0..self.arrays.all.len() as u32 {
+            self.for_runs(shard, |mut from, mut left| {
+                while left > 0 {
+                    let len = left.min(CHUNK_BYTES - filled);
+                    // SAFETY: the run is of a borrowed array. It is copied, since another process may be writing it.
+                    unsafe { from.copy_to_nonoverlapping(chunk[filled..][..len].as_mut_ptr(), len) };
+                    (from, left, filled) = (from.wrapping_add(len), left - len, (filled + len) % CHUNK_BYTES);
+                    if filled == 0 {
+                        sum.update(&chunk);
+                    }
+                }
+            });
+        }
+        sum.update(&chunk[..filled]);
+        sum.finish()
+    }
+
+    /// Gives the address and length of each gapless run of an array, in row-major order.
+    fn for_runs(self, shard: u32, mut visit: impl FnMut(*const u8, usize)) {
+        let (form, strides) = self.checked(shard);
+        let (Some(mut outer), 1..) = (strides, form.bytes()) else {
+            return visit(self.address(shard), form.bytes() as usize);
+        };
+        let mut run = form.dtype.bytes();
+        while let [rest @ .., last] = outer
+            && *last == run as isize
+        {
+            (outer, run) = (rest, run * form.size[rest.len()]);
+        }
+        for mut index in 0..form.bytes() / run {
+            let mut start = self.address(shard);
+            for (&len, &stride) in form.size.iter().zip(outer).rev() {
+                (start, index) = (start.wrapping_offset((index % len) as isize * stride), index / len);
+            }
+            visit(start, run as usize);
         }
     }
 

@@ -23,8 +23,9 @@ from reshard._arguments import ASK_TIMEOUT, seconds, selector
 
 from .._devices import make_ready
 from .._dtypes import dtype_of
-from .._overlap import refuse_mapped_twice
-from .._values import assign, is_direct
+from .._overlap import is_foreign, overwritten, refuse_mapped_twice
+from .._sharing import SummedTensor, WeakTensor
+from .._values import assign, is_direct, storages
 from . import items, pairing
 from .calls import done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .link import Link
@@ -187,8 +188,9 @@ class CheckpointReader(StorageReader):
                 reader.stage(version, lease=True, timeout=self._timeout) as staged,
             ):
                 # Items go one by one, since a planner may hand out the same memory twice.
-                for item, room in zip(plan.items, rooms, strict=True):
-                    self._load(item, room, staged, planner)
+                pairs = zip(plan.items, rooms, strict=True)
+                filled = ((it.dest_index.fqn, self._load(it, room, staged, planner)) for it, room in pairs)
+                _refuse_aliases(filled, list(filter(is_foreign, _planned_tensors(plan, planner))))
         self.version = version
         return done(None)
 
@@ -243,11 +245,11 @@ class CheckpointReader(StorageReader):
             return
         raise InvalidArgument(f'tensor "{item.storage_index.fqn}": {problem}')
 
-    def _load(self, item: ReadItem, room: Shard, staged: Staged, planner: LoadPlanner) -> None:
+    def _load(self, item: ReadItem, room: Shard, staged: Staged, planner: LoadPlanner) -> torch.Tensor | None:
         name = item.storage_index.fqn
         if item.type == LoadItemType.BYTE_IO:
             planner.load_bytes(item, io.BytesIO(items.bytes_of(_filled(room, staged))))
-            return
+            return None
         target = planner.resolve_tensor(item)
         # A sparse or quantised tensor would not see all of a copy into its detached clone.
         if items.is_dense(target):
@@ -261,6 +263,27 @@ class CheckpointReader(StorageReader):
             self._check_target(item, target, values.dtype)
             assign(name, target, values)
         planner.commit_tensor(item, target)
+        return target
+
+
+def _refuse_aliases(filled: Iterator[tuple[str, torch.Tensor | None]], planned: list[torch.Tensor]) -> None:
+    """Go through the tensors as they are filled, and then refuse those that have overwritten each other.
+
+    A planner shows some only when they are due. Those that it has dropped by the end were its scratch memory.
+    """
+    on_host, on_device = [], []
+    lasting = {storage for it in planned if not it.is_cpu for storage in storages(it)}
+    for name, target in filled:
+        if target is not None and is_direct(target) and is_foreign(target) and items.is_dense(target):
+            if target.is_cpu:
+                on_host.append(WeakTensor(target))
+            elif target.untyped_storage() in lasting:
+                on_device.append((name, SummedTensor(target)))
+        del target
+    refuse_mapped_twice(tensor for it in on_host if (tensor := it.get()) is not None)
+    for name, summed in on_device:
+        if summed.has_changed():
+            raise overwritten(name)
 
 
 def _planned_tensors(plan: LoadPlan, planner: LoadPlanner) -> list[torch.Tensor]:

@@ -1,0 +1,82 @@
+"""Targets whose memory has other addresses too, in this process or another."""
+
+import pytest
+import torch
+import torch.distributed.checkpoint as dcp
+
+import reshard
+from reshard.torch import CheckpointReader, CheckpointWriter, Publisher, Subscriber, _flat, _workspace
+
+from . import simulated_device
+from .traits import publish
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
+DIFFERENT = {"a": torch.full((64,), 3.0), "b": torch.ones(64)}
+
+
+def mapped(path, size=64):
+    return torch.from_file(str(path), True, size)
+
+
+@pytest.mark.parametrize("way", ["in place", "cast", "mirror", "hook"])
+def test_a_subscriber_names_no_version_for_tensors_that_another_has_half_written(store, model, tmp_path, way):
+    worker, theirs = torch.nn.ParameterDict({"w": mapped(tmp_path / "w")}), mapped(tmp_path / "w")
+    if way == "hook":
+        worker.register_load_state_dict_post_hook(lambda *_: None)
+    publish(store, model, {"w": torch.ones(64, dtype=torch.bfloat16 if way == "cast" else None)})
+    subscriber = Subscriber(store, model, worker, cast=way == "cast", mirror=way == "mirror")
+    for _ in range(2):
+        assert subscriber.fetch() == subscriber.version == 1
+        theirs[:32] += 1
+        assert subscriber.version is None
+
+
+@pytest.mark.parametrize("way", ["buffers", "on the device", "checkpoint"])
+def test_device_memory_that_is_mapped_twice_is_refused(store, model, tmp_path, monkeypatch, way):
+    def fill(*files):
+        tensors = (mapped(tmp_path / it).as_subclass(simulated_device.DeviceTensor) for it in files)
+        target = dict(zip("ab", tensors, strict=True))
+        if way == "checkpoint":
+            dcp.load(target, storage_reader=CheckpointReader(store, model))
+        else:
+            Subscriber(store, model, target, strict=False).fetch()
+        return [float(it[0]) for it in target.values()]
+
+    dcp.save(DIFFERENT, storage_writer=CheckpointWriter(store, model))
+    simulated_device.install(monkeypatch)
+    monkeypatch.setenv(_workspace.SWITCH, str(int(way == "on the device")))
+    assert fill("one", "other") == [3, 1]
+    with pytest.raises((reshard.InvalidArgument, dcp.CheckpointException), match="mapped twice"):
+        fill("one", "one")
+
+
+def test_so_are_tensors_that_a_planner_keeps_outside_its_state_dict(store, model, tmp_path):
+    def load(tensor_of):
+        planner, loaded = type("Planner", (dcp.DefaultLoadPlanner,), {})(), {}
+        planner.resolve_tensor = lambda item: tensor_of(item.dest_index.fqn)
+        planner.commit_tensor = lambda item, tensor: loaded.update({item.dest_index.fqn: float(tensor[0])})
+        state = {name: torch.empty(64) for name in "ab"}
+        dcp.load(state, storage_reader=CheckpointReader(store, model), planner=planner)
+        return loaded
+
+    dcp.save(DIFFERENT, storage_writer=CheckpointWriter(store, model))
+    twice = {name: mapped(tmp_path / "w") for name in "ab"}
+    with pytest.raises(dcp.CheckpointException, match="mapped twice"):
+        load(twice.get)
+    for scratch in (lambda _: twice["a"], lambda _: mapped(tmp_path / "w")):
+        assert load(scratch) == {"a": 3, "b": 1}
+
+
+def test_steps_that_another_process_adds_to_the_same_device_memory_are_undone(
+    store, model, to_device, monkeypatch
+):
+    monkeypatch.setenv(_workspace.SWITCH, "1")
+    source, target = {"w": torch.randn(1 << 16)}, {"w": to_device(torch.zeros(1 << 16))}
+    publisher, subscriber = Publisher(store, model, source), Subscriber(store, model, target)
+    subscriber.fetch(publisher.publish().wait())
+    source["w"].view(torch.int32)[::100] += 1
+    add, added = _flat._Runner.add, []
+    # This is what two processes do that have both found the old version.
+    monkeypatch.setattr(_flat._Runner, "add", lambda *it: added.extend([add(*it), add(*it)]))
+    assert subscriber.fetch(publisher.publish().wait()) == subscriber.version == 2
+    assert added and torch.equal(target["w"].cpu(), source["w"])
