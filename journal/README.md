@@ -165,6 +165,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [absent-ranks](absent-ranks.md) | Ranks met in the process group's store before a collective, so that timeouts held. | The meeting in the store is gone: votes use a [private group](private-votes.md). |
 | [ranks-in-the-same-call](ranks-in-the-same-call.md) | Subscribers were paired by their order. | Superseded by [private-votes](private-votes.md), but for its section on mismatches. |
 | [private-votes](private-votes.md) | Subscribers pair by name, and vote on a gloo group of their own. | |
+| [publishing-through-votes](publishing-through-votes.md) | A LoRA's shards and FP8's maxima are exchanged within votes. | |
+| [votes-in-jax](votes-in-jax.md) | JAX's processes vote in its key-value store, and the first verdict counts. | |
 | [checkpoints](checkpoints.md) | The checkpoint back end saves in order, and gives what torch's files would. | |
 | [seeing-a-save-begin](seeing-a-save-begin.md) | The checkpoint writer notices a save when torch tests its truth value. | |
 | [checkpoint-names](checkpoint-names.md) | transformers' conversion of names is found by running it on stand-ins. | |
