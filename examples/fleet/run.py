@@ -94,6 +94,7 @@ class Operator(TrainerCallback):
             kind: self._start(f"cold-{index}", kind, it) for index, (kind, it) in enumerate(versions.items())
         }
         for replica in self.replicas:
+            self._store.wait_applied(replica.kind.model, versions[replica.kind], names=[replica.name])
             version, weights = versions[replica.kind], replica.weights()
             _, named = replica.kind.ask(
                 replica.url, {"model": "policy", "prompt": [[5, 17]], "max_tokens": 4}

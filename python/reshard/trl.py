@@ -109,16 +109,39 @@ def published(
     )
 
 
-class _Sender:
+class _Ending(TrainerCallback):
+    """Leaves the trained model saved in the store. TRL itself syncs only for a generation that follows."""
+
+    #: That of the last sync.
+    _step: int | None = None
+
+    def __init__(self, trainer: Any) -> None:
+        self._trainer = trainer
+        trainer.add_callback(self)
+
+    def _save(self, publishings: Sequence[Publishing]) -> None:
+        """It waits for no engine, so that a dead one can't fail a training that is complete."""
+        trainer, step = self._trainer, self._trainer.state.global_step
+        is_published = self._step == step and not trainer.args.load_best_model_at_end
+        # TRL syncs only for a new step, which neither the best model nor another `train()` need bring.
+        self._step, trainer._last_loaded_step = None, -1
+        for publishing in publishings:
+            if not (is_published and publishing.wait_until_saved()):
+                version = publishing.commit(step)
+                if not publishing.wait_until_saved():
+                    raise reshard.Lost(f"version {version}, which has the trained model, was lost unsaved")
+
+
+class _Sender(_Ending):
     """What TRL calls in place of vLLM's NCCL engine. TRL resets the server's caches afterwards."""
 
     def __init__(
         self, trainer: Any, model: str, url: str | None, timeout: float | None, frozen: Collection[str]
     ) -> None:
-        self._trainer, self._generation = trainer, trainer.vllm_generation
+        super().__init__(trainer)
+        self._generation = trainer.vllm_generation
         self._init = ReshardTrainerInitInfo(model, url, timeout, rank=trainer.accelerator.process_index)
         self._init.publisher = {"frozen": frozen}
-        self._engine: TrainerEngine | None = None
         client = self._generation.vllm_client if self._init.is_sender else None
         ((self._url, server),) = broadcast_object_list(
             [client and (client.base_url, client.get_server_info())]
@@ -134,17 +157,21 @@ class _Sender:
         self._dtype: torch.dtype = getattr(torch, server["model_config"]["dtype"].removeprefix("torch."))
 
     def send_weights(self) -> None:
-        # The model is wrapped and sharded only once training has begun.
-        if self._engine is None:
-            self._engine = self._connect()
-            if self._init.is_sender:
-                insist_on_the_last_sync(self._generation.vllm_client, self._engine)
-        self._engine.send_weights(self._trainer.state.global_step)
+        self._engine.send_weights(step := self._trainer.state.global_step)
+        self._step = step
 
-    def _connect(self) -> TrainerEngine:
+    def on_train_end(self, *_: Any, **__: Any) -> None:
+        self._save([self._engine._publishing])
+
+    # The model is wrapped and sharded only once training has begun.
+    @functools.cached_property
+    def _engine(self) -> TrainerEngine:
         source, options = _source_of(self._trainer, self._dtype)
         self._init.publisher |= options
-        return TrainerEngine(self._init, self._client(), source)
+        engine = TrainerEngine(self._init, self._client(), source)
+        if self._init.is_sender:
+            insist_on_the_last_sync(self._generation.vllm_client, engine)
+        return engine
 
     def _client(self) -> HTTPVLLMWeightSyncClient:
         return HTTPVLLMWeightSyncClient(self._url, timeout=patience(self._init.timeout))
@@ -175,21 +202,22 @@ def _config_files(model: torch.nn.Module, dtype: torch.dtype) -> dict[str, bytes
     return config_files(plain, dtype, ())
 
 
-class _FleetSender(TrainerCallback):
+class _FleetSender(_Ending):
     """Publishes a trainer's model for each fleet, and waits for their replicas. Every rank calls it."""
 
     def __init__(self, trainer: Any, fleets: Sequence[Fleet], url: str | None, timeout: float | None) -> None:
-        self._trainer, self._fleets, self._url, self._timeout = trainer, fleets, url, timeout
-        trainer.add_callback(self)
+        super().__init__(trainer)
+        self._fleets, self._url, self._timeout = fleets, url, timeout
 
     def on_train_end(self, *_: Any, **__: Any) -> None:
-        """Wait until the last version is saved, and free the snapshots. A later sync opens new publishers."""
-        for publishing in vars(self).pop("_publishings", ()):
+        """It also frees the snapshots. A later sync opens new publishers."""
+        self._save(self._publishings)
+        for publishing in vars(self).pop("_publishings"):
             publishing.close()
 
     def send(self) -> None:
         versions = [it.commit(self._trainer.state.global_step) for it in self._publishings]
-        first = self._publishings[0]
+        first, self._step = self._publishings[0], self._trainer.state.global_step
 
         def wait() -> None:
             for fleet, version in zip(self._fleets, versions, strict=True):

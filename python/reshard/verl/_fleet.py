@@ -23,7 +23,7 @@ class Sender:
     def __init__(self, init: Any, client: object, source: Any) -> None:
         from reshard.vllm._publishing import Publishing
 
-        publishing = Publishing(init, source, client)
+        self._publishing = publishing = Publishing(init, source, client)
         self.send_weights, self.shutdown = publishing.commit, publishing.close
 
 

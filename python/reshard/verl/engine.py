@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Collection
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import torch
 import torch.distributed as dist
@@ -17,7 +17,10 @@ from verl.checkpoint_engine.vllm_weight_transfer import (
 
 import reshard
 
-from . import _fleet
+from . import _fleet, _saving
+
+if TYPE_CHECKING:
+    from reshard.vllm._publishing import Publishing
 
 
 class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
@@ -56,6 +59,8 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
             raise reshard.InvalidArgument("max_behind and max_paused need engine_kwargs.reshard.follow=true")
         self._settings, self._follow, self._frozen = (model, url, timeout), follow, frozen
         self._is_dtype_given = "rollout_dtype" in options
+        #: What has published the last sync, and its step.
+        self._last: tuple[Publishing, int | None] | None = None
 
     def configure_targets(self, server_handles: list[Any], replica_world_sizes: list[int]) -> None:
         if self._follow and self._client is not None:
@@ -66,10 +71,17 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
 
     async def send_weights(self, engine: Any, global_steps: int | None = None) -> dict[str, float] | None:
         start = time.perf_counter()
-        version = self._ensure_trainer_engine(engine).send_weights(global_steps)
+        version = (sender := self._ensure_trainer_engine(engine)).send_weights(global_steps)
+        self._last = sender._publishing, global_steps
         seconds = time.perf_counter() - start
         metrics = {"checkpoint_engine/sync_time_s": seconds, "checkpoint_engine/version": version}
         return metrics if self.is_master else None
+
+    def lost_sync(self) -> dict[str, int | None] | None:
+        """Wait until the last sync's version is saved. If it is lost, return that sync's keywords."""
+        if self._last is None or self._last[0].wait_until_saved():
+            return None
+        return {"global_steps": self._last[1]}
 
     def _ensure_trainer_engine(self, engine: Any) -> Any:
         # verl also runs without vLLM, and imports this module then too.
@@ -131,3 +143,4 @@ def _quantises(engine: Any) -> bool:
 CheckpointEngineRegistry.register("reshard")(CheckpointEngine)
 VLLM_NATIVE_BACKENDS["reshard"] = "reshard"
 _fleet.extend_manager()
+_saving.extend_manager()

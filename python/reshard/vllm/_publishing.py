@@ -43,6 +43,7 @@ class Publishing:
         #: What each rank's `_own_buffers` gave when the publisher was made.
         self._buffers: list[tuple[set[str], set[str]]] = []
         self._sends = 0
+        self._last: reshard.Commit | None = None
         self.call("trainer_init", init.timeout).agree(self._connect)
 
     def close(self) -> None:
@@ -71,7 +72,7 @@ class Publishing:
 
     def commit(self, step: int | None) -> int:
         """Publish, and return the version's number once readers can have it."""
-        self._sends += 1
+        self._sends, self._last = self._sends + 1, None
         try:
             # A publisher sees no change if a buffer becomes a parameter, or the reverse.
             if (buffers := self.meet("send", self._own_buffers)) != self._buffers:
@@ -86,8 +87,21 @@ class Publishing:
             fresh = self._open()
             return self.call("publish").agree(lambda: self._publish(fresh, step))[0]
         except BaseException:
+            self._last = None
             self._drop_publisher()
             raise
+
+    def wait_until_saved(self) -> bool:
+        """False if the last `commit` gave no version, or that version is lost."""
+
+        def wait() -> bool:
+            if self._last is not None:
+                with contextlib.suppress(reshard.Lost):
+                    self._last.wait()
+                    return True
+            return False
+
+        return all(self.call("wait for saving").agree(wait))
 
     def _own_buffers(self) -> tuple[set[str], set[str]]:
         """The names of those that this rank has whole, and the endings that mark all."""
@@ -97,7 +111,8 @@ class Publishing:
     def _publish(self, publisher: Publisher, step: int) -> int:
         timeout = self._init.timeout
         publisher._vouch()
-        return publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout, saved=False)
+        self._last = publisher.publish(step=step, meta=self._meta, timeout=timeout)
+        return self._last.wait(timeout, saved=False)
 
     def _publish_unless_changed(self, publisher: Publisher, step: int) -> int | None:
         """None if a rank's tensors need a new publisher, as after the model was cast or sharded."""

@@ -181,8 +181,9 @@ def _apply(worker: Worker, fields: list[Any]) -> None:
 
 def _staging(worker: Worker, version: int | str) -> Any:
     """For `collective_rpc`, which over HTTP takes only strings, and returns only dicts and lists intact."""
-    progress = worker.weight_transfer_engine.progress
-    return _failing_last(worker, lambda: progress(int(version)), fails_on_all=True)
+    engine = worker.weight_transfer_engine
+    rank = {"rank": engine.listing.id}
+    return _failing_last(worker, lambda: engine.progress(int(version)) | rank, fails_on_all=True)
 
 
 def _dtype(worker: Worker) -> dict[str, str]:

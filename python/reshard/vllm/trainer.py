@@ -14,6 +14,7 @@ from vllm.distributed.weight_transfer.base import (
     TrainerWeightTransferEngine,
     VLLMWeightSyncClient,
 )
+from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactory
 
 import reshard
@@ -27,6 +28,8 @@ from ._publishing import Publishing
 
 #: The workers' timeout in place of `math.inf`, which JSON lacks. It is over 30 years.
 ENDLESS_S = 1e9
+#: How long a replica may run on once another has taken its address. Kubernetes gives a pod 30 s to end.
+REPLACED_ENDS_S = 60.0
 
 
 @dataclass
@@ -70,6 +73,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._seen: list[dict[str, Any]] = []
         #: The version that the sender has last loaded, and the engines that took it.
         self._sent: tuple[int, frozenset[str]] | None = None
+        #: The workers that the HTTP client has reached. A replica is listed under the id of one of its own.
+        self._reached: set[str] = set()
         self._publishing.call("connection to vLLM").agree(self._connect)
 
     @classmethod
@@ -150,6 +155,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             self._publishing.store.info(self._init.model, version, timeout=deadline.left())
         )
         workers = self._seen = self._survey(version)
+        self._outwait_replaced(workers, Deadline(min(deadline.left(), REPLACED_ENDS_S), 0))
         opening = self._publishing.openings
         # A server that has restarted, or that another trainer has used, reads no model or another.
         if self._prepared != opening or any(it["model"] != self._init.model for it in workers):
@@ -162,6 +168,23 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
                 )
             time.sleep(pause_after(start))
             workers = _questions.progress(self.client, version, self._init.timeout)
+
+    def _outwait_replaced(self, workers: list[dict[str, Any]], deadline: Deadline) -> None:
+        """Other workers than before mean a restart only if those have ended. Else a balancer has both."""
+        if not isinstance(self.client, HTTPVLLMWeightSyncClient):
+            return
+        start, present = time.monotonic(), {it["rank"] for it in workers}
+        while earlier := self._reached - present:
+            readers = self._publishing.store.readers(self._init.model)
+            if not (running := [it.name for it in readers if it.name in earlier and it.state != "silent"]):
+                break
+            if not deadline.left():
+                raise reshard.InvalidArgument(
+                    f"{self.client.base_url} reaches several replicas of vLLM, and {running[0]} would keep "
+                    "its old weights; give the client a replica's own address"
+                )
+            time.sleep(pause_after(start))
+        self._reached = present
 
     @_questions.answered("may still load the version, so send again")
     def _update(self, version: int) -> None:

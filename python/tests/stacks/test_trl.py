@@ -64,8 +64,10 @@ def test_a_trainer_leaves_its_last_weights_on_the_server(
     server, checkpoint, store, model, tmp_path, ranks, job
 ):
     job = [trl_job.__file__, checkpoint, server.url, model, tmp_path, *job]
+    store.configure(model, retain=8)
     subprocess.run([*TORCHRUN, f"--nproc-per-node={ranks}", *job], check=True)
-    assert [store.info(model, it).step for it in store.versions(model)] == [0, 1, 2, 3]
+    # The last is the job's own sync, after `train()`.
+    assert [store.info(model, it).step for it in store.versions(model)] == [0, 1, 2, 3, 3]
     assert server.version() == str(store.latest(model))
     # Matrices go in the server's dtype, so that they have deltas.
     assert {(it.ndim, it.dtype) for _, it in iter_weights(store, model)} == {
@@ -79,6 +81,28 @@ def test_a_trainer_leaves_its_last_weights_on_the_server(
         engine.send_weights()
         engine.shutdown()
         assert (server.checksums() == synced) == same
+
+
+@pytest.mark.parametrize("keeps_the_best", [False, True])
+def test_training_ends_with_the_trained_model_saved(
+    server, checkpoint, store, model, tmp_path, keeps_the_best
+):
+    options = {"max_steps": 2}
+    if keeps_the_best:
+        options |= {"load_best_model_at_end": True, "eval_strategy": "steps", "save_strategy": "steps"}
+        options |= {"eval_steps": 1, "save_steps": 1, "per_device_eval_batch_size": 2}
+        # That is the first step's.
+        options |= {"metric_for_best_model": "eval_step", "greater_is_better": False}
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo", **options)
+    evaluate = trainer.evaluate
+    trainer.evaluate = lambda **it: evaluate(**it) | {"eval_step": trainer.state.global_step}
+    trainer.train()
+    assert store.info(model).saved and store.info(model).step == 2
+    trained = trainer.model.state_dict()
+    assert all(torch.equal(it, trained[name].to(it.dtype)) for name, it in iter_weights(store, model))
+    if keeps_the_best:
+        trainer.evaluate()
+        assert server.version() == str(store.latest(model)) and server.answers_as(trainer.model, [5, 17, 400])
 
 
 def test_a_model_without_plain_shards_goes_through_trls_own_gathering(
@@ -231,7 +255,7 @@ def test_a_trainer_only_publishes_for_a_replica_that_follows(
     job = [job.__file__, checkpoint, server.url, model, tmp_path, *kind]
     subprocess.run([*TORCHRUN, f"--nproc-per-node={ranks}", *job], check=True)
     assert [store.info(model, it).step for it in store.versions(model)] == [0, 1, 2, 3]
-    assert server.version() == "4" and follower.wait(4) == 4
+    assert follower.wait(4) == 4 and server.version() == "4"
     followed, trained = server.checksums(), AutoModelForCausalLM.from_pretrained(tmp_path)
     for weights, same in [(llama(0), False), (trained, True)]:
         with Publisher(store, model, weights, names="checkpoint") as publisher:

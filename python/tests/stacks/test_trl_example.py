@@ -20,4 +20,4 @@ def test_a_fleet_follows_grpo_while_one_replica_is_replaced(tmp_path):
     answers = re.findall(r"^step (\d): replica-(\d) .* with version (\d)", output, re.MULTILINE)
     assert [(int(step), int(version)) for step, _, version in answers] == [(it, it + 1) for it in range(8)]
     assert [replica for _, replica, _ in answers] == list("01231234")
-    assert re.findall(r"^replica-(\d) .* version 8, and equals a cold", output, re.MULTILINE) == list("1234")
+    assert re.findall(r"^replica-(\d) .* version 9, and equals a cold", output, re.MULTILINE) == list("1234")

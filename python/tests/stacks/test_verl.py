@@ -1,6 +1,7 @@
 """verl's own workers and servers, and vLLM's client for Ray."""
 
 import asyncio
+import functools
 import json
 import re
 import subprocess
@@ -10,6 +11,8 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+
+import reshard
 
 from .models import llama, save
 from .verl_job import THE_LINE
@@ -54,7 +57,10 @@ def seen_by(job: str, folder: Path, *arguments: str):
 def test_one_line_has_a_replica_follow_the_trainer(tmp_path, settings, name):
     syncs = seen_by("verl_job", tmp_path, THE_LINE, *settings)
     assert [it["step"] for it in syncs] == [0, 1, 2, 1, 2, 3]
+    spanning = syncs[1]["spanning"]
+    assert spanning["named"] == spanning["computed"] == [0, 1]
     for sync in syncs:
+        assert sync["saved"]
         assert sync["label"] == sync["step"] and (sync["tokens"] == 60 or not settings)
         assert (sync["models"], sync["dtypes"]) == ([name], ["bf16"])
         # Every weight is the trainer's, bit for bit. A merged one may be rounded the other way.
@@ -81,6 +87,29 @@ def test_matrices_are_stored_in_the_dtype_that_the_replicas_name(store, model, s
     assert {it.dtype for it in store.info(model).tensors.values() if len(it.shape) > 1} == {stored}
 
 
+def test_the_last_wait_syncs_again_if_its_version_is_lost(store, model):
+    from verl.checkpoint_engine import CheckpointEngineManager
+
+    from reshard.verl.engine import CheckpointEngine
+
+    def losing_the_first(commit, timeout=None, *, saved=True):
+        if (version := wait(commit, timeout, saved=saved)) == 1 and saved:
+            raise reshard.Lost("its stores have died")
+        return version
+
+    trainer = SimpleNamespace(module=llama(0), engine_config=SimpleNamespace(strategy="fsdp2"))
+    engine, wait = CheckpointEngine(1, model, follow=True), reshard.Commit.wait
+    manager = mock.Mock(backend="reshard", _update_ticket=None)
+    manager.update_weights = functools.partial(engine.send_weights, trainer)
+    manager.actor_wg.world_size = 1
+    manager.actor_wg.execute_checkpoint_engine = lambda it: [asyncio.to_thread(getattr(engine, it[0]))]
+    with mock.patch.object(reshard.Commit, "wait", losing_the_first):
+        asyncio.run(manager.update_weights(global_steps=7))
+        CheckpointEngineManager.wait_for_weight_update(manager)
+    assert ((info := store.info(model)).version, info.step, info.saved) == (2, 7, True)
+    engine._shutdown_trainer_engine()
+
+
 def test_vllms_client_for_ray_drives_an_actor(tmp_path):
     first, second = seen_by("ray_job", tmp_path)
     assert first[0] == first[1] != second[0] == second[1]
@@ -99,13 +128,17 @@ except ValueError as error:
     assert "has no setting 'modle'" in subprocess.check_output([sys.executable, "-c", program], text=True)
 
 
-def test_a_partial_rollout_has_the_steps_of_its_first_and_last_tokens():
+@pytest.mark.parametrize("aborts", [0, 1])
+def test_a_partial_rollout_has_the_steps_of_its_first_and_last_tokens(aborts):
     from verl.workers.rollout.llm_server import FullyAsyncLLMServerClient
     from verl.workers.rollout.replica import TokenOutput
 
     steps = {"global_steps": 3, "min_global_steps": 3, "max_global_steps": 5}
     server, client = mock.Mock(), FullyAsyncLLMServerClient(mock.MagicMock(), mock.Mock())
-    server.generate.remote = mock.AsyncMock(return_value=TokenOutput(token_ids=[7, 8], extra_fields=steps))
+    # A replica that is further on has aborted it before its first token.
+    parts = [TokenOutput(token_ids=[], stop_reason="aborted", extra_fields={"global_steps": 6})] * aborts
+    parts.append(TokenOutput(token_ids=[7, 8], extra_fields=steps))
+    server.generate.remote = mock.AsyncMock(side_effect=parts)
     client._acquire_server = mock.AsyncMock(return_value=("it", server))
     client._release_server = mock.Mock()
     answer = asyncio.run(client.generate("it", prompt_ids=[5], sampling_params={"max_tokens": 2}))

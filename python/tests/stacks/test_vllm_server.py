@@ -1,5 +1,6 @@
 """A trainer and a real `vllm serve` on two tensor-parallel ranks."""
 
+import contextlib
 import itertools
 import json
 import re
@@ -14,6 +15,8 @@ import pytest
 import requests
 import torch
 from conftest import listed
+from known import known_bug
+from test_following import until
 from vllm.distributed.weight_transfer import ModuleSource
 
 import reshard
@@ -240,6 +243,49 @@ def test_an_address_that_reaches_several_replicas_is_refused(server, model, trai
                 call()
         engine.shutdown()
     assert server.version() == str(version)
+
+
+def test_a_sticky_balancer_that_moves_the_trainer_is_refused_while_the_first_replica_runs(
+    server, store, model, trainer
+):
+    identity = {"engine": "first", "rank": "first"}
+
+    def route(path, body):
+        """The first replica is the second with another identity."""
+        reply = requests.post(server.url + path, body, headers={"content-type": "application/json"})
+        if reply.ok and path == "/collective_rpc":
+            return 200, json.dumps({"results": [it | identity for it in reply.json()["results"]]}).encode()
+        return reply.status_code, reply.content
+
+    with balancer(route) as url, mock.patch("reshard.vllm.trainer.REPLACED_ENDS_S", 0, create=True):
+        engine = trainers.engine(0, url, model, ModuleSource(trainer))
+        first = store._listing(model, "first")
+        first.set(version := engine.send_weights())
+        store.wait_applied(model, version, names=["first"])
+        identity.clear()
+        with pytest.raises(reshard.InvalidArgument, match="first would keep its old weights"):
+            engine.send_weights()
+        del first
+        until(lambda: all(it.name != "first" for it in store.readers(model)))
+        assert str(engine.send_weights()) == server.version()
+        engine.shutdown()
+
+
+@known_bug("sticky-balancer-hides-replicas", certain=True)
+def test_a_send_minds_a_replica_that_a_sticky_balancer_gives_only_to_others(server, store, model, trainer):
+    def route(path, body):
+        reply = requests.post(server.url + path, body, headers={"content-type": "application/json"})
+        return reply.status_code, reply.content
+
+    # This is the most that the cluster knows of such a replica, and an evaluator looks the same.
+    hidden = store._listing(model, "hidden")
+    hidden.set(None)
+    listed(store, model, {"hidden": None})
+    with balancer(route) as url, contextlib.suppress(reshard.InvalidArgument):
+        engine = trainers.engine(0, url, model, ModuleSource(trainer))
+        version = engine.send_weights()
+        engine.shutdown()
+        assert {it.name: it.version for it in store.readers(model)}["hidden"] == version
 
 
 @pytest.mark.parametrize("call", ["update_weights", "init_weight_transfer_engine"])

@@ -34,6 +34,7 @@ def make(checkpoint, server, name, folder, kind, lora=False, timeout=None, froze
         reward_funcs=lambda completion_ids, **_: [sum(it) / 1000 for it in completion_ids],
         args=config(folder, **{**options, **changes}),
         train_dataset=datasets.Dataset.from_dict({"prompt": ["5 17 400", "9 8 7", "30 31", "77"] * 4}),
+        eval_dataset=datasets.Dataset.from_dict({"prompt": ["77"]}),
         peft_config=peft.LoraConfig(target_modules="all-linear") if lora else None,
     )
 
@@ -41,7 +42,8 @@ def make(checkpoint, server, name, folder, kind, lora=False, timeout=None, froze
 if __name__ == "__main__":
     trainer = make(*sys.argv[1:])
     trainer.train()
-    trainer.vllm_generation.sync_weights()
+    if "fleet" not in sys.argv:
+        trainer.vllm_generation.sync_weights()
     if trainer.accelerator.is_main_process:
         model = trainer.model.merge_and_unload() if "lora" in sys.argv else trainer.model
         model.save_pretrained(sys.argv[4])

@@ -12,18 +12,22 @@ import socket
 import statistics
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import hydra
 import ray
 import torch
 from conftest import running
+from transformers import AutoModelForCausalLM
 from verl.checkpoint_engine import CheckpointEngineManager
 from verl.single_controller.ray import RayClassWithInitArgs, RayResourcePool, RayWorkerGroup
 from verl.utils.config import omega_conf_to_dataclass
 from verl.workers.engine_workers import ActorRolloutRefWorker
+from verl.workers.rollout.llm_server import FullyAsyncLLMServerClient
 from verl.workers.rollout.replica import get_rollout_replica_class
 
 import reshard
@@ -120,9 +124,45 @@ async def start(config) -> tuple[RayWorkerGroup, object, CheckpointEngineManager
     return workers, replica, CheckpointEngineManager(engine, workers, [replica])
 
 
+def crawl_until_the_next_load(worker) -> None:
+    engine = worker.weight_transfer_engine
+    label = engine.label
+    worker.get_model().register_forward_pre_hook(lambda *_: time.sleep(0.5 * (engine.label == label)))
+
+
+def has_made_tokens(server) -> bool:
+    requests = list(server.engine.output_processor.request_states.values())
+    return any(it.detokenizer.num_output_tokens() >= 4 for it in requests)
+
+
+async def begin_a_rollout(config, server) -> asyncio.Task:
+    """One of verl's client for partial rollouts, which has tokens from before the next load and after."""
+    client = FullyAsyncLLMServerClient(SimpleNamespace(actor_rollout_ref=config), mock.Mock())
+    client._acquire_server, client._release_server = mock.AsyncMock(return_value=("it", server)), mock.Mock()
+    await server.collective_rpc.remote(crawl_until_the_next_load)
+    options = {"max_tokens": 300, "ignore_eos": True, "temperature": 1.0, "top_k": -1, "logprobs": True}
+    rollout = asyncio.create_task(client.generate("it", prompt_ids=PROMPT, sampling_params=options))
+    while not (rollout.done() or await server.__ray_call__.remote(has_made_tokens)):
+        await asyncio.sleep(0.05)
+    return rollout
+
+
+def makers(output, checkpoint: str, steps: list[dict[str, torch.Tensor]]) -> list[int]:
+    """The steps whose weights best explain the first and the last token, given at most one change."""
+    model, errors = AutoModelForCausalLM.from_pretrained(checkpoint, dtype=torch.float32), []
+    for weights in steps:
+        model.load_state_dict(weights)
+        logits = model(torch.tensor([PROMPT + output.token_ids])).logits[0, len(PROMPT) - 1 : -1]
+        expected = logits.log_softmax(1)[range(len(logits)), output.token_ids]
+        errors.append((expected - torch.tensor(output.log_probs)).abs())
+    old, new = errors
+    change = min(range(len(old) + 1), key=lambda at: old[:at].sum() + new[at:].sum())
+    return [int(change == 0), int(change < len(old))]
+
+
 async def main(config) -> list[dict]:
     workers, replica, manager = await start(config)
-    seen = []
+    seen, history = [], []
 
     async def errors(expected: list[float]) -> list[float]:
         """For each token that the server samples, the error in the logarithm of its probability."""
@@ -142,9 +182,12 @@ async def main(config) -> list[dict]:
         before = statistics.mean(await errors(expected))
         # verl aborts a request during a sync, unless the replica follows.
         long = {"max_tokens": 60, "ignore_eos": True}
+        rollout = await begin_a_rollout(config, replica.server_handle) if turn == 1 else None
         during = replica.server_handle.generate.remote(PROMPT, long, f"during-{turn}")
         metrics = await manager.update_weights(step)
         await manager.wait_for_weight_update()
+        with reshard.connect() as store:
+            is_saved = store.info(store.models()[0]).saved
         after = await replica.server_handle.generate.remote(PROMPT, {"max_tokens": 1}, f"after-{turn}")
         labels = {"label": after.extra_fields["global_steps"], "tokens": len((await during).token_ids)}
         with reshard.connect() as store:
@@ -156,7 +199,16 @@ async def main(config) -> list[dict]:
             await replica.server_handle.collective_rpc.remote(save_served_weights, args=(file.name,))
             trained = on_all(workers, trained_weights)[0]
             apart["roundings"] = roundings_apart(torch.load(file.name), trained)
-        seen.append({"step": info.step, "models": models, "dtypes": dtypes, **labels, **apart})
+        history.append(trained)
+        if rollout is not None:
+            named = [(await rollout).extra_fields[f"{it}_global_steps"] for it in ("min", "max")]
+            labels["spanning"] = {
+                "named": named,
+                "computed": makers(await rollout, config.model.path, history),
+            }
+        seen.append(
+            {"step": info.step, "saved": is_saved, "models": models, "dtypes": dtypes, **labels, **apart}
+        )
     return seen
 
 
