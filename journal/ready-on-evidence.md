@@ -17,8 +17,7 @@ A version that isn't listed may have been deleted by retention, removed, or neve
 | **The last 256 deleted versions with their commit times, and each pin's last 256 moves** | Chosen. One answer gives the count, the removals, the identity, and whether a pin has moved back. |
 
 That is at most about 5 kB for a model and 2.5 kB for a pin that moves, from the second feature level on. Before that level a follower lists all models instead, and counts what it sees.
-A version older than all that is remembered counts as behind, and as removed only if it is above the newest.
-It [ends a `wait`](bugs/pinned-followers-wait-returns-another-clusters-version.md) only if the follower knows it to be this cluster's.
+A version older than all that is remembered counts as behind if the follower [knows it to be this cluster's](bugs/pinned-followers-wait-returns-another-clusters-version.md), and otherwise as removed.
 
 A replica with a removed version stays ready for 30 s, so that one `rm` doesn't take a fleet out. That is too short for a large rollout or a whole pull, so it is 5 minutes while a replacement is on its way and hasn't failed.
 

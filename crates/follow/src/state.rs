@@ -172,9 +172,10 @@ impl State {
         self.served.map(|it| it.number)
     }
 
-    /// Whether the replica's version was removed or lost, or is another cluster's.
+    /// Whether the replica's version was removed or lost, or isn't known to be this cluster's.
     pub fn is_withdrawn(&self) -> bool {
-        self.lag.as_ref().zip(self.served).is_some_and(|(lag, it)| lag.is_withdrawn(it.number, it.time_ms))
+        let known = self.lag.as_ref().zip(self.served);
+        known.is_some_and(|(lag, it)| !it.is_ours || lag.is_withdrawn(it.number, it.time_ms))
     }
 
     /// Only a pin, or the end of its own version, takes a replica back to an older one.
@@ -195,7 +196,9 @@ impl State {
 
     /// Why a version that is staged must not be loaded any more.
     pub fn objection(&self, version: u64) -> Option<&'static str> {
-        let is_needless = !self.is_news(version) || self.wanted().is_some_and(|wanted| !self.is_news(wanted));
+        let is_detour = !self.is_pinned && Some(version) < self.version() && Some(version) < self.wanted();
+        let is_needless =
+            is_detour || !self.is_news(version) || self.wanted().is_some_and(|wanted| !self.is_news(wanted));
         self.lag.as_ref()?.objection(version).or(is_needless.then_some("the replica no longer needs it"))
     }
 
@@ -251,8 +254,7 @@ impl State {
 
     /// Whether the replica is ready with this version of this cluster. Without a pin, a later one will do.
     pub fn has_reached(&self, version: Option<u64>) -> bool {
-        let is_confirmed =
-            self.lag.is_some() && self.served.is_some_and(|it| it.is_ours) && !self.is_withdrawn();
+        let is_confirmed = self.lag.is_some() && !self.is_withdrawn();
         is_confirmed && self.status().ready && version.is_none_or(|version| !self.is_news(version))
     }
 

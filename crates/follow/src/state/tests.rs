@@ -85,3 +85,27 @@ fn a_forgotten_version_ends_a_wait_only_if_it_is_known_to_be_this_clusters() {
     known.note_history(later(), now);
     assert!(known.has_reached(None));
 }
+
+#[test]
+fn a_forgotten_version_stays_ready_only_if_it_is_known_to_be_this_clusters() {
+    for (is_known, verdict) in [(false, Verdict::Stale(2)), (true, Verdict::Fresh)] {
+        let start = Instant::now();
+        let mut state = State { is_pinned: true, max_behind: 3, failed: Some(281), ..State::default() };
+        state.note_sighting(Ok(sighting(2)), start, start);
+        if is_known {
+            state.note_history(History { pinned: vec![2], ..history(&[2]) }, start);
+        }
+        for now in [start, start + WITHDRAWN_SERVES] {
+            state.note_history(History { forgotten: 20, pinned: vec![281], ..history(&[281]) }, now);
+        }
+        assert_eq!(state.verdict(), verdict);
+    }
+}
+
+#[test]
+fn a_replica_goes_back_only_to_the_newest_version() {
+    let now = Instant::now();
+    assert!(replica(&[1], now).objection(1).is_none());
+    assert!(replica(&[1, 3], now).objection(1).is_some());
+    assert!(replica(&[1, 3, 4], now).objection(3).is_none());
+}
