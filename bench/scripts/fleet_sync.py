@@ -28,7 +28,7 @@ from reshard.torch import Publisher
 
 ROOT = Path(__file__).parents[2]
 sys.path[:0] = [str(ROOT / "python/tests"), str(ROOT / "examples/fleet")]
-from replicas import KINDS, Replica, Vllm, leave_the_network, post  # noqa: E402
+from replicas import ENGINE_TOKEN, KINDS, Replica, Vllm, leave_the_network, post  # noqa: E402
 from stacks.models import nudge, save_tokenizer  # noqa: E402
 
 #: Steps of this size change nearly all the bf16 roundings of the weights that they touch.
@@ -122,7 +122,9 @@ def time_adapters(replica: Replica, store: reshard.Store, model, root: Path, rou
 
     def load(name: str, path: object, start: float) -> Cost:
         asked, body = time.perf_counter(), {"lora_name": name, "lora_path": str(path), "load_inplace": True}
-        requests.post(f"{replica.url}/v1/load_lora_adapter", json=body).raise_for_status()
+        requests.post(
+            f"{replica.url}/v1/load_lora_adapter", json=body, headers={"X-Reshard-Token": ENGINE_TOKEN}
+        ).raise_for_status()
         return {"sync_s": time.perf_counter() - start, "load_s": time.perf_counter() - asked}
 
     def sync() -> Cost:

@@ -18,6 +18,8 @@ import requests
 STACKS = Path(__file__).parents[2] / "scripts/stacks"
 #: SGLang gives checksums only to a caller that has its key.
 ADMIN_KEY = secrets.token_hex()
+#: The engines and their followers inherit it.
+ENGINE_TOKEN = os.environ.setdefault("RESHARD_ENGINE_TOKEN", secrets.token_hex())
 
 
 class Kind:
@@ -175,6 +177,7 @@ def leave_the_network(checkpoint: str | None) -> None:
 
 
 def post(url: str, body: dict) -> dict:
-    response = requests.post(url, json=body, headers={"Authorization": f"Bearer {ADMIN_KEY}"})
+    headers = {"Authorization": f"Bearer {ADMIN_KEY}", "X-Reshard-Token": ENGINE_TOKEN}
+    response = requests.post(url, json=body, headers=headers)
     response.raise_for_status()
     return response.json()

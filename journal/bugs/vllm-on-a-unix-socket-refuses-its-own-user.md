@@ -11,3 +11,5 @@
 **Test.** `test_a_unix_socket_that_only_this_user_can_reach_stands_for_its_token`, in `python/tests/test_engine_access.py`.
 
 **Cost.** None.
+
+**Later.** [No socket stands for the token](own-users-proxy-passes-the-guard.md) any more, and this rule and its test are deleted.

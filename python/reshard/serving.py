@@ -16,7 +16,7 @@ from ._engines import access
 from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
 from ._engines.readiness import Loaded, Note, Readiness
 from ._engines.shared import SharedQuestion
-from ._errors import Conflict, Error, Timeout
+from ._errors import Conflict, Timeout
 
 __all__ = [
     "NEEDS_VERSION",
@@ -137,11 +137,8 @@ class Followed(ABC):
     async def _serve(
         self, route: str, scope: Scope, fields: dict[str, Any]
     ) -> tuple[HTTPStatus, dict[str, Any]]:
-        try:
-            if not (access.shows_token(scope) or access.is_proved(route, fields)):
-                return HTTPStatus.FORBIDDEN, {"reshard_error": access.REFUSAL}
-        except Error as error:
-            return HTTPStatus.INTERNAL_SERVER_ERROR, {"reshard_error": str(error)}
+        if refusal := access.refusal(scope, route, fields):
+            return refusal
         fields.pop("proof", None)
         try:
             answer = self._call(route, scope, fields)

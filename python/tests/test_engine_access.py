@@ -5,7 +5,6 @@ import http.client
 import io
 import json
 import os
-import socket
 import stat
 import subprocess
 import sys
@@ -31,9 +30,18 @@ with reshard.connect() as store, contextlib.closing(toy_engine.ToyServer(store))
 
 
 def post(server, route, body, headers=()) -> int:
+    return answer(server, route, body, headers)[0]
+
+
+def signed_note(server) -> dict:
+    _, refusal = answer(server, "status", access.proved("/reshard/status", NOTE, ""))
+    return access.proved("/reshard/status", NOTE, refusal["challenge"])
+
+
+def answer(server, route, body, headers=()) -> tuple[int, dict]:
     with contextlib.closing(http.client.HTTPConnection(server.url.removeprefix("http://"))) as connection:
         connection.request("POST", f"/reshard/{route}", json.dumps(body), dict(headers))
-        return connection.getresponse().status
+        return (reply := connection.getresponse()).status, json.load(reply)
 
 
 @pytest.mark.parametrize("optional", [False, True])
@@ -47,26 +55,41 @@ def test_a_caller_on_the_engines_own_host_needs_the_token(replica, optional):
 
 
 def test_a_proof_is_good_for_one_route_and_its_own_fields(replica):
-    server, call = replica(), access.proved("/reshard/status", NOTE)
+    call = signed_note(server := replica())
     assert post(server, "status", call) == 200 and post(server, "apply", call) == 403
     for body in (call | {"stale": 1}, call | {"proof": "é"}, call | {"proof": 7}, [call]):
         assert post(server, "status", body) == 403
 
 
-def test_a_follower_never_sends_the_token(store, model, replica):
-    server, sent = replica(), []
-    answer = server._answer
+def overheard(server) -> list[tuple[str, str, bytes]]:
+    """It gains the path, the headers and the body of each request."""
+    answer, sent = server._answer, []
 
     def record(request):
         body = request.rfile.read(int(request.headers["content-length"]))
-        sent.append(f"{request.headers}{body}")
+        sent.append((request.path, str(request.headers), body))
         request.rfile.close()
         request.rfile = io.BytesIO(body)
         return answer(request)
 
     server._answer = record
+    return sent
+
+
+def test_a_follower_never_sends_the_token(store, model, replica):
+    sent = overheard(server := replica())
     store.follow(model, server.url).wait(publish(store, model, 1))
-    assert sent and _native.engine_token() not in "".join(sent)
+    assert sent and _native.engine_token() not in str(sent)
+
+
+def test_no_engine_takes_a_call_again(store, model, replica):
+    sent, other = overheard(server := replica()), replica()
+    with store.follow(model, server.url) as follower:
+        for value in (1, 2):
+            follower.wait(publish(store, model, value))
+    loads = [json.loads(body) for path, _, body in sent if path == "/reshard/apply"]
+    assert {post(it, "apply", body) for body in loads for it in (server, other)} == {401}
+    assert (server.applied, other.applied) == ([1, 2], [])
 
 
 def test_a_follower_with_another_token_is_refused_with_the_remedy(
@@ -114,29 +137,3 @@ def test_the_token_is_made_once_in_a_private_file(tmp_path, monkeypatch):
     (file,) = (tmp_path / "run").iterdir()
     assert len(token) == 64 and file.read_text() == token == _native.engine_token()
     assert stat.S_IMODE(file.stat().st_mode) == 0o600
-
-
-def test_only_an_open_socket_of_this_users_own_stands_for_its_token(monkeypatch):
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        with socket.create_connection(server.getsockname()) as client:
-            scope = {"client": client.getsockname(), "server": server.getsockname(), "headers": []}
-            assert access.could_read_token(scope)
-            assert not access.could_read_token(scope | {"headers": [(b"x-forwarded-for", b"127.0.0.1")]})
-            assert not access.could_read_token(scope | {"client": ("127.0.0.2", scope["client"][1])})
-            assert not access.could_read_token(scope | {"client": None})
-            with monkeypatch.context() as patch:
-                patch.setattr(os, "geteuid", lambda: os.getuid() + 1)
-                assert not access.could_read_token(scope)
-            with monkeypatch.context() as patch:
-                patch.setenv("RESHARD_ENGINE_TOKEN", "one")
-                assert not access.could_read_token(scope)
-        assert not access.could_read_token(scope)
-
-
-def test_a_unix_socket_that_only_this_user_can_reach_stands_for_its_token(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    with socket.socket(socket.AF_UNIX) as server:
-        server.bind("it")
-        for mode, admits in [(0o755, True), (0o775, False), (0o757, False)]:
-            os.chmod("it", mode)
-            assert access.could_read_token({"client": None, "server": ("it", None), "headers": []}) == admits

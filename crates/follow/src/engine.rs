@@ -13,14 +13,17 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
 };
+use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result, timing::ENGINE_PATIENCE};
 use reshard_client::{Selector, VersionInfo};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use crate::{Options, state::Verdict, token::proof};
+use crate::{Options, proof::proof, state::Verdict};
 
 const MAX_ANSWER_BYTES: usize = 1 << 20;
+/// How often a call is signed, if the engine wants another challenge each time.
+const MAX_SIGNINGS: usize = 3;
 /// By how much an engine may overrun its own timeout, whose error says more than ours.
 const OVERRUN: Duration = Duration::from_secs(30);
 
@@ -58,12 +61,19 @@ struct Failure {
     reshard_error: String,
 }
 
+#[derive(Deserialize)]
+struct Challenged {
+    challenge: String,
+}
+
 pub struct Engine {
     client: Client<HttpConnector, Full<Bytes>>,
     url: String,
     options: Options,
     /// Whether the engine had another follower when it last said. It forgets that one if it restarts.
     is_second: AtomicBool,
+    /// The last that the engine has given.
+    challenge: Mutex<String>,
 }
 
 impl Engine {
@@ -77,7 +87,13 @@ impl Engine {
         }
         // A server may close an idle connection just as a request takes it, so none is kept.
         let client = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http();
-        Ok(Self { client, url, options: options.clone(), is_second: AtomicBool::new(false) })
+        Ok(Self {
+            client,
+            url,
+            options: options.clone(),
+            is_second: AtomicBool::new(false),
+            challenge: Mutex::default(),
+        })
     }
 
     /// Shows the engine that its follower lives, or has it keep its readiness without one.
@@ -132,12 +148,10 @@ impl Engine {
     async fn call<T: DeserializeOwned>(&self, route: &str, mut body: Value, patience: Duration) -> Result<T> {
         (body["model"], body["pin"]) = (json!(self.options.model), json!(self.options.pin));
         body["name"] = json!(self.options.name);
-        body["proof"] = json!(proof(&format!("/reshard/{route}"), &body.to_string())?);
         let url = &self.url;
-        let (status, answer) = tokio::time::timeout(patience, self.post(route, &body))
+        let (status, answer) = tokio::time::timeout(patience, self.post_signed(route, body))
             .await
-            .map_err(|_| Error::timeout(format!("{url} hasn't answered in {} s", patience.as_secs())))?
-            .map_err(|cause| Error::unavailable(format!("cannot reach the engine at {url}: {cause}")))?;
+            .map_err(|_| Error::timeout(format!("{url} hasn't answered in {} s", patience.as_secs())))??;
         let stranger = || {
             Error::invalid(format!(
                 "{url} lacks reshard's routes, or has those of another release; install reshard beside the engine, \
@@ -152,6 +166,20 @@ impl Engine {
             (_, Ok(reason)) => Err(Error::unavailable(reason)),
             (StatusCode::NOT_FOUND, Err(_)) => Err(stranger()),
             (_, Err(_)) => Err(Error::unavailable(format!("{url} answers {status}"))),
+        }
+    }
+
+    async fn post_signed(&self, route: &str, mut body: Value) -> Result<(StatusCode, Bytes)> {
+        let (fields, url, mut signings) = (body.to_string(), &self.url, 0);
+        let unreachable = |cause| Error::unavailable(format!("cannot reach the engine at {url}: {cause}"));
+        loop {
+            body["proof"] = json!(proof(&format!("/reshard/{route}"), &fields, &self.challenge.lock())?);
+            signings += 1;
+            let (status, answer) = self.post(route, &body).await.map_err(unreachable)?;
+            match serde_json::from_slice(&answer) {
+                Ok(Challenged { challenge }) if signings < MAX_SIGNINGS => *self.challenge.lock() = challenge,
+                _ => return Ok((status, answer)),
+            }
         }
     }
 

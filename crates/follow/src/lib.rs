@@ -7,6 +7,7 @@
 
 mod engine;
 mod lag;
+mod proof;
 mod state;
 mod token;
 mod update;
@@ -19,11 +20,12 @@ use std::{
     time::Duration,
 };
 
+pub use proof::{Admission, admit, proof};
 use reshard_base::{Error, Result};
 use reshard_client::{Selector, Store};
 use reshard_proto::limits::{check_name, check_pin};
 pub use state::{Status, Update};
-pub use token::{engine_token, proof};
+pub use token::engine_token;
 use tokio::{
     sync::{Mutex, watch},
     time::timeout,

@@ -1,12 +1,8 @@
 //! The secret that an engine shares with those who may drive it. See `journal/engine-token.md`.
-//!
-//! A follower or a trainer never sends it, since whoever listens at the engine's address would then have it. Each call
-//! carries a *proof*, which is good for that call's fields alone.
 
 use std::{fs, io::Write};
 
-use reshard_base::{Context, Error, Result, random_u64};
-use serde_json::Value;
+use reshard_base::{Context, Result, random_u64};
 
 const VARIABLE: &str = "RESHARD_ENGINE_TOKEN";
 const FILE: &str = "engine.token";
@@ -34,13 +30,4 @@ pub fn engine_token() -> Result<String> {
         if token.is_empty() { Err(std::io::Error::other("it is empty")) } else { Ok(token) }
     };
     read().context(|| format!("cannot keep the engines' token in {path:?}, so set ${VARIABLE}"))
-}
-
-/// What shows that a holder of the token has made the call named `route` with these fields, which are JSON.
-pub fn proof(route: &str, fields: &str) -> Result<String> {
-    let mut fields: Value =
-        serde_json::from_str(fields).map_err(|error| Error::invalid(error.to_string()))?;
-    fields.sort_all_objects();
-    let key = blake3::derive_key("reshard: a call to an engine", engine_token()?.as_bytes());
-    Ok(blake3::keyed_hash(&key, format!("{route} {fields}").as_bytes()).to_hex().to_string())
 }

@@ -102,6 +102,16 @@ pub fn engine_token() -> PyResult<String> {
 }
 
 #[pyfunction]
-pub fn engine_proof(route: &str, fields: &str) -> PyResult<String> {
-    follow::proof(route, fields).map_err(raise)
+pub fn engine_proof(route: &str, fields: &str, challenge: &str) -> PyResult<String> {
+    follow::proof(route, fields, challenge).map_err(raise)
+}
+
+/// Whether the call may be made, and the challenge if it needs a new proof.
+#[pyfunction]
+pub fn engine_admit(route: &str, fields: &str, proof: &str, port: u16) -> PyResult<(bool, Option<String>)> {
+    Ok(match follow::admit(route, fields, proof, port).map_err(raise)? {
+        follow::Admission::Granted => (true, None),
+        follow::Admission::Forged => (false, None),
+        follow::Admission::Stale(challenge) => (false, Some(challenge)),
+    })
 }

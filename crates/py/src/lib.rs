@@ -33,7 +33,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         arrays::Arrays,
-        follower::{Follower, engine_proof, engine_token},
+        follower::{Follower, engine_admit, engine_proof, engine_token},
         listing::Listing,
         marks::Marks,
         process::shut_down,

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 from contextvars import ContextVar
-from http import HTTPStatus
 
+import reshard
+from reshard import _native
 from reshard._engines import access
 from reshard._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
 
@@ -22,7 +24,18 @@ _REQUEST: ContextVar[Scope] = ContextVar("reshard_request")
 def is_called_by_a_stranger() -> bool:
     """Whether this code runs for an HTTP request whose sender may not drive the engine."""
     scope = _REQUEST.get(None)
-    return scope is not None and not (access.shows_token(scope) or access.could_read_token(scope))
+    return scope is not None and not access.shows_token(scope)
+
+
+def refuse_an_unguarded_server() -> None:
+    """For a worker as it starts. vLLM tells its workers which front end it has chosen."""
+    from vllm import envs
+
+    if envs.VLLM_USE_RUST_FRONTEND:
+        raise reshard.InvalidArgument(
+            "vLLM's Rust front end runs no middleware, so any caller could use the engine's credential for "
+            "reshard; set VLLM_USE_RUST_FRONTEND=0"
+        )
 
 
 class Guard:
@@ -30,6 +43,9 @@ class Guard:
 
     def __init__(self, app: App) -> None:
         self._app = app
+        # A caller reads the token's file before its first call. Each guarded call reports a failure.
+        with contextlib.suppress(reshard.Error):
+            _native.engine_token()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["type"] != "http":
@@ -48,9 +64,8 @@ class Guard:
         async def take_again() -> Scope:
             return taken.pop(0) if taken else await receive()
 
-        fields, key = fields_of(await body_of(take)), GUARDED[route]
-        is_whole = not taken[-1].get("more_body")
-        is_proved = is_whole and access.is_proved(route, fields if key is None else fields.get(key))
-        if not is_proved and is_called_by_a_stranger():
-            return await reply(send, HTTPStatus.FORBIDDEN, {"reshard_error": access.REFUSAL})
+        body, key = await body_of(take), GUARDED[route]
+        fields = {} if taken[-1].get("more_body") else fields_of(body)
+        if refusal := access.refusal(scope, route, fields if key is None else fields.get(key)):
+            return await reply(send, *refusal)
         await self._app(scope, take_again, send)

@@ -16,8 +16,9 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, R
 
 import reshard
 from reshard._arguments import seconds
-from reshard._engines.access import proved
 from reshard.torch._meeting import MIN_WAIT_S
+
+from ._signing import several_replicas, signed
 
 #: A balancer that picks one of two replicas at random hides the other from this many once in 65,536 times.
 PROBES = 16
@@ -102,21 +103,20 @@ def check_one_replica(client: object, workers: list[dict[str, Any]], timeout: fl
             pool.submit(_ask, client, "reshard_engine", timeout=patience(timeout)) for _ in range(PROBES)
         ]
     if any(engines_of(it.result()) != engines for it in probes):
-        raise reshard.InvalidArgument(
-            f"{client.base_url} reaches several replicas of vLLM, and a call would update only one; "
-            "give the client a replica's own address"
-        )
+        raise several_replicas(client.base_url)
 
 
 def _ask(client: object, method: str, *arguments: str, timeout: float | None = None) -> list[dict[str, Any]]:
     call = {"method": method, "args": list(arguments)}
     if isinstance(client, HTTPVLLMWeightSyncClient):
         limit = client.timeout if timeout is None else min(timeout, client.timeout or timeout)
-        response = requests.post(
-            f"{client.base_url}/collective_rpc", json=proved("/collective_rpc", call), timeout=limit
-        )
-        response.raise_for_status()
-        replicas = [response.json()["results"]]
+
+        def post(body: dict[str, Any]) -> Any:
+            response = requests.post(f"{client.base_url}/collective_rpc", json=body, timeout=limit)
+            response.raise_for_status()
+            return response.json()["results"]
+
+        replicas = [signed(client, "/collective_rpc", call, post)]
     elif isinstance(client, RayVLLMWeightSyncClient):
         import ray
 

@@ -40,6 +40,7 @@ from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
 from . import _fit, _frozen, _packing, _reload
 from ._expected import forms_by_config
+from ._guard import refuse_an_unguarded_server
 from ._load import Load
 from ._log import logger
 from ._ranks import of_all_ranks, on_all_ranks
@@ -121,6 +122,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     _was_dropped = False
 
     def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        refuse_an_unguarded_server()
         super().__init__(*arguments, **keywords)
         config = self.model_config
         self._settings = Settings(config.hf_config, config.model, config.revision)

@@ -19,12 +19,12 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
-from reshard._engines.access import proved
 from reshard._engines.fingerprint import fingerprint_of
 from reshard._engines.polling import pause_after
 
 from . import _questions
 from ._publishing import Publishing
+from ._signing import signed
 
 #: The workers' timeout in place of `math.inf`, which JSON lacks. It is over 30 years.
 ENDLESS_S = 1e9
@@ -128,7 +128,10 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
                 self._initialise()
 
     def _initialise(self, **more: Any) -> None:
-        self.client.init_weight_transfer_engine(proved("/init_weight_transfer_engine", self._workers | more))
+        client = self.client
+        signed(
+            client, "/init_weight_transfer_engine", self._workers | more, client.init_weight_transfer_engine
+        )
 
     def _survey(self, version: int) -> list[dict[str, Any]]:
         """The workers' progress, if they are all that the client reaches. A balancer can gain replicas."""
@@ -189,7 +192,6 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
     @_questions.answered("may still load the version, so send again")
     def _update(self, version: int) -> None:
         fields = {"version": version, "model": self._init.model, "fingerprint": self._fingerprint}
-        update = proved("/update_weights", fields)
         try:
             self.client.start_weight_update()
         except requests.Timeout:
@@ -197,9 +199,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         except Exception:
             # An earlier trainer, or a failure on another replica, may have left an update open. This one
             # takes it over, since finishing it would load that one's version.
-            self.client.update_weights(update)
-        else:
-            self.client.update_weights(update)
+            pass
+        signed(self.client, "/update_weights", fields, self.client.update_weights)
         # Finishing loads whichever version the workers were given last, and refuses another label for it.
         try:
             self.client.finish_weight_update(str(version))

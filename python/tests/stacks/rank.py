@@ -128,6 +128,14 @@ def cold_start(config: VllmConfig) -> torch.nn.Module:
         return get_model(vllm_config=config)
 
 
+def boot_behind_rust(rank: int, checkpoint: Path) -> None:
+    config = configure(checkpoint)
+    with mock.patch.dict(os.environ, VLLM_USE_RUST_FRONTEND="1"):
+        WeightTransferEngineFactory.create_engine(
+            config.weight_transfer_config, config, torch.device("cpu"), torch.nn.Module()
+        )
+
+
 def boot(
     rank: int, checkpoint: Path, init: dict, mode="direct", loader=None, repacks=False, room=True, **options
 ) -> None:

@@ -15,6 +15,13 @@ from concurrent.futures import ThreadPoolExecutor
 import requests
 import torch
 
+from reshard import _native
+
+
+def token() -> dict[str, str]:
+    """The header for a call to a guarded route."""
+    return {"X-Reshard-Token": _native.engine_token()}
+
 
 class Server:
     #: The `Authorization` header of each `post`.
@@ -36,7 +43,8 @@ class Server:
             os.killpg(self._group, signal.SIGCONT)
 
     def post(self, path: str, **body) -> dict | None:
-        response = requests.post(f"{self.url}/{path}", json=body, headers={"Authorization": self.credential})
+        headers = {"Authorization": self.credential, **token()}
+        response = requests.post(f"{self.url}/{path}", json=body, headers=headers)
         response.raise_for_status()
         return response.json() if response.content else None
 

@@ -14,7 +14,6 @@ from conftest import COMMAND
 from test_following import until
 
 import reshard
-from reshard._engines.access import proved
 from reshard.sglang import _pauses, _rank
 from reshard.sglang._calls import ReshardCall
 from reshard.sglang._serving import Replica
@@ -260,12 +259,12 @@ def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, 
     }
     update |= dict.fromkeys(["pin", "name", "step"])
     with ThreadPoolExecutor() as pool, cluster.paused():
-        staging = pool.submit(server.post, "reshard/stage", **proved("/reshard/stage", update))
+        staging = pool.submit(server.post, "reshard/stage", **update)
         assert [server.versions_of_an_answer() for _ in range(5)] == [["1"]] * 5 and not staging.done()
     assert "received_bytes" in staging.result() and server.versions_of_an_answer() == ["1"]
-    with pytest.raises(requests.HTTPError, match="403"):
-        server.post("reshard/apply", **update)
-    server.post("reshard/apply", **proved("/reshard/apply", update))
+    headers = {"Authorization": server.credential}
+    assert requests.post(f"{server.url}/reshard/apply", json=update, headers=headers).status_code == 403
+    server.post("reshard/apply", **update)
     assert server.versions_of_an_answer() == ["2"]
 
 

@@ -170,6 +170,11 @@ def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, mod
         assert [it.exception() for it in pair.start(rank.finish)] == [None, None]
 
 
+def test_no_worker_starts_behind_the_front_end_that_has_no_guard(pair, start):
+    with pytest.raises(reshard.InvalidArgument, match="VLLM_USE_RUST_FRONTEND=0"):
+        pair.run(rank.boot_behind_rust, start)
+
+
 def errors(pair, *versions):
     return [type(future.exception()) for future in pair.start(rank.update, *versions)]
 

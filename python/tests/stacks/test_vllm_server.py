@@ -223,13 +223,32 @@ def test_the_label_follows_the_weights_and_not_the_caller(server, store, model, 
     listed(store, model, {store.readers(model)[0].name: None})
 
 
+def test_a_proxy_of_the_engines_own_user_lends_its_callers_no_token_and_repeats_no_call(
+    server, model, trainer
+):
+    sent = []
+
+    def route(path, body):
+        sent.append((path, body))
+        reply = requests.post(server.url + path, body, headers={"content-type": "application/json"})
+        return reply.status_code, reply.content
+
+    with balancer(route) as url:
+        reply = requests.post(f"{url}/init_weight_transfer_engine", json={"init_info": {"model": model}})
+        assert reply.status_code == 403
+        engine = trainers.engine(0, url, model, ModuleSource(trainer))
+        assert str(engine.send_weights()) == server.version()
+        engine.shutdown()
+    assert {route(*it)[0] for it in sent.copy() if b"proof" in it[1]} == {401}
+
+
 def test_an_address_that_reaches_several_replicas_is_refused(server, model, trainer):
     turns, replicas = itertools.count(), [1]
 
     def route(path, body):
         """The second replica is the first with another identity."""
         reply = requests.post(server.url + path, body, headers={"content-type": "application/json"})
-        if next(turns) % replicas[0] and path == "/collective_rpc":
+        if next(turns) % replicas[0] and reply.ok and path == "/collective_rpc":
             return 200, json.dumps(
                 {"results": [{**it, "engine": "2"} for it in reply.json()["results"]]}
             ).encode()
