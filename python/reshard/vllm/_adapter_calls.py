@@ -18,6 +18,7 @@ from reshard.torch._adapter_files import is_version
 
 from ._guard import is_called_by_a_stranger
 from ._patch import arguments_of, replace
+from ._unloading import Unloading
 
 
 @functools.cache
@@ -29,6 +30,7 @@ def extend_adapter_calls() -> None:
     replace(AsyncLLM, "add_lora", _add_async)
     replace(AsyncLLM, "add_request", _add_first_async)
     replace(OpenAIServingModels, "load_lora_adapter", _load_served)
+    replace(OpenAIServingModels, "unload_lora_adapter", _unload_served)
 
 
 def _add_in_turn(core: Any, call: functools.partial[Any]) -> Any:
@@ -86,6 +88,16 @@ async def _load_served(models: Any, call: functools.partial[Any]) -> Any:
     return result
 
 
+async def _unload_served(models: Any, call: functools.partial[Any]) -> Any:
+    """vLLM only forgets the name, and tells no worker."""
+    name = arguments_of(call)["request"].lora_name
+    adapter = models.lora_requests.get(name)
+    result = await call()
+    if adapter and is_version(adapter.lora_path) and name not in models.lora_requests:
+        _unloading(models.engine_client).begin(adapter.lora_int_id)
+    return result
+
+
 def _add_first(engine: Any, call: functools.partial[Any]) -> Any:
     if (request := _new_adapter(engine, call)) is not None:
         engine.add_lora(request)
@@ -93,16 +105,32 @@ def _add_first(engine: Any, call: functools.partial[Any]) -> Any:
 
 
 async def _add_first_async(engine: Any, call: functools.partial[Any]) -> Any:
-    if (request := _new_adapter(engine, call)) is not None:
-        await engine.add_lora(request)
-    return await call()
+    if (adapter := _adapter(engine, call)) is None:
+        return await call()
+    with _unloading(engine).admitting(adapter.lora_int_id):
+        if _new_adapter(engine, call) is not None:
+            await engine.add_lora(adapter)
+        return await call()
+
+
+def _adapter(engine: Any, call: functools.partial[Any]) -> Any:
+    """The request's, if that is a version."""
+    request = engine.vllm_config.lora_config and arguments_of(call).get("lora_request")
+    return request if request is not None and is_version(request.lora_path) else None
 
 
 def _new_adapter(engine: Any, call: functools.partial[Any]) -> Any:
-    request = engine.vllm_config.lora_config and arguments_of(call).get("lora_request")
-    if request is None or not is_version(request.lora_path):
-        return None
-    return None if _paths(engine).get(request.lora_int_id) == request.lora_path else request
+    request = _adapter(engine, call)
+    return (
+        None if request is None or _paths(engine).get(request.lora_int_id) == request.lora_path else request
+    )
+
+
+def _unloading(engine: Any) -> Unloading:
+    if "_reshard_unloading" not in vars(engine):
+        engine._reshard_unloading = Unloading(engine, _paths(engine))
+    unloading: Unloading = engine._reshard_unloading
+    return unloading
 
 
 def _note_path(engine: Any, request: Any) -> None:

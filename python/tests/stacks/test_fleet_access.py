@@ -80,19 +80,35 @@ def test_the_server_is_one_reader_under_its_present_followers_name(server, store
             until(lambda name=name: [it.name for it in store.readers(model)] == [name])
 
 
+def nameless_files(core) -> set[str]:
+    """A worker keeps each adapter that it has fetched in one."""
+    links = set()
+    for process in (core, *core.children(recursive=True)):
+        for it in Path(f"/proc/{process.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                links.add(str(it.readlink()))
+    return {it for it in links if it.startswith(tempfile.gettempdir()) and it.endswith("(deleted)")}
+
+
+def test_an_unloaded_adapters_files_go_once_its_last_request_has_ended(server, store, model):
+    had = nameless_files(root := psutil.Process(server._group))
+    assert load(server, model, publish(store, model, lora(1))) == 200
+    files = nameless_files(root) - had
+    assert files
+    asked = {"model": model, "prompt": [5, 17], "max_tokens": 100, "ignore_eos": True, "stream": True}
+    lines = requests.post(f"{server.url}/v1/completions", json=asked, stream=True).iter_lines()
+    next(lines)
+    # A worker that lost the adapter in mid-request couldn't fetch it again.
+    store.remove(model, 1)
+    assert requests.post(f"{server.url}/v1/unload_lora_adapter", json={"lora_name": model}).ok
+    assert b'"finish_reason":"length"' in b"".join(lines)
+    until(lambda: not files & nameless_files(root))
+
+
 def test_no_engine_swaps_an_adapter_that_another_cannot_fetch(server, store, model):
     def answer(engine):
         asked = {"model": model, "prompt": [5, 17], "max_tokens": 1, "temperature": 0, "logprobs": 5}
         return post_to(server, engine, "v1/completions", **asked)["choices"][0]["logprobs"]
-
-    def nameless_files(core) -> set[str]:
-        """A worker keeps each adapter that it has fetched in one."""
-        links = set()
-        for process in (core, *core.children(recursive=True)):
-            for it in Path(f"/proc/{process.pid}/fd").iterdir():
-                with contextlib.suppress(FileNotFoundError):
-                    links.add(str(it.readlink()))
-        return {it for it in links if it.startswith(tempfile.gettempdir()) and it.endswith("(deleted)")}
 
     first, second = (publish(store, model, lora(seed)) for seed in (1, 2))
     assert load(server, model, first) == 200
