@@ -15,12 +15,16 @@ Whole tensors that take more than a 16th of the host's memory have no buffers, s
 
 ## Fix
 
-None yet. Spooling them to disk beforehand would take a copy of the model for each rank, which is 1.1 TB for 70B parameters on eight ranks. One copy for a host, shared
-by its ranks, would end it.
+In part. `update_weights` spools them to a file while the engine serves. That takes a copy for each rank, which is 1.1 TB for 70B parameters on eight ranks.
+With no room for it a rank still reads in the load, since the only other choice is to refuse every version. One copy for a host would make that rarer, and wasn't built.
 
 It used to affect every large model under layerwise reload, `--enable-lora` or online quantisation. Those now keep [only their own boxes](../rehearsed-loads.md), and stream nothing.
 EPLB is left, and loaders that compute with a whole tensor before they slice it.
 
 ## Test
 
-`test_a_streamed_version_is_loaded_without_the_cluster`, in `python/tests/stacks/test_vllm_engine.py`, which is expected to fail.
+`test_a_streamed_version_is_loaded_without_the_cluster`, in `python/tests/stacks/test_vllm_engine.py`, which is expected to fail in its case with no disk.
+
+## Cost
+
+Each such update writes and reads the tensors once more on each rank, and its pause reads a disk in place of the network.

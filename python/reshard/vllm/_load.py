@@ -258,7 +258,7 @@ class Load:
         if needed > WHOLE_SHARE * min(psutil.virtual_memory().total, get_cgroup_memory_limit() or math.inf):
             logger.warning(
                 "reshard has no room on each rank for %.1f GB of whole tensors. So every update reads "
-                "them from the stores while the engine waits, without deltas or the relay.",
+                "them from the stores through a file, without deltas or the relay.",
                 needed / 1e9,
             )
             for meta in metas:

@@ -137,7 +137,7 @@ def _begin(worker: Worker, method: str, *arguments: Any) -> bool:
         elif method == "shutdown_weight_transfer_engine" and not is_updating:
             engine.errand = Errand(engine.disconnecting())
         elif method in ("reshard_stage", "reshard_apply"):
-            engine.errand = Errand(engine.following(Update(*arguments[0])))
+            engine.errand = Errand(engine.following(Update(*arguments[0]), loads=method == "reshard_apply"))
     return _advance(worker)
 
 

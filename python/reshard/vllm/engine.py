@@ -10,7 +10,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import json
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -36,7 +36,6 @@ from reshard._engines.settings import Settings
 from reshard.serving import Update
 from reshard.torch._quantising.served import wanted
 from reshard.torch._team import describe
-from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
 from . import _fit, _frozen, _packing, _reload
 from ._expected import forms_by_config
@@ -44,6 +43,7 @@ from ._guard import refuse_an_unguarded_server
 from ._load import Load
 from ._log import logger
 from ._ranks import of_all_ranks, on_all_ranks
+from ._streamed import spooled
 from ._worker import extend_worker
 
 
@@ -117,6 +117,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     _follower: Follower | None = None
     #: The version that `finish_weight_update` loads, and its hold if it has streamed tensors.
     _pending: tuple[reshard.Info, reshard.Held | None] | None = None
+    #: That version's streamed tensors.
+    _streamed: Iterable[tuple[str, torch.Tensor]] = ()
 
     #: Whether the open update has lost its version, because the engine was told to read another model.
     _was_dropped = False
@@ -168,7 +170,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._check_awake()
             _frozen.refuse_void(self._load.frozen, self.void)
             with self._load.reloading(), _packing.experts_packed(self.model):
-                self._write(self._load, self._pending[1])
+                self._write(self._load)
                 _reload.finish(self.model, self.model_config, self.device)
             self.void.clear()
             _reload.settle_heads_bias(self.model)
@@ -210,16 +212,20 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             yield from self._prepare(info)
             yield from self._thaw()
 
-    def receiving(self, update: UpdateInfo) -> Steps[None]:
+    def receiving(self, update: UpdateInfo, *, loads: bool = True) -> Steps[None]:
         self._was_dropped = False
         self._release()
         try:
             yield from self._receive(natural("version", update.version), update.model, update.fingerprint)
+            if loads and self._load and self._pending and (held := self._pending[1]):
+                names, timeout = self._load.streamed, lambda: self._connected()[1].timeout
+                self._streamed = yield from aside(lambda: spooled(held, names, timeout))
         except Exception:
+            self._release()
             yield from self._thaw()
             raise
 
-    def following(self, update: Update) -> Steps[None]:
+    def following(self, update: Update, *, loads: bool) -> Steps[None]:
         """All that a version from `reshard follow` needs before `finish_weight_update`."""
         ahead: Ahead = "pull" if update.pin is None else "nothing"
         yield from self.initialising(
@@ -234,11 +240,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             ),
             is_followed=True,
         )
-        yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint))
+        yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint), loads=loads)
 
     def stage(self, update: Update) -> int:
         """Bring a version to the buffers, where it stays until the next call. Return the bytes pulled."""
-        self._run(self.following(update))
+        self._run(self.following(update, loads=False))
         self._release()
         return self._follower.received_bytes() if self._follower else 0
 
@@ -373,7 +379,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         with set_current_vllm_config(self.vllm_config):
             return Load(self.model, self.model_config, self.device, info, known, self._expected)
 
-    def _write(self, load: Load, held: reshard.Held | None) -> None:
+    def _write(self, load: Load) -> None:
         # Only a load can show that these tensors are the model's, so the first is made to be taken back.
         guarded = not load.proven and _reload.is_direct(self.model)
         self.torn = self.torn or not guarded
@@ -381,9 +387,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             if guarded:
                 undo.enter_context(_reload.undone(self.model, only_on_failure=True))
             start_reload(self.model)
-            # A version with streamed tensors is always held.
-            keep, timeout = load.streamed.__contains__, self._connected()[1].timeout
-            loaded = load.write(() if held is None else whole_tensors(held, keep, BATCH_BYTES, timeout))
+            loaded = load.write(self._streamed)
             if not load.proven:
                 _reload.check_complete(self.model, self.model_config, loaded, self._known or ())
             _reload.keep_ties(self.model)
@@ -391,7 +395,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     def _release(self) -> None:
         """Forget the pending version, and let the follower go on. That is idle, so nothing waits."""
-        pending, self._pending = self._pending, None
+        pending, self._pending, self._streamed = self._pending, None, ()
         if pending and pending[1]:
             pending[1].close()
         if pending and self._follower:

@@ -128,6 +128,11 @@ def cold_start(config: VllmConfig) -> torch.nn.Module:
         return get_model(vllm_config=config)
 
 
+def stream_in_batches(rank: int, has_disk: bool) -> None:
+    mock.patch("reshard.vllm._streamed.BATCH_BYTES", 1 << 19).start()
+    mock.patch("reshard.torch._spool._is_on_disk", return_value=has_disk).start()
+
+
 def boot_behind_rust(rank: int, checkpoint: Path) -> None:
     config = configure(checkpoint)
     with mock.patch.dict(os.environ, VLLM_USE_RUST_FRONTEND="1"):

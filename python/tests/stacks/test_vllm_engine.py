@@ -159,15 +159,21 @@ def test_even_a_first_version_is_staged_with_the_model_untouched(
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
-@known_bug("vllm-streamed-load-waits-for-the-cluster", certain=True)
-def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, model, publish, start):
+@pytest.mark.parametrize(
+    "has_disk",
+    [True, pytest.param(False, marks=known_bug("vllm-streamed-load-waits-for-the-cluster", certain=True))],
+)
+def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, model, publish, start, has_disk):
     init = {"model": model, "url": own_cluster.url}
     pair.run(rank.boot, start, init, **WAYS["no room"][0])
+    pair.run(rank.stream_in_batches, has_disk)
     with reshard.connect(own_cluster.url) as store:
-        pair.run(rank.receive, publish(llama(1), store)[0])
+        version, folder = publish(llama(1), store)
+        pair.run(rank.receive, version)
     pair.run(rank.initialise, {**init, "timeout": 1})
     with own_cluster.paused():
         assert [it.exception() for it in pair.start(rank.finish)] == [None, None]
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
 def test_no_worker_starts_behind_the_front_end_that_has_no_guard(pair, start):
