@@ -27,8 +27,21 @@ class Server:
     #: The `Authorization` header of each `post`.
     credential: str | None = None
 
-    def __init__(self, url: str, group: int) -> None:
-        self.url, self._group = url, group
+    def __init__(self, url: str, command: list[str], environment: dict[str, str]) -> None:
+        self.url, self._command, self._environment = url, command, environment
+
+    def start(self) -> None:
+        # A session of its own would escape `nice`, since Linux shares the cores among sessions first.
+        self._process = subprocess.Popen(self._command, env=self._environment, process_group=0)
+        self._group = self._process.pid
+        while not _is_up(self):
+            assert self._process.poll() is None, "the server has exited"
+            time.sleep(0.2)
+
+    def kill(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._group, signal.SIGKILL)
+        self._process.wait()
 
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:
@@ -68,6 +81,14 @@ class Server:
         options = {"max_tokens": 16, "ignore_eos": True, "return_weight_versions": True}
         (choice,) = self.post("v1/completions", prompt=[5, 17], **options)["choices"]
         return [it["version"] for it in choice["weight_versions"]]
+
+    def sample(self, prompt: list[int], tokens: int) -> tuple[list[int], list[float], list[dict]]:
+        """An answer's tokens, the logarithms of their probabilities, and the spans of its versions."""
+        options = {"max_tokens": tokens, "ignore_eos": True, "logprobs": 0, "temperature": 1}
+        options |= {"return_tokens_as_token_ids": True, "return_weight_versions": True}
+        (choice,) = self.post("v1/completions", prompt=prompt, **options)["choices"]
+        chosen = [int(it.removeprefix("token_id:")) for it in choice["logprobs"]["tokens"]]
+        return chosen, choice["logprobs"]["token_logprobs"], choice["weight_versions"]
 
     @contextlib.contextmanager
     def under_load(self) -> Iterator[set[str]]:
@@ -134,17 +155,13 @@ def launched(kind: type[Server], command: list[str], environment: dict[str, str]
     reserved.bind(("127.0.0.1", 0))
     port = reserved.getsockname()[1]
     command = [*command, "--host", "127.0.0.1", "--port", str(port)]
-    # A session of its own would escape `nice`, since Linux shares the cores among sessions first.
-    with reserved, subprocess.Popen(command, env=environment, process_group=0) as process:
+    server = kind(f"http://127.0.0.1:{port}", command, environment)
+    with reserved:
         try:
-            server = kind(f"http://127.0.0.1:{port}", process.pid)
-            while not _is_up(server):
-                assert process.poll() is None, "the server has exited"
-                time.sleep(0.2)
+            server.start()
             yield server
         finally:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
+            server.kill()
 
 
 def _is_up(server: Server) -> bool:

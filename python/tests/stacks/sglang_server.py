@@ -35,6 +35,14 @@ class Sglang(Server):
         ]
         return {token: value for value, token, _ in likeliest}
 
+    def sample(self, prompt: list[int], tokens: int) -> tuple[list[int], list[float], list[dict]]:
+        sampling = {"max_new_tokens": tokens, "temperature": 1, "ignore_eos": True}
+        info = self.post("generate", input_ids=prompt, sampling_params=sampling, return_logprob=True)[
+            "meta_info"
+        ]
+        values, chosen, _ = zip(*info["output_token_logprobs"], strict=True)
+        return list(chosen), list(values), info["weight_versions"]
+
     def versions_of_an_answer(self) -> list[str]:
         return [it["version"] for it in self.generate([5, 17], 16)["weight_versions"]]
 

@@ -8,6 +8,7 @@ from test_following import until
 import reshard
 from reshard.torch import Publisher
 
+from . import turmoil
 from .models import llama, nudge, save
 from .server import serving
 
@@ -84,3 +85,9 @@ def test_a_wrong_shape_is_named_and_the_engine_serves_on(server, store, model, t
     assert is_ready(server) and server.versions_of_an_answer() == ["1"]
     assert server.answers_as(llama(1), LONG_PROMPT)
     assert follower.wait(store.revert(model, good)) == 3
+
+
+def test_each_token_is_the_work_of_the_version_that_it_names_under_faults(
+    server, cluster, store, model, trainer
+):
+    turmoil.check(server, cluster, store, model, trainer)

@@ -19,7 +19,7 @@ from reshard.sglang._calls import ReshardCall
 from reshard.sglang._serving import Replica
 from reshard.torch import Publisher
 
-from . import models
+from . import models, turmoil
 from .models import nudge, save
 from .sglang_server import serving
 
@@ -266,6 +266,12 @@ def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, 
     assert requests.post(f"{server.url}/reshard/apply", json=update, headers=headers).status_code == 403
     server.post("reshard/apply", **update)
     assert server.versions_of_an_answer() == ["2"]
+
+
+def test_each_token_is_the_work_of_the_version_that_it_names_under_faults(
+    server, cluster, store, model, trainer
+):
+    turmoil.check(server, cluster, store, model, trainer)
 
 
 def test_the_command_follows_a_pin_back_and_undoes_the_engines_own_reload(
