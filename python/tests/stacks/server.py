@@ -18,17 +18,14 @@ import torch
 from reshard import _native
 
 
-def token() -> dict[str, str]:
-    """The header for a call to a guarded route."""
-    return {"X-Reshard-Token": _native.engine_token()}
-
-
 class Server:
     #: The `Authorization` header of each `post`.
     credential: str | None = None
 
     def __init__(self, url: str, command: list[str], environment: dict[str, str]) -> None:
         self.url, self._command, self._environment = url, command, environment
+        #: The header for a guarded route. A test's own cluster brings another token.
+        self.token = {"X-Reshard-Token": _native.engine_token()}
 
     def start(self) -> None:
         # A session of its own would escape `nice`, since Linux shares the cores among sessions first.
@@ -56,7 +53,7 @@ class Server:
             os.killpg(self._group, signal.SIGCONT)
 
     def post(self, path: str, **body) -> dict | None:
-        headers = {"Authorization": self.credential, **token()}
+        headers = {"Authorization": self.credential, **self.token}
         response = requests.post(f"{self.url}/{path}", json=body, headers=headers)
         response.raise_for_status()
         return response.json() if response.content else None

@@ -29,7 +29,7 @@ from reshard.vllm import _adapter_calls, _adapters
 
 from . import trainers
 from .models import save
-from .server import serving, token
+from .server import serving
 from .test_fleet_loading import dense
 
 pytestmark = pytest.mark.xdist_group("fleet-adapters")
@@ -71,7 +71,7 @@ def publish(store, model, adapter, **options) -> str:
 def load(server, name, path) -> str | None:
     """It returns the reason for a refusal."""
     body = {"lora_name": name, "lora_path": str(path), "load_inplace": True}
-    response = requests.post(f"{server.url}/v1/load_lora_adapter", json=body, headers=token())
+    response = requests.post(f"{server.url}/v1/load_lora_adapter", json=body, headers=server.token)
     return None if response.ok else response.json()["error"]["message"]
 
 

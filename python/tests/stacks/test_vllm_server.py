@@ -398,8 +398,9 @@ def test_an_old_label_does_not_pass_for_a_number_of_the_next_model(server, model
     assert engine.send_weights() == loaded + 1 and server.answers_as(trainer, PROMPT)
 
 
-def test_a_trainer_on_another_cluster_is_refused(server, model, trainer, engine, own_cluster):
+def test_a_trainer_on_another_cluster_is_refused(server, model, trainer, engine, monkeypatch, own_cluster):
     """`own_cluster` comes last, since it becomes the default of later connections."""
+    monkeypatch.setenv("RESHARD_ENGINE_TOKEN", server.token["X-Reshard-Token"])
     for _ in range(2):
         engine.send_weights()
     before = server.checksums(), server.version()
