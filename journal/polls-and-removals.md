@@ -25,4 +25,5 @@ None of the rejected ones was built or timed.
 
 ## What is left
 
-A poll too short for an answer can miss a removal of the last second. A reader that can't reach the catalog gets its staged version after half of its timeout.
+A poll too short for an answer goes by the last one, if that is under 5 s old, and so can miss a removal of that time. A call of 0 s can ask nobody.
+To be exact it must either get nothing, or every `rm` must wait out those 5 s before anybody sees its effect. That wasn't built.

@@ -7,8 +7,9 @@
 **Cause.** [Repeated calls count as one](../watches.md), so the call that found finished work asked nobody.
 
 **Fix.** That call asks whether the version exists, for up to half of its timeout. Work that waits for a call also asks each second. [The options](../polls-and-removals.md).
-A poll too short for an answer can still miss a removal of the last second, and a reader that can't reach the catalog misses any.
+A reader that was paused or cut off at first missed any removal. It now gives its work only if the catalog has confirmed the version in this call or in the last 5 s.
+A poll too short for an answer can still miss a removal within that time, and usually of the last second.
 
-**Test.** `python/tests/test_polls_and_removals.py`. `a_call_never_returns_what_was_right_only_for_an_earlier_one` expected the removed version once, and now expects `NotFound` at once.
+**Test.** `python/tests/test_polls_and_removals.py`, with an expected failure for what is left. `a_call_never_returns_what_was_right_only_for_an_earlier_one` expected the removed version once, and now expects `NotFound` at once.
 
-**Cost.** One read of the catalog in a poll that finds finished work, and one a second while work waits. In an outage such a poll takes half of its timeout, and one with no timeout waits for the catalog. Nodes have one new request.
+**Cost.** One read of the catalog in a poll that finds finished work, and one a second while work waits. From 5 s into an outage a poll times out, though its version is staged. So does a short one while the catalog takes that long to answer. Nodes have one new request.

@@ -1,8 +1,15 @@
 """A poll gives nothing of a version that was removed since the last one."""
 
+import signal
+import subprocess
+import sys
+import time
+
 import numpy as np
 import pytest
+from conftest import is_stopped
 from faults.rig import PATIENCE, publish, until
+from known import known_bug
 
 import reshard
 
@@ -40,6 +47,59 @@ def test_a_poll_that_never_waits_is_told_of_a_removal_too(store, model):
         until(lambda: poll() == 1, "the version")
         store.remove(model, 1)
         until(lambda: poll() is reshard.NotFound, "the news of its removal")
+
+
+POLLER = """
+import numpy as np, reshard
+
+with reshard.connect() as store:
+    reader = store.reader(input(), [reshard.Shard("w", np.zeros(1024, np.int32))])
+    with reader.stage(1) as staged:
+        staged._native.set_aside()
+    input("staged\\n")
+    try:
+        print(reader.fetch(1, timeout=0.1), flush=True)
+    except (reshard.Timeout, reshard.NotFound):
+        print("nothing", flush=True)
+    input()
+    try:
+        print(reader.fetch(1))
+    except reshard.NotFound:
+        print("removed")
+"""
+#: For how long a reader trusts the catalog's word that a version exists.
+TRUSTS_S = 5
+
+
+@pytest.mark.parametrize(
+    ("away_s", "removes"),
+    [
+        (TRUSTS_S, True),
+        (TRUSTS_S, False),
+        pytest.param(0, True, marks=known_bug("poll-returns-a-removed-version")),
+    ],
+)
+def test_a_reader_that_cannot_hear_of_a_removal_waits_for_the_catalog(own_cluster, model, away_s, removes):
+    def tell(line: str) -> str:
+        print(line, file=poller.stdin, flush=True)
+        return poller.stdout.readline().strip()
+
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with reshard.connect() as store, subprocess.Popen([sys.executable, "-c", POLLER], **pipes) as poller:
+        publish(store, model, 1)
+        assert tell(model) == "staged"
+        poller.send_signal(signal.SIGSTOP)
+        try:
+            until(lambda: is_stopped(poller.pid), "the poller to stop")
+            if removes:
+                store.remove(model, 1)
+            time.sleep(away_s)
+            with own_cluster.paused():
+                poller.send_signal(signal.SIGCONT)
+                assert tell("") == "nothing"
+        finally:
+            poller.send_signal(signal.SIGCONT)
+        assert tell("") == ("removed" if removes else "1")
 
 
 def test_a_poll_does_not_raise_for_a_version_that_has_come_and_gone(store, model):

@@ -230,14 +230,14 @@ impl Store {
         }
     }
 
-    /// Whether the catalog says that a version no longer exists. It is false if the question fails.
-    pub(crate) async fn is_removed(&self, model: &str, number: u64) -> bool {
+    /// Whether the catalog says that a version exists, unless the question fails.
+    pub(crate) async fn exists(&self, model: &str, number: u64) -> Option<bool> {
         if let Some(node) = self.node()
             && let Ok(exists) = node.has_version(model, number).await
         {
-            return !exists;
+            return Some(exists);
         }
-        self.without_node(self.session().has_version(model, number)).await == Some(Ok(false))
+        self.without_node(self.session().has_version(model, number)).await?.ok()
     }
 
     /// Does `work` over the network in the place of a node that has failed. This client may have no network, or have lost

@@ -66,7 +66,7 @@ impl MovingOn {
             _ => Selector::After(number),
         };
         let removal = async {
-            while !store.is_removed(model, number).await {
+            while store.exists(model, number).await != Some(false) {
                 tokio::time::sleep(LOOK_FOR_REMOVAL_EVERY).await;
             }
         };

@@ -39,6 +39,7 @@ const MOSTLY_CHANGED: f64 = 0.5;
 const SELECTORS_SPARED: usize = 4;
 const UNCONFIRMED: &str = ", while checking that an earlier call's work is still the answer; if that keeps happening, give \
                            a longer timeout, use stage(wait=False), or poll with after=";
+const IN_DOUBT: &str = ", while asking the catalog whether the version that is staged still exists";
 const OVERTAKEN: &str = ", having dropped an earlier call's work because this store has since been told of a newer \
                          version; if that keeps happening, use stage(wait=False), or give this reader a store of its own";
 
@@ -203,6 +204,7 @@ impl Attempts {
                 presence.refresh(began, timeout.saturating_sub(began.elapsed()) / 2).await;
                 (_, outcome) = parked.await;
             }
+            let doubted = presence.clone().filter(|it| begun_in != call && it.is_in_doubt(began));
             errand = match outcome {
                 Outcome::LeftWithNode(took) => begin(took),
                 outcome if is_unconfirmed => self.errand(
@@ -222,6 +224,15 @@ impl Attempts {
                 _ if is_overtaken => {
                     *setback.lock() = OVERTAKEN;
                     begin(Duration::ZERO)
+                }
+                outcome if doubted.is_some() => {
+                    *setback.lock() = IN_DOUBT;
+                    self.errand(begun_in, selector, async move {
+                        if let Some(presence) = doubted {
+                            presence.outwait_doubt(began).await;
+                        }
+                        outcome
+                    })
                 }
                 outcome if outcome.has_less_than(tenure) => self.errand(call, selector, outcome.kept(tenure)),
                 Outcome::Staged { stage, confirmation, .. } => {

@@ -8,13 +8,17 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Store, moving_on::LOOK_FOR_REMOVAL_EVERY};
+
+/// How long the catalog's word that a version exists is good for a call that can't wait for another.
+const TRUSTED_FOR: Duration = Duration::from_secs(5);
 
 /// Whether the version of some finished work still exists.
 pub(super) struct Presence {
@@ -34,17 +38,33 @@ struct Version {
     model: String,
     number: u64,
     is_removed: AtomicBool,
+    /// The latest moment at which it is known to have existed.
+    existed_at: Mutex<Instant>,
 }
 
 impl Version {
     async fn ask(&self) {
-        self.is_removed.fetch_or(self.store.is_removed(&self.model, self.number).await, Relaxed);
+        let asked_at = Instant::now();
+        match self.store.exists(&self.model, self.number).await {
+            Some(true) => {
+                let mut existed_at = self.existed_at.lock();
+                *existed_at = asked_at.max(*existed_at);
+            }
+            Some(false) => self.is_removed.store(true, Relaxed),
+            None => {}
+        }
     }
 }
 
 impl Presence {
     pub fn new(store: &Store, model: &str, number: u64, since: Instant, told: u64) -> Self {
-        let version = Version { store: store.clone(), model: model.into(), number, is_removed: false.into() };
+        let version = Version {
+            store: store.clone(),
+            model: model.into(),
+            number,
+            is_removed: false.into(),
+            existed_at: since.into(),
+        };
         let (version, (is_parked, mut parked)) = (Arc::new(version), watch::channel(false));
         let (watched, mut asked) = (version.clone(), since);
         let watcher = store.session().environment.spawn(async move {
@@ -72,6 +92,22 @@ impl Presence {
         if self.since < began && !patience.is_zero() && !self.is_being_asked.swap(true, Relaxed) {
             _ = timeout(patience, Box::pin(self.version.ask())).await;
             self.is_being_asked.store(false, Relaxed);
+        }
+    }
+
+    /// Whether a call that `began` then has neither its own answer from the catalog, nor a recent one.
+    pub fn is_in_doubt(&self, began: Instant) -> bool {
+        let existed_at = *self.version.existed_at.lock();
+        !self.is_removed() && existed_at < began && existed_at.elapsed() >= TRUSTED_FOR
+    }
+
+    pub async fn outwait_doubt(&self, began: Instant) {
+        loop {
+            Box::pin(self.version.ask()).await;
+            if !self.is_in_doubt(began) {
+                return;
+            }
+            sleep(LOOK_FOR_REMOVAL_EVERY).await;
         }
     }
 
