@@ -31,11 +31,17 @@ def megatron(**parallelism) -> Iterator[None]:
         )
         patch.setattr(grouped_gemm_util, "assert_grouped_gemm_is_available", lambda: None)
         patch.setattr(moe_utils, "te_general_gemm", None, raising=False)
+        groups = dist.distributed_c10d._world.pg_map
+        earlier = set(groups)
         parallel_state.initialize_model_parallel(create_gloo_process_groups=False, **parallelism)
         try:
             yield
         finally:
             parallel_state.destroy_model_parallel()
+        # Megatron only forgets its groups, which keep a hundred sockets and fifty threads in each rank.
+        dist.barrier()
+        for group in set(groups) - earlier:
+            dist.destroy_process_group(group)
 
 
 def chunks_like(config, padded_vocabulary: int, **settings) -> list:
