@@ -1,4 +1,4 @@
-# A woken trainer's first save takes its model over (open)
+# A woken trainer's first save took its model over
 
 ## Found by
 
@@ -14,13 +14,17 @@ The catalog first hears of a trainer when it opens a writer, so the woken one pa
 
 ## Fix
 
-None. A first save could be refused if another launch has begun since that store's load. But a dying trainer's first save, on its way out, would then lock its
-successor out. To tell the two apart the catalog must know which of them started later, and a load is a read, which leaves no record.
+A checkpoint's `run` names its trainer's first launch. A store notes the model's newest version when it loads, or first asks `exists()`. Its first save is refused if another trainer has begun to save since.
+A trainer that has done neither is a new run, and takes the model over.
+
+The check comes just before the writer opens, and is no part of that. A trainer that is paused between the two, and replaced then, still takes the model over. Closing that needs an opening
+which the catalog refuses unless a given launch is the newest.
 
 ## Test
 
-`test_nor_does_its_first_save` in `python/tests/torch_sync/test_replaced.py` is expected to fail.
+`test_nor_does_its_first_save` in `python/tests/torch_sync/test_replaced.py`. The test after it is expected to fail.
 
 ## Cost
 
-None.
+Two more questions to the catalog in each load and first save. If a dying trainer's very first save comes after its successor's load, the successor is refused and must load again.
+A load leaves no record, so nothing says which of them started later. Either way the id doesn't move back.

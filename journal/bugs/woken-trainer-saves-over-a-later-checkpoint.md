@@ -18,7 +18,7 @@ A store remembers the first launch of its last writer of each model, and a save 
 
 torch's saving process writes it to shared memory as soon as its writer has opened. The save's result would have been a simpler way back, but a trainer that is paused in its first save gets no result.
 
-A trainer that has [never begun a save](first-save-of-a-woken-trainer.md) still takes the model over.
+A trainer's [first save](first-save-of-a-woken-trainer.md) has a rule of its own.
 
 ## Test
 

@@ -44,11 +44,34 @@ def test_a_replaced_trainers_save_does_not_become_the_last_checkpoint(cluster, s
     save(store, model, 1001)
 
 
-@known_bug("first-save-of-a-woken-trainer", certain=True)
-def test_nor_does_its_first_save(cluster, store, model):
-    with reshard.connect(cluster.url) as woken:
-        assert not CheckpointReader(woken, model, "last").exists()
+@pytest.mark.parametrize("resumes", [False, True])
+def test_nor_does_its_first_save(cluster, store, model, resumes):
+    def resume(connection):
+        if (reader := CheckpointReader(connection, model, "last")).exists():
+            dcp.load({"w": torch.tensor([0])}, storage_reader=reader)
+
+    with reshard.connect(cluster.url) as dying, reshard.connect(cluster.url) as woken:
+        if resumes:
+            save(dying, model, 1)
+        resume(woken)
+        resume(store)
+        if resumes:
+            save(dying, model, 2)
         save(store, model, 1000)
-        with suppress(dcp.CheckpointException):
-            save(woken, model, 1)
+        with pytest.raises(reshard.Conflict, match="a later launch"):
+            save(woken, model, 3)
+        assert store.get(model, "w", "last")[0] == 1000
+        save(store, model, 1001)
+        resume(woken)
+        save(woken, model, 1002)
+
+
+@known_bug("first-save-of-a-woken-trainer", certain=True)
+def test_nor_does_a_first_save_that_was_paused_while_it_planned(cluster, store, model):
+    planner = dcp.DefaultSavePlanner()
+    planner.finish_plan = lambda plan: save(store, model, 1000) or plan
+    with reshard.connect(cluster.url) as woken, suppress(dcp.CheckpointException):
+        assert not CheckpointReader(woken, model, "last").exists()
+        writer = CheckpointWriter(woken, model)
+        dcp.save({"w": torch.tensor([1])}, checkpoint_id="last", storage_writer=writer, planner=planner)
     assert store.get(model, "w", "last")[0] == 1000

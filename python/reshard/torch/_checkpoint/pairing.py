@@ -9,14 +9,14 @@ from __future__ import annotations
 
 import threading
 from collections import defaultdict
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from types import FrameType
 from typing import NamedTuple
 
 import torch
 
-from reshard import InvalidArgument
+from reshard import Conflict, InvalidArgument
 from reshard._native import draw_launch
 from reshard._store import FirstLaunch
 
@@ -86,6 +86,7 @@ class _Save(NamedTuple):
     missed: list[str | None]
     launch: str
     continues: FirstLaunch | None
+    is_replaced: bool
     has_timeout: bool
 
 
@@ -94,7 +95,7 @@ def agree_on_save(
     team: Team,
     entry: Entry,
     name: str,
-    continues: FirstLaunch | None,
+    past: Callable[[], tuple[FirstLaunch | None, bool]],
     timeout: float | None,
 ) -> tuple[str, FirstLaunch | None]:
     """Wait for all ranks, and raise on all unless they are at the same save.
@@ -102,7 +103,7 @@ def agree_on_save(
     It returns the save's launch, and the one that it continues: that of the first rank which has one.
     """
     call = team.call(f"save of model {name!r}", timeout)
-    saves = call.agree(lambda: _Save(entry.id, entry.missed(), draw_launch(), continues, timeout is not None))
+    saves = call.agree(lambda: _Save(entry.id, entry.missed(), draw_launch(), *past(), timeout is not None))
     ids = {save.id for save in saves}
     if len(ids - {None}) > 1:
         raise InvalidArgument(
@@ -117,9 +118,16 @@ def agree_on_save(
             "may be at different steps; give this save a new checkpoint_id, such as its step, on every rank"
         )
     entry.settle()
+    continues = next((save.continues for save in saves if save.continues), None)
+    if continues is None and any(save.is_replaced for save in saves):
+        raise Conflict(
+            f"a later launch has saved model {name!r} since this trainer looked for its checkpoint, so this "
+            "one should stop. To take the model back on purpose, load a checkpoint again, or connect anew",
+            "launch_replaced",
+        )
     if any(save.has_timeout for save in saves):
         meet_before_each_step(driver, team, f"save of model {name!r}", timeout)
-    return saves[0].launch, next((save.continues for save in saves if save.continues), None)
+    return saves[0].launch, continues
 
 
 def agree_on_load(driver: FrameType, team: Team, entry: Entry, request: str, timeout: float | None) -> None:

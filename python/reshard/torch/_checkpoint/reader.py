@@ -28,6 +28,7 @@ from .._sharing import SummedTensor, WeakTensor
 from .._values import assign, is_direct, storages
 from . import items, pairing
 from .calls import done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
+from .launches import Sight, sights
 from .link import Link
 from .writer import CheckpointWriter
 
@@ -103,6 +104,8 @@ class CheckpointReader(StorageReader):
 
     def exists(self) -> bool:
         """Tell whether there is a checkpoint to load. If the cluster can't say, it raises."""
+        if self._name not in (seen := sights(store := self._link.store())):
+            seen[self._name] = Sight.of(store, self._name, self._timeout)
         try:
             self._hold().close()
         except NotFound:
@@ -182,6 +185,7 @@ class CheckpointReader(StorageReader):
                 self._check_targets(plan, planner, metadata)
             else:
                 refuse_mapped_twice(_planned_tensors(plan, planner))
+            sight = Sight.of(store, self._name, self._timeout)
             rooms = [_room(item, chosen.info) for item in plan.items]
             with (
                 store._unlisted_reader(self._name, rooms, self._timeout) as reader,
@@ -191,7 +195,7 @@ class CheckpointReader(StorageReader):
                 pairs = zip(plan.items, rooms, strict=True)
                 filled = ((it.dest_index.fqn, self._load(it, room, staged, planner)) for it, room in pairs)
                 _refuse_aliases(filled, list(filter(is_foreign, _planned_tensors(plan, planner))))
-        self.version = version
+        self.version, sights(store)[self._name] = version, sight
         return done(None)
 
     def _hold(self) -> Held:

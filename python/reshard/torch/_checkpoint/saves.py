@@ -18,7 +18,7 @@ from .._saving import EarlierSaves
 from .._team import Team
 from . import outcomes, pipe
 from .calls import has_saving_process
-from .launches import SharedLaunch
+from .launches import SharedLaunch, Sight
 from .pairing import Entry
 from .staging import copy_sharding, is_plain_memory, sharding_of, snapshot, tensors_in
 from .turns import Turn
@@ -34,6 +34,8 @@ class Save:
         self.meta: Any = None
         #: In process mode, where it leaves its first launch.
         self.shared_launch: SharedLaunch | None = None
+        #: What the caller's store saw when it resumed.
+        self.sight: Sight | None = None
         self._model = model
         self._turn: Turn | None = None
         self._on_the_group: EarlierSaves | None = None

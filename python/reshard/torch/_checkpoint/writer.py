@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import functools
 import json
 import os
 import sys
@@ -24,7 +25,7 @@ from .._team import Team, describe
 from . import pairing
 from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .items import to_shards
-from .launches import SharedLaunch, shared_launch
+from .launches import RUN_PREFIX, SharedLaunch, Sight, shared_launch, sights
 from .link import Link
 from .saves import Save, StagedState, Staging
 from .staging import snapshot
@@ -64,7 +65,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     A process's saves of one model commit in the order of their calls. A save's `checkpoint_id` becomes a pin,
     which keeps the checkpoint until `store.unpin` or the next save under that id.
 
-    A store's first save takes the model over. Its later ones are refused once another trainer has done that.
+    A store's first save takes the model over, unless another trainer has done so since this store's load. Its
+    later ones are refused once another has.
 
     Args:
         store: From `reshard.connect`. A pickled writer has no credential, and connects anew.
@@ -122,8 +124,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         # Saves on one process group would mix their collectives.
         save.wait(for_all_models=team.size > 1)
         save.wait_for_the_group()
-        first = self._link.first_launches().get(self._name)
-        launches = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, first, self._timeout)
+        past = functools.partial(self._past, save)
+        launches = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, past, self._timeout)
         here.agreed = _Seat(team.rank, team.size, *launches, save.shared_launch, save.pin, save.meta)
         return save.pin
 
@@ -197,6 +199,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     def _new_save(self, team: Team, checkpoint_id: str | None) -> Save:
         pin, self._here.next_pin = self._here.next_pin, None
         save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, self._timeout)
+        if (store := self._link.opened()) is not None:
+            save.sight = sights(store).get(self._name)
         try:
             save.meta = json.loads(encode_meta(self._meta) or "null")
         except InvalidArgument:
@@ -210,13 +214,19 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         save.queue().drop()
         return save
 
+    def _past(self, save: Save) -> tuple[FirstLaunch | None, bool]:
+        """The launch that this rank continues, and whether it has been replaced before it had one."""
+        if (first := self._link.first_launches().get(self._name)) or save.sight is None:
+            return first, False
+        return None, Sight.of(self._link.store(), self._name, self._timeout).shows_a_new_trainer(save.sight)
+
     def _abandon(self, seat: _Seat, error: Exception) -> None:
         """The other ranks would wait for this one until their timeout."""
         with suppress(Error), self._open([], seat) as writer:
             writer.abandon(describe(error))
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
-        place = seat.rank, seat.world_size, seat.launch, None
+        place = seat.rank, seat.world_size, seat.launch, RUN_PREFIX + (seat.continues or seat.launch)
         writer = self._link.store()._writer(self._name, shards, place, None, self._timeout, seat.continues)
         if seat.shared_launch is not None:
             seat.shared_launch.set(writer._native.first_launch())
