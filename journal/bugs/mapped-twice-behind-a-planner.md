@@ -23,7 +23,7 @@ Device tensors stay unchecked if a module's own loading code fills them, or a pl
 
 ## Test
 
-`test_a_file_mapped_twice_is_refused_behind_a_planner_of_the_callers_own` in `python/tests/torch_sync/test_checkpoint_loads.py`, and `test_device_memory_that_is_mapped_twice_is_refused` and the test after it in `python/tests/torch_sync/test_other_mappings.py`.
+`test_a_file_mapped_twice_is_refused_behind_a_planner_of_the_callers_own` in `python/tests/torch_sync/test_checkpoint_loads.py`, and `test_device_memory_that_is_mapped_twice_is_refused` and the test after it in `python/tests/torch_sync/test_other_mappings.py`. The case with a hook is expected to fail.
 
 ## Cost
 

@@ -20,10 +20,11 @@ def remade(config: Any, bases: Mapping[str, Module]) -> Module | None:
     # Some kinds seed the trainer's generators.
     devices = [torch.cuda.current_device()] if torch.cuda.is_initialized() else []  # type: ignore[no-untyped-call]
     try:
-        with torch.random.fork_rng(devices), torch.device("meta"):
+        with torch.random.fork_rng(devices):
             root = Module()
             for key, base in bases.items():
-                _place(root, key.split("."), _stand_in(base))
+                with torch.device("meta"):
+                    _place(root, key.split("."), _stand_in(base))
             tuner: Module = PEFT_TYPE_TO_TUNER_MAPPING[config.peft_type](
                 root, copy.deepcopy(config), "default"
             )

@@ -6,6 +6,7 @@ import peft
 import pytest
 import torch
 from conftest import COMMAND
+from known import known_bug
 from torch.distributed.fsdp import FullyShardedDataParallel
 
 from reshard import InvalidArgument
@@ -122,6 +123,11 @@ def test_a_worker_with_another_active_adapter_is_refused_unless_it_has_chosen_th
         (peft.LoKrConfig, {"alpha_pattern": {"v_proj": 3}}),
         (peft.HRAConfig, {"apply_GS": True}),
         (peft.VeraConfig, {"target_modules": {"q_proj"}}),
+        pytest.param(
+            peft.OFTConfig,
+            {"use_cayley_neumann": False},
+            marks=known_bug("export-has-an-edited-adapter-config", certain=True),
+        ),
     ],
 )
 def test_an_adapters_export_computes_alike_and_an_edited_config_is_refused(

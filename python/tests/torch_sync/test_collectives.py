@@ -10,7 +10,7 @@ import torch.distributed as dist
 from torch.distributed.fsdp import fully_shard
 
 import reshard
-from reshard.torch import Part, Publisher, _meeting
+from reshard.torch import Part, Publisher, _exchange, _meeting
 
 from .families import build
 from .ranks import mesh
@@ -93,3 +93,26 @@ def merge_unsound_shards(store, model):
 
 def test_a_lora_is_not_merged_from_too_few_shards_or_from_replicas_that_differ(ranks, model):
     ranks.run(merge_unsound_shards, model)
+
+
+def staged_lora(stage):
+    torch.manual_seed(stage)
+    layers = torch.nn.ModuleDict({f"{stage}-{it}": torch.nn.Linear(9, 7) for it in range(1 + stage)})
+    config = peft.LoraConfig(r=3, target_modules=list(layers), init_lora_weights=False)
+    return peft.get_peft_model(torch.nn.Sequential(layers), config)
+
+
+def merge_pipeline_stages(store, model):
+    tuned = fully_shard(staged_lora(dist.get_rank() // 4), mesh=mesh((2, 4))["b"])
+    with (
+        Publisher(store, model, tuned, merge_lora=True) as publisher,
+        mock.patch.object(_exchange, "GATHERED_BYTES", 150),
+    ):
+        publisher.publish(step=1)
+
+
+def test_pipeline_stages_merge_different_numbers_of_layers(ranks, store, model):
+    ranks.run(merge_pipeline_stages, model)
+    for stage in (0, 1):
+        for name, expected in staged_lora(stage).merge_and_unload().state_dict().items():
+            torch.testing.assert_close(torch.tensor(store.get(model, name)), expected)

@@ -3,6 +3,7 @@
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
+from known import known_bug
 
 import reshard
 from reshard.torch import CheckpointReader, CheckpointWriter, Publisher, Subscriber, _flat, _workspace
@@ -31,13 +32,26 @@ def test_a_subscriber_names_no_version_for_tensors_that_another_has_half_written
         assert subscriber.version is None
 
 
-@pytest.mark.parametrize("way", ["buffers", "on the device", "checkpoint"])
+@pytest.mark.parametrize(
+    "way",
+    [
+        "buffers",
+        "on the device",
+        "checkpoint",
+        pytest.param("hook", marks=known_bug("mapped-twice-behind-a-planner", certain=True)),
+    ],
+)
 def test_device_memory_that_is_mapped_twice_is_refused(store, model, tmp_path, monkeypatch, way):
     def fill(*files):
         tensors = (mapped(tmp_path / it).as_subclass(simulated_device.DeviceTensor) for it in files)
         target = dict(zip("ab", tensors, strict=True))
         if way == "checkpoint":
             dcp.load(target, storage_reader=CheckpointReader(store, model))
+        elif way == "hook":
+            worker = torch.nn.Module()
+            worker._buffers.update(target)
+            worker.register_load_state_dict_post_hook(lambda *_: None)
+            Subscriber(store, model, worker, strict=False).fetch()
         else:
             Subscriber(store, model, target, strict=False).fetch()
         return [float(it[0]) for it in target.values()]
