@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import os
 import weakref
@@ -61,6 +62,8 @@ def iter_weights(
     # Without a spool the engine is partly loaded while the reads go on, so the version must not yield.
     tenure: Literal["hour", "lease"] = "hour" if spool is False else "lease"
     has_begun = False
+    # It may have state, so it is asked once for each name.
+    keep = None if keep is None else functools.cache(keep)
 
     def handed_over(item: tuple[str, torch.Tensor]) -> tuple[str, torch.Tensor]:
         nonlocal has_begun

@@ -176,3 +176,9 @@ def test_without_room_for_the_weights_none_is_yielded(store, model, weights, tmp
             next(iter_weights(store, model, batch_bytes=16, spool=spool))
     assert are_same(dict(iter_weights(store, model, batch_bytes=16, spool=False)), weights)
     assert are_same(dict(iter_weights(store, model)), weights)
+
+
+def test_a_filter_that_ticks_names_off_a_list_loses_none(store, model, weights):
+    publish(store, model, weights)
+    due = dict.fromkeys(weights, True)
+    assert are_same(dict(iter_weights(store, model, keep=lambda name: due.pop(name, False))), weights)
