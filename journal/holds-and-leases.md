@@ -60,6 +60,8 @@ that needed the room took 7.9 s, where the others took 1.7 s: it gives the store
 The tests of these rules took 30 to 70 s each on real time. Seven scripted cases in the simulation now take 9 s together, an hour of silence included. Six cases that need a kernel share one cluster and one wait.
 That merged test, `test_only_a_holders_own_death_ends_its_hold`, failed in 2 of its first 35 runs under load. The two ran side by side, and failed after as long as a pass takes. I hadn't kept their output, and
 the 28 runs since have passed, so the cause is unknown.
+Later it failed in 2 of 21 runs, again the first two and side by side. Both lacked the holds of the two paused readers whose nodes had gone. Those are just the holds that would end if something had killed every holder,
+and reading the claims' code found no race. The test now checks that those two live, so the next failure will tell.
 
 ## Proof of death
 

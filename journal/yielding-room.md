@@ -16,7 +16,7 @@ Only the last was built.
 | Compare only the refused extent with the room | A publish that is far too large would take one model after another. |
 | **Each rank says what it has yet to store, and the leader adds that up** | Both all of it and the refused extent must fit. |
 
-The need is a lower bound and the room an upper one, so a publish that could fit is not refused. The catalog has no extent's length: a store frees at most 32 MiB for each extent, or the version's size, and twice that if there are deltas.
+The need is a lower bound and the room an upper one, so a publish that could fit is not refused. The catalog has no extent's length: a store frees at most 32 MiB for each extent, or the version's size, and twice that if there are deltas. Consecutive versions [share that](bugs/hopeless-publish-deletes-sparse-due-versions.md).
 So a publish that misses narrowly can still make versions yield in vain.
 
 The first rank to ask knows only its own part. The leader therefore waits until each rank has asked or closed, for 4 s at most. It then takes the publisher's model, the others of its credential, and the rest from the largest down,

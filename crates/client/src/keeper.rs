@@ -135,16 +135,13 @@ impl Keeping {
     /// Returns once the hold is to be released.
     async fn take_over(&self, socket: &Address, is_own: bool) {
         // A version that a user has removed takes no new hold, so the node's is kept alive too.
-        let (renewal, mut wanted) = (Renewal::adopt(&self.session, self.id), self.wanted.clone());
+        let renew = if is_own { Renewal::inherit } else { Renewal::adopt };
+        let (renewal, mut wanted) = (renew(&self.session, self.id), self.wanted.clone());
         tokio::select! {
             biased;
             () = async { while wanted.changed().await.is_ok() {} } => {}
             never = self.by_itself(&renewal) => match never {},
             never = self.keep_adopted(socket) => match never {},
-        }
-        // It would outlast a node that never comes back.
-        if is_own {
-            drop(renewal.into_own());
         }
     }
 

@@ -128,8 +128,15 @@ struct Hold {
     tenure: Mutex<Tenure>,
     /// Has the readers that share the hold raise its tenure with one entry.
     raising: tokio::sync::Mutex<()>,
-    /// Whether this process took it.
-    is_taken_here: bool,
+    origin: Origin,
+}
+
+/// Who took a hold that this process renews, and for whom.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    Here,
+    NodeForSeveral,
+    NodeForThisOne,
 }
 
 /// Renews a hold until it is dropped.
@@ -143,10 +150,15 @@ pub struct Renewal {
 impl Renewal {
     /// Renews a hold that this host's node took for several readers.
     pub fn adopt(session: &Arc<Session>, id: HoldId) -> Self {
-        Self::new(session, id, false)
+        Self::new(session, id, Origin::NodeForSeveral)
     }
 
-    fn new(session: &Arc<Session>, id: HoldId, own: bool) -> Self {
+    /// The same for one that no other reader shares. This process then speaks for that node, and releases the hold.
+    pub fn inherit(session: &Arc<Session>, id: HoldId) -> Self {
+        Self::new(session, id, Origin::NodeForThisOne)
+    }
+
+    fn new(session: &Arc<Session>, id: HoldId, origin: Origin) -> Self {
         let hold = Arc::new(Hold {
             id,
             version: OnceLock::new(),
@@ -154,22 +166,16 @@ impl Renewal {
             confirmed: Mutex::new(Instant::now()),
             tenure: Mutex::new(Tenure::Lease),
             raising: Default::default(),
-            is_taken_here: own,
+            origin,
         });
         session.leases.lock().held.push(hold.clone());
         session.keep_renewing();
-        Self { session: session.clone(), hold, own }
+        Self { session: session.clone(), hold, own: origin != Origin::NodeForSeveral }
     }
 
     /// Says which version to hold again if the hold lapses.
     pub fn set_version(&self, model: &str, number: u64) {
         self.hold.version.get_or_init(|| (model.to_owned(), number));
-    }
-
-    /// Has the hold released when this is dropped, since no other reader shares it.
-    pub fn into_own(mut self) -> Self {
-        self.own = true;
-        self
     }
 
     /// Raises the hold's tenure to at least this. It needs [`Self::set_version`], and gives `NotFound` if the hold has
@@ -230,7 +236,7 @@ impl Lease {
 
     async fn take_as(session: &Arc<Session>, id: HoldId, model: &str, selector: Selector) -> Result<Self> {
         // Made first, so that a call that is cancelled still releases.
-        let renewal = Renewal::new(session, id, true);
+        let renewal = Renewal::new(session, id, Origin::Here);
         let resolved = session.resolve(model, selector, id).await?;
         renewal.set_version(model, resolved.version.number);
         _ = timeout(FIRST_HOLD_WAITS, session.keep_renewing().wait_for(|has_renewed| *has_renewed)).await;
@@ -357,7 +363,8 @@ impl Session {
         let (model, version) = hold.version.get().expect("a hold is kept once its version is known").clone();
         let by_node = self.own.is_some();
         // A node's readers outlast its credential, and so do those that share the hold with a revoked one.
-        let credential = (hold.is_taken_here && !by_node).then(|| self.endpoint.url().credential_id());
+        let credential =
+            (hold.origin == Origin::Here && !by_node).then(|| self.endpoint.url().credential_id());
         let request = CatalogRequest::Keep {
             hold: hold.id,
             model: model.clone(),
@@ -457,7 +464,7 @@ impl Session {
 
     /// Renews all holds, and takes those that have lapsed again. Tells whether the leader has the lifeline.
     async fn renew(&self, lifeline: Option<u64>) -> Result<bool> {
-        let (holder, name, count, mut held, mut holds, inherited) = {
+        let (holder, name, count, mut held, mut holds, mut inherited) = {
             let Leases { holder, name, count, held, claimed, inherited, .. } = &*self.leases.lock();
             (
                 *holder,
@@ -465,11 +472,13 @@ impl Session {
                 *count,
                 held.clone(),
                 claimed.clone(),
-                inherited.iter().copied().collect(),
+                Vec::from_iter(inherited.iter().copied()),
             )
         };
         held.retain(|hold| hold.loss.get().is_none());
         holds.extend(held.iter().map(|hold| hold.id));
+        inherited
+            .extend(held.iter().filter(|hold| hold.origin == Origin::NodeForThisOne).map(|hold| hold.id));
         let (idle_at, holds) = (holds.is_empty().then_some(count), holds.into_iter().collect());
         let tenures = held.iter().map(|hold| (hold.id, *hold.tenure.lock()));
         let tenures = tenures.filter(|(_, tenure)| *tenure > Tenure::Lease).collect();

@@ -519,8 +519,14 @@ async fn a_stop_saves_committed_versions_before_other_bytes() {
 #[tokio::test]
 async fn a_drains_copy_is_refused_where_it_would_take_the_publishes_room() {
     let rig = Rig::open_within(1 << 20, tempfile::tempdir().unwrap(), true);
-    for (min_room_bytes, is_refused) in [(1 << 19, false), (1 << 21, true)] {
-        let (State { id, digest }, durability) = (state(0), Durability::Disk);
+    rig.add_chain(0, Durability::Memory).await;
+    for (durability, min_room_bytes, is_refused) in [
+        (Durability::Disk, 1 << 19, false),
+        (Durability::Disk, 1 << 21, true),
+        (Durability::Memory, 1, false),
+        (Durability::Memory, u64::MAX, true),
+    ] {
+        let State { id, digest } = state(1);
         let (sources, wanted_for, insists, archived, lacks_only_deltas) = Default::default();
         let order = RepairOrder {
             id,

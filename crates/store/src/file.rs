@@ -6,6 +6,7 @@
 
 mod found;
 mod headroom;
+mod probe;
 mod reading;
 
 use std::{
@@ -164,14 +165,8 @@ impl Files {
     /// Writes a small file, reads it back and deletes it, to see whether that works and how long it takes. If a crash
     /// leaves it behind, its name shows that it is no damaged extent.
     pub fn probe(&self) {
-        let (path, header) = (self.new_path(PROBE), Header::of_spare());
-        self.health.probe(|| {
-            self.disk.write(&path, true, [&header.0, &header.0, &[]])?;
-            let (file, mut body) = (self.disk.read(&path)?, [0; HEADER_BYTES]);
-            file.forget_cache()?;
-            file.read_at(&mut body, HEADER_BYTES)?;
-            (body == header.0).then_some(()).ok_or_else(|| io::Error::other("it gives back other bytes"))
-        });
+        let path = self.new_path(PROBE);
+        self.health.probe(|| probe::try_disk(&self.disk, &path));
         // A disk that fails would fill the log with this.
         _ = self.disk.remove(&path);
     }

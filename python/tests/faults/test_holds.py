@@ -92,8 +92,11 @@ def test_only_a_holders_own_death_ends_its_hold(make_cluster):
     had_lifelines = time.monotonic()
     holders.add("cut off, and another stager has its node's address", Remote(same_address[0]))
     holders.add("cut off, and its node has a clone", Remote(clones[0]))
-    holders.add("paused, and its node has died", Remote(dying)).process.send_signal(signal.SIGSTOP)
-    holders.add("removed, and its node has stopped", Remote(stopping)).process.send_signal(signal.SIGSTOP)
+    cases = {"paused, and its node has died": dying, "removed, and its node has stopped": stopping}
+    paused = []
+    for case, host in cases.items():
+        paused.append(holders.add(case, Remote(host)).process)
+        paused[-1].send_signal(signal.SIGSTOP)
     holders.store.remove("m", max(holders.cases), timeout=PATIENCE)
     tunnel = hold_and_read_through_a_tunnel(holders, cluster.hosts[0], far)
     hold_beside_a_full_disk_and_restart_the_node(holders, small_disk)
@@ -113,6 +116,7 @@ def test_only_a_holders_own_death_ends_its_hold(make_cluster):
     until(lambda: holders.silent().get("its connections are reset", True), "a hold to fall silent")
     dead.process.kill()
     until(lambda: "dead" not in holders.silent(), "the dead holder's hold to end")
+    assert [it.poll() for it in paused] == [None, None], "something has killed a paused holder"
     assert holders.silent() == {case: True for case in holders.cases.values() if case != "dead"}
 
 

@@ -30,6 +30,11 @@ fn a_paused_reader_keeps_its_version_when_its_node_restarts_under_a_new_leader()
 }
 
 #[test]
+fn a_readers_death_ends_its_hold_though_the_leader_never_knew_its_node() {
+    play(Case::NodeGoesAndTheLeaderChanges, SEEDS);
+}
+
+#[test]
 fn a_lapsed_hold_is_taken_again_with_its_tenure_or_its_read_is_refused() {
     play(Case::Released, SEEDS);
 }

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use reshard_base::{Error, ErrorKind, timing::STORES_UNREACHABLE_FOR};
+use reshard_base::{
+    Error, ErrorKind,
+    timing::{STORE_LOST_AFTER, STORES_UNREACHABLE_FOR},
+};
 use reshard_proto::Copies;
 
 /// How long it waits for full stores to free something, once only that can help.
@@ -61,7 +64,10 @@ impl Waiting {
     pub fn goes_on(&mut self, shortfall: &Shortfall, elapsed: Duration) -> bool {
         // Without a refusal there may just be too few stores, and another may yet register.
         let none_refused = shortfall.failures.iter().all(|(_, error)| error.is_transient());
-        if none_refused || shortfall.is_mended_by(Error::is_transient) {
+        // Making room deletes versions, so a silent store has the time for a restart first.
+        let wants_room =
+            elapsed > STORE_LOST_AFTER && shortfall.is_mended_by(|it| it.kind == ErrorKind::Full);
+        if none_refused || shortfall.is_mended_by(Error::is_transient) && !wants_room {
             self.full_since = None;
             return elapsed < STORES_UNREACHABLE_FOR;
         }
@@ -83,7 +89,9 @@ impl Waiting {
         let may_come =
             tokio::time::timeout(STORES_UNREACHABLE_FOR - elapsed, make_room).await.unwrap_or(false);
         self.full_since = None;
-        std::mem::replace(&mut self.awaits_room, may_come) || may_come
+        std::mem::replace(&mut self.awaits_room, may_come)
+            || may_come
+            || shortfall.is_mended_by(Error::is_transient)
     }
 }
 
@@ -103,13 +111,27 @@ mod tests {
         }
     }
 
-    /// The second at which the wait ends, if each round from `start` on fails in this way.
-    fn gives_up(waiting: &mut Waiting, start: u64, failures: &[(&str, ErrorKind)]) -> Option<u64> {
-        (start..1000).find(|second| !waiting.goes_on(&shortfall(failures), Duration::from_secs(*second)))
+    /// The second at which the wait ends, if each round from `start` on fails in this way and no room comes.
+    async fn gives_up(waiting: &mut Waiting, start: u64, failures: &[(&str, ErrorKind)]) -> Option<u64> {
+        for second in start..1000 {
+            let (shortfall, elapsed) = (shortfall(failures), Duration::from_secs(second));
+            if !waiting.goes_on(&shortfall, elapsed)
+                && !waiting.goes_on_for_leases(&shortfall, elapsed, async { false }).await
+            {
+                return Some(second);
+            }
+        }
+        None
     }
 
     #[test]
-    fn the_best_hope_sets_the_wait() {
+    fn room_is_asked_for_once_the_silent_store_counts_as_lost() {
+        let (mut waiting, shortfall) = (Waiting::default(), shortfall(&[("b", Unavailable), ("c", Full)]));
+        assert_eq!((0..).find(|second| !waiting.goes_on(&shortfall, Duration::from_secs(*second))), Some(26));
+    }
+
+    #[tokio::test]
+    async fn the_best_hope_sets_the_wait() {
         for (failures, seconds) in [
             (&[][..], 120),
             (&[("b", Unavailable), ("c", Full)], 120),
@@ -118,15 +140,15 @@ mod tests {
             (&[("a", Unavailable), ("c", Full)], 5),
             (&[("b", Denied)], 0),
         ] {
-            assert_eq!(gives_up(&mut Waiting::default(), 0, failures), Some(seconds), "{failures:?}");
+            assert_eq!(gives_up(&mut Waiting::default(), 0, failures).await, Some(seconds), "{failures:?}");
         }
     }
 
-    #[test]
-    fn a_store_that_comes_back_full_has_time_to_free_something() {
+    #[tokio::test]
+    async fn a_store_that_comes_back_full_has_time_to_free_something() {
         let mut waiting = Waiting::default();
         assert!(waiting.goes_on(&shortfall(&[("b", Unavailable)]), Duration::from_secs(9)));
-        assert_eq!(gives_up(&mut waiting, 10, &[("b", Full)]), Some(15));
+        assert_eq!(gives_up(&mut waiting, 10, &[("b", Full)]).await, Some(15));
     }
 
     #[test]

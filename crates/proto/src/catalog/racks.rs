@@ -3,10 +3,12 @@
 //! Such a version is *crowded*. It counts as saved for the trail, for retention and for the archive, so a lost rack stops
 //! no commit. Callers are told that it is only committed. `journal/racks.md` has the reasons.
 
+use reshard_base::NodeId;
+
 use super::{Catalog, Model, Version};
 use crate::{
-    FeatureLevel, Peer, Placed, VersionState,
-    placement::{Racks, StoreEntry, Stores},
+    FeatureLevel, Holders, Peer, Placed, VersionState,
+    placement::{Fit, Racks, StoreEntry, Stores},
 };
 
 impl Model {
@@ -60,6 +62,26 @@ impl Catalog {
         });
         let racks = Racks::new(&Stores(entries.collect()), |_| true);
         extents.iter().any(|placed| racks.are_in_one(&placed.holders))
+    }
+
+    /// Whether all holders share a rack, and the store is in another that could take a copy.
+    pub(crate) fn is_outside_the_crowd(&self, store: NodeId, holders: Holders) -> bool {
+        let first = holders[0];
+        holders.iter().all(|id| self.fit(*id, first, holders.without(*id)).shares_a_rack)
+            && self.fit(store, first, holders) == Fit::default()
+            && self.stores.get(&store).is_some_and(|it| !it.draining)
+    }
+
+    /// Whether a copy that moves to `to` would join another's rack, though a store in a rack without one is registered at its
+    /// site. Silent and full stores count too.
+    pub(crate) fn gives_up_a_rack(&self, holders: Holders, from: NodeId, to: NodeId) -> bool {
+        let kept = holders.without(from);
+        let fit = |id| self.fit(id, from, kept);
+        fit(to).shares_a_rack
+            && !fit(from).shares_a_rack
+            && self.stores.iter().any(|(id, store)| {
+                *id != from && !store.draining && fit(*id) == Fit::default() && self.can_add(kept, *id)
+            })
     }
 
     /// Acknowledges the versions that a change of holders or of stores has left in enough racks.

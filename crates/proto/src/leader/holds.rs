@@ -53,7 +53,7 @@ struct Renewals {
     renewed: Time,
     /// Whether it has been taken or renewed under this leader.
     was_heard: bool,
-    /// The node that speaks for its taker, if that is gone.
+    /// Who speaks for its taker, if that is gone: the next node, or its only reader.
     heir: Option<HolderId>,
     /// Who renewed it last. A reader takes its node's holds over when that fails.
     keeper: HolderId,
@@ -139,8 +139,8 @@ impl Holds {
                 step.propose(Pending::Keep(call, version), command);
             }
             Renew { holder, name, holds, lifeline, tenures, inherited } => {
+                let renewed = self.renew(step, (holder, name), scope.clone(), (&holds, &tenures), lifeline);
                 self.note_heir(step, holder, &scope, &inherited);
-                let renewed = self.renew(step, (holder, name), scope, (&holds, &tenures), lifeline);
                 step.reply(call, Ok(renewed));
             }
             Lifeline(name) => {
@@ -194,7 +194,10 @@ impl Holds {
     ) -> CatalogResponse {
         let is_known = |id: &&HoldId| step.catalog.holds.get(id).is_some_and(|hold| scope.has(&hold.model));
         let (known, mut lapsed): (Vec<HoldId>, Vec<HoldId>) = holds.iter().partition(is_known);
-        self.renewals.extend(known.into_iter().map(|hold| (hold, Renewals::new(holder, step.now))));
+        for hold in known {
+            let heir = self.renewals.get(&hold).and_then(|it| it.heir);
+            self.renewals.insert(hold, Renewals { heir, ..Renewals::new(holder, step.now) });
+        }
         // A read that resolved its version again after a lapse has brought the hold back as a lease.
         let is_weaker =
             |(id, tenure): &&(HoldId, Tenure)| is_known(&id) && step.catalog.holds[id].tenure < *tenure;

@@ -624,7 +624,7 @@ impl State {
                 if let Some(store) = self.repair.last_resort(extent)
                     && result.as_ref().is_err_and(|error| error.kind == ErrorKind::Full)
                 {
-                    self.room.make_for_copy(step, &self.holds, extent, store);
+                    self.room.make_for_copy(step, (&self.nodes, &self.holds), extent, store);
                 }
                 self.repair.copied(step, &mut self.nodes, extent, result)
             }

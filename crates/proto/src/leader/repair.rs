@@ -396,6 +396,7 @@ impl Repair {
                 && catalog.can_add(kept, *id)
                 && (need == Need::TooFew || catalog.spares_stand_in(&placed, from, *id))
                 && (need != Need::SameRack || fit(id) == Fit::default())
+                && (need != Need::Draining || !catalog.gives_up_a_rack(placed.holders, from, *id))
         };
         let sources = nodes.sources(step, extent, placed.holders);
         let rank = |id: &NodeId| self.strikes.rank(*id, &sources);
@@ -418,6 +419,12 @@ impl Repair {
             _ => [from]
                 .into_iter()
                 .chain(predecessor::other_holders(catalog, extent))
+                .chain(
+                    sources
+                        .iter()
+                        .filter(|it| need == Need::SameRack && it.has == Has::Sound)
+                        .map(|it| it.store),
+                )
                 .find(is_best)
                 .or_else(emptiest),
         }?;
@@ -430,8 +437,7 @@ impl Repair {
         let insists = need < Need::Draining && best_rank > 0;
         let lacks_only_deltas = need == Need::Gap
             || need == Need::Levelling && self.levelling.returns_since(catalog, extent).is_some();
-        let min_room_bytes =
-            if need == Need::Draining { draining::min_room_bytes(catalog, extent) } else { 0 };
+        let min_room_bytes = if need == Need::Draining { draining::min_room_bytes(step, extent) } else { 0 };
         Some(Job {
             from,
             to,

@@ -12,9 +12,9 @@ use std::{
 use reshard_base::{FeatureLevel, NodeId, Scope};
 use reshard_plan::MAX_EXTENT_BYTES;
 
-use super::{Pending, Step, holds::Holds, nodes::Nodes, publishing::Publishes};
+use super::{Pending, Step, holds::Holds, nodes::Nodes, predecessor, publishing::Publishes};
 use crate::{
-    Durability, ExtentId, HoldId, Tenure, Time,
+    Durability, ExtentId, HoldId, PublishId, Tenure, Time,
     catalog::{Command, Version},
     message::Lack,
     sizing::max_file_bytes,
@@ -26,6 +26,9 @@ const FREED_WITHIN: Duration = Duration::from_secs(5);
 const RANKS_ASK_WITHIN: Duration = Duration::from_secs(4);
 /// What a rank has said counts for this long. It asks again sooner.
 const LACK_LASTS: Duration = Duration::from_secs(8);
+
+/// A store compacts a chain of short deltas less often than this.
+const DELTAS_PER_BASE: u64 = 16;
 
 /// What could go of one model.
 #[derive(Default)]
@@ -89,15 +92,29 @@ impl Room {
         true
     }
 
-    /// The same for a copy that repair can place nowhere. What yields must free as much on the store as the extent has added.
-    pub fn make_for_copy(&mut self, step: &mut Step, holds: &Holds, extent: ExtentId, store: NodeId) {
+    /// The same for a copy that repair can place nowhere. What yields must free as much on the store as the extent has added,
+    /// and a store without the chain must then have room for its base.
+    pub fn make_for_copy(
+        &mut self,
+        step: &mut Step,
+        (nodes, holds): (&Nodes, &Holds),
+        extent: ExtentId,
+        store: NodeId,
+    ) {
         let (catalog, publish) = (step.catalog, extent.publish);
         let Some(Version { info, extents, .. }) =
             catalog.version_of(publish).filter(|_| step.now >= self.freeing_until)
         else {
             return;
         };
-        let needed = info.stored_bytes().unwrap_or(info.bytes) / extents.len() as u64;
+        let [added, whole] =
+            [info.stored_bytes().unwrap_or(info.bytes), info.bytes].map(|it| it / extents.len() as u64);
+        let has_chain = nodes.inventory(step, store).is_some_and(|has| {
+            predecessor::ancestors(catalog, extent).iter().any(|it| has.sound.contains(*it))
+        });
+        let base =
+            if has_chain { 0 } else { whole.saturating_sub(room_of(step, nodes, store, info.durability)) };
+        let needed = added.max(base);
         let freed = |(_, it): &(_, Surplus)| it.bytes_now.get(&store).copied().unwrap_or(0);
         let mut models = Vec::from_iter(surplus(step, holds).into_iter().filter(|it| freed(it) > 0));
         models.sort_by_key(|it| (Some(it.0) != catalog.model_of(publish), Reverse(freed(it))));
@@ -144,6 +161,7 @@ fn surplus<'a>(step: &Step<'a>, holds: &Holds) -> BTreeMap<&'a str, Surplus> {
     }
     versions.retain(|_, ids| ids.iter().all(|id| catalog.holds[id].tenure == Tenure::Lease));
     let mut models = BTreeMap::<_, Surplus>::new();
+    let mut last = None;
     for ((name, number), leases) in versions {
         let (model, surplus) = (&catalog.models[name], models.entry(name).or_default());
         let may_yield = !model.keeps(number) && leases.iter().all(|id| holds.is_silent(step, *id));
@@ -151,16 +169,24 @@ fn surplus<'a>(step: &Step<'a>, holds: &Holds) -> BTreeMap<&'a str, Surplus> {
             surplus.leases.extend(leases);
             surplus.has_archived |= model.kept_only_for_archive().any(|kept| kept == number);
         }
+        let version = &model.versions[&number];
+        let PublishId { group, sequence } = version.info.publish;
+        let follows =
+            last.replace((may_yield, group, sequence.wrapping_add(1))) == Some((may_yield, group, sequence));
         add_bytes(
             if may_yield { &mut surplus.bytes_now } else { &mut surplus.bytes_later },
-            &model.versions[&number],
+            version,
+            follows,
         );
     }
     models
 }
 
 /// Adds the most that deleting a version frees on each store. A delta may take its base with it.
-fn add_bytes(by_store: &mut BTreeMap<NodeId, u64>, version: &Version) {
+///
+/// If the version `follows` one that has been counted, that base has been too. It then adds its own files, and its share of
+/// later bases: a store writes one for every so many deltas, or once they are as long.
+fn add_bytes(by_store: &mut BTreeMap<NodeId, u64>, version: &Version, follows: bool) {
     let mut counts = BTreeMap::<NodeId, u64>::new();
     version
         .extents
@@ -170,7 +196,13 @@ fn add_bytes(by_store: &mut BTreeMap<NodeId, u64>, version: &Version) {
     let files = 1 + u64::from(version.extents.iter().any(|placed| placed.is_delta));
     for (store, count) in counts {
         let bytes = version.info.bytes.min(count * MAX_EXTENT_BYTES as u64);
-        *by_store.entry(store).or_default() += files * max_file_bytes(bytes, count);
+        let whole = max_file_bytes(bytes, count);
+        let own = version
+            .info
+            .stored_bytes()
+            .filter(|_| follows)
+            .map_or(u64::MAX, |it| 2 * it + whole / DELTAS_PER_BASE);
+        *by_store.entry(store).or_default() += own.min(files * whole);
     }
 }
 
@@ -186,20 +218,27 @@ fn may_fit<'a>(
     for (id, store) in
         step.catalog.stores.iter().filter(|(id, it)| !it.draining && !nodes.is_lost(step, **id))
     {
-        let room = nodes.standing(step, *id).and_then(|it| match lack.durability {
-            Durability::Disk => (it.capacity_bytes > 0).then_some(it.room_bytes),
-            Durability::Memory => it.memory_room_bytes,
-        });
         let room = freed
             .clone()
             .filter_map(|it| it.get(id).copied())
-            .fold(room.unwrap_or(u64::MAX), u64::saturating_add);
+            .fold(room_of(step, nodes, *id, lack.durability), u64::saturating_add);
+        let capacity = nodes.standing(step, *id).map(|it| it.capacity_bytes);
+        let room = room
+            .min(capacity.filter(|it| *it > 0 && lack.durability == Durability::Disk).unwrap_or(u64::MAX));
         total = room.saturating_add(total);
         hosts.extend(
             (room >= lack.extent_bytes && !lack.holders.contains(&store.host)).then_some(&store.host),
         );
     }
     total >= lack.bytes && hosts.len() >= lack.copies as usize
+}
+
+fn room_of(step: &Step, nodes: &Nodes, store: NodeId, durability: Durability) -> u64 {
+    let room = nodes.standing(step, store).and_then(|it| match durability {
+        Durability::Disk => (it.capacity_bytes > 0).then_some(it.room_bytes),
+        Durability::Memory => it.memory_room_bytes,
+    });
+    room.unwrap_or(u64::MAX)
 }
 
 fn give_up(step: &mut Step, models: &[(&str, Surplus)]) {

@@ -172,6 +172,7 @@ impl Surplus {
             let checked = self.checked.get(extent).map(|(holders, _)| *holders);
             holders.is_some() && holders == checked && !repair.is_copying(*extent)
         });
+        extents.retain(|extent| !guards_against_a_rack(step, store, *extent));
         Discard { generation, extents, nameless: nameless && self.may_free_nameless(step, nodes, store) }
     }
 
@@ -206,10 +207,16 @@ impl Surplus {
 fn surplus_of(step: &Step, store: NodeId, inventory: &Inventory) -> Vec<ExtentId> {
     let is_surplus = |extent: &ExtentId| {
         placement(step, *extent).is_some_and(|placed| placed.stores().all(|id| id != store))
+            && !guards_against_a_rack(step, store, *extent)
     };
     let extents: BTreeSet<_> =
         inventory.sound.iter().chain(inventory.damaged.iter()).filter(is_surplus).collect();
     extents.into_iter().collect()
+}
+
+/// Whether the store's copy would outlive the loss of a rack that takes all holders with it.
+fn guards_against_a_rack(step: &Step, store: NodeId, extent: ExtentId) -> bool {
+    placement(step, extent).is_some_and(|placed| step.catalog.is_outside_the_crowd(store, placed.holders))
 }
 
 /// The extents that versions and open publishes expect the store to have, and that it lacks.

@@ -71,7 +71,7 @@ pub enum CatalogRequest {
         holds: Vec<HoldId>,
         lifeline: Option<u64>,
         tenures: Vec<(HoldId, Tenure)>,
-        /// The holds of an earlier node whose readers this one has seen finish or die, so that it speaks for their taker.
+        /// The holds of an earlier node for which it speaks: it is their only reader, or has seen their readers finish or die.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         inherited: Vec<HoldId>,
     },

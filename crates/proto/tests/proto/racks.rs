@@ -13,7 +13,7 @@ use crate::{
     reverts::{assert_put_off, confirmed, revert},
     rig::{FIRST, MODEL, Rig, assert_refused, closing},
     sources::{holders, receipt_on, with_three_holders},
-    upkeep::report,
+    upkeep::{guidance, report},
 };
 
 fn change(rig: &mut Rig, change: Change) -> Result<CatalogResponse> {
@@ -193,4 +193,41 @@ fn a_writer_that_reaches_only_one_rack_does_not_lengthen_a_full_trail() {
     }
     assert_eq!(rig.catalog.unsaved().count(), MAX_UNSAVED_VERSIONS);
     assert_eq!(rig.catalog.is_saved(MODEL, 30, None), Ok(false));
+}
+
+#[test]
+fn a_copy_outside_the_holders_one_rack_is_kept_and_becomes_a_holder() {
+    let mut beats = beats(&["a", "a", "b", "b"]);
+    let (CatalogRequest::Heartbeat(beat), CatalogRequest::Heartbeat(has_it)) =
+        (&mut beats[3], report(4, true))
+    else {
+        unreachable!()
+    };
+    beat.inventory = has_it.inventory;
+    let rig = &mut committed_among(&beats, 2);
+    for _ in 0..10 {
+        rig.pass(1, &beats[..3]);
+        rig.asked_stores()
+            .into_iter()
+            .filter(|store| *store <= 2)
+            .for_each(|store| rig.answer(store, Ok(())));
+        assert_eq!(guidance(rig, beats[3].clone()).surplus.extents, []);
+    }
+    assert_eq!(rig.asked_stores(), [4]);
+}
+
+#[test]
+fn a_drain_waits_for_a_full_store_where_any_other_would_put_all_copies_in_one_rack() {
+    let beats = &beats(&["a", "b", "a", "b"]);
+    let rig = &mut committed_among(beats, 2);
+    assert_eq!(state_after(rig, 3, beats), VersionState::Saved);
+    change(rig, Change::Drain { node: NodeId(2), draining: true }).unwrap();
+    for _ in 0..4 {
+        rig.pass(5, beats);
+        assert_eq!(rig.asked_stores(), [4]);
+        rig.answer(4, Err(Error::full("no room")));
+    }
+    change(rig, Change::Drain { node: NodeId(4), draining: true }).unwrap();
+    rig.pass(5, beats);
+    assert_eq!(rig.asked_stores(), [3], "the site has no other rack now");
 }

@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, ErrorKind, NodeId};
 use reshard_proto::{
-    ExtentId, FeatureLevel, FeatureLevels, Inventory, Placed, PublishId, Standing,
+    ExtentId, FeatureLevel, FeatureLevels, Footprint, Inventory, Placed, PublishId, Standing,
     catalog::{ArchiveChange, Change, Command, Commit, NewGroup},
     message::{CatalogRequest, CatalogResponse, Keeping, Lack},
 };
@@ -68,6 +68,18 @@ fn nothing_yields_to_a_publish_that_would_not_fit_even_then() {
 }
 
 #[test]
+fn versions_that_share_a_base_free_it_only_once() {
+    let rig = &mut with_two_archives();
+    for sequence in 2..10 {
+        let extents = vec![Placed { is_delta: true, ..placed([1, 2]) }];
+        let footprint = Some(Footprint { stored_bytes: 1 << 14, ..Default::default() });
+        rig.catalog.apply(Command::Commit(Commit { extents, footprint, ..commit(1, sequence) })).unwrap();
+    }
+    let kept = rig.catalog.models["a"].versions.len();
+    assert_eq!([0, 1].map(|rank| ask(rig, rank, 12, 1)), [(false, [kept, 2]); 2]);
+}
+
+#[test]
 fn the_publishers_own_model_yields_first_and_another_only_if_that_is_too_little() {
     let rig = &mut with_two_archives();
     ask(rig, 0, 1, 1);
@@ -78,15 +90,21 @@ fn the_publishers_own_model_yields_first_and_another_only_if_that_is_too_little(
 
 #[test]
 fn a_drain_is_refused_unless_the_others_have_room_beside_the_next_publishes() {
-    let drain = |room| {
+    let drain = |room, are_closed| {
         let mut rig = with_two_archives();
+        for group in (1..=2).filter(|_| are_closed) {
+            rig.catalog.apply(Command::EndGroup { group, reason: Error::conflict("closed") }).unwrap();
+        }
         let call =
             rig.send(CatalogRequest::Change { request: 9.into(), change: Change::DrainSpare(NodeId(1)) });
         rig.pass(3, &beats(room));
         rig.reply(call).unwrap()
     };
-    assert_refused(drain(6), ErrorKind::Conflict, "have room for");
-    assert_eq!(drain(7), Ok(CatalogResponse::Done));
+    // Store 2 has the other copies, so only store 3 can take any.
+    for are_closed in [false, true] {
+        assert_refused(drain(8, are_closed), ErrorKind::Conflict, "have room for");
+        assert_eq!(drain(9, are_closed), Ok(CatalogResponse::Done));
+    }
 }
 
 #[test]

@@ -160,12 +160,18 @@ impl Compactor {
     /// Refuses a copy that would take the room of the next publishes.
     pub(crate) async fn check_room(self: &Arc<Self>, order: &RepairOrder) -> Result<()> {
         let has_it = || self.chains.index.lock().sound(order.id).next().is_some();
-        if order.min_room_bytes == 0 || order.durability == Durability::Memory || has_it() {
+        if order.min_room_bytes == 0 || has_it() {
             return Ok(());
         }
-        let [disk, _] = self.blocking(Self::take_stock).await?;
-        if disk.room_bytes() < order.min_room_bytes {
-            return Err(Error::full("the rest of the store's --disk is kept for the next publishes"));
+        let [disk, memory] = self.blocking(Self::take_stock).await?;
+        let (account, flag) = match order.durability {
+            Durability::Disk => (disk, "--disk"),
+            Durability::Memory => (memory, "--store-memory"),
+        };
+        if account.room_bytes() < order.min_room_bytes {
+            return Err(Error::full(format!(
+                "the rest of the store's {flag} is kept for the next publishes"
+            )));
         }
         Ok(())
     }

@@ -30,6 +30,7 @@ pub enum Case {
     NodeDies,
     NodeDiesAndVersionIsRemoved,
     NodeRestartsUnderANewLeader,
+    NodeGoesAndTheLeaderChanges,
     Released,
     ReleasedBelowAChain,
     SilentForOverAnHour,
@@ -57,6 +58,7 @@ impl Case {
             Self::NodeDies => node_dies(&session, false).await,
             Self::NodeDiesAndVersionIsRemoved => node_dies(&session, true).await,
             Self::NodeRestartsUnderANewLeader => node_restarts_under_a_new_leader().await,
+            Self::NodeGoesAndTheLeaderChanges => node_goes_and_the_leader_changes().await,
             Self::Released => released(&session).await,
             Self::ReleasedBelowAChain => released_below_a_chain(&session).await,
             Self::SilentForOverAnHour => silent_for_over_an_hour().await,
@@ -116,6 +118,22 @@ async fn node_restarts_under_a_new_leader() {
     dead.process.kill();
     log::elect();
     node::start(machine());
+    expect_versions(&[1, 3]).await;
+    expect("the paused read", paused.wake().await, Some(1));
+    expect_versions(&[3]).await;
+}
+
+/// The new leader never hears of the node that took the holds.
+async fn node_goes_and_the_leader_changes() {
+    let paused = Sleeper::on_a_new_version(HOLD, true).await;
+    let dead = Sleeper::on_a_new_version(HOLD, true).await;
+    publish().await;
+    kill_node();
+    [&paused, &dead].iter().for_each(|sleeper| sleeper.process.set_paused(false));
+    log::elect();
+    expect_versions(&[1, 2, 3]).await;
+    paused.process.set_paused(true);
+    dead.process.kill();
     expect_versions(&[1, 3]).await;
     expect("the paused read", paused.wake().await, Some(1));
     expect_versions(&[3]).await;
