@@ -113,3 +113,21 @@ def test_a_poll_does_not_raise_for_a_version_that_has_come_and_gone(store, model
         store.remove(model, 1)
         publish(store, model, 2)
         assert reader.fetch(after=0, timeout=PATIENCE) == 2
+
+
+def test_work_that_no_call_waits_for_has_only_a_lease(cluster, store, model):
+    def holds():
+        return [(it["holds"], it["leases"]) for it in cluster.status()["holds"] if it["model"] == model]
+
+    publish(store, model, 1)
+    with reshard.connect() as own:
+        reader = own.reader(model, [reshard.Shard("w", np.zeros(1024, np.int32))])
+        with pytest.raises(reshard.Timeout):
+            reader.stage(after=1, timeout=0.1)
+        with pytest.raises(reshard.Timeout):
+            reader.stage(after=1, timeout=0.1)
+        publish(store, model, 2)
+        until(holds, "the work's hold")
+        assert holds() == [(1, 1)]
+        with reader.stage(after=1, timeout=PATIENCE):
+            assert holds() == [(1, 0)]

@@ -287,10 +287,7 @@ impl Attempts {
         let (stager, key, selector) = (self.stager.clone(), selector, selector.clone());
         let attempt = async move {
             let staged = stager.attempt(&selector, preferred, tenure).await;
-            stager
-                .outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), Tried::First)
-                .kept(tenure)
-                .await
+            stager.outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), Tried::First)
         };
         self.errand(call, key, attempt)
     }
