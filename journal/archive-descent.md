@@ -20,9 +20,28 @@ I weighed these on paper, and built only the last.
 The record travels in the restore's own commit. A second entry would have left a moment in which the version could be archived without it.
 It counts only for versions from the restore on. Otherwise an old pinned version, uploaded late, would supersede work that came after it.
 
-A restored version is a *copy* if the model had nothing but copies before. A copy is no head while its original is listed. A restore over the model's own versions is a rollback, and counts as a revert does.
+A restored version is a *copy* if the model had nothing but copies before. A restore over the model's own versions is a rollback, and counts as a revert does.
 
 A removal is an object of its own, since the listing shows it for free, and no version may be left whose manifest could carry it.
+
+## A version goes by its origin
+
+At first a copy was no head while its original was listed. That made two things of one version, and gave four bugs: the copy [took over once the original was deleted](bugs/deleting-an-old-series-rolls-training-back.md),
+its [removal](bugs/removed-version-of-an-earlier-series-comes-back.md) and its [pins](bugs/jobs-pin-on-its-resumed-version-is-dropped.md) never reached the original, and [no manifest could name an older pinned version](bugs/checkpoint-id-on-an-older-version-is-not-resumed.md).
+Now each version has one *origin*, the series and number of its first commit. Order, marks and pins all go by that. Most of these options too were weighed on paper.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| What names a version? | Its original's id | The id has the series in it, so one cluster's two series give a version two ids. |
+| | Its number and the time of its commit | Two clusters can share both. |
+| | **The model's first series that ends at or after it, and its number** | The catalog knows that without the bucket. |
+| What does a copy supersede? | Nothing | Deleting its original's series would make that series' parent a rival. |
+| | **All that it saw, if it was the newest then** | That is just what its original superseded. |
+| Whose pins count? | The last copy's | A job that only reads would undo a pin that the trainer set after it began, and two evaluations that pin different names would be a `Conflict`. |
+| | The original's, with the changes of the copies that no other follows | Built first. Its test failed: a job lost a pin that it set after a later job had begun. |
+| | **The original's, with each copy's changes since its own start** | Only a real disagreement is a `Conflict`. |
+| Where are the pins stored? | In an object of their own | It could name a version that is never uploaded. |
+| | **In the newest manifest, each on the last archived version that had it** | Listing only the present pins wasn't enough: uploads trail, so a pin that moves at each step would be in no manifest when the job is killed. |
 
 ## What it costs
 

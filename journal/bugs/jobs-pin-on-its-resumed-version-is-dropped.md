@@ -1,11 +1,25 @@
 # A job's pin on its resumed version is dropped
 
-**Found by** an independent tester of the archive's fixes (a model).
+## Found by
 
-**Symptom.** A job pinned its resumed version as `approved`, unpinned `candidate`, published nothing, and finished with 0. The next job had `candidate`, and no `approved`.
+An independent tester of the archive's fixes (a model).
 
-**Cause.** The new pins reach only the copy's manifest. The choice of the newest version passes over the copy, and `job resume` takes the original's pins.
+## How it showed
 
-**Open.** There was no time to try a fix. Suggested rule: a version's pins are those of its copy that descends from all its other copies, and two unrelated copies with different pins are a `Conflict`.
+A job pinned its resumed version as `approved`, unpinned `candidate`, published nothing, and finished with 0. The next job had `candidate`, and no `approved`.
 
-**Test.** `test_a_job_that_only_changes_pins_hands_them_on` in `python/tests/schedulers/test_resuming.py` is expected to fail.
+## Cause
+
+The new pins reach only the copy's manifest. The choice of the newest version passes over the copy, and `job resume` takes the original's pins.
+
+## Fix
+
+A copy records the pins from which it began. A job gets the original's pins, with [each copy's changes](../archive-descent.md#a-version-goes-by-its-origin).
+
+## Test
+
+`test_a_job_that_only_changes_pins_hands_them_on` in `python/tests/schedulers/test_resuming.py`, and `jobs_that_change_pins_at_once_are_merged_unless_they_disagree` in `crates/cli/tests/scenarios/resuming.rs`.
+
+## Cost
+
+Two jobs that change one pin differently, at once, make the next ask for an id.

@@ -3,17 +3,25 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use reshard_base::{Context, Error, ErrorKind, Hash, Result, checksum};
 use reshard_memory::Memory;
 use reshard_objects::{Bucket, Payload};
 use reshard_plan::Layout;
 use reshard_proto::{
     VersionInfo,
-    message::{ArchiveDescent, ManifestName},
+    message::{ArchiveDescent, ArchiveOrigin, ArchivedPins, ManifestName},
 };
 
-use crate::{Header, Manifest, damaged, extent::MAX_HEADER_BYTES, names::Key};
+use crate::{
+    Header, Manifest, Origin, damaged,
+    extent::MAX_HEADER_BYTES,
+    manifest::{convert_pins, series_name},
+    names::Key,
+};
 
 /// How many objects of one chain are fetched at a time.
 const LINKS_AT_ONCE: usize = 8;
@@ -59,7 +67,7 @@ impl Archived {
         name: &ManifestName,
         info: &VersionInfo,
         Contents { layout, objects }: &Contents,
-        descent: Option<ArchiveDescent>,
+        (descent, model_pins): (Option<&ArchiveDescent>, Option<&ArchivedPins>),
         archived_ms: u64,
     ) -> Result<u64> {
         let table = Vec::from_iter(objects.iter().flat_map(|object| object.0));
@@ -76,18 +84,29 @@ impl Archived {
             archived_ms,
             layout: layout.hash(),
             extents: Hash::of(&table),
-            copy_of: descent.as_ref().and_then(|it| it.copy_of).map(|id| id.to_string()),
+            copy_of: descent.and_then(|it| it.copy_of).map(|id| id.to_string()),
             follows: descent
-                .map(|it| it.follows.into_iter().map(|(series, last)| (series_name(series), last)).collect()),
+                .map(|it| it.follows.iter().map(|(series, last)| (series_name(*series), *last)).collect()),
+            origin: descent.and_then(|it| it.origin).map(Origin::from),
+            was_newest: descent.is_some_and(|it| it.was_newest),
+            model_pins: model_pins.map(convert_pins),
+            took_all_pins: descent.is_some_and(|it| it.took_all_pins),
+            pins_before: descent.and_then(|it| it.pins_before.as_ref()).map(convert_pins),
+            pins_at_start: descent.and_then(|it| it.pins_at_start.as_ref()).map(convert_pins),
+            job: descent.and_then(|it| it.job).map(|job| job.to_string()),
         };
         let put = |bytes: Vec<u8>| self.put(self.key.object(Hash::of(&bytes)), vec![bytes.into()]);
         let (layout_bytes, table_bytes) = futures::try_join!(put(layout.encode()), put(table))?;
         Ok(layout_bytes + table_bytes + self.put(self.key.manifest(), vec![manifest.encode().into()]).await?)
     }
 
-    /// Marks the version as removed, so that only a restore that names it takes it.
-    pub async fn mark_removed(&self) -> Result<()> {
-        self.bucket.put(&self.key.removal(), "removed").await
+    /// Marks the version and all its copies as removed, so that only a restore that names one takes it.
+    pub async fn mark_removed(&self, origin: Option<ArchiveOrigin>) -> Result<()> {
+        let of_origin = origin.map(|it| [self.key.removal_here(it.into()), self.key.removal(it.into())]);
+        for key in of_origin.into_iter().flatten().chain([self.key.removal(self.key.as_origin())]) {
+            self.bucket.put(&key, "removed").await?;
+        }
+        Ok(())
     }
 
     async fn put(&self, key: String, parts: Vec<Bytes>) -> Result<u64> {
@@ -135,7 +154,7 @@ impl Archived {
     pub async fn footing(&self, name: Hash, is_checked: bool) -> Result<Header> {
         let header = self.header(name).await?;
         if is_checked {
-            return self.extent(name).await.map(|_| header);
+            return self.chain(&header, name).try_for_each(async |_| Ok(())).await.map(|()| header);
         }
         let ancestors = stream::iter(Vec::from_iter(header.ancestors()));
         let mut found = ancestors.map(|name| self.header(name)).buffered(LINKS_AT_ONCE);
@@ -148,10 +167,8 @@ impl Archived {
             .await
     }
 
-    /// Rebuilds an extent from its chain. That takes at most three times its length in memory.
-    pub async fn extent(&self, last: Hash) -> Result<Memory> {
-        let header = self.header(last).await?;
-        let mut memory = Memory::private(header.extent_len())?;
+    /// The objects of the chain that ends with this header, base first. Each has passed its checksums.
+    fn chain(&self, header: &Header, last: Hash) -> BoxStream<'_, Result<(Hash, Header, Bytes)>> {
         let fetch = |name| {
             self.read(self.key.object(name), None, move |object: Bytes| {
                 let (header, body) = Header::split(name, &object)?;
@@ -159,7 +176,14 @@ impl Archived {
             })
         };
         let chain = Vec::from_iter(header.ancestors().chain([last]));
-        let mut objects = stream::iter(chain).map(fetch).buffered(LINKS_AT_ONCE);
+        stream::iter(chain).map(fetch).buffered(LINKS_AT_ONCE).boxed()
+    }
+
+    /// Rebuilds an extent from its chain. That takes at most three times its length in memory.
+    pub async fn extent(&self, last: Hash) -> Result<Memory> {
+        let header = self.header(last).await?;
+        let mut memory = Memory::private(header.extent_len())?;
+        let mut objects = self.chain(&header, last);
         while let Some((name, header, body)) = objects.try_next().await? {
             let apply = move || {
                 header.apply(&body, &mut memory)?;
@@ -196,8 +220,4 @@ impl Archived {
         let url = self.bucket.location().join(&key);
         Err(Error::unavailable(format!("{MAX_READS} downloads of {url} were damaged on their way")))
     }
-}
-
-fn series_name(series: u64) -> String {
-    format!("{series:016x}")
 }

@@ -6,17 +6,22 @@
 #![forbid(unsafe_code)]
 
 mod archived;
+mod entry;
 mod extent;
 mod listing;
 mod manifest;
 mod names;
 mod newest;
+mod pins;
+mod resuming;
 
 pub use archived::{Archived, Contents};
+pub use entry::Entry;
 pub use extent::Header;
 pub use listing::{Archive, Choice, Listing};
-pub use manifest::Manifest;
+pub use manifest::{Manifest, Origin, Pins};
 use reshard_base::{Error, ErrorCode};
+pub use resuming::{Restore, Resumption};
 
 /// The number of the format that this release writes.
 const FORMAT: u8 = 1;

@@ -1,16 +1,16 @@
 //! Finding the versions in an archive, and the one that a user means.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures::future::BoxFuture;
 use reshard_base::{Error, Result};
 use reshard_objects::{Bucket, Variables};
-use reshard_proto::message::{ArchiveDescent, ManifestName};
+use reshard_proto::message::ManifestName;
+use tokio::sync::OnceCell;
 
 use crate::{
-    Archived,
+    Archived, Entry, Origin,
     names::{Key, manifests_folder},
-    newest::leaves,
 };
 
 /// Which of a model's archived versions is meant.
@@ -58,7 +58,8 @@ impl Archive {
         keys.sort();
         Ok(Listing {
             versions: keys.into_iter().map(|key| Archived { bucket: self.bucket.clone(), key }).collect(),
-            keys: objects.into_iter().map(|object| object.key).collect(),
+            removals: objects.iter().filter_map(|object| Key::parse_removal(&object.key)).collect(),
+            leaves: OnceCell::new(),
             url: self.bucket.location().to_string(),
         })
     }
@@ -68,14 +69,27 @@ impl Archive {
 pub struct Listing {
     /// By model, series and number.
     pub versions: Vec<Archived>,
-    keys: BTreeSet<String>,
+    /// Each with its model's folder.
+    removals: BTreeSet<(String, Origin)>,
+    /// They are read once, so that all of a restore rests on the same manifests.
+    leaves: OnceCell<Vec<Vec<Entry>>>,
     url: String,
 }
 
 impl Listing {
-    /// Whether a user has removed the version from the cluster that archived it.
-    pub fn is_removed(&self, version: &Archived) -> bool {
-        self.keys.contains(&version.key.removal())
+    /// Whether a user has removed the version, or any copy of it, from a cluster that archived it.
+    pub fn is_removed(&self, entry: &Entry) -> bool {
+        entry.names().iter().any(|name| self.is_marked(&entry.version, *name))
+    }
+
+    /// Whether there is a mark for this version of the model that `sibling` belongs to.
+    pub(crate) fn is_marked(&self, sibling: &Archived, version: Origin) -> bool {
+        self.removals.contains(&(sibling.key.model_folder.clone(), version))
+    }
+
+    /// The versions that no other supersedes. Each comes as its original, if that is there, and then its copies.
+    pub(crate) async fn leaves(&self) -> Result<&[Vec<Entry>]> {
+        Ok(self.leaves.get_or_try_init(|| self.read_leaves()).await?)
     }
 
     /// Whether it has a version with this id.
@@ -85,55 +99,46 @@ impl Listing {
 
     /// The version that `choice` means, in a listing of `model`. It gives `NotFound` only if the archive has none such, and
     /// `Conflict` if several fit.
-    pub async fn find(&self, model: &str, choice: &Choice) -> Result<Archived> {
-        let (mut found, what) = match choice {
-            Choice::Newest => (self.newest().await?, "newest version".into()),
-            Choice::Number(number) => (self.numbered(*number).await?, format!("version {number}")),
+    pub(crate) async fn find(&self, model: &str, choice: &Choice) -> Result<Entry> {
+        let (found, what) = match choice {
+            Choice::Newest => (
+                self.leaves().await?.iter().map(|copies| copies[0].clone()).collect(),
+                "newest version".into(),
+            ),
+            Choice::Number(number) => {
+                (self.those(|it| it.number == *number).await?, format!("version {number}"))
+            }
             Choice::Id(id) => {
-                (self.those(|it| it.key.id.to_string() == *id), format!("version with the id {id:?}"))
+                (self.those(|it| it.id.to_string() == *id).await?, format!("version with the id {id:?}"))
             }
         };
-        let (url, name) = (&self.url, |it: &Archived| format!("{} (version {})", it.key.id, it.key.number));
+        self.only(found, model, &what)
+    }
+
+    pub(crate) fn only(&self, mut found: Vec<Entry>, model: &str, what: &str) -> Result<Entry> {
+        let url = &self.url;
         match found.len() {
             0 => Err(Error::not_found(format!(
                 "{url} has no {what} of model {model:?}; `reshard archive ls {url}` lists what it has"
             ))),
             1 => Ok(found.remove(0)),
             count => Err(Error::conflict(format!(
-                "{count} series in {url} each have a {what} of model {model:?}; choose one with --id: {}",
-                Vec::from_iter(found.iter().map(name)).join(", ")
+                "{count} series in {url} each have a {what} of model {model:?}; {}",
+                Entry::choices(&found)
             ))),
         }
     }
 
-    /// The descent of a restored version. Whoever chose it has passed over all the others.
-    pub async fn descent(&self, restored: &Archived) -> Result<ArchiveDescent> {
-        let mut follows = BTreeMap::from_iter(self.versions.iter().map(|it| (it.key.series, it.key.number)));
-        if follows.len() > ArchiveDescent::MAX_SERIES {
-            // The rest are superseded already.
-            let leaves = self.newest().await?.into_iter().take(ArchiveDescent::MAX_SERIES);
-            follows = leaves.map(|it| (it.key.series, follows[&it.key.series])).collect();
-        }
-        Ok(ArchiveDescent { follows, copy_of: Some(restored.key.id) })
-    }
-
-    fn those(&self, is_meant: impl Fn(&Archived) -> bool) -> Vec<Archived> {
-        self.versions.iter().filter(|it| is_meant(it)).cloned().collect()
-    }
-
-    async fn newest(&self) -> Result<Vec<Archived>> {
-        leaves(&self.those(|it| !self.is_removed(it)), |id| self.has_id(id)).await
-    }
-
     /// A version and its copies count as one.
-    async fn numbered(&self, number: u64) -> Result<Vec<Archived>> {
-        let (all, mut originals) = (self.those(|it| it.key.number == number), Vec::new());
-        for version in &all {
-            let copy_of = version.manifest().await?.copy_of;
-            if all.iter().all(|other| Some(other.key.id.to_string()) != copy_of) {
-                originals.push(version.clone());
-            }
+    async fn those(&self, is_meant: impl Fn(&Key) -> bool) -> Result<Vec<Entry>> {
+        let mut found = Vec::new();
+        for version in self.versions.iter().filter(|it| is_meant(&it.key)) {
+            found.push(Entry::read(version).await?);
         }
-        Ok(originals)
+        let ids = BTreeSet::from_iter(found.iter().map(|it| Some(it.manifest.id.to_string())));
+        found.retain(|it| !ids.contains(&it.manifest.copy_of));
+        found.sort_by_key(|it| (it.origin(), it.manifest.origin));
+        found.dedup_by_key(|it| it.origin());
+        Ok(found)
     }
 }

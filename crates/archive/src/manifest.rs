@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{Error, ErrorCode, Hash, Result, checksum};
+use reshard_proto::message::ArchiveOrigin;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -44,6 +45,55 @@ pub struct Manifest {
     /// The id of the archived version of which it is only a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_of: Option<String>,
+    /// Its origin, if that is in another series.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
+    /// Whether it is a copy of what was the newest version.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_newest: bool,
+    /// The pins on this version and on the archived ones before it. Release 0.5 didn't record them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model_pins: Option<Pins>,
+    /// Whether it is a copy that began with all pins of those that it follows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub took_all_pins: bool,
+    /// For a copy, the pins that it took from its original. The default is those that the original has now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pins_before: Option<Pins>,
+    /// The pins with which it began, if other copies had changed those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pins_at_start: Option<Pins>,
+    /// A hash of the job that has started from an id, and of that id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job: Option<String>,
+}
+
+/// A model's pins, each with its version.
+pub type Pins = BTreeMap<String, Origin>;
+
+/// The stored form of an [`ArchiveOrigin`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin {
+    #[serde(with = "series_name")]
+    pub(crate) series: u64,
+    pub(crate) version: u64,
+}
+
+impl From<ArchiveOrigin> for Origin {
+    fn from(ArchiveOrigin { series, number }: ArchiveOrigin) -> Self {
+        Self { series, version: number }
+    }
+}
+
+impl From<Origin> for ArchiveOrigin {
+    fn from(Origin { series, version }: Origin) -> Self {
+        Self { series, number: version }
+    }
+}
+
+/// Converts pins between their stored form and the catalog's.
+pub(crate) fn convert_pins<A: Copy + Into<B>, B>(pins: &BTreeMap<String, A>) -> BTreeMap<String, B> {
+    pins.iter().map(|(name, origin)| (name.clone(), (*origin).into())).collect()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +137,22 @@ impl Manifest {
     }
 }
 
+pub(crate) fn series_name(series: u64) -> String {
+    format!("{series:016x}")
+}
+
+mod series_name {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(series: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&super::series_name(*series))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(D::Error::custom)
+    }
+}
+
 mod hexadecimal {
     use reshard_base::Hash;
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
@@ -125,6 +191,13 @@ mod tests {
             extents,
             follows: Some([("00000000000000a1".into(), 2)].into()),
             copy_of: None,
+            origin: Some(Origin { series: 0xa1, version: 2 }),
+            was_newest: true,
+            model_pins: None,
+            took_all_pins: false,
+            pins_before: None,
+            pins_at_start: None,
+            job: None,
         };
         let bytes = manifest.encode();
         assert_eq!(Manifest::decode(&bytes), Ok(manifest));

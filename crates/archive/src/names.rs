@@ -3,6 +3,8 @@
 use reshard_base::Hash;
 use reshard_proto::message::ManifestName;
 
+use crate::Origin;
+
 /// The longest model name that is its own folder's name.
 const MAX_PLAIN_BYTES: usize = 128;
 
@@ -22,7 +24,7 @@ pub(crate) fn manifests_folder(model: Option<&str>) -> String {
 /// All that a manifest's key says.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
-    model_folder: String,
+    pub model_folder: String,
     pub series: u64,
     pub number: u64,
     pub id: Hash,
@@ -56,10 +58,28 @@ impl Key {
         format!("versions/{model_folder}/{series:016x}/{number:020}-{id}.json")
     }
 
-    /// The key of the mark that the version was removed.
-    pub fn removal(&self) -> String {
-        let Self { model_folder, series, number, .. } = self;
-        format!("versions/{model_folder}/{series:016x}/{number:020}.removed")
+    /// The version's origin, unless its manifest names another.
+    pub fn as_origin(&self) -> Origin {
+        Origin { series: self.series, version: self.number }
+    }
+
+    /// The key of the mark that a version of this model was removed.
+    pub fn removal(&self, Origin { series, version }: Origin) -> String {
+        format!("versions/{}/{series:016x}/{version:020}.removed", self.model_folder)
+    }
+
+    /// The same mark in this series' folder, where it outlasts the origin's series.
+    pub fn removal_here(&self, Origin { series, version }: Origin) -> String {
+        format!("versions/{}/{:016x}/{version:020}-{series:016x}.removed", self.model_folder, self.series)
+    }
+
+    /// The model's folder and the version that a mark of either kind names.
+    pub fn parse_removal(key: &str) -> Option<(String, Origin)> {
+        let [_, model_folder, series, file] = Vec::from_iter(key.split('/')).try_into().ok()?;
+        let name = file.strip_suffix(".removed")?;
+        let (number, series) = name.split_once('-').unwrap_or((name, series));
+        let origin = Origin { series: u64::from_str_radix(series, 16).ok()?, version: number.parse().ok()? };
+        Some((model_folder.to_owned(), origin))
     }
 
     /// The key of an object in the same series.

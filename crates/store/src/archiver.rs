@@ -85,8 +85,8 @@ impl Archiver {
     /// Uploads a part of a version, and returns once the bucket has acknowledged it.
     pub async fn upload(self: &Arc<Self>, session: &Session, order: ArchiveOrder) -> Result<Uploaded> {
         let (version, own_turn) = self.open(&order.manifest).await?;
-        if order.part == ArchivePart::Removal {
-            return version.mark_removed().await.map(|()| Uploaded::default());
+        if let ArchivePart::Removal { origin } = order.part {
+            return version.mark_removed(origin).await.map(|()| Uploaded::default());
         }
         let layout = session.layout(order.layout, None).await?;
         match order.part {
@@ -95,12 +95,20 @@ impl Archiver {
                 self.upload_extent(&version, state, (base, order.is_checked), layout.lanes(state.id.index))
                     .await
             }
-            ArchivePart::Manifest { info, objects, descent }
+            ArchivePart::Manifest { info, objects, descent, model_pins }
                 if objects.len() == layout.extent_count() as usize =>
             {
                 let (contents, now) =
                     (Contents { layout, objects: objects.into() }, self.chains.environment.unix_ms());
-                let bytes = version.put_manifest(&order.manifest, &info, &contents, descent, now).await?;
+                let bytes = version
+                    .put_manifest(
+                        &order.manifest,
+                        &info,
+                        &contents,
+                        (descent.as_deref(), model_pins.as_ref()),
+                        now,
+                    )
+                    .await?;
                 Ok(Uploaded { object: order.manifest.id, bytes })
             }
             _ => Err(Error::invalid("what is to be archived doesn't fit its layout")),
@@ -135,6 +143,7 @@ impl Archiver {
         let (version, _) = self.open(&base.manifest).await?;
         let footing = async {
             let objects = self.objects.get_or_fetch(base.manifest.id, objects_of(&version)).await?;
+            self.chains.traffic.give_way().await;
             version.footing(object_of(&objects, &base)?, is_checked).await
         };
         match footing.await {

@@ -7,7 +7,6 @@ import urllib.request
 
 import numpy as np
 from conftest import running
-from known import known_bug
 
 import reshard
 
@@ -76,7 +75,6 @@ def check_next_job(step, **variables):
         assert step_of(store) == step, f"the next job has step {step_of(store)}, and not {step}"
 
 
-@known_bug("deleting-an-old-series-rolls-training-back", certain=True)
 @isolated
 def test_deleting_an_old_series_leaves_the_newest_version():
     start_archive()
@@ -93,7 +91,6 @@ def test_deleting_an_old_series_leaves_the_newest_version():
     check_next_job(2)
 
 
-@known_bug("requeued-job-goes-back-to-its-id", certain=True)
 @isolated
 def test_a_requeued_job_with_an_id_goes_on_from_its_first_run():
     start_archive()
@@ -105,7 +102,6 @@ def test_a_requeued_job_with_an_id_goes_on_from_its_first_run():
     check_next_job(2, RESHARD_JOB_IDS=first, SLURM_JOB_ID="7", SLURM_RESTART_COUNT="1")
 
 
-@known_bug("removed-version-of-an-earlier-series-comes-back", certain=True)
 @isolated
 def test_a_resumed_version_that_was_removed_stays_away():
     start_archive()
@@ -116,7 +112,6 @@ def test_a_resumed_version_that_was_removed_stays_away():
     check_next_job(1)
 
 
-@known_bug("jobs-pin-on-its-resumed-version-is-dropped", certain=True)
 @isolated
 def test_a_job_that_only_changes_pins_hands_them_on():
     start_archive()
@@ -131,7 +126,6 @@ def test_a_job_that_only_changes_pins_hands_them_on():
         assert pins == ["approved"], f"the next job has the pins {pins}"
 
 
-@known_bug("checkpoint-id-on-an-older-version-is-not-resumed", certain=True)
 @isolated
 def test_the_next_job_finds_a_checkpoint_id_on_an_older_version():
     start_archive()
@@ -145,7 +139,6 @@ def test_the_next_job_finds_a_checkpoint_id_on_an_older_version():
         assert store.get(MODEL, "w", version="last")[0] == 1
 
 
-@known_bug("version-is-archived-on-a-flipped-bit", certain=True)
 @isolated
 def test_a_version_that_is_archived_after_a_bit_has_flipped_can_be_restored():
     def damage(step):

@@ -1,7 +1,7 @@
 //! `reshard archive ls`.
 
 use futures::{StreamExt, stream};
-use reshard_archive::{Archive, Archived, Manifest};
+use reshard_archive::{Archive, Archived, Entry, Manifest};
 use reshard_base::Result;
 use serde_json::{Value, json};
 
@@ -24,9 +24,12 @@ pub struct LsArgs {
 pub async fn ls(LsArgs { archive, model, format }: LsArgs) -> Result<()> {
     let listing = Archive::open(&archive)?.list(model.as_deref()).await?;
     let read = async |it: &Archived| {
-        it.manifest()
-            .await
-            .map(|manifest| (it.series(), listing.is_removed(it), Manifest { meta: None, ..manifest }))
+        let entry = Entry::read(it).await?;
+        Result::Ok((
+            it.series(),
+            listing.is_removed(&entry),
+            Manifest { meta: None, model_pins: None, ..entry.manifest },
+        ))
     };
     let read: Vec<_> = stream::iter(&listing.versions).map(read).buffered(MANIFESTS_AT_ONCE).collect().await;
     let mut sound = Vec::from_iter(read.iter().flatten());

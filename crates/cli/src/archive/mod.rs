@@ -8,7 +8,7 @@ use reshard_client::{ArchiveOptions, Selector};
 use reshard_proto::ArchiveStatus;
 use serde_json::json;
 
-pub use self::restore::Restore;
+pub use self::restore::publish;
 use crate::{
     client::{Client, VersionArg},
     manage, output,

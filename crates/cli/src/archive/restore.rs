@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use reshard_archive::{Archive, Archived, Choice, Contents, Listing, Manifest};
+use reshard_archive::{Archive, Choice, Contents, Entry, Restore};
 use reshard_base::{Context, Result};
 use reshard_client::{ExtentSource, PublishOptions};
 use reshard_proto::message::ArchiveDescent;
@@ -39,78 +39,53 @@ pub async fn restore(
 ) -> Result<()> {
     let choice = id.map(Choice::Id).or(version.map(Choice::Number)).unwrap_or(Choice::Newest);
     let listing = Archive::open(&archive)?.list(Some(&model)).await?;
-    let mut restore = Restore::of(&listing, listing.find(&model, &choice).await?).await?;
+    let Restore { entry, descent, .. } = listing.restore(&model, &choice).await?;
     // Another model has series of its own.
-    restore.descent.take_if(|_| target.as_ref().is_some_and(|target| *target != model));
-    restore.publish(&target.unwrap_or(model), pin, &client).await.map(drop)
+    let descent = target.as_ref().is_none_or(|target| *target == model).then_some(descent);
+    publish((entry, descent), &target.unwrap_or(model), pin, &client).await.map(drop)
 }
 
-/// An archived version that has been chosen.
-pub struct Restore {
-    archived: Archived,
-    pub manifest: Manifest,
-    descent: Option<ArchiveDescent>,
-}
+/// Publishes an archived version, and returns its new number.
+pub async fn publish(
+    (Entry { version: archived, manifest }, descent): (Entry, Option<ArchiveDescent>),
+    model: &str,
+    pin: Option<String>,
+    client: &Client,
+) -> Result<u64> {
+    let Contents { layout, objects } = archived.contents(&manifest).await?;
 
-impl Restore {
-    pub async fn of(listing: &Listing, archived: Archived) -> Result<Self> {
-        Ok(Self {
-            descent: Some(listing.descent(&archived).await?),
-            manifest: archived.manifest().await?,
-            archived,
-        })
-    }
+    let (store, old) = (client.connect().await?, manifest.version);
+    store.check_role(reshard_net::Role::Writer)?;
+    // Numbers only grow, so the version keeps its own only if the model hasn't passed it.
+    let version = (old >= store.next_number(model, client.timeout()).await?).then_some(old);
+    let restored = descent.map(Box::new);
+    let options =
+        PublishOptions { version, meta: manifest.meta, step: manifest.step, pin, move_pin: false, restored };
+    preflight::check_cluster(&store, model, layout.bytes(), &options, client.timeout()).await?;
 
-    /// Returns the version's new number.
-    pub async fn publish(self, model: &str, pin: Option<String>, client: &Client) -> Result<u64> {
-        let Self { archived, manifest, descent } = self;
-        let Contents { layout, objects } = archived.contents(&manifest).await?;
+    let source: ExtentSource = Arc::new(move |index| {
+        let (archived, object) = (archived.clone(), objects[index as usize]);
+        runtime::spawn(async move { archived.extent(object).await }).boxed()
+    });
+    let bar = output::progress("restoring", layout.bytes(), output::IN_BYTES);
+    let progress = |bytes| bar.inc(bytes);
+    let version = store
+        .publish_extents((model, &manifest.run), (&layout, source), options, progress, client.bulk_timeout())
+        .await;
+    bar.finish_and_clear();
+    // If the version is saved, a signal must not make anybody restore it again.
+    version.is_ok().then(runtime::finish_despite_signals);
+    store.close(client.timeout()).await;
+    let version = version.context(|| format!("cannot restore version {old}"))?;
 
-        let (store, old) = (client.connect().await?, manifest.version);
-        store.check_role(reshard_net::Role::Writer)?;
-        // Numbers only grow, so the version keeps its own only if the model hasn't passed it.
-        let version = (old >= store.next_number(model, client.timeout()).await?).then_some(old);
-        let restored = descent.map(Box::new);
-        let options = PublishOptions {
-            version,
-            meta: manifest.meta,
-            step: manifest.step,
-            pin,
-            move_pin: false,
-            restored,
-        };
-        preflight::check_cluster(&store, model, layout.bytes(), &options, client.timeout()).await?;
-
-        let source: ExtentSource = Arc::new(move |index| {
-            let (archived, object) = (archived.clone(), objects[index as usize]);
-            runtime::spawn(async move { archived.extent(object).await }).boxed()
-        });
-        let bar = output::progress("restoring", layout.bytes(), output::IN_BYTES);
-        let progress = |bytes| bar.inc(bytes);
-        let version = store
-            .publish_extents(
-                (model, &manifest.run),
-                (&layout, source),
-                options,
-                progress,
-                client.bulk_timeout(),
-            )
-            .await;
-        bar.finish_and_clear();
-        // If the version is saved, a signal must not make anybody restore it again.
-        version.is_ok().then(runtime::finish_despite_signals);
-        store.close(client.timeout()).await;
-        let version = version.context(|| format!("cannot restore version {old}"))?;
-
-        let json = json!({
-            "model": model, "version": version, "archived_version": old, "step": manifest.step, "bytes": layout.bytes(),
-        });
-        client.format.announce(json, || {
-            format!(
-                "Restored archived version {old} ({}) as version {version} of {model:?}.",
-                output::size(layout.bytes())
-            )
-        })?;
-        Ok(version)
-    }
+    let json = json!({
+        "model": model, "version": version, "archived_version": old, "step": manifest.step, "bytes": layout.bytes(),
+    });
+    client.format.announce(json, || {
+        format!(
+            "Restored archived version {old} ({}) as version {version} of {model:?}.",
+            output::size(layout.bytes())
+        )
+    })?;
+    Ok(version)
 }

@@ -2,18 +2,15 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use clap::builder::FalseyValueParser;
 use futures::future::{join, join_all, try_join_all};
-use reshard_archive::{Archive, Choice};
+use reshard_archive::{Archive, Restore, Resumption};
 use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_client::{ArchiveOptions, Selector, Store};
 use reshard_proto::ClusterStatus;
 use tokio::time::Instant;
 
-use crate::{
-    archive::{self, Restore},
-    client::Client,
-    output,
-};
+use crate::{archive, client::Client, output};
 
 #[derive(clap::Args)]
 pub struct ResumeArgs {
@@ -35,6 +32,12 @@ pub struct ResumeArgs {
     /// Start from the archived versions with these ids, and not from their models' newest
     #[arg(long = "id", env = "RESHARD_JOB_IDS", value_delimiter = ',', value_name = "ID,...")]
     ids: Vec<String>,
+    /// What tells this job from others. With --id, a later run of the same job goes on from what the job has archived
+    #[arg(long, env = "SLURM_JOB_ID", value_name = "NAME")]
+    job: Option<String>,
+    /// Leave the older pinned versions in the archive, and go on without their pins
+    #[arg(long, env = "RESHARD_JOB_NEWEST_ONLY", value_parser = FalseyValueParser::new())]
+    newest_only: bool,
     #[command(flatten)]
     client: Client,
 }
@@ -55,37 +58,52 @@ pub struct FinishArgs {
 }
 
 pub async fn resume(
-    ResumeArgs { archive, models, archive_every, mut ids, client }: ResumeArgs,
+    ResumeArgs { archive, models, archive_every, mut ids, job, newest_only, client }: ResumeArgs,
 ) -> Result<()> {
     let (store, bucket) = (client.connect().await?, Archive::open(&archive)?);
     let listings = try_join_all(models.iter().map(|model| bucket.list(Some(model)))).await?;
     ids.retain(|id| !id.is_empty());
-    let choices = Vec::from_iter(listings.iter().map(|listing| {
-        ids.iter().position(|id| listing.has_id(id)).map_or(Choice::Newest, |at| Choice::Id(ids.remove(at)))
-    }));
+    let choices = Vec::from_iter(
+        listings.iter().map(|listing| ids.iter().position(|id| listing.has_id(id)).map(|at| ids.remove(at))),
+    );
     if let Some(id) = ids.first() {
         return Err(Error::invalid(format!(
             "the id {id:?} is a model's second, or names no version of these models; `reshard archive ls {archive}` lists them"
         )));
     }
-    for ((model, listing), choice) in models.iter().zip(listings).zip(choices) {
-        match listing.find(model, &choice).await {
+    let job = job.as_deref().filter(|job| !job.is_empty());
+    for ((model, listing), id) in models.iter().zip(listings).zip(choices) {
+        match listing.resume(model, (id.as_deref(), job), newest_only).await {
             Err(error) if error.kind == ErrorKind::NotFound => {
                 output::complain(format_args!("{model:?} starts with no version: {error}"));
             }
-            found => {
-                let restore = Restore::of(&listing, found?).await?;
-                // A checkpoint's id is a pin.
-                let pins = restore.manifest.pins.clone();
-                let version = restore.publish(model, None, &client).await?;
-                for pin in pins {
-                    store.move_pin(model, version, &pin, client.timeout()).await?;
-                }
-            }
+            found => restore_all(&store, model, found?, &client).await?,
         }
         set_archive(&store, model, &archive, Some(archive_every), client.timeout()).await?;
     }
     Ok(())
+}
+
+async fn restore_all(store: &Store, model: &str, resumption: Resumption, client: &Client) -> Result<()> {
+    let restore = async |Restore { entry, pins, descent }| {
+        let version = archive::publish((entry, Some(descent)), model, None, client).await?;
+        for pin in pins {
+            store.move_pin(model, version, &pin, client.timeout()).await?;
+        }
+        Result::Ok(())
+    };
+    for pin in resumption.missing_pins {
+        output::complain(format_args!(
+            "{model:?} starts without the pin {pin:?}, whose version was deleted from the archive"
+        ));
+    }
+    for older in resumption.pinned {
+        let pins = older.pins.clone();
+        restore(older).await.context(|| {
+            format!("cannot restore the pins {pins:?} of {model:?} (RESHARD_JOB_NEWEST_ONLY=1 leaves out older versions)")
+        })?;
+    }
+    restore(resumption.newest).await
 }
 
 async fn set_archive(

@@ -130,3 +130,96 @@ async fn the_series_of_release_0_5_keep_their_order_and_a_new_one_supersedes_the
     }
     assert_newest(&rig, 1).await;
 }
+
+async fn pins_of(rig: &Rig) -> Value {
+    let versions =
+        rig.store.models(WAIT).await.unwrap().into_iter().find(|it| it.name == MODEL).unwrap().versions;
+    versions.iter().flat_map(|it| it.pins.iter().map(|pin| (pin.clone(), it.number))).collect()
+}
+
+async fn delete_series(series: &Value) {
+    for object in bucket().list("").await.unwrap() {
+        if object.key.contains(&format!("/{}/", series.as_str().unwrap())) {
+            bucket().delete(&object.key).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jobs_that_change_pins_at_once_are_merged_unless_they_disagree() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let pin = async |rig: &Rig, version, name| {
+        rig.store.move_pin(MODEL, version, name, WAIT).await.unwrap();
+        rig.store.wait_archived(MODEL, None, WAIT).await.unwrap();
+    };
+    let first = resumed(&["--archive-every", "2"]).await;
+    first.publish(&weights(1)).await.unwrap();
+    archive(&first, 2).await;
+    pin(&first, 1, "old").await;
+    pin(&first, 2, "candidate").await;
+    let (series, id) = (listed(&first, "series").remove(0), listed(&first, "id").remove(1));
+    let (second, third) = tokio::join!(resumed(&[]), resumed(&[]));
+    pin(&first, 2, "late").await;
+    run(&second, &["unpin", MODEL, "candidate"]).ok();
+    pin(&second, 2, "approved").await;
+    pin(&third, 1, "safe").await;
+    let partial = resumed(&["--newest-only"]).await;
+    job(&partial, "finish", &[]).ok();
+    assert_eq!(pins_of(&partial).await, json!({ "late": 2, "approved": 2 }));
+    drop((first, second, third, partial));
+
+    let all = json!({ "old": 1, "safe": 1, "late": 2, "approved": 2 });
+    let fourth = resumed(&[]).await;
+    assert_eq!(pins_of(&fourth).await, all);
+    let fifth = resumed(&["--id", id.as_str().unwrap()]).await;
+    job(&fourth, "finish", &[]).ok();
+    job(&fifth, "finish", &[]).ok();
+    delete_series(&series).await;
+    let sixth = resumed(&[]).await;
+    assert_eq!(pins_of(&sixth).await, all);
+    sixth.check(1, &weights(1)).await;
+    job(&sixth, "finish", &[]).ok();
+
+    // The sixth job has seen the fourth's manifest, but not this change.
+    pin(&fourth, 1, "best").await;
+    let last = resumed(&["--newest-only"]).await;
+    pin(&sixth, 2, "best").await;
+    job(&last, "resume", &[]).fails(Conflict, &["\"best\"", "--id"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_counts_in_every_series_whichever_is_deleted() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    for seed in 1..=4 {
+        archive(&first, seed).await;
+    }
+    let series = listed(&first, "series").remove(0);
+    run(&first, &["configure", MODEL, "--no-archive"]).ok();
+    run(&first, &["rm", MODEL, "4"]).ok();
+    job(&first, "finish", &[]).ok();
+    assert_newest(&first, 3).await;
+    let second = resumed(&[]).await;
+    run(&second, &["rm", MODEL, "3"]).ok();
+    job(&second, "finish", &[]).ok();
+    assert_newest(&first, 2).await;
+    delete_series(&series).await;
+    restore(&first, &[]).fails(NotFound, &["no newest version"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_gives_way_only_to_the_work_of_the_same_job() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    let id = listed(&first, "id").remove(0);
+    drop(first);
+    for (name, (version, seed), next) in
+        [("7", (1, 1), 2), ("8", (1, 1), 3), ("7", (2, 2), 4), ("7", (3, 4), 5)]
+    {
+        let rig = resumed(&["--id", id.as_str().unwrap(), "--job", name]).await;
+        assert_eq!(rig.latest().await, Some(version));
+        rig.check(version, &weights(seed)).await;
+        archive(&rig, next).await;
+    }
+}

@@ -8,18 +8,16 @@ use std::collections::{BTreeSet, VecDeque};
 use reshard_base::{Error, Hash, Result, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Model, Version};
+use super::{Catalog, Model, Version, descent::MAX_REMOVALS};
 use crate::{
     ArchiveSettings, ArchiveState, ArchiveStatus, ExtentId, FeatureLevel, PublishId, Selector, Skipped,
     chain::State,
     limits::MAX_KEPT_FOR_ARCHIVE,
-    message::{ArchivedExtent, ManifestName},
+    message::{ArchiveOrigin, ArchivedExtent, ArchivedPins, ManifestName},
 };
 
 /// How many deleted versions are remembered as archived, and how many as skipped, for callers that ask late.
 const OUTCOMES_KEPT: usize = 256;
-/// The most removals that wait for a bucket. Those of the highest numbers stay.
-const MAX_REMOVALS: usize = 4096;
 
 /// A change to a model's archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +57,12 @@ pub struct Archive {
     /// The version that a job would resume from, and the pins that its manifest lists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     listed_pins: Option<(u64, Vec<String>)>,
+    /// Grows whenever [`Model::archived_pins`] may have changed.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub pin_changes: u64,
+    /// What that was when the manifest of `listed_pins` was ordered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    listed_pin_changes: Option<u64>,
     /// Whether the series began at feature level 2.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) knows_descent: bool,
@@ -173,7 +177,33 @@ impl Model {
         if let (Some(past), Some(from)) = (&mut self.past, self.pins.get(&pin).filter(|it| *it != number)) {
             past.note_move(&pin, from);
         }
+        if self.pins.get(&pin) != Some(number) {
+            self.note_pin_change();
+        }
         self.pins.insert(pin, number)
+    }
+
+    /// A model has a past from feature level 2 on.
+    pub(super) fn note_pin_change(&mut self) {
+        if let (Some(archive), Some(_)) = (&mut self.archive, &self.past) {
+            archive.pin_changes += 1;
+        }
+    }
+
+    /// The pins with which a job resumes from this version. Each is on the last version to have had it, among this one and
+    /// the archived ones before: uploads trail, so a pin that moves at each step is always on a version that is still to come.
+    pub fn archived_pins(&self, archive: &Archive, newest: u64) -> ArchivedPins {
+        let is_there = |number: &u64| {
+            let is_removed = self.forebears.as_ref().is_some_and(|it| it.removed.contains(number));
+            *number == newest || (*number < newest && archive.archived.contains(number) && !is_removed)
+        };
+        let place = |(pin, now): (&String, &u64)| {
+            let before = self.past.iter().flat_map(|past| past.once_pinned(pin));
+            let number = before.chain([*now]).rfind(is_there)?;
+            let own = ArchiveOrigin { series: archive.series, number };
+            Some((pin.clone(), self.origin_of(number).unwrap_or(own)))
+        };
+        self.pins.by_name().iter().filter_map(place).collect()
     }
 
     pub(super) fn archive_now(&mut self, number: u64) -> Result<()> {
@@ -194,19 +224,24 @@ impl Model {
     }
 
     /// Even a skipped version's manifest may have gone up.
-    pub(super) fn was_ever_due(&self, number: u64) -> bool {
-        self.archive.as_ref().is_some_and(|archive| archive.state(number).is_some())
+    pub(super) fn may_be_archived(&self, number: u64) -> bool {
+        self.origin_of(number).is_some()
+            || self.archive.as_ref().is_some_and(|archive| archive.state(number).is_some())
     }
 
     /// Tells the bucket of a removal. The newest version takes the removed one's place, unless a later one has already.
     pub(super) fn withdraw_from_archive(&mut self, number: u64) {
         let heir = self.newest_saved().filter(|_| !self.is_overtaken_in_archive(number));
+        let note = |removals: &mut BTreeSet<u64>| {
+            removals.insert(number);
+            if removals.len() > MAX_REMOVALS {
+                removals.pop_first();
+            }
+        };
+        note(&mut self.forebears.get_or_insert_default().removed);
         let Some(archive) = &mut self.archive else { return };
         archive.waiting.extend(heir);
-        archive.removals.insert(number);
-        if archive.removals.len() > MAX_REMOVALS {
-            archive.removals.pop_first();
-        }
+        note(&mut archive.removals);
     }
 
     /// Whether a later version that hasn't been removed is archived or due.
@@ -217,12 +252,13 @@ impl Model {
             .is_some_and(|it| later.any(|later| it.waiting.contains(&later) || it.archived.contains(&later)))
     }
 
-    /// Has the newest manifest written again if its version's pins have changed, since a job resumes with them.
+    /// Has the newest manifest written again if the model's pins have changed, since a job resumes with them.
     pub(super) fn review_archived_pins(&mut self) {
         let Some((number, pins)) = self.archive.as_ref().and_then(|it| it.listed_pins.as_ref()) else {
             return;
         };
-        if !self.pins.on(*number).eq(pins)
+        let has_changed = |it: &Archive| it.listed_pin_changes.is_some_and(|listed| listed != it.pin_changes);
+        if (!self.pins.on(*number).eq(pins) || self.archive.as_ref().is_some_and(has_changed))
             && self.resolve(&Selector::Number(*number)).is_ok()
             && !self.is_overtaken_in_archive(*number)
             && let Some(archive) = &mut self.archive
@@ -285,8 +321,15 @@ impl Catalog {
                 }
                 let settings = ArchiveSettings { url: url.to_owned(), ..old.settings };
                 let waiting = old.waiting.into_iter().chain(model.pins.by_name().values().copied()).collect();
-                model.archive =
-                    Some(Archive { settings, series, waiting, knows_descent, ..Archive::default() });
+                let removals = model.forebears.as_ref().map(|it| it.removed.clone()).unwrap_or_default();
+                model.archive = Some(Archive {
+                    settings,
+                    series,
+                    waiting,
+                    removals,
+                    knows_descent,
+                    ..Archive::default()
+                });
                 self.collect(name, old.base);
             }
         }
@@ -319,7 +362,7 @@ impl Catalog {
         &mut self,
         name: &ManifestName,
         bytes: u64,
-        pins: Option<Vec<String>>,
+        (pins, pin_changes): (Option<Vec<String>>, Option<u64>),
         is_checked: bool,
     ) {
         let is_newest =
@@ -334,6 +377,10 @@ impl Catalog {
         archive.archived_count += u64::from(archive.archived.insert(number));
         if is_newest {
             archive.listed_pins = pins.map(|pins| (number, pins));
+            archive.listed_pin_changes = pin_changes;
+        } else if pin_changes.is_some() && archive.archived.last() > Some(&number) {
+            // The later manifests couldn't list this version's pins.
+            archive.pin_changes += 1;
         }
         let remembered = archive.archived.iter().nth_back(OUTCOMES_KEPT).copied();
         archive.archived.retain(|it| Some(*it) > remembered || *it == number || versions.contains_key(it));
@@ -373,6 +420,10 @@ impl Version {
             digest: self.extents[index as usize].digest,
         }
     }
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 fn no_archive(model: &str) -> Error {

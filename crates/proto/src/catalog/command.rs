@@ -56,7 +56,14 @@ pub enum Command {
     /// Notes that a version's manifest is in the archive, and how many bytes the version has added there.
     Archived { manifest: crate::message::ManifestName, bytes: u64 },
     /// `Archived`, with the pins that the manifest lists, and whether all that the version rests on was read back.
-    Uploaded { manifest: crate::message::ManifestName, bytes: u64, pins: Vec<String>, is_checked: bool },
+    Uploaded {
+        manifest: crate::message::ManifestName,
+        bytes: u64,
+        pins: Vec<String>,
+        is_checked: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pin_changes: Option<u64>,
+    },
     /// Notes that the archive has the mark of a version's removal.
     MarkedRemoved(crate::message::ManifestName),
     /// Gives up on archiving a version.

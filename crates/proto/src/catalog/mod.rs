@@ -179,9 +179,11 @@ impl Catalog {
                 let wish = Hold { model, version: 0, by_node, tenure, credential };
                 return self.hold(id, &selector, wish).map(Outcome::Version);
             }
-            Command::Archived { manifest, bytes } => self.note_archived(&manifest, bytes, None, false),
-            Command::Uploaded { manifest, bytes, pins, is_checked } => {
-                self.note_archived(&manifest, bytes, Some(pins), is_checked)
+            Command::Archived { manifest, bytes } => {
+                self.note_archived(&manifest, bytes, (None, None), false)
+            }
+            Command::Uploaded { manifest, bytes, pins, is_checked, pin_changes } => {
+                self.note_archived(&manifest, bytes, (Some(pins), pin_changes), is_checked)
             }
             Command::MarkedRemoved(manifest) => self.note_marked_removed(&manifest),
             Command::SkipArchiving { model, version, reason } => {

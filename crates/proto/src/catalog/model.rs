@@ -290,7 +290,7 @@ impl Model {
         let heir = self.saving.heir_of(pin);
         self.saving.cancel_pin(pin, ..);
         self.past.iter_mut().for_each(|past| past.forget_pin(pin));
-        self.pins.remove(pin).or(heir).ok_or_else(|| self.no_pin(pin))
+        self.pins.remove(pin).inspect(|_| self.note_pin_change()).or(heir).ok_or_else(|| self.no_pin(pin))
     }
 
     pub(super) fn configure(
@@ -313,7 +313,7 @@ impl Model {
             None => self.versions.keys().copied().collect(),
         };
         doomed.iter().try_for_each(|number| self.check_unpinned(*number))?;
-        let withdrawn = only.filter(|number| level >= FeatureLevel::SECOND && self.was_ever_due(*number));
+        let withdrawn = only.filter(|number| level >= FeatureLevel::SECOND && self.may_be_archived(*number));
         for number in &doomed {
             self.lose(*number, "it was removed");
             self.skip_archiving(*number, "it was removed");

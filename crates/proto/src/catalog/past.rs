@@ -40,6 +40,11 @@ impl Past {
         before.drain(..before.len().saturating_sub(REMEMBERED));
     }
 
+    /// The versions that had this pin before its present one, oldest first.
+    pub fn once_pinned(&self, pin: &str) -> impl DoubleEndedIterator<Item = u64> {
+        self.pinned.get(pin).into_iter().flatten().copied()
+    }
+
     pub fn forget_pin(&mut self, pin: &str) {
         self.pinned.remove(pin);
     }
@@ -54,7 +59,7 @@ impl Model {
     /// What a follower of the newest version, or of this pin, needs to know.
     pub fn history(&self, pin: Option<&str>) -> History {
         let past = self.past.as_ref();
-        let before = pin.and_then(|pin| past?.pinned.get(pin)).into_iter().flatten().copied();
+        let before = past.zip(pin).into_iter().flat_map(|(past, pin)| past.once_pinned(pin));
         History {
             listed: self.visible().map(|it| (it.info.number, it.info.time_ms)).collect(),
             retired: past.map(|past| past.retired.clone()).unwrap_or_default(),

@@ -4,7 +4,7 @@
 //! manifest is ordered only once the bucket has acknowledged them all. A new leader begins the version again.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -54,10 +54,16 @@ struct Upload {
     is_removal: bool,
     /// Whether its entry is on the way through the log.
     is_done: bool,
-    /// See [`ArchiveOrder::is_checked`].
+    /// Whether it began as a push, which shares no reading.
     is_checked: bool,
+    /// See [`ArchiveOrder::is_checked`].
+    reads_back: bool,
+    /// The versions that were waiting when the last reading of its chains began.
+    read_for: BTreeSet<u64>,
     /// The pins in the manifest that was last ordered.
     pins: Vec<String>,
+    /// [`Archive::pin_changes`] at that order.
+    pin_changes: Option<u64>,
     /// By index, what the extents that are up have become.
     objects: BTreeMap<u32, Hash>,
     bytes: u64,
@@ -70,15 +76,27 @@ struct Upload {
 }
 
 impl Upload {
-    fn new(name: &str, model: &Model, archive: &Archive, number: u64) -> Self {
+    fn new(name: &str, model: &Model, archive: &Archive, number: u64, last: Option<&Upload>) -> Self {
         let version = &model.versions[&number];
         let parts = match version.extents.len() as u32 {
             0 => vec![None],
             count => (0..count).map(Some).collect(),
         };
+        let base = model.archive_base_for(version).map(|base| archive.name_of(name, base));
+        let is_checked = archive.unchecked.contains(&number);
+        // A version rests only on bytes that were read or sent after it became due. Those that wait together share a reading.
+        let shared = last
+            .filter(|it| !is_checked && Some(&it.manifest) == base.as_ref() && it.read_for.contains(&number));
+        let is_only_relisted = !is_checked && base.as_ref().is_some_and(|base| base.number == number);
         Self {
-            base: model.archive_base_for(version).map(|base| archive.name_of(name, base)),
-            is_checked: archive.unchecked.contains(&number),
+            reads_back: is_checked || (base.is_some() && shared.is_none() && !is_only_relisted),
+            read_for: match shared {
+                Some(last) => last.read_for.clone(),
+                None if is_only_relisted => BTreeSet::new(),
+                None => archive.waiting.clone(),
+            },
+            base,
+            is_checked,
             ..Self::of_parts(archive.name_of(name, version), parts)
         }
     }
@@ -96,7 +114,10 @@ impl Upload {
             is_removal: false,
             is_done: false,
             is_checked: false,
+            reads_back: false,
+            read_for: BTreeSet::new(),
             pins: Vec::new(),
+            pin_changes: None,
             objects: BTreeMap::new(),
             bytes: 0,
             shares: BTreeMap::new(),
@@ -247,6 +268,7 @@ impl Upload {
                     manifest,
                     bytes,
                     pins: self.pins.clone(),
+                    pin_changes: self.pin_changes,
                     is_checked: self.is_checked,
                 },
             };
@@ -261,12 +283,12 @@ impl Upload {
     }
 
     fn order(&mut self, model: &Model, part: Part) -> Box<ArchiveOrder> {
-        let (manifest, is_checked) = (self.manifest.clone(), self.is_checked);
+        let (manifest, is_checked) = (self.manifest.clone(), self.reads_back);
         if self.is_removal {
             return Box::new(ArchiveOrder {
                 manifest,
                 layout: Hash::default(),
-                part: ArchivePart::Removal,
+                part: ArchivePart::Removal { origin: model.origin_of(self.manifest.number) },
                 is_checked,
             });
         }
@@ -280,7 +302,10 @@ impl Upload {
             None => {
                 let (info, objects) = (model.info(version), self.objects.values().copied().collect());
                 self.pins.clone_from(&info.pins);
-                ArchivePart::Manifest { descent: model.descent_of(info.number), info, objects }
+                self.pin_changes = model.archive.as_ref().map(|it| it.pin_changes);
+                let model_pins = model.archive.as_ref().map(|it| model.archived_pins(it, info.number));
+                let descent = model.descent_of(info.number).map(Box::new);
+                ArchivePart::Manifest { descent, model_pins, info, objects }
             }
         };
         Box::new(ArchiveOrder { manifest, layout: version.info.layout, part, is_checked })
@@ -294,7 +319,14 @@ fn can_read(step: &Step, nodes: &Nodes, version: &Version, index: u32) -> bool {
 }
 
 /// The upload that a model goes on with. A version that can't be read waits behind those that can.
-fn choose(step: &Step, nodes: &Nodes, name: &str, model: &Model, current: Option<Upload>) -> Option<Upload> {
+fn choose(
+    step: &Step,
+    nodes: &Nodes,
+    name: &str,
+    model: &Model,
+    current: Option<Upload>,
+    last: Option<&Upload>,
+) -> Option<Upload> {
     let archive = model.archive.as_ref().filter(|archive| archive.stopped_at.is_none())?;
     let mut current = current.filter(|upload| upload.is_wanted(archive));
     if let Some(upload) = &mut current {
@@ -309,7 +341,7 @@ fn choose(step: &Step, nodes: &Nodes, name: &str, model: &Model, current: Option
         let version = &model.versions[number];
         (0..version.extents.len() as u32).all(|index| can_read(step, nodes, version, index))
     };
-    let begin = |number: &u64| Upload::new(name, model, archive, *number);
+    let begin = |number: &u64| Upload::new(name, model, archive, *number, last);
     archive
         .waiting
         .iter()
@@ -322,6 +354,8 @@ fn choose(step: &Step, nodes: &Nodes, name: &str, model: &Model, current: Option
 #[derive(Debug, Default)]
 pub(super) struct Archiving {
     uploads: BTreeMap<String, Upload>,
+    /// By model, the last upload that has ended.
+    finished: BTreeMap<String, Upload>,
     /// By model, when each store last failed or stalled.
     failures: BTreeMap<String, Vec<(NodeId, Time)>>,
     /// By model, when this leader first saw each version that waits.
@@ -337,7 +371,11 @@ impl Archiving {
             let seen = seen.remove(name).unwrap_or_default();
             let since = |number: &u64| (*number, seen.get(number).copied().unwrap_or(step.now));
             self.seen.insert(name.clone(), waiting.iter().map(since).collect());
-            let Some(mut upload) = choose(step, nodes, name, model, uploads.remove(name)) else { continue };
+            let Some(mut upload) =
+                choose(step, nodes, name, model, uploads.remove(name), self.finished.get(name))
+            else {
+                continue;
+            };
             let failures = self.failures.entry(name.clone()).or_default();
             for &(id, when) in failures.iter().filter(|(_, when)| step.now < *when + FAILURES_LAST) {
                 upload
@@ -367,7 +405,7 @@ impl Archiving {
 
     /// Ends an upload whose entry has been applied. Its version may be due again by now.
     pub fn logged(&mut self, model: &str) {
-        self.uploads.retain(|name, upload| name != model || !upload.is_done);
+        self.finished.extend(self.uploads.extract_if(.., |name, upload| name == model && upload.is_done));
     }
 
     pub fn status_of(&self, step: &Step, name: &str, archive: &Archive) -> ArchiveStatus {

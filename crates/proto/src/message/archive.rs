@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{VersionInfo, chain::State};
+use crate::{VersionInfo, chain::State, limits::MAX_NAME_BYTES};
 
 /// Names one version's manifest in an archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,18 @@ pub struct ManifestName {
     pub id: Hash,
 }
 
+/// Where a version was first committed. All its copies, in any series, go by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveOrigin {
+    /// The series that its model had then, or got next.
+    pub series: u64,
+    /// Its number there.
+    pub number: u64,
+}
+
+/// A model's pins, each with its version.
+pub type ArchivedPins = BTreeMap<String, ArchiveOrigin>;
+
 /// Where a version stands among those of other series.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveDescent {
@@ -29,11 +41,39 @@ pub struct ArchiveDescent {
     pub follows: BTreeMap<u64, u64>,
     /// The id of the archived version of which it is only a copy.
     pub copy_of: Option<Hash>,
+    /// Its origin, if that is in another series.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<ArchiveOrigin>,
+    /// Whether it is a copy of what was the newest version. No other copy supersedes what it `follows`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_newest: bool,
+    /// Whether it is a copy that began with all pins of those that it `follows`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub took_all_pins: bool,
+    /// For a copy, the pins that it took from its original.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pins_before: Option<ArchivedPins>,
+    /// The pins with which it began, if other copies had changed those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pins_at_start: Option<ArchivedPins>,
+    /// A hash of the job that has started from an id, and of that id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job: Option<Hash>,
 }
 
 impl ArchiveDescent {
     /// The most series that one names.
     pub const MAX_SERIES: usize = 1024;
+    /// The most pins that one names.
+    pub const MAX_PINS: usize = 1024;
+
+    /// Whether it is within those limits.
+    pub fn is_bounded(&self) -> bool {
+        let fit = |pins: &ArchivedPins| {
+            pins.len() <= Self::MAX_PINS && pins.keys().all(|name| name.len() <= MAX_NAME_BYTES)
+        };
+        self.follows.len() <= Self::MAX_SERIES && self.pins_before.iter().chain(&self.pins_at_start).all(fit)
+    }
 }
 
 /// One extent of a version that is both in the archive and in the catalog.
@@ -70,10 +110,12 @@ pub enum ArchivePart {
         info: VersionInfo,
         objects: Vec<Hash>,
         #[serde(default)]
-        descent: Option<ArchiveDescent>,
+        descent: Option<Box<ArchiveDescent>>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        model_pins: Option<ArchivedPins>,
     },
     /// The mark that a user has removed the version. The order's `id` and `layout` mean nothing.
-    Removal,
+    Removal { origin: Option<ArchiveOrigin> },
 }
 
 /// What the bucket has acknowledged for an [`ArchiveOrder`].

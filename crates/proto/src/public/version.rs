@@ -142,12 +142,8 @@ impl PublishOptions {
         if let Some(len) = self.meta.as_ref().map(String::len).filter(|len| *len > MAX_META_BYTES) {
             return Err(Error::invalid(format!("meta has {len} bytes, and the limit is {MAX_META_BYTES}")));
         }
-        if self
-            .restored
-            .as_ref()
-            .is_some_and(|it| it.follows.len() > crate::message::ArchiveDescent::MAX_SERIES)
-        {
-            return Err(Error::invalid("a restored version names too many series"));
+        if self.restored.as_ref().is_some_and(|it| !it.is_bounded()) {
+            return Err(Error::invalid("a restored version names too many series or pins"));
         }
         self.pin.as_deref().map_or(Ok(()), check_pin)
     }

@@ -413,3 +413,30 @@ fn repair_is_offered_the_archive_only_if_no_store_has_a_sound_copy() {
         assert_eq!(rig.last_repair.unwrap().archived.is_none(), has_one);
     }
 }
+
+#[test]
+fn a_pin_that_runs_ahead_of_the_uploads_is_on_the_last_archived_version_that_had_it() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(2, pinned("last"));
+    rig.save_next(1, Default::default());
+    rig.save_next(1, pinned("last"));
+    let pinned = rig.upload_all().into_iter().filter_map(|order| match order.part {
+        ArchivePart::Manifest { model_pins, .. } => Some(model_pins.unwrap()["last"].number),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(pinned), [1, 2, 2, 4]);
+}
+
+#[test]
+fn a_chain_is_read_back_once_for_the_versions_that_wait_together() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, Default::default());
+    rig.upload_all();
+    rig.save_next(3, Default::default());
+    let mut orders = vec![rig.end_upload(Ok(())), rig.end_upload(Ok(()))];
+    rig.save_next(1, Default::default());
+    orders.extend(rig.upload_all());
+    let checks =
+        orders.iter().filter(|it| index_of(it).is_some()).map(|it| (it.manifest.number, it.is_checked));
+    assert_eq!(Vec::from_iter(checks), [(2, true), (3, true), (4, false), (5, true)]);
+}
