@@ -8,6 +8,7 @@ import copy
 import os
 import random
 import signal
+import statistics
 import subprocess
 import threading
 import time
@@ -84,7 +85,7 @@ class Turmoil:
         self.server.kill()
         yield
         self.server.start()
-        until(lambda: self.server.version().isdigit())
+        until(lambda: self.server.versions_of_an_answer()[0].isdigit())
         self.restarts += 1
 
     def faults(self, chance: random.Random):
@@ -164,5 +165,5 @@ def check(server, cluster, store, model: str, trainer: torch.nn.Module) -> None:
     print(f"{len(errors)} answers, {spanning} of them across a load, are within {max(errors):.3f}")
     assert [it for it, error in zip(turmoil.answers, errors, strict=True) if not error < TOLERANCE] == []
     # The check must tell a version from the one before it.
-    last, newest = max(turmoil.answers, key=lambda it: min(it[3])), max(references)
-    assert worst_error(last, {newest: references[newest - 1]}) > TOLERANCE
+    earlier = {version: references[max(version - 1, 1)] for version in references}
+    assert statistics.median(worst_error(it, earlier) for it in turmoil.answers[-5:]) > TOLERANCE
