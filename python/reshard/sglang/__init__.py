@@ -4,6 +4,7 @@ RESHARD_SGLANG=1 sglang serve --model-path MODEL
 """
 
 import os
+from collections.abc import Callable
 
 __all__ = ["register"]
 
@@ -17,9 +18,10 @@ def register() -> None:
     from sglang.srt.managers.io_struct import hook_custom_types
     from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
-    from . import _calls, _labels, _pauses, _scheduler, _serving
+    from . import _calls, _labels, _openai, _pauses, _scheduler, _serving
 
     hook_custom_types(_calls.ReshardCall, _calls.ReshardReports)
+    hook: Callable[..., object]
     for method, hook, kind in (
         ("scheduler.Scheduler.init_request_dispatcher", _scheduler.attach, HookType.AFTER),
         ("scheduler.Scheduler._process_input_request", _scheduler.notice, HookType.BEFORE),
@@ -39,5 +41,19 @@ def register() -> None:
         ),
         ("tokenizer_manager.TokenizerManager._handle_batch_output", _labels.hand_out, HookType.AROUND),
         ("tokenizer_manager.TokenizerManager.config_value", _labels.setting, HookType.AFTER),
+        ("tokenizer_manager.TokenizerManager.generate_request", _openai.watch, HookType.AFTER),
     ):
         HookRegistry.register(f"sglang.srt.managers.{method}", hook, kind)
+    completions, chat = "completions.OpenAIServingCompletion", "chat.OpenAIServingChat"
+    for method, hook, kind in (
+        (f"{completions}._build_completion_response", _openai.label_answer, HookType.AFTER),
+        (f"{completions}._generate_completion_stream", _openai.label_stream, HookType.AROUND),
+        (f"{chat}._build_chat_response", _openai.label_answer, HookType.AFTER),
+        (f"{chat}._generate_chat_stream", _openai.label_stream, HookType.AROUND),
+        (
+            "embedding.OpenAIServingEmbedding._build_embedding_response",
+            _openai.label_embeddings,
+            HookType.AFTER,
+        ),
+    ):
+        HookRegistry.register(f"sglang.srt.entrypoints.openai.serving_{method}", hook, kind)

@@ -14,7 +14,7 @@ from conftest import COMMAND
 from test_following import until
 
 import reshard
-from reshard.sglang import _pauses, _rank
+from reshard.sglang import _openai, _pauses, _rank
 from reshard.sglang._calls import ReshardCall
 from reshard.sglang._serving import Replica
 from reshard.torch import Publisher
@@ -77,6 +77,7 @@ def refuses_each_misfit(store, model, follower) -> None:
 def server(cluster, tmp_path_factory):
     save(llama(0), folder := tmp_path_factory.mktemp("llama"))
     (folder / "model.safetensors").unlink()
+    (folder / "chat_template.jinja").write_text("{% for it in messages %}{{ it.content }} {% endfor %}")
     with serving(folder, "--load-format=dummy", "--tp-size=2") as server:
         yield server
 
@@ -170,6 +171,35 @@ def test_a_request_goes_on_with_the_new_version_and_a_callers_pause_stays(
         end = chunk["completion_tokens"]
         spans = [it | {"end": min(it["end"], end)} for it in last["weight_versions"] if it["start"] < end]
         assert (chunk["weight_versions"], chunk["weight_version"]) == (spans, spans[-1]["version"])
+
+
+@pytest.mark.parametrize(
+    ("route", "asked"),
+    [
+        ("completions", {"prompt": PROMPT}),
+        ("chat/completions", {"messages": [{"role": "user", "content": "5 7"}]}),
+    ],
+)
+def test_openais_routes_label_every_choice_and_chunk(server, store, model, publish, route, asked):
+    store.follow(model, server.url).wait(publish())
+    body = {"model": "it", "n": 2, "max_tokens": 3, "ignore_eos": True, **asked}
+    spans = [{"index": it, "version": "1", "start": 0, "end": 3} for it in range(2)]
+    whole = {"weight_version": "1", "weight_versions": spans}
+    assert server.post(f"v1/{route}", **body)["metadata"] == whole
+    body |= {"stream": True, "stream_options": {"include_usage": True}}
+    *events, end = filter(None, requests.post(f"{server.url}/v1/{route}", json=body).text.split("\n\n"))
+    *chunks, usage = (json.loads(it.removeprefix("data: ")) for it in events)
+    assert end == "data: [DONE]" and usage["metadata"] == whole
+    assert {it["metadata"]["weight_version"] for it in chunks} == {"1"}
+    last = {it["choices"][0]["index"]: it["metadata"]["weight_versions"] for it in chunks}
+    assert [{"index": index, **span} for index, (span,) in sorted(last.items())] == spans
+
+
+def test_an_answer_has_the_label_of_the_choice_that_ended_last():
+    infos = [{"weight_version": it, "e2e_latency": at} for it, at in [("7", 1), ("5", 3), ("7", 2)]]
+    _openai.label_answer(answer := SimpleNamespace(), None, None, [{"meta_info": it} for it in infos])
+    assert answer.metadata["weight_version"] == "5"
+    assert [it["version"] for it in answer.metadata["weight_versions"]] == ["7", "5", "7"]
 
 
 def test_a_new_followers_name_lists_the_replica_without_a_load(server, store, model, publish):

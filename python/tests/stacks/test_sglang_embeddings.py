@@ -24,3 +24,7 @@ def test_an_embedding_names_its_version_in_a_process_that_no_follower_has_called
             for it in pool.map(lambda _: server.post("encode", input_ids=[5, 17])["meta_info"], range(32)):
                 assert it["weight_version"] == str(info.version)
                 assert "weight_version" not in it["finish_reason"]
+            labels = server.post("v1/embeddings", model="it", input=["5 17", "9"])["metadata"]
+            assert labels["weight_versions"] == [
+                {"index": it, "version": str(info.version)} for it in range(2)
+            ]

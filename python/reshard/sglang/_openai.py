@@ -1,0 +1,85 @@
+"""Has an answer or chunk on OpenAI's routes name the versions of all its choices.
+
+SGLang labels an answer as its first choice, and streams and embeddings not at all.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+from collections.abc import AsyncGenerator, Callable, Mapping
+from typing import Any, TypeAlias
+
+from sglang.srt.entrypoints.openai.protocol import EmbeddingResponse
+from sglang.srt.utils.weight_versions import build_endpoint_weight_version_metadata
+
+from ._labels import LABEL
+
+SPANS, PREFILL_SPANS = "weight_versions", "prefill_weight_versions"
+#: The latest `meta_info` of each choice, by its index.
+Choices: TypeAlias = dict[int, Mapping[str, Any]]
+
+#: By the `id` of each open stream's request.
+_streams: dict[int, Choices] = {}
+
+
+class _LabelledEmbeddings(EmbeddingResponse):
+    metadata: dict[str, Any]
+
+
+def label_answer(answer: Any, _: Any, __: Any, results: list[Any], *___: Any, **____: Any) -> None:
+    answer.metadata = _of_all(_choices(results))
+
+
+def label_embeddings(answer: Any, _: Any, results: list[Any], *__: Any) -> Any:
+    return _LabelledEmbeddings.model_construct(**vars(answer), metadata=_of_all(_choices(results)))
+
+
+async def label_stream(
+    theirs: Callable[..., AsyncGenerator[str]], route: Any, request: Any, *more: Any, **options: Any
+) -> AsyncGenerator[str]:
+    choices = _streams.setdefault(id(request), {})
+    try:
+        async with contextlib.aclosing(theirs(route, request, *more, **options)) as events:
+            async for event in events:
+                yield _labelled(event, choices)
+    finally:
+        _streams.pop(id(request), None)
+
+
+def watch(results: AsyncGenerator[Any], _: Any, obj: Any, *__: Any, **___: Any) -> AsyncGenerator[Any]:
+    """After a request has gone to the HTTP process's manager. SGLang calls it `obj`."""
+    return _noted(results, _streams[id(obj)]) if id(obj) in _streams else results
+
+
+async def _noted(results: AsyncGenerator[Any], choices: Choices) -> AsyncGenerator[Any]:
+    async with contextlib.aclosing(results):
+        async for result in results:
+            choices[result.get("index", 0)] = result["meta_info"]
+            yield result
+
+
+def _labelled(event: str, choices: Choices) -> str:
+    head, _, data = event.partition("data: ")
+    if not (choices and data.startswith("{") and "choices" in (chunk := json.loads(data))):
+        return event
+    own = {it["index"]: choices[it["index"]] for it in chunk["choices"] if it["index"] in choices}
+    # A chunk without a choice, such as that of the usage, is about the whole answer.
+    chunk["metadata"] = _of_all(own or choices)
+    return f"{head}data: {json.dumps(chunk, ensure_ascii=False, separators=(',', ':'))}\n\n"
+
+
+def _choices(results: list[Any]) -> Choices:
+    return {index: it["meta_info"] for index, it in enumerate(results)}
+
+
+def _of_all(choices: Choices) -> dict[str, Any]:
+    """With several choices, each span says whose it is, and the label is that of the last to end."""
+    last = max(choices.values(), key=lambda it: it.get("e2e_latency", 0))
+    labels: dict[str, Any] = build_endpoint_weight_version_metadata(last)
+    if len(choices) > 1:
+        # An embedding has no tokens, so its one span has no bounds.
+        spanned = {index: {SPANS: [{"version": it[LABEL]}], **it} for index, it in sorted(choices.items())}
+        for key in {SPANS} | labels.keys() & {PREFILL_SPANS}:
+            labels[key] = [{"index": at, **span} for at, it in spanned.items() for span in it.get(key, ())]
+    return labels
