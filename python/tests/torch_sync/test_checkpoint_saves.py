@@ -1,6 +1,7 @@
 """Saves that overlap, repeat, fail or run in another process."""
 
 import contextlib
+import copy
 import multiprocessing
 import os
 import pickle
@@ -351,9 +352,12 @@ def test_a_resume_never_misses_a_checkpoint_while_nodes_restart(own_cluster, mod
         store.close()
 
 
-def test_closing_a_store_waits_for_its_asynchronous_save(cluster, store, model):
+@pytest.mark.parametrize("copied", [lambda it: it, copy.deepcopy], ids=["itself", "a deep copy"])
+def test_closing_a_store_waits_for_its_asynchronous_save(cluster, store, model, copied):
     own, slow = reshard.connect(cluster.url), Slow(PATIENCE.total_seconds())
-    dcp.async_save(at(1), checkpoint_id="last", storage_writer=CheckpointWriter(own, model), planner=slow)
+    dcp.async_save(
+        at(1), checkpoint_id="last", storage_writer=copied(CheckpointWriter(own, model)), planner=slow
+    )
     try:
         with pytest.raises(reshard.Timeout, match="asynchronous save"):
             own.close(timeout=0.1)

@@ -53,6 +53,10 @@ class Link:
         """By model, the launch that the next save continues. It doesn't connect."""
         return next(map(first_launches, self._stores.values()), self._inherited)
 
+    def __deepcopy__(self, _: object) -> Link:
+        """A copy of a writer keeps the caller's store, whose `close` waits for its saves."""
+        return self
+
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_stores": {}, "_inherited": self.first_launches()}
 
