@@ -26,7 +26,7 @@ Refusing every tensor that no rank reads, as we do for SGLang, was dropped for v
 | When? | For every version | Two versions can have one layout and different configs. |
 | From where? | A read of its own, ahead of the update | As one more box of the rank's reader it would cost no round trip. But a config of another size would then need a new reader, and a whole version in place of a delta. |
 
-A setting that only one side's class knows isn't compared. `max_position_embeddings` is free, since operators and trainers both edit it, though some kinds of rope compute with it.
+A setting that only one side has [counts if the model's code looks for it](bugs/engine-serves-a-config-that-only-the-version-has.md). `max_position_embeddings` is free unless the rope computes with it, since operators and trainers both edit it.
 Two families that compute alike, such as Llama and Mistral, are refused by their `model_type`.
 
 ## What we got wrong

@@ -20,7 +20,7 @@ A norm that tracks statistics in training mode counts as trained. For any other 
 | A sum of the whole base | Exact, but each publish of a small adapter would read the whole model. |
 | A sample | Chosen. It has all of a small buffer, and sees any dense update. |
 
-It can miss an edit of a few elements of a large tensor, and sees nothing from before the `Publisher`. It skips the weights that the adapter would be merged into, since merging for generation rounds those.
+It can miss an edit of a few elements of a large tensor, and leaves [what came before the `Publisher`](new-publisher-forgets-that-the-base-changed.md) to the worker. It skips the weights that the adapter would be merged into, since merging for generation rounds those.
 
 ## Test
 

@@ -20,4 +20,4 @@ In a version that has a model's config, a stack stays plain and is listed. So do
 
 ## Cost
 
-Most bytes of those families stay in bf16. An engine that serves FP8 stacks still gets them from a trainer that drives it, or from a version without a config.
+Most bytes of those families stay in bf16. An engine that serves FP8 stacks still gets them from a trainer that drives it, from a version without a config, or [by its checkpoint's config](fp8-fleet-of-stacked-experts-takes-no-version.md).

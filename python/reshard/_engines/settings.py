@@ -14,10 +14,13 @@ import transformers
 from transformers.models.auto.configuration_auto import CONFIG_MAPPING_NAMES  # type: ignore[attr-defined]
 
 import reshard
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
+from reshard.torch._adapters import BASE_CONFIG
 from reshard.torch._pretrained import CONFIG
 
+from .fallbacks import MODELS_CODE, fallbacks
 from .fingerprint import fingerprint_of
 from .forms import folder_of
 
@@ -34,7 +37,7 @@ FREE = re.compile(
             r"gradient_checkpointing|pretraining_tp",
             # What a call returns, how it is run, and when it stops.
             r"output_(attentions|hidden_states|router_logits)|return_dict|use_cache|.*_implementation",
-            r"chunk_size_feed_forward|use_mamba_kernels|ep_size|(bos|eos|pad)_token_id|max_position_embeddings",
+            r"chunk_size_feed_forward|use_mamba_kernels|ep_size|(bos|eos|pad)_token_id",
             # These show in the tensors, which are compared themselves. A draft model's are spare.
             r"(torch_)?dtype|quantization_config|tie_word_embeddings|num_nextn_predict_layers|(.*_)?mtp_.*",
         ]
@@ -55,9 +58,12 @@ class Settings:
     def __init__(self, live: Any, checkpoint: str, revision: str | None) -> None:
         self._live = live
         self._saved: dict[str, Any] | None = None
-        # A later export may replace this file. Some formats of checkpoint have none.
+        self._own_code: list[str] = []
+        # A later export may replace these files. Some formats of checkpoint have none.
         with contextlib.suppress(OSError, ValueError):
-            self._saved = _parsed((folder_of(checkpoint, revision) / CONFIG).read_bytes())
+            folder = folder_of(checkpoint, revision)
+            self._saved = _parsed((folder / CONFIG).read_bytes())
+            self._own_code = [it.read_text("utf-8") for it in folder.glob(MODELS_CODE)]
         #: The last version that has passed, and the last file.
         self._passed: tuple[str, int, str] | None = None
         self._passed_file = b""
@@ -71,8 +77,13 @@ class Settings:
         if self.has_passed(model, info):
             return
         file = reshard.Shard(FILE_PREFIX + CONFIG, np.empty(file_size(info, CONFIG) or 0, np.uint8))
-        with store.lease(model, info.version, timeout=timeout) as held:
-            held.read([file], timeout=timeout)
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        # A reader goes through the host's node, which may be all that an engine can reach.
+        with (
+            store._unlisted_reader(model, [file], deadline.left()) as reader,
+            reader.stage(info.version, lease=True, timeout=deadline.left()) as staged,
+        ):
+            staged.apply(deadline.left())
         if (contents := file.array.tobytes()) != self._passed_file:
             self._compare(contents, info.version)
         self._passed, self._passed_file = (model, info.version, fingerprint_of(info)), contents
@@ -82,19 +93,26 @@ class Settings:
         with contextlib.suppress(reshard.Error):
             self.check(store, model, info, LOOK_AHEAD_S)
 
+    def check_base(self, contents: bytes, path: str) -> None:
+        """Refuse an adapter whose base model had this config, if that computes otherwise."""
+        self._refuse_others(contents, BASE_CONFIG, f"adapter {path}", "train it on the engine's base model")
+
     def _compare(self, contents: bytes, version: int) -> None:
+        self._refuse_others(
+            contents, CONFIG, f"version {version}", "start the engine from this version's export"
+        )
+
+    def _refuse_others(self, contents: bytes, file: str, owner: str, advice: str) -> None:
         try:
             difference = next(self._differences(_parsed(contents)), None)
         except Exception as error:
             # Each class of config has checks of its own.
-            raise reshard.InvalidArgument(
-                f"the engine can't read {CONFIG} of version {version}: {error!r}"
-            ) from error
+            raise reshard.InvalidArgument(f"the engine can't read {file} of {owner}: {error!r}") from error
         if difference is not None:
             name, theirs, ours = difference
             raise reshard.InvalidArgument(
-                f"version {version} is of another model: its {CONFIG} has {name}={theirs!r}, and the "
-                f"engine's has {ours!r}; start the engine from this version's export"
+                f"{owner} is of another model: its {file} has {name}={theirs!r}, and the engine's has "
+                f"{ours!r}; {advice}"
             )
 
     def _differences(self, given: dict[str, Any]) -> Iterator[tuple[str, object, object]]:
@@ -111,8 +129,8 @@ class Settings:
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
         theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
         others = _flat(live.to_dict()), _after_a_trainer(saved, type(live))
-        # It fills in none among RoPE's, so there a setting that one side lacks differs too.
-        lone = {name for name in theirs.keys() ^ first.keys() if OPTIONAL_FOR_ROPE.search(name)}
+        either, unset = first | theirs, fallbacks(given, self._own_code)
+        lone = {name for name in theirs.keys() ^ first.keys() if _counts_alone(name, either[name], unset)}
         for name in sorted(theirs.keys() & first.keys() | lone):
             if theirs.get(name) not in (first.get(name), *(it[name] for it in others if name in it)):
                 yield name, theirs.get(name), first.get(name)
@@ -138,9 +156,24 @@ def _kind(settings: Mapping[str, Any]) -> object:
     return settings.get("model_type")
 
 
+def _counts_alone(name: str, value: object, unset: Mapping[str, list[object]]) -> bool:
+    """Whether a model computes otherwise with this setting than without. Its class has no default for it."""
+    return bool(OPTIONAL_FOR_ROPE.search(name)) or value not in unset.get(name.rpartition(".")[2], [value])
+
+
 def _is_unused(name: object, settings: Mapping[Any, Any]) -> bool:
-    """Qwen's `max_window_layers` says which layers have a sliding window, if any may."""
+    if name == "max_position_embeddings":
+        return not _scales_by_length(settings.get("rope_parameters"))
+    # Qwen's setting says which layers have a sliding window, if any may.
     return name == "max_window_layers" and settings.get("use_sliding_window") is False
+
+
+def _scales_by_length(rope: object) -> bool:
+    """Each kind of layer may have a RoPE of its own."""
+    if not isinstance(rope, Mapping):
+        return False
+    derives_factor = rope.get("rope_type") in ("longrope", "yarn") and rope.get("factor") is None
+    return derives_factor or rope.get("rope_type") == "dynamic" or any(map(_scales_by_length, rope.values()))
 
 
 def _flat(settings: Mapping[Any, Any], prefix: str = "") -> dict[str, object]:

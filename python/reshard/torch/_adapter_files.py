@@ -19,8 +19,9 @@ import torch
 from reshard import Full, Info, InvalidArgument, Shard, Store
 from reshard._closing import Closing
 from reshard._files import FILE_PREFIX
+from reshard._info import file_size
 
-from ._adapters import ONE_CONFIG, _computed_with
+from ._adapters import BASE_CONFIG, ONE_CONFIG, _computed_with
 from ._weights import _room
 
 SCHEME = "reshard:"
@@ -51,7 +52,8 @@ class AdapterFiles(Closing):
 
     def __init__(self, store: Store, path: str, timeout: float | None) -> None:
         self.path = path
-        config, tensors = _read(store, *version_at(path), timeout)
+        configs, tensors = _read(store, *version_at(path), timeout)
+        config, self.base_config = configs[ONE_CONFIG], configs.get(BASE_CONFIG)
         try:
             self._settings = dict(json.loads(config))
         except (TypeError, ValueError) as error:
@@ -95,16 +97,21 @@ class AdapterFiles(Closing):
 
 def _read(
     store: Store, model: str, number: int, timeout: float | None
-) -> tuple[bytes, dict[str, torch.Tensor]]:
+) -> tuple[dict[str, bytes], dict[str, torch.Tensor]]:
     info = store.info(model, number, timeout=timeout)
-    if (size := config_size(info)) is None:
+    if config_size(info) is None:
         raise InvalidArgument(
             f"version {number} of model {model!r} is no adapter, since it has no {ONE_CONFIG}; publish the "
             'PEFT model with names="checkpoint"'
         )
-    config = Shard(FILE_PREFIX + ONE_CONFIG, torch.empty(size, dtype=torch.uint8, device="cpu"))
+    configs = {
+        name: Shard(FILE_PREFIX + name, torch.empty(size, dtype=torch.uint8, device="cpu"))
+        for name in (ONE_CONFIG, BASE_CONFIG)
+        if (size := file_size(info, name)) is not None
+    }
     shards = [_room(it) for it in info.tensors.values()]
     # A reader goes through the host's stager, so the ranks there take one copy from the stores between them.
-    with store._unlisted_reader(model, [config, *shards], timeout) as reader:
+    with store._unlisted_reader(model, [*configs.values(), *shards], timeout) as reader:
         reader.fetch(number, timeout=timeout)
-    return config.array.numpy().tobytes(), {it.name: it.array for it in shards}
+    contents = {name: it.array.numpy().tobytes() for name, it in configs.items()}
+    return contents, {it.name: it.array for it in shards}

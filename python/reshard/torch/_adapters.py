@@ -13,7 +13,7 @@ import sys
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
-from torch.nn import Module
+from torch.nn import Module, ModuleDict, ParameterDict
 
 from reshard import InvalidArgument
 
@@ -22,6 +22,8 @@ from ._remaking import remade
 
 #: PEFT's own file, for a version that has one adapter and no base weights.
 ONE_CONFIG = "adapter_config.json"
+#: That of its base model, under a name that no loader takes for a whole model's.
+BASE_CONFIG = "base_config.json"
 #: The configs of all adapters, for a version that has the whole module.
 ALL_CONFIGS = "adapter_configs.json"
 #: What each layer took from its config, for kinds of adapter whose layers we can't check against it.
@@ -120,6 +122,17 @@ class Adapters:
     def computed_with(self) -> dict[str, dict[str, Any]]:
         """By adapter, the settings that decide its outputs."""
         return {key: _computed_with(_settings(it), has_base=False) for key, it in self._configs.items()}
+
+    def own_keys(self) -> set[str]:
+        """The keys of all adapters' own tensors. PEFT keeps those in dicts, under the adapter's name."""
+        names = {name for configs in self._within.values() for name in configs}
+        keys = set()
+        for path, module in self._module.named_modules(remove_duplicate=False) if self._module else ():
+            if isinstance(module, ModuleDict | ParameterDict) or type(module).__name__ == "BufferDict":
+                for key, _ in (*module.named_parameters(), *module.named_buffers()):
+                    if key.partition(".")[0] in names:
+                        keys.add(_names.state_key(f"{path}.{key}"))
+        return keys
 
     def adapted_layers(self, names: Collection[str]) -> set[str]:
         """The base layers that the adapters of these names would be merged into, as keys spell them."""

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Collection
+from typing import TypeAlias
+from weakref import WeakKeyDictionary
 
 import torch
 from torch.nn import Module
@@ -18,6 +20,10 @@ from ._values import is_direct
 SAMPLED_ELEMENTS = 1024
 ADVICE = 'freeze it, list its module in modules_to_save, or use names="module" or merge_lora=True'
 
+_Samples: TypeAlias = dict[tuple[str, torch.Size, torch.dtype], bytes]
+#: The first samples of each model that has been refused. A trainer makes a new Publisher after any failure.
+_refused: WeakKeyDictionary[Module, _Samples] = WeakKeyDictionary()
+
 
 def trained_keys(model: Module) -> set[str]:
     """The keys of what a step of training changes. A state dict's own tensors may have been detached."""
@@ -32,28 +38,50 @@ def trained_keys(model: Module) -> set[str]:
     return keys
 
 
-class BaseWatch:
-    """Notices the changes that no gradient announces, such as those of a buffer or of a moving average."""
+def base_positions(scan: Scan, published: Collection[int]) -> list[int]:
+    """The positions of the tensors that must stay as they are while those at `published` are trained."""
+    assert scan.live is not None
+    adapters, keys = Adapters(scan.live), [it[0] for it in scan.fingerprint]
+    # To merge the adapter, as for generating, changes these, and to take it out again rounds them.
+    merged_into, own = adapters.adapted_layers(scan.adapters), adapters.own_keys()
+    changing = {at for at, key in enumerate(keys) if key in own or key.rpartition(".")[0] in merged_into}
+    changing.update(published)
+    # A state dict may have a copy of a tied parameter for each of its names, as FSDP1's does.
+    held = {_names.state_key(key): id(it) for key, it in scan.live.named_parameters(remove_duplicate=False)}
+    parameters = {held[keys[at]] for at in changing if keys[at] in held}
+    addresses = {scan.fingerprint[at][2] for at in changing}
+    return [
+        at
+        for at, (key, _, address, *_) in enumerate(scan.fingerprint)
+        if address not in addresses and held.get(key) not in parameters and is_direct(scan.tensors[at])
+    ]
 
-    def __init__(self) -> None:
-        self._samples: dict[tuple[str, torch.Size, torch.dtype], bytes] = {}
+
+class BaseWatch:
+    """Notices the changes that no gradient announces, such as those of a buffer or of a moving average.
+
+    It goes on from a watch that has refused the same model, unless it `starts_anew`.
+    """
+
+    def __init__(self, *, starts_anew: bool) -> None:
+        self._starts_anew = starts_anew
+        self._samples: _Samples | None = None
 
     def check(self, scan: Scan, published: Collection[int]) -> None:
         """Refuse a scan whose other tensors than those at these positions differ from their first sight."""
-        if not scan.adapters:
+        if not scan.adapters or scan.live is None:
             return
-        # To merge the adapter, as for generating, changes these, and to take it out again rounds them.
-        merged_into = Adapters(scan.live).adapted_layers(scan.adapters)
-        changing = {it[2] for it in scan.fingerprint if it[0].rpartition(".")[0] in merged_into}
-        changing |= {scan.fingerprint[at][2] for at in published}
-        for (key, _, address, *_), tensor in zip(scan.fingerprint, scan.tensors, strict=True):
-            if address in changing or not is_direct(tensor):
-                continue
+        if self._samples is None:
+            refused = _refused.pop(scan.live, {})
+            self._samples = {} if self._starts_anew else refused
+        for at in base_positions(scan, published):
+            key, tensor = scan.fingerprint[at][0], scan.tensors[at]
             sample = _sample(tensor)
             if self._samples.setdefault((key, tensor.shape, tensor.dtype), sample) != sample:
+                _refused[scan.live] = self._samples
                 raise InvalidArgument(
-                    f"tensor {key!r} has changed since the Publisher was made, but the adapter's checkpoint "
-                    f"leaves it out; {ADVICE}"
+                    f"tensor {key!r} has changed since a Publisher first saw it, but the adapter's "
+                    f"checkpoint leaves it out; {ADVICE}. If workers have the new base, give relaunch=True"
                 )
 
 

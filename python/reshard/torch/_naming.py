@@ -14,6 +14,7 @@ from reshard._arguments import refuse
 from . import _pretrained
 from ._bare import Bare, unwrapped
 from ._base_model import ADVICE, trained_keys
+from ._base_samples import samples_file
 from ._boxes import Cut
 from ._fsdp import at_rest
 from ._modules import persistent_buffers
@@ -176,8 +177,12 @@ class _RenamedScan(Scan):
             return {}
         own = self._own_entries(bare := self._bare())
         shared = _pretrained.ties_and_head(bare.module)
+        upright = _pretrained.stacks_with_inputs_last(bare.module)
         return {
-            name: [Origin(key, cut == own[key][0].locals[0].cut, key in shared) for key, cut in places]
+            name: [
+                Origin(key, cut == own[key][0].locals[0].cut, key in shared, key in upright)
+                for key, cut in places
+            ]
             for name, places in self._plan(bare, own).items()
         }
 
@@ -194,7 +199,10 @@ class _RenamedScan(Scan):
     def files(self, dtype: torch.dtype | None) -> dict[str, bytes | str]:
         if not self._naming.has_config:
             return {}
-        return _pretrained.config_files(self._bare().module, dtype, self._adapted())
+        files = _pretrained.config_files(self._bare().module, dtype, self._adapted())
+        if self.adapters:
+            files |= samples_file(self, {at for it in self.entries().values() for at, _ in it.locals})
+        return files
 
     def settings(self) -> object:
         return _pretrained.settings(self._live) if self._naming.has_config and not self.adapters else None

@@ -15,7 +15,7 @@ import torch
 
 from reshard import InvalidArgument
 
-from ._adapters import ONE_CONFIG, Adapters
+from ._adapters import BASE_CONFIG, ONE_CONFIG, Adapters
 from ._tracing import Computes, StandIn, inputs_of
 
 #: What PEFT's files put before a model's keys.
@@ -104,6 +104,16 @@ def ties_and_head(model: Any) -> set[str]:
     return {*ties(model), *ties(model).values(), *heads}
 
 
+def stacks_with_inputs_last(model: Any) -> set[str]:
+    """The keys of the experts whose module says that they are laid out as linear layers."""
+    return {
+        f"{path}.{name}"
+        for path, it in model.named_modules()
+        if getattr(it, "is_transposed", None) is False
+        for name in it._parameters
+    }
+
+
 def left_out_for_ties(model: Any, memory: Mapping[str, object], adapted: Collection[str]) -> set[str]:
     """The keys that are not saved because loading ties them again. `memory` is equal for tied keys."""
     tied = {} if _unties(model, adapted) else ties(model)
@@ -113,7 +123,10 @@ def left_out_for_ties(model: Any, memory: Mapping[str, object], adapted: Collect
 def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]) -> dict[str, bytes | str]:
     """The files that say how to load the weights. `adapted` are the keys that a merged adapter changes."""
     if _has_adapter(model):
-        return {ONE_CONFIG: _adapter_config(model), **Adapters(model).layers_file(active_config(model))}
+        files = {ONE_CONFIG: _adapter_config(model), **Adapters(model).layers_file(active_config(model))}
+        if any(_is_instance(it, "transformers", "PreTrainedModel") for it in model.modules()):
+            files[BASE_CONFIG] = model_within(model).config.to_json_string()
+        return files
     config = copy.deepcopy(model.config)
     config.architectures, config.dtype = [type(model).__name__], dtype or config.dtype
     # These describe the files and the ranks that the model was loaded from.

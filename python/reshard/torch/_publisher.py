@@ -96,6 +96,7 @@ class Publisher(ClosingAfterCommits):
         files: Small files by name, such as a tokenizer's, for `reshard export` to write. Rank 0's count.
         relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
             rank. All ranks must then go on from one step. With no failure, each Publisher starts one.
+            It also accepts an adapter's base model whose change an earlier Publisher has refused.
         timeout: Seconds to wait for the other ranks.
     """
 
@@ -121,7 +122,7 @@ class Publisher(ClosingAfterCommits):
         self._quantiser: Quantiser | None = None
         #: The tensors that were trained when the adapter was last checked.
         self._trained: set[str] = set()
-        self._base = BaseWatch()
+        self._base = BaseWatch(starts_anew=relaunch)
         self._is_vouched = False
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
 

@@ -98,6 +98,8 @@ class Origin(NamedTuple):
     is_whole: bool = True
     #: Whether the model ties it to another, or has it as its head.
     is_shared: bool = False
+    #: If it is a stack of experts, whether its last axis is their inputs.
+    has_inputs_last: bool = True
 
 
 class _Glance(NamedTuple):

@@ -16,8 +16,9 @@ from reshard._dtypes import name_of
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
 
-from . import _fsdp
+from . import _fsdp, _names
 from ._adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
+from ._base_samples import BASE_SAMPLES, compare_samples
 from ._binding import Binding, shards_of
 from ._devices import make_ready, refuse_unmapped
 from ._keys import Keys, match
@@ -66,6 +67,15 @@ class Look:
             return named(self.scan)
         return self._module.named_parameters()
 
+    def with_values(self) -> Scan:
+        """A scan of what the target holds now. A loader's own has blanks."""
+        if self.loader is None or self._module is None:
+            return self.scan
+        own = itertools.chain(self._module.named_parameters(), self._module.named_buffers())
+        shown = {key for key, *_ in self.scan.fingerprint}
+        keyed = {_names.state_key(key): it for key, it in own if not torch.nn.parameter.is_lazy(it)}
+        return Scan({key: it for key, it in keyed.items() if key in shown}, self._module)
+
     def written(self) -> Iterable[torch.Tensor]:
         """The tensors that filling the target may write."""
         if self.loader is None or self._module is None:
@@ -111,6 +121,7 @@ class Target:
         self._preloaded: Staged | None = None
         #: The version and the ties that `_check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
+        self._passed_samples = b""
         self._left: Left | None = None
         self._ownership = Ownership(state)
         look = Look(self._ownership.lasting(resolve(state)), strict, scanner, None)
@@ -193,13 +204,18 @@ class Target:
         """Refuse a version with which the target wouldn't compute what its trainer does."""
         self._check_ties(look, staged, timeout)
         for config in self._configs:
-            staged.copy([room := Shard(config.name, config.array.clone())], timeout)
             file, version = config.name.removeprefix(FILE_PREFIX), f"version {staged.version}"
-            contents = room.array.numpy().tobytes()
             if file == ACTIVE:
-                self._adapters.compare_switches(contents, self._first_switches, version)
-            else:
-                self._adapters.compare(file, contents, self._lone_adapter, version)
+                self._adapters.compare_switches(_read(staged, config, timeout), self._first_switches, version)
+            elif file != BASE_SAMPLES:
+                self._adapters.compare(file, _read(staged, config, timeout), self._lone_adapter, version)
+
+    def _check_base(self, look: Look, staged: Staged, timeout: float | None) -> None:
+        """The base may be loaded after its adapter was staged, so it is compared only before applying."""
+        for config in (it for it in self._configs if it.name == FILE_PREFIX + BASE_SAMPLES):
+            if (contents := _read(staged, config, timeout)) != self._passed_samples:
+                compare_samples(look.with_values(), contents, f"version {staged.version}")
+                self._passed_samples = contents
 
     def _check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
@@ -260,6 +276,7 @@ class Target:
             self._adapters.check_base(self._lone_adapter)
         binding = self._opened()[1]
         make_ready(look.written() if look.loader else binding.samples(look.scan))
+        self._check_base(look, staged, timeout)
         binding.reserve(look.scan)
         checked = None if self._preloaded is staged else staged._check(timeout)
         self._check_s = time.monotonic() - began
@@ -339,7 +356,7 @@ class Target:
         keys = match(look.scan, entries, info, look.offered)
         adapters, lone_adapter = Adapters(look.scan.live), look.scan.lone_adapter()
         file = ALL_CONFIGS if lone_adapter is None else ONE_CONFIG
-        files = (file, LAYERS, ACTIVE) if self._strict else (file, LAYERS)
+        files = (file, LAYERS, ACTIVE, BASE_SAMPLES) if self._strict else (file, LAYERS)
         # The config is staged with the tensors, so it takes no further round trip.
         rooms = [_room_for(it, info) for it in files] if adapters and info is not None else []
         configs = [it for it in rooms if it is not None]
@@ -362,6 +379,11 @@ class Target:
         self._adapters, self._lone_adapter, self._configs = adapters, lone_adapter, configs
         self._had_elements = with_elements(look.own_tensors())
         self._entries, self.keys, self._matched, self._remembered = entries, keys, info, look.remembered()
+
+
+def _read(staged: Staged, file: Shard, timeout: float | None) -> bytes:
+    staged.copy([room := Shard(file.name, file.array.clone())], timeout)
+    return bytes(room.array.numpy())
 
 
 def _room_for(file: str, info: Info) -> Shard | None:

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 import reshard
+from reshard._files import file_shards
 
 from .rig import PATIENCE, Remote, until
 
@@ -98,3 +99,13 @@ def test_it_applies_a_version_that_was_staged_before_its_node_restarted(start):
     cluster.hosts[3].stop(signal.SIGTERM)
     cluster.up(cluster.hosts[3:])
     assert worker(f"out[:] = 0\nstaged.apply({PATIENCE}), int(out.sum())") == str(second)
+
+
+def test_an_engine_there_compares_a_versions_config(start):
+    cluster, worker, _ = start()
+    files = file_shards({"config.json": '{"model_type": "gemma"}'})
+    with cluster.connect().writer("c", [reshard.Shard("w", np.zeros(1)), *files]) as writer:
+        writer.publish().wait(PATIENCE)
+    worker("import transformers; from reshard._engines.settings import Settings\n0")
+    worker("settings = Settings(transformers.LlamaConfig(), '.', None)\n0")
+    assert "model_type='gemma'" in worker(f"settings.check(store, 'c', store.hold('c').info, {PATIENCE})")

@@ -140,6 +140,7 @@ def test_a_wrong_adapter_is_refused_and_the_old_one_serves_on(server, store, mod
         ("no layer that takes a LoRA for 'model.layers.2", lora(2, dense(0, num_hidden_layers=3)), None),
         ("its config and the engine's layer make", lora(2), config),
         ("from_a_later_peft=True", lora(2), config | {"r": 4, "from_a_later_peft": True}),
+        ("rms_norm_eps=0.5", lora(2, dense(0, rms_norm_eps=0.5)), None),
         ("is no adapter", dense(0), None),
     ]:
         files = settings and {"adapter_config.json": json.dumps(settings)}

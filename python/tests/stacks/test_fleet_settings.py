@@ -1,5 +1,6 @@
 """No engine may refuse the config of a trainer that has loaded the engine's own checkpoint."""
 
+import copy
 import json
 
 import pytest
@@ -42,3 +43,35 @@ def test_the_layers_with_a_window_are_compared_only_if_windows_are_on(tmp_path):
     for slides in [(True, True), (True, False), (False, True)]:
         with pytest.raises(reshard.InvalidArgument, match="of another model"):
             compare(*slides)
+
+
+def compare_llamas(folder, ours, theirs):
+    (live := transformers.LlamaConfig(**copy.deepcopy(ours))).save_pretrained(folder)
+    given = transformers.LlamaConfig(**copy.deepcopy(theirs))
+    Settings(live, str(folder), None)._compare(given.to_json_string().encode(), 1)
+
+
+@pytest.mark.parametrize(
+    "lone", [{"is_causal": False}, {"sliding_window": 8}, {"partial_rotary_factor": 0.5}]
+)
+def test_a_setting_that_one_side_lacks_differs_if_the_model_looks_for_it(tmp_path, lone):
+    for sides in [({}, lone), (lone, {})]:
+        with pytest.raises(reshard.InvalidArgument, match=f"of another model.*{next(iter(lone))}"):
+            compare_llamas(tmp_path, *sides)
+
+
+def test_one_side_may_lack_a_label_or_a_setting_that_is_at_its_fallback(tmp_path):
+    lone = {"is_causal": True, "sliding_window": None, "partial_rotary_factor": 1.0, "trained_by": "us"}
+    (tmp_path / "modeling_own.py").write_text("config.trained_by if hasattr(config, 'trained_by') else 'us'")
+    compare_llamas(tmp_path, {}, lone)
+    compare_llamas(tmp_path, lone, {})
+    (tmp_path / "modeling_own.py").write_text("getattr(self.config, 'trained_by', 'them')")
+    with pytest.raises(reshard.InvalidArgument, match="trained_by"):
+        compare_llamas(tmp_path, {}, lone)
+
+
+def test_the_longest_context_is_compared_only_if_rope_computes_with_it(tmp_path):
+    longer, dynamic = {"max_position_embeddings": 9000}, {"rope_type": "dynamic", "factor": 2.0}
+    compare_llamas(tmp_path, {}, longer)
+    with pytest.raises(reshard.InvalidArgument, match="max_position_embeddings=9000"):
+        compare_llamas(tmp_path, {"rope_parameters": dynamic}, {"rope_parameters": dynamic} | longer)

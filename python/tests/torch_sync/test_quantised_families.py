@@ -9,6 +9,7 @@ import torch
 import torch.distributed as dist
 import transformers
 from conftest import COMMAND
+from known import known_bug
 
 from reshard.torch import Publisher
 
@@ -26,6 +27,33 @@ def test_a_given_config_spares_stacks_heads_and_weights_that_loading_cuts(store,
     Publisher(store, model, trainer, names="checkpoint", quantize=config).publish().wait()
     subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
     assert 0 < max(every_family.errors(trainer, tmp_path).values()) < every_family.MAX_ERROR
+
+
+@pytest.mark.parametrize(
+    ("family", "plain", "dtype"),
+    [
+        ("qwen3_vl_moe", "visual", "f8_e4m3"),
+        ("qwen3_vl_moe", "experts", "bf16"),
+        ("gpt_oss", "lm_head", "bf16"),
+    ],
+)
+def test_a_checkpoints_list_decides_about_stacks_whose_inputs_are_last(store, model, family, plain, dtype):
+    config = {"quant_method": "fp8", "weight_block_size": [128, 128], "ignored_layers": [plain]}
+    Publisher(store, model, every_family.tiny(family), names="checkpoint", quantize=config).publish().wait()
+    stacks = [it for name, it in store.info(model).tensors.items() if name.endswith("_proj")]
+    assert {it.dtype for it in stacks} == {dtype}
+
+
+@pytest.mark.parametrize(
+    "form",
+    [lambda it: it, pytest.param(dict, marks=known_bug("fp8-fleet-of-stacked-experts-takes-no-version"))],
+)
+def test_transformers_opens_an_export_whose_config_leaves_stacks_unlisted(store, model, tmp_path, form):
+    trainer = every_family.tiny("qwen3_vl_moe")
+    config = form(transformers.FineGrainedFP8Config(modules_to_not_convert=["model.visual"]))
+    Publisher(store, model, trainer, names="checkpoint", quantize=config).publish().wait()
+    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+    assert max(every_family.errors(trainer, tmp_path).values()) < every_family.MAX_ERROR
 
 
 def test_plain_experts_are_listed_as_engines_call_them(store, model, tmp_path):

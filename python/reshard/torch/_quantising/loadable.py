@@ -77,8 +77,11 @@ def unloadable(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> list
 
 
 def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> bool:
+    if len(shape) == 3:
+        # Not all loaders take a stack's scales, so it needs a config which says that a checkpoint has them.
+        return scheme.lists_its_layers and origin.is_whole and origin.has_inputs_last
     # Loading may cut, join or permute a weight. It does the same to the scales only for experts.
-    keeps_scales = len(shape) == 2 and (origin.is_whole or bool(ONE_EXPERT.fullmatch(name)))
+    keeps_scales = origin.is_whole or bool(ONE_EXPERT.fullmatch(name))
     if not keeps_scales or origin.is_shared or NEVER.search(layer_of(origin.key)):
         return False
     if not scheme.is_preset:

@@ -73,6 +73,8 @@ class Scheme(NamedTuple):
     is_served: bool = False
     #: Whether reshard chooses the layers, since no checkpoint has.
     is_preset: bool = False
+    #: Whether the config is as a checkpoint's file has it, with a list of the layers that are plain there.
+    lists_its_layers: bool = False
 
     def block_of(self, shape: Sequence[int]) -> tuple[int, ...]:
         rows, columns = self.block
@@ -140,7 +142,11 @@ def scheme_of(quantize: object) -> Scheme:
         raise
     except (AttributeError, KeyError, TypeError, ValueError, re.error) as error:
         raise InvalidArgument(f"quantize is no checkpoint's quantization_config: {error!r}") from error
-    return scheme._replace(is_served=isinstance(quantize, Served), is_preset=isinstance(quantize, str))
+    return scheme._replace(
+        is_served=isinstance(quantize, Served),
+        is_preset=isinstance(quantize, str),
+        lists_its_layers=isinstance(quantize, Mapping) and bool(config.get(scheme.ignore_key)),
+    )
 
 
 def _of_fp8(config: dict[str, Any]) -> Scheme:

@@ -1,0 +1,35 @@
+# A new Publisher forgot that an adapter's base had changed
+
+## Found by
+
+An independent tester of the clients and connectors (a model).
+
+## How it showed
+
+Training moved a ResNet's batch norms, and the trainer called `eval()` before each publish. A `Publisher` that was made after that, or after a refusal, committed the adapter. The worker's logits were off by 0.23.
+
+## Cause
+
+[The watch](adapter-leaves-out-batch-norms-that-training-changed.md) began anew with each `Publisher`, and no trainer can know what a worker's base is.
+
+## Fix
+
+The version has eight values from rank 0's part of each of the base's tensors, and a strict `Subscriber` compares those that it holds before it applies. A model that was refused stays refused by later publishers, until one has `relaunch=True`.
+
+| Option | Verdict |
+|---|---|
+| Only keep the watch with the model | It sees nothing from before the first `Publisher`, or from before a restart. |
+| Send a checksum of each tensor | A worker with another dtype or sharding couldn't compare it. |
+| Send values with their coordinates, and allow for rounding to 16 bits | Chosen. A batch norm's count of steps is compared exactly. |
+
+A worker misses a change of under 0.8%, or of a few elements. Quantised weights, and those that the adapter would be merged into, aren't compared.
+
+**Still open:** PEFT's loader of an export knows nothing of the samples, and vLLM's base changes by design. Both take an adapter whose base had changed before any `Publisher` saw it.
+
+## Test
+
+`python/tests/torch_sync/test_base_models.py`. `test_an_export_computes_as_a_trainer_whose_base_had_changed` there is an expected failure.
+
+## Cost
+
+A version has about 250 bytes more for each tensor of the base. A worker compares them once, and again if they change. One that means to use another base needs `strict=False`.

@@ -1,0 +1,101 @@
+"""An adapter's base model must be the trainer's, whichever Publisher has seen it change."""
+
+import subprocess
+
+import peft
+import pytest
+import torch
+from conftest import COMMAND
+from known import known_bug
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+
+from reshard import InvalidArgument
+from reshard.torch import Publisher, Subscriber
+
+from .families import build
+
+
+def normed():
+    torch.manual_seed(0)
+    layers = torch.nn.Linear(4, 4), torch.nn.BatchNorm1d(4), torch.nn.Linear(4, 300)
+    return peft.get_peft_model(torch.nn.Sequential(*layers), peft.LoraConfig(target_modules=["0"])).eval()
+
+
+def move_norm(model):
+    model.train()(torch.randn(3, 4))
+    return model.eval()
+
+
+def decay_weight(model):
+    model.get_base_model()[2].weight.data *= 0.98
+    return model
+
+
+def publish(store, model, trainer, **options):
+    return Publisher(store, model, trainer, names="checkpoint", **options).publish(step=1).wait()
+
+
+def fetch(store, model, worker, **options):
+    with Subscriber(store, model, worker, names="checkpoint", **options) as subscriber:
+        return subscriber.fetch()
+
+
+@pytest.mark.parametrize("change", [move_norm, decay_weight])
+def test_a_worker_refuses_a_base_that_changed_before_the_publisher_was_made(store, model, change):
+    publish(store, model, trainer := change(normed()))
+    with pytest.raises(InvalidArgument, match="another base model"):
+        fetch(store, model, worker := normed())
+    assert fetch(store, model, normed(), strict=False) == 1
+    worker.load_state_dict(trainer.state_dict())
+    assert fetch(store, model, worker) == 1
+
+
+@known_bug("new-publisher-forgets-that-the-base-changed", certain=True)
+def test_an_export_computes_as_a_trainer_whose_base_had_changed(store, model, tmp_path):
+    publish(store, model, trainer := move_norm(normed()))
+    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+    loaded = peft.PeftModel.from_pretrained(normed().unload(), tmp_path)
+    torch.testing.assert_close(loaded(inputs := torch.ones(1, 4)), trainer(inputs))
+
+
+def test_a_new_publisher_refuses_what_the_last_did_unless_it_relaunches(store, model):
+    publisher = Publisher(store, model, trainer := normed(), names="checkpoint")
+    move_norm(trainer)
+    for attempt in (publisher.publish, lambda: publish(store, model, trainer)):
+        with pytest.raises(InvalidArgument, match="running_mean' has changed"):
+            attempt()
+    assert publish(store, model, trainer, relaunch=True) == 1
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_a_workers_base_may_be_rounded_or_merged_into(store, model, dtype):
+    publish(store, model, normed())
+    worker = normed().to(dtype)
+    worker.get_base_model()[0].base_layer.weight.data *= 1.1
+    assert fetch(store, model, worker, cast=True) == 1
+
+
+def _compare_shards(store, model):
+    publish(store, model, fully_shard(decay_weight(normed())))
+    for sharded in (fully_shard, lambda it: it):
+        assert fetch(store, model, sharded(decay_weight(normed()))) == 1
+        with pytest.raises(InvalidArgument, match=r"2\.weight"):
+            fetch(store, model, sharded(normed()), group=torch.distributed.group.WORLD, name="all")
+
+
+def test_bases_are_compared_however_they_are_sharded(ranks, model):
+    ranks.run(_compare_shards, model)
+
+
+def _train_tied_tokens_under_fsdp1(store, model):
+    config = peft.LoraConfig(r=2, trainable_token_indices=[3, 5])
+    trainer = peft.get_peft_model(build("llama", 1, tie_word_embeddings=True), config)
+    sharded = FullyShardedDataParallel(trainer, device_id=torch.device("cpu"), use_orig_params=True)
+    publisher = Publisher(store, model, sharded, names="checkpoint")
+    for it in sharded.parameters():
+        it.data += it.requires_grad
+    assert publisher.publish(step=1).wait() == 1
+
+
+def test_an_adapters_tied_tensor_is_not_taken_for_the_bases_under_fsdp1(ranks, model):
+    ranks.run(_train_tied_tokens_under_fsdp1, model)
