@@ -234,7 +234,10 @@ def test_a_worker_loads_each_version_of_an_adapter_once(store, model, monkeypatc
     manager._load_adapter = lambda _: loaded.append(mock.MagicMock(id=1)) or loaded[-1]
     manager.add_adapter = lambda request: added.append(manager._load_adapter(request))
     adapters = _adapters.Adapters(
-        manager, SimpleNamespace(cluster=lambda: (None, None), _run=lambda it: Errand(it).finish())
+        manager,
+        SimpleNamespace(
+            cluster=lambda: (None, None), _run=lambda it: Errand(it).finish(), _settings=mock.Mock()
+        ),
     )
     for seed in (1, 2):
         adapters.add(LoRARequest("a", 1, publish(store, model, lora(seed)), load_inplace=True))
