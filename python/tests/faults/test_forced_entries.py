@@ -44,19 +44,23 @@ def steps_and_pins(store) -> list[tuple]:
     return [(it.step, it.pins) for it in (store.info("m", number) for number in store.versions("m"))]
 
 
-def with_entries_in_doubt(make_cluster, retain: int):
-    """The last result is a stopped voter, which knows all that has happened so far to be final."""
-    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
-    store, leader, weights = cluster.connect(), cluster.leader(), np.zeros(1024, np.int32)
-    survivor, third = (it for it in cluster.of("catalog") if it is not leader)
-    writer = store.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
-    # With the third voter down, the survivor has taken these changes, and so knows that the opening is final.
+def stop_when_sure(cluster, store, survivor, third, retain: int):
+    # With the third voter down, the survivor has taken these changes, and so knows that all before is final.
     third.stop(signal.SIGTERM)
     for _ in range(3):
         store.configure("m", retain=retain, timeout=PATIENCE)
     cluster.up([third])
     # It then gets all later entries at once, and syncs them before it notes that they are final.
     survivor.stop(signal.SIGTERM)
+
+
+def with_entries_in_doubt(make_cluster, retain: int):
+    """The last result is a stopped voter, which knows all that has happened so far to be final."""
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
+    store, leader, weights = cluster.connect(), cluster.leader(), np.zeros(1024, np.int32)
+    survivor, third = (it for it in cluster.of("catalog") if it is not leader)
+    writer = store.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
+    stop_when_sure(cluster, store, survivor, third, retain)
     return cluster, store, writer, weights, survivor
 
 
@@ -159,6 +163,25 @@ def test_a_pin_in_doubt_stays_with_a_commit_that_only_a_hold_had_kept(make_clust
     for commit in parked(cluster):
         promote(cluster, commit)
     assert steps_and_pins(store) == [(1, ("best",)), (2, ())]
+
+
+def test_a_hold_and_a_moved_pin_in_doubt_keep_their_versions(make_cluster):
+    cluster, store, writer, weights, survivor = with_entries_in_doubt(make_cluster, retain=3)
+    cluster.up([survivor])
+    for step in 1, 2, 3:
+        weights[:] = step
+        assert writer.publish(step=step, pin="best" if step == 1 else None).wait(timeout=PATIENCE) == step
+    third = next(it for it in cluster.of("catalog") if it not in (survivor, cluster.leader()))
+    stop_when_sure(cluster, store, survivor, third, retain=3)
+    holder = Remote(survivor)
+    hold = f"held = reshard.connect(node=False, timeout={PATIENCE}).hold('m', 2, timeout={PATIENCE})"
+    assert holder(f"{hold}\nheld.version") == "2"
+    holder.process.send_signal(signal.SIGSTOP)
+    store.pin("m", 3, "best", move=True, timeout=PATIENCE)
+    store, _ = force_after_a_power_failure(cluster, survivor)
+    store.configure("m", retain=1, timeout=PATIENCE)
+    publish(store, "m", 4, step=4)
+    assert steps_and_pins(store) == [(1, ("best",)), (2, ()), (3, ("in-doubt.3.best",)), (4, ())]
 
 
 @pytest.mark.parametrize("is_answered", [True, False])

@@ -3,6 +3,7 @@
 use reshard_base::{Era, Error};
 
 use super::{BAND, Catalog, Change, Command, GROUPS_PER_ERA, Outcome, numbering};
+use crate::{Selector, limits::MAX_NAME_BYTES};
 
 impl Catalog {
     /// Opens `era`, in which no name that the lost voters may have given out is used again, and ends all writer groups.
@@ -17,6 +18,8 @@ impl Catalog {
                 self.salvage(command, outcome, &supposed);
             }
         }
+        self.keep_holds(&supposed);
+        self.keep_pinned(&supposed);
         let reason = Error::conflict(
             "a forced majority of the voters has ended this writer group, and its last publish may be lost or parked; \
              open a new writer",
@@ -76,6 +79,26 @@ impl Catalog {
         match self.models.get_mut(name).filter(|model| model.versions.contains_key(&number)) {
             Some(model) => _ = model.pin(number, pin, level),
             None => self.pin_parked(supposed.models[name].versions[&number].info.publish, pin),
+        }
+    }
+
+    /// Takes the holds in doubt that are still open, on versions that keep their numbers.
+    fn keep_holds(&mut self, supposed: &Self) {
+        for (id, hold) in &supposed.holds {
+            _ = self.hold(*id, &Selector::Number(hold.version), hold.clone());
+        }
+    }
+
+    /// A pin whose move is in doubt stays where it was. Another pin keeps the version that it may have moved to.
+    fn keep_pinned(&mut self, supposed: &Self) {
+        for (name, model) in &mut self.models {
+            for (pin, &number) in supposed.models[name].pins.by_name() {
+                if model.pins.get(pin) != Some(number) && model.resolve(&Selector::Number(number)).is_ok() {
+                    let mut stand_in = format!("in-doubt.{number}.{pin}");
+                    stand_in.truncate(stand_in.floor_char_boundary(MAX_NAME_BYTES));
+                    model.insert_pin(stand_in, number);
+                }
+            }
         }
     }
 

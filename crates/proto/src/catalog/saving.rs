@@ -82,6 +82,11 @@ impl Saving {
         }
     }
 
+    /// Whether this version may have dropped out of `losses`.
+    fn may_have_forgotten(&self, number: u64) -> bool {
+        self.forgotten.is_some() && self.losses.iter().any(|loss| loss.number > number)
+    }
+
     fn forget_old_losses(&mut self) {
         for loss in self.losses.drain(..self.losses.len().saturating_sub(OUTCOMES_KEPT)) {
             self.forgotten = self.forgotten.max(Some(loss.publish));
@@ -287,9 +292,17 @@ impl Catalog {
         }
         let is_saved = model.check_saved(number).is_ok();
         let found = model.resolve(&Selector::Number(number));
-        let (Some(publish), Err(_)) = (publish, &found) else { return found.map(|_| is_saved) };
+        let too_old = || Error::conflict(format!("version {number} is too old to tell whether it was saved"));
+        // A pin or a revert takes `NotFound` for a version that was saved and then deleted.
+        let publish = match (publish, found) {
+            (_, Ok(_)) => return Ok(is_saved),
+            (Some(publish), Err(_)) => publish,
+            (None, Err(_)) if model.awaits_racks(number) => return Ok(true),
+            (None, Err(_)) if model.saving.may_have_forgotten(number) => return Err(too_old()),
+            (None, Err(absence)) => return Err(absence),
+        };
         if Some(publish) <= model.saving.forgotten {
-            return Err(Error::conflict(format!("version {number} is too old to tell whether it was saved")));
+            return Err(too_old());
         }
         let group = self.group(publish.group)?;
         if group.sealed.model != name || publish.sequence >= group.committed {
@@ -347,6 +360,10 @@ impl Catalog {
         {
             model.saving.crowded.extend(is_crowded.then_some(number));
             model.settle_superseded();
+            if is_crowded {
+                model.give_pins(number);
+                return;
+            }
             for pin in model.saving.take_pins(number) {
                 if model.pins.get(&pin).is_none() {
                     model.insert_pin(pin, number);

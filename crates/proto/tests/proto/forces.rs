@@ -131,7 +131,7 @@ fn a_force_drops_removals_in_doubt_and_applies_pins_and_revocations() {
     catalog.force(forced_after(0), in_doubt);
     assert_eq!(
         versions(&catalog),
-        [(1, "old"), (2, "new"), (3, ""), (4, "")].map(|(n, pins)| (n, pins.into()))
+        [(1, "old"), (2, "new"), (3, "in-doubt.3.old"), (4, "")].map(|(n, pins)| (n, pins.into()))
     );
     assert_eq!(parked(&catalog), [(FIRST, "".into())]);
     assert!(catalog.revoked.contains(&7) && catalog.warrants.contains_key(&7));

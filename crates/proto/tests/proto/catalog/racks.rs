@@ -119,3 +119,26 @@ fn a_removal_takes_no_acknowledgement_back() {
     subject.remove(Some(3)).unwrap();
     assert!(is_acknowledged(&subject, 2));
 }
+
+#[test]
+fn a_save_in_doubt_gives_its_pin_only_once_the_version_is_in_two_racks() {
+    let mut subject = with_racks();
+    subject.commit_unsaved(Some("best"));
+    let publish = PublishId { group: 1, sequence: 1 };
+    let era = reshard_base::Era { number: 1, ..Default::default() };
+    subject.catalog.force(era, [Command::Save(vec![publish])]);
+    assert_eq!((subject.is_saved(2), subject.best()), (Ok(false), None));
+    let extent = ExtentId { publish, index: 0 };
+    subject.catalog.apply(Command::Move { extent, from: NodeId(2), to: NodeId(3) }).unwrap();
+    assert_eq!((subject.is_saved(2), subject.best()), (Ok(true), Some(2)));
+}
+
+#[test]
+fn a_revert_that_outwaits_the_list_of_deletions_never_passes_for_saved_and_deleted() {
+    let mut subject = with_racks();
+    revert_to(&mut subject, 1);
+    (3..=300).for_each(|_| _ = subject.publish(Default::default()).unwrap());
+    assert_eq!(subject.catalog.is_saved(MODEL, 2, None), Ok(false));
+    subject.remove(Some(300)).unwrap();
+    assert_refused(subject.catalog.is_saved(MODEL, 2, None), Conflict, "too old to tell");
+}
