@@ -14,13 +14,14 @@ One check stands both for "all is well" and for "the next node may stop".
 
 ## Fix
 
-None yet: this is open. Leaving `FULL` out of the check would hide a stopped trainer from those who monitor with it, so
-the two questions need separate answers. Until then, restart all stores at once, since nothing can be published anyway.
+The guide's loop asks the second question, with `status --check-restart`. That leaves out what no waiting ends and no restart makes worse: a full store, a full catalog and a silent hold.
+
+Leaving `FULL` out of `--check` would hide a stopped trainer from those who monitor with it. Forgetting refusals once any store has restarted fails as soon as the trainer tries again.
 
 ## Test
 
-`test_the_check_passes_between_the_restarts` in `python/tests/faults/test_raised_budgets.py`, an expected failure.
+`test_the_check_passes_between_the_restarts` in `python/tests/faults/test_raised_budgets.py`.
 
 ## Cost
 
-None yet.
+A loop that was copied with `--check` still stops.

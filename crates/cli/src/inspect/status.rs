@@ -21,21 +21,27 @@ pub struct StatusArgs {
     /// Wait until what is committed is saved, and exit with 5 unless the cluster is healthy
     #[arg(long)]
     check: bool,
+    /// The same, but only for what another node's restart could make worse, so a full store passes
+    #[arg(long, conflicts_with = "check")]
+    check_restart: bool,
     #[command(flatten)]
     client: Client,
 }
 
 pub async fn status(args: StatusArgs) -> Result<()> {
+    let is_checked = args.check || args.check_restart;
+    let failures_in =
+        if args.check { ClusterStatus::problems } else { ClusterStatus::obstacles_to_a_restart };
     let asked = async {
         let store = args.client.connect().await?;
-        match args.check {
-            true => check(&store, &args.client).await,
+        match is_checked {
+            true => check(&store, &args.client, failures_in).await,
             false => Ok((store.status(args.client.timeout()).await?, None)),
         }
     };
     let (status, unsaved) = asked.await.map_err(|error| match error.kind {
         // A cluster that doesn't answer isn't healthy, and a script needs only one code for that.
-        ErrorKind::Timeout if args.check => Error::unavailable(error.message),
+        ErrorKind::Timeout if is_checked => Error::unavailable(error.message),
         _ => error,
     })?;
     let (health, problems) = (status.health(), status.problems());
@@ -61,18 +67,23 @@ pub async fn status(args: StatusArgs) -> Result<()> {
         parts.extend(any_whole.then(|| whole_table(&status)));
         parts.join("\n")
     })?;
-    if args.check && !problems.is_empty() {
-        return Err(Error::unavailable(format!("the cluster is {health}: {}", problems.join("; "))));
+    let failures = failures_in(&status);
+    if is_checked && !failures.is_empty() {
+        return Err(Error::unavailable(format!("the cluster is {health}: {}", failures.join("; "))));
     }
     unsaved.map_or(Ok(()), |why| Err(Error::unavailable(why)))
 }
 
 /// Gives the last status, and what is wrong with a version that was unsaved at first.
-async fn check(store: &Store, client: &Client) -> Result<(ClusterStatus, Option<String>)> {
+async fn check(
+    store: &Store,
+    client: &Client,
+    failures_in: fn(&ClusterStatus) -> Vec<String>,
+) -> Result<(ClusterStatus, Option<String>)> {
     let first = store.status(client.timeout()).await?;
     let awaited = first.unsaved.clone();
     tracing::debug!("the check waits for {} versions", awaited.len());
-    let (status, left) = once_saved(store, client, first, |status| status.problems().is_empty()).await?;
+    let (status, left) = once_saved(store, client, first, |status| failures_in(status).is_empty()).await?;
     if let Some(version) = left.first() {
         return Ok((status, Some(version.to_string())));
     }

@@ -27,6 +27,11 @@ impl ClusterStatus {
 
     /// Everything that weakens the cluster's promises, worst first. A stager that is gone weakens none.
     pub fn problems(&self) -> Vec<String> {
+        [self.obstacles_to_a_restart(), self.lacks_of_room()].concat()
+    }
+
+    /// The problems that another node's restart could make worse.
+    pub fn obstacles_to_a_restart(&self) -> Vec<String> {
         let short = [
             (self.extents_with_no_copy, "no copy"),
             (self.extents_with_one_copy, "only one copy"),
@@ -59,7 +64,6 @@ impl ClusterStatus {
         let overdue =
             self.unsaved.iter().filter(|it| u128::from(it.waited_ms) > SAVING_OVERDUE_AFTER.as_millis());
         problems.extend(overdue.take(MAX_NAMED_VERSIONS).map(crate::UnsavedStatus::to_string));
-        problems.extend(check_size(self.catalog_bytes).err().map(|full| full.message));
         // A rolling restart that went on now would pile one hand-over on another, until no store had room.
         if self.copies_moving > 0 && !self.has_room_for_a_loss {
             let count = self.copies_moving;
@@ -82,6 +86,15 @@ impl ClusterStatus {
             let cause = voter.trouble.as_deref().filter(|_| node.is_some_and(|it| it.alive && !it.awaited));
             let trouble = cause.or(trouble).or(lags.then_some("catching up"));
             problems.extend(trouble.map(|what| format!("voter {} at {} is {what}", voter.id, voter.address)));
+        }
+        problems
+    }
+
+    /// The problems that only an operator ends, perhaps by restarting stores with larger budgets.
+    fn lacks_of_room(&self) -> Vec<String> {
+        let mut problems = Vec::from_iter(check_size(self.catalog_bytes).err().map(|full| full.message));
+        for NodeStatus { id, address, refusal, .. } in self.nodes.iter().filter(|node| node.alive) {
+            problems.extend(refusal.as_ref().map(|refusal| format!("store {id} at {address} {refusal}")));
         }
         for HoldStatus { model, version, .. } in
             self.holds.iter().filter(|holds| holds.silent_for_ever > 0).take(MAX_NAMED_VERSIONS)
@@ -194,7 +207,6 @@ impl NodeStatus {
         let (store, files) = (format!("store {} at {}", self.id, self.address), self.unchecked_files);
         let problems = [
             self.disk_problem(),
-            self.refusal.as_ref().map(|refusal| format!("{store} {refusal}")),
             self.scrub_overdue.then(|| format!("the scrub of {store} is overdue")),
             (files > 0).then(|| format!("{store} has yet to read {files} files back after its start")),
         ];
