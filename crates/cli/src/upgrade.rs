@@ -64,6 +64,9 @@ fn verdict(status: &UpgradeStatus) -> String {
     let next = match status.obstacles().len() {
         _ if goal == level => "No node supports a higher one.".into(),
         0 => format!("`reshard upgrade --finish` raises it to {goal}, after which nothing can go back."),
+        _ if !status.silently_held.is_empty() => {
+            format!("Level {goal} is waiting:\n  {}", status.obstacles().join("\n  "))
+        }
         count => format!("Level {goal} is waiting for {count} of these processes."),
     };
     format!("The cluster is at feature level {level}. {next}")

@@ -19,6 +19,9 @@ pub struct UpgradeStatus {
     pub nodes: Vec<NodeRelease>,
     /// The clients that are connected to their hosts' nodes or to a voter.
     pub clients: Vec<ClientRelease>,
+    /// The models with a hold that never expires, whose holder is silent. That may be a client that is cut off.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub silently_held: BTreeSet<String>,
     /// See [`reshard_base::pretend`].
     #[cfg(feature = "pretend")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -109,6 +112,12 @@ impl UpgradeStatus {
             feature_level: status.feature_level,
             nodes,
             clients: census.clients,
+            silently_held: status
+                .holds
+                .iter()
+                .filter(|it| it.silent_for_ever > 0)
+                .map(|it| it.model.clone())
+                .collect(),
             #[cfg(feature = "pretend")]
             pretended_count: None,
         }
@@ -128,7 +137,13 @@ impl UpgradeStatus {
             .clients
             .iter()
             .filter_map(|it| Some(format!("client {} {}", it.name, lack(&it.release, goal)?)));
-        nodes.chain(clients).filter(|_| goal > self.feature_level).collect()
+        let holders = self.silently_held.iter().map(|model| {
+            format!(
+                "a holder of model {model:?} is silent, and may run any release; if it is gone for good, run \
+                 `reshard release`"
+            )
+        });
+        nodes.chain(clients).chain(holders).filter(|_| goal > self.feature_level).collect()
     }
 
     /// Fails if there are obstacles, and names the first of them.

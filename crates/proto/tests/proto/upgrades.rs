@@ -119,6 +119,16 @@ fn each_old_process_and_each_absent_member_is_an_obstacle() {
 }
 
 #[test]
+fn a_silent_hold_is_an_obstacle_unless_it_expires() {
+    let mut rig = Rig::new();
+    let (census, mut status) = (census(&mut rig, &[(1, true), (2, true), (3, true)], true), rig.status());
+    status.holds.push(reshard_proto::HoldStatus { model: MODEL.into(), silent: 1, ..Default::default() });
+    assert_eq!(UpgradeStatus::new(&status, census.clone()).check(), Ok(()));
+    status.holds[0].silent_for_ever = 1;
+    assert_refused(UpgradeStatus::new(&status, census).check(), Conflict, "is silent");
+}
+
+#[test]
 fn a_census_takes_no_answer_that_was_made_before_it() {
     for changes_leader in [false, true] {
         let mut rig = Rig::new();
