@@ -1,12 +1,13 @@
 //! The handle on a cluster, and the calls that only ask the catalog.
 
-use std::{ops::Range, path::PathBuf, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
     future::{Either, OptionFuture, ready, select, try_join},
     stream::FuturesUnordered,
 };
+use parking_lot::Mutex;
 use reshard_base::{
     Context, Error, ErrorKind, Hash, Introduction, NodeId, Release, Result, timing::PATIENCE,
 };
@@ -29,6 +30,7 @@ use crate::{
     local::LocalNode, moving_on::MovingOn, writer::LastWriters,
 };
 
+const GREET_AGAIN_AFTER: Duration = Duration::from_millis(200);
 const MAY_STILL_CHANGE: &str = "asking the catalog, which may still make the change";
 
 /// How to find the cluster. The default follows the environment.
@@ -116,27 +118,26 @@ impl Store {
     /// The first voter to accept the credential, or else a refusal. It fails if none answers.
     async fn greet_voters(&self, patience: Duration) -> Result<Result<Connection>> {
         let (endpoint, url) = (&self.session.endpoint, self.url());
-        let greet = async |address: &String| {
-            endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await
+        let failed = Mutex::new(BTreeSet::new());
+        let all = BTreeSet::from_iter(url.addresses().iter().cloned());
+        let greet = async |address: &String| loop {
+            let greeted = endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await;
+            failed.lock().extend(greeted.is_err().then(|| address.clone()));
+            if !greeted.as_ref().is_err_and(Error::is_transient) || *failed.lock() == all {
+                return greeted;
+            }
+            // It may be starting, while a host that has vanished takes all the time that there is.
+            tokio::time::sleep(GREET_AGAIN_AFTER).await;
         };
         let mut greetings: FuturesUnordered<_> = url.addresses().iter().map(greet).collect();
-        loop {
-            match greetings.next().await.expect("the last greeting ends the loop") {
-                Ok(connection) => return Ok(Ok(connection)),
-                // A former voter's address may now be another cluster's.
-                Err(refusal) if !refusal.is_transient() => {
-                    let mut accepted = greetings.filter_map(|greeted| ready(greeted.ok()));
-                    return Ok(tokio::time::timeout(PATIENCE, accepted.next())
-                        .await
-                        .ok()
-                        .flatten()
-                        .ok_or(refusal));
-                }
-                Err(error) if greetings.is_empty() => {
-                    return Err(error.context(format!("no voter of {url} answers")));
-                }
-                Err(_) => {}
+        match greetings.next().await.expect("a URL has an address") {
+            Ok(connection) => Ok(Ok(connection)),
+            // A former voter's address may now be another cluster's.
+            Err(refusal) if !refusal.is_transient() => {
+                let mut accepted = greetings.filter_map(|greeted| ready(greeted.ok()));
+                Ok(tokio::time::timeout(PATIENCE, accepted.next()).await.ok().flatten().ok_or(refusal))
             }
+            Err(error) => Err(error.context(format!("no voter of {url} answers"))),
         }
     }
 

@@ -6,7 +6,7 @@ import numpy as np
 
 import reshard
 
-from .rig import PATIENCE, publish
+from .rig import PATIENCE, Remote, publish, until
 
 
 def test_a_version_is_not_called_lost_while_other_stores_have_its_holders_addresses(make_cluster):
@@ -32,3 +32,21 @@ def test_a_version_is_not_called_lost_while_other_stores_have_its_holders_addres
     for host in holders:
         host.start()
     assert np.all(store.get("m", "w", timeout=PATIENCE) == 7)
+
+
+def test_a_client_connects_to_a_voter_that_starts_while_another_has_vanished(make_cluster):
+    cluster = make_cluster(["catalog", "bare"])
+    voter, vanished = cluster.hosts
+    cluster.cut([vanished])
+    client = Remote(voter)
+    client.send(
+        f"reshard.connect({f'{cluster.url},{vanished.address}'!r}, node=False, timeout={PATIENCE})\n1"
+    )
+
+    def has_been_refused():
+        names, counts = (it.split() for it in voter.run("grep Tcp: /proc/net/snmp").splitlines())
+        return int(counts[names.index("AttemptFails")])
+
+    until(has_been_refused, "the first try")
+    voter.start()
+    assert client.receive() == "1"
