@@ -126,6 +126,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [voter-recovery](voter-recovery.md) | A voter treats every start as a possible rollback of its disk. | |
 | [old-catalogs](old-catalogs.md) | Calls carry stamps, and stores bear witness against an old catalog. | |
 | [named-reigns](named-reigns.md) | Each leader commits a random name, which stamps carry. | |
+| [a-stores-word](a-stores-word.md) | Voters that have restarted together answer nothing until a store vouches for them. | |
 | [one-id-one-process](one-id-one-process.md) | A voter's id counts at one address. | |
 | [forced-majority](forced-majority.md) | Version numbers leap after a forced majority. | Its rule for the survivor's last entries is superseded by [parked-commits](parked-commits.md). |
 | [parked-commits](parked-commits.md) | A forced majority parks the commits in doubt, for an operator to judge. | |

@@ -35,7 +35,7 @@ So the voters must stop, and a healthy group must never stop by mistake.
 Asking the stores before the election was dropped on paper. The voters' answers and the stores' are from different moments, and a group
 that had elected in between would have barred a sound voter.
 
-Several voters don't wait for a store, as a sole voter does. A cluster whose stores come and go with its jobs must restart without them,
+Several voters [now wait for a store](a-stores-word.md), as a sole voter does. At first they didn't. A cluster whose stores come and go with its jobs must restart without them,
 and with no store nothing can be committed or read anyway.
 
 ## What a node saves

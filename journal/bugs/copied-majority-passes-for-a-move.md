@@ -37,3 +37,5 @@ Images of whole disks [can't be told](../knowing-a-copy.md#what-cant-be-known) f
 ## How it ended
 
 It was not fixed, and no rule can fix it. A snapshot of a whole disk equals a power cut, from which the cluster must return unattended. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.
+
+That holds only where the images are all that the voters expect to hear. Where two or more stores don't vote, images of the voters alone now [wait for one of those](../a-stores-word.md).

@@ -14,12 +14,12 @@ The voters see one copy and two restarts, just as when a voter is restored or mo
 
 ## Fix
 
-Open. Allowing for the copy and a snapshot together would leave no quorum in that ordinary case, although the guide promises one.
+The voters [wait for a store's word](../a-stores-word.md). Allowing for the copy and a snapshot in the quorum would leave none in that ordinary case.
 
 ## Test
 
-The expected failure `test_a_copy_and_a_snapshot_give_no_old_latest_while_every_store_is_down`.
+`test_a_copy_and_a_snapshot_give_no_old_latest_while_every_store_is_down`.
 
 ## Cost
 
-None.
+The same as for two snapshots.

@@ -52,3 +52,5 @@ That test takes twice as long.
 ## How it ended
 
 It was not fixed, and no rule can fix it. Going on could lose a commit, so the refusal is right. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.
+
+[A store's word](../a-stores-word.md) doesn't end the stall. It can disprove a log but not prove one, since stores hear of a commit after its writer does.

@@ -1,6 +1,6 @@
 # Two voters with old disks gave other bytes under one number
 
-This bug is fixed for copied files, and open for snapshots of whole disks.
+This bug is fixed for copied files, and for snapshots of whole disks wherever a store knows better.
 
 ## Found by
 
@@ -33,14 +33,12 @@ In the voter simulation, `copies_of_most_voters_answer_nothing_until_they_are_fo
 
 The commit is still lost, since every copy of its entry is gone. Restored voters wait for an operator even if nothing was lost.
 
-## Still open
+## While the stores are down
 
-Voters that go back to snapshots give a new client their old `latest` while every store is down. They
-[can't be told](../knowing-a-copy.md#what-cant-be-known) from voters that have restarted, and waiting for a store would stop a cluster whose
-stores come and go with its jobs. The same test with `as_snapshot` is expected to fail.
+Voters on snapshots gave a new client their old `latest` until a store came up. They now [wait for a store's word](../a-stores-word.md), which costs an answer while all stores are down.
+The same test with `as_snapshot` shows it, and so does `voters_with_old_disks_wait_for_a_store_however_often_they_elect`.
 
-[One snapshot is enough](copies-one-copy-and-one-snapshot.md) if another voter is a copy or has lost its log.
+## What can't be fixed
 
-## How it ended
-
-It was not fixed, and no rule can fix it. A snapshot of a whole disk equals a power cut, from which the cluster must return unattended. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.
+The voters still answer if the store that vouches for them has missed the commit too, or if fewer than two stores don't vote and none that knows better is up. All that they reach then
+[looks as after a power cut](../knowing-a-copy.md#what-cant-be-known), as when [every node goes back](restoring-every-node-reuses-numbers.md), whose test shows it.

@@ -16,13 +16,15 @@ on callers.
 
 ## Fix
 
-None yet: this is open, and nothing was tried for lack of time. The node's log gives the cause, and `reshard format`
-mends it. A waiting node should give each caller its reason.
+A waiting node answers a call to the catalog with its reason, under the code `node_waiting`. A timeout names that reason beside the last failure, which is mostly another voter's lack of a leader.
+The caller still counts the node as silent, so a retired original doesn't keep it from asking the stores where the voters have moved.
+
+The catalog still waits for `reshard format`. Running the voter alone meanwhile was weighed, but `format` needs the folder's lock, and the store needs that command in any case.
 
 ## Test
 
-`test_status_says_why_the_voters_wait`, an expected failure, in `python/tests/faults/test_format.py`.
+`test_status_says_why_the_voters_wait`, in `python/tests/faults/test_format.py`.
 
 ## Cost
 
-None yet.
+`connect` now succeeds if all voters wait, and the first call times out. `format` takes 2 s longer there.

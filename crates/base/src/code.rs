@@ -51,6 +51,8 @@ codes! {
     MalformedMessage = "malformed_message",
     /// The peer's release and this one have no version of the protocol in common.
     NoCommonProtocol = "no_common_protocol",
+    /// A node serves no calls until its disk, an operator or other nodes have come.
+    NodeWaiting = "node_waiting",
     /// The version was skipped by its archive, or was never due.
     NotArchived = "not_archived",
     /// The catalog is older than one that this process has seen, or has forked from it.

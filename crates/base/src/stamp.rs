@@ -38,6 +38,13 @@ pub struct Stamp {
     pub reign: u64,
 }
 
+impl Stamp {
+    /// The number of the highest era whose version numbers may have been given out.
+    pub fn last_era_taken(self) -> u64 {
+        self.line.era.number.max(self.reach)
+    }
+}
+
 /// The newest catalog that a process has seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sighting {

@@ -187,7 +187,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let address = config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp));
     Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
     let folder = tokio::select! {
-        folder = waiting::for_folder(&config, &tcp, web.as_ref()) => folder?,
+        folder = waiting::for_folder(&config, &tcp, &address, web.as_ref()) => folder?,
         _ = terminate.recv() => return Ok(Ending::Stopped),
         _ = interrupt.recv() => return Ok(Ending::Stopped),
     };
@@ -219,7 +219,9 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         Some(voter_failure::keep_open(voter.as_ref()?, config, &lanes.raft).await)
     };
     let log_opens = OptionFuture::from(
-        node.pulse.lacks_its_voter().then(|| voter_failure::await_the_disk(folder.catalog())),
+        node.pulse
+            .lacks_its_voter()
+            .then(|| voter_failure::await_the_disk(folder.catalog(), node.pulse.clone())),
     );
     let result = tokio::select! {
         _ = terminate.recv() => Ok(Ending::Stopped),

@@ -2,7 +2,7 @@
 
 use std::{fmt, path::Path, str::FromStr};
 
-use reshard_base::{Context, Error, NodeId, Result};
+use reshard_base::{Context, Era, Error, NodeId, Result};
 use reshard_raft::Force;
 
 use crate::{
@@ -28,7 +28,8 @@ pub fn force_majority(dir: &Path, lost: &[String]) -> Result<()> {
 }
 
 fn force(folder: &Folder, how: Force) -> Result<()> {
-    let era = seen::load(&folder.path()).stamp.line.era;
+    let stamp = seen::load(&folder.path()).stamp;
+    let era = Era { number: stamp.last_era_taken(), ..stamp.line.era };
     reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, era, how)
 }
 
@@ -84,7 +85,7 @@ impl Restoration {
         if folder.has_log() {
             reshard_raft::set_aside(&dir.join("catalog"))?;
         }
-        seen::forget_all(dir).context(|| format!("cannot write in {dir:?}"))?;
+        seen::forget_all_but_numbers(dir).context(|| format!("cannot write in {dir:?}"))?;
         drop(folder);
         folder::relabel(dir, self.from, self.into).map(|_| true)
     }

@@ -60,6 +60,13 @@ pub(crate) fn forget_all(dir: &Path) -> io::Result<()> {
     forget_stamp(dir).and_then(|()| forget_voters(dir))
 }
 
+/// The same for a restored cluster, whose founder asks the node how far the old one's numbers had come.
+pub(crate) fn forget_all_but_numbers(dir: &Path) -> io::Result<()> {
+    let stamp = Stamp { reach: load(dir).stamp.last_era_taken(), ..Stamp::default() };
+    save(dir, &Sighting { stamp, voters: Vec::new() })?;
+    summed::overwrite(&dir.join(LATER_FILE), &Stamp::default())
+}
+
 fn has_only_grown(before: &Sighting, now: &Sighting) -> bool {
     let is_same_reign = Stamp { entries: before.stamp.entries, ..now.stamp } == before.stamp;
     is_same_reign && before.stamp.entries < now.stamp.entries && before.voters == now.voters

@@ -1,7 +1,8 @@
 //! What a node does when its voter can't write or open its log.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -19,6 +20,7 @@ use crate::{
     Ending,
     catalog::CurrentVoter,
     folder::{Folder, LogFiles},
+    heartbeat::Pulse,
 };
 
 /// The free space at which a voter is tried again: several times what opening its log takes.
@@ -71,15 +73,25 @@ pub(crate) fn unless_the_disk_refuses<T>(folder: &Folder, opened: Result<T>) -> 
     }
 }
 
-/// Resolves once the disk no longer keeps the log in `dir` from opening. Only a new start can then give the node its voter.
-pub(crate) async fn await_the_disk(dir: PathBuf) {
+/// Resolves once the disk no longer keeps a log in `dir` from opening. Only a new start can then give the node its voter.
+pub(crate) async fn await_the_disk(dir: PathBuf, pulse: Arc<Pulse>) {
     let mut pause = LOOK_EVERY;
     loop {
         sleep(pause).await;
-        let dir = dir.clone();
+        let (dir, pulse) = (dir.clone(), pulse.clone());
         let is_refused = move || match reshard_raft::inspect(&dir) {
             // The next start must set it aside, and make a new one.
             Ok(LogState::Damaged(_)) => !has_room(&dir) || refuses_a_folder(&dir),
+            // A leader that answers without this voter has all that its log has.
+            Err(error) if is_the_disks(&error) && is_alone_unreadable(&dir) && pulse.reaches_leader() => {
+                let tell = |place: &PathBuf| {
+                    let place = reshard_net::shown(place);
+                    tracing::warn!(
+                        "{error}. It is set aside in {place:?}, and the other voters will send theirs"
+                    );
+                };
+                reshard_raft::set_aside(&dir).inspect(tell).is_err()
+            }
             inspected => inspected.is_err_and(|error| is_the_disks(&error)),
         };
         if !spawn_blocking(is_refused).await.expect("looking doesn't panic") {
@@ -92,6 +104,24 @@ pub(crate) async fn await_the_disk(dir: PathBuf) {
 /// A thin disk whose pool is full gives either error.
 fn is_the_disks(error: &Error) -> bool {
     error.kind == ErrorKind::Full || error.code == ErrorCode::IoError
+}
+
+/// Whether a file of the log can't be read although its disk takes a new one. That lasts, as with a bad sector, or with
+/// pages that the kernel has dropped after a failed sync.
+fn is_alone_unreadable(dir: &Path) -> bool {
+    let is_unreadable = |path: &PathBuf| {
+        let read = File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink()));
+        read.is_err_and(|error| is_the_disks(&error.into()))
+    };
+    reshard_raft::log_files(dir).iter().any(is_unreadable) && takes_a_file(dir)
+}
+
+fn takes_a_file(dir: &Path) -> bool {
+    let trial = dir.join("trial.file");
+    let synced = File::create(&trial)
+        .and_then(|mut file| file.write_all(&vec![1; ROOM_BYTES as usize]).and_then(|()| file.sync_all()));
+    _ = fs::remove_file(&trial);
+    synced.is_ok()
 }
 
 /// Free space says nothing of inodes or a quota.

@@ -5,6 +5,7 @@ use std::{convert::Infallible, time::Duration};
 use futures::future::OptionFuture;
 use reshard_base::Result;
 use reshard_net::{Address, Connection, Endpoint, Lane, Listener, Role};
+use reshard_session::{CatalogCall, CatalogReply};
 use tokio::{
     sync::watch,
     task::spawn_blocking,
@@ -56,10 +57,11 @@ pub(crate) async fn obey(
     connection.send(&outcome).await
 }
 
-/// Opens the node's folder once its labels match. Until then the node writes nothing, and is down to all but operators.
+/// Opens the node's folder once its labels match. Until then the node writes nothing, and only tells callers why.
 pub(crate) async fn for_folder(
     config: &NodeConfig,
     tcp: &Listener,
+    address: &str,
     web: Option<&http::Server>,
 ) -> Result<Folder> {
     let (obstacle, mut reason) = watch::channel(String::new());
@@ -85,7 +87,7 @@ pub(crate) async fn for_folder(
     let answer = async {
         _ = reason.changed().await;
         let page = OptionFuture::from(web.map(|web| web.run(http::Subject::Waiting)));
-        tokio::join!(take_orders(tcp, config), page).0
+        tokio::join!(take_orders(tcp, config, address, &reason), page).0
     };
     tokio::select! {
         folder = look => folder,
@@ -107,13 +109,18 @@ fn try_to_open(config: &NodeConfig) -> Result<Result<Folder>> {
     }
 }
 
-async fn take_orders(tcp: &Listener, config: &NodeConfig) -> Infallible {
+async fn take_orders(
+    tcp: &Listener,
+    config: &NodeConfig,
+    address: &str,
+    reason: &watch::Receiver<String>,
+) -> Infallible {
     loop {
         let Ok(incoming) = tcp.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let config = config.clone();
+        let (config, reply) = (config.clone(), CatalogReply::waiting(address, &reason.borrow()));
         // It outlasts the wait, which its own order ends.
         tokio::spawn(async move {
             let greeted = incoming.greet().await?;
@@ -124,7 +131,12 @@ async fn take_orders(tcp: &Listener, config: &NodeConfig) -> Infallible {
                     let format = move |order| folder::format(&config.dir, config.url.cluster_id(), &order);
                     obey(connection, move |order| allowed.and_then(|()| format(order))).await
                 }
-                _ => Ok(()),
+                Lane::Catalog => {
+                    let mut connection = greeted.establish().await?;
+                    connection.recv::<CatalogCall>().await?;
+                    connection.send(&reply).await
+                }
+                Lane::Raft | Lane::Data => Ok(()),
             }
         });
     }

@@ -127,6 +127,16 @@ impl Elections {
         self.campaign.lock().as_ref().is_some_and(|campaign| counts_one(&campaign.rounds[1].borrow()))
     }
 
+    /// Whether the last campaign would have won even if all its suspects had forgotten.
+    pub fn has_won_beyond_doubt(&self) -> bool {
+        let is_sure = |Tally { candidate, grants, .. }: &Tally| {
+            let at_worst = |doubt: Doubt| if doubt == Doubt::None { doubt } else { Doubt::Copy };
+            let grants = grants.iter().map(|(id, doubt)| (*id, at_worst(*doubt)));
+            suffices(candidate.membership.membership(), &grants.collect())
+        };
+        self.campaign.lock().as_ref().is_none_or(|campaign| is_sure(&campaign.rounds[1].borrow()))
+    }
+
     /// Forgets the campaign, when Raft stops.
     pub fn give_up(&self) {
         *self.campaign.lock() = None;

@@ -337,7 +337,7 @@ fn working_catalog<'a>(own: &Status, accounts: &'a Accounts) -> Option<&'a Sight
 fn era_to_outbid(own: &Status, stamp: Stamp) -> Option<u64> {
     let is_newly_forced = own.lineage.is_unbranched() && sole_voter(&own.membership) == Some(own.id);
     let is_later = own.lineage.era.forced_at_us > stamp.line.era.forced_at_us;
-    let taken = stamp.line.era.number.max(stamp.reach);
+    let taken = stamp.last_era_taken();
     (is_newly_forced && is_later && taken >= own.lineage.era.number).then_some(taken)
 }
 

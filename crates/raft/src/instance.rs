@@ -47,15 +47,19 @@ pub(crate) struct Instance {
     pub leadership: watch::Sender<Leadership>,
     /// The last term that this voter has won and opened.
     pub opened: Mutex<Option<LeaderId>>,
+    /// What keeps it from opening a term that it has won.
+    pub obstacle: Mutex<Option<Error>>,
     /// A peer is waiting for this voter to start Raft.
     pub wanted: Notify,
+    /// Keeps such peers in the order of their arrival. A `watch` wakes them in one that no seed decides.
+    early_callers: tokio::sync::Mutex<()>,
     pub stop: CancellationToken,
 }
 
 impl Instance {
     pub fn new(leadership: watch::Sender<Leadership>) -> Self {
-        let (raft, opened, wanted, stop) = Default::default();
-        Self { raft, leadership, opened, wanted, stop }
+        let (raft, opened, obstacle, wanted, early_callers, stop) = Default::default();
+        Self { raft, leadership, opened, obstacle, wanted, early_callers, stop }
     }
 
     /// Lets `raft` take calls.
@@ -81,7 +85,11 @@ impl Instance {
     pub async fn raft_soon(&self) -> Result<Raft> {
         if !self.runs_raft() {
             self.wanted.notify_one();
-            _ = timeout(RAFT_START_WAIT, self.raft.subscribe().wait_for(Option::is_some)).await;
+            let in_turn = async {
+                let _turn = self.early_callers.lock().await;
+                _ = self.raft.subscribe().wait_for(Option::is_some).await;
+            };
+            _ = timeout(RAFT_START_WAIT, in_turn).await;
         }
         self.raft()
     }

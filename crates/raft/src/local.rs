@@ -60,6 +60,8 @@ impl Local {
         let (vote, last_log_id) = (contents.vote, contents.last_log_id());
         let (is_copy, is_blank) = (contents.is_copy, contents.is_blank);
         drop(contents);
+        let own_term = vote.map(|vote| vote.leader_id).filter(|leader| leader.node_id == self.peers.id);
+        let is_opening = own_term.is_some() && own_term != *self.instance.opened.lock();
         Status {
             id: self.peers.id,
             address: self.peers.address.clone(),
@@ -82,6 +84,7 @@ impl Local {
             is_blank,
             wants_election: self.instance.runs_raft() && !self.silence.leader_works(),
             is_barred,
+            is_opening,
         }
     }
 
@@ -95,7 +98,9 @@ impl Local {
         let voters = status.membership.nodes().map(|(&id, listed)| self.peers.locate(id, listed)).collect();
         let is_ahead =
             by_node.stamp.line.era > status.lineage.era || status.suspect && !self.log.covers(by_node.stamp);
-        let sighting = if is_ahead { by_node } else { Sighting { stamp: status.committed, voters } };
+        // A restore takes the log away, and leaves the node's memory of the numbers.
+        let stamp = Stamp { reach: status.committed.reach.max(by_node.stamp.reach), ..status.committed };
+        let sighting = if is_ahead { by_node } else { Sighting { stamp, voters } };
         let sighting = self.log.bar().filter(|rival| self.log.lacks(rival.stamp)).unwrap_or(sighting);
         Account { id: status.id, sighting, status: Some(status) }
     }

@@ -200,6 +200,7 @@ impl Member {
         self.local.silence.give_up();
         self.elections.give_up();
         *self.local.instance.opened.lock() = None;
+        *self.local.instance.obstacle.lock() = None;
     }
 
     /// Turns an encoded [`Envelope`] into its encoded reply.

@@ -131,6 +131,9 @@ pub(crate) struct Status {
     pub wants_election: bool,
     /// It knows of a catalog that keeps it from leading.
     pub is_barred: bool,
+    /// It has voted for itself, and has yet to open that term.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_opening: bool,
 }
 
 impl Status {

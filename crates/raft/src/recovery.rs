@@ -41,14 +41,14 @@ pub(crate) enum Entrance {
 }
 
 /// Logs why a voter is waiting, at a pace that a person can read.
-struct Complaints(Instant);
+pub(crate) struct Complaints(Instant);
 
 impl Complaints {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self(Instant::now())
     }
 
-    fn note(&mut self, error: &Error) {
+    pub fn note(&mut self, error: &Error) {
         if self.0.elapsed() >= COMPLAINT_INTERVAL {
             self.0 = Instant::now();
             match error.is_transient() {
@@ -296,7 +296,8 @@ impl Recovery {
                         ))
                     }
                     Some(leader) => {
-                        goal = goal.or(leader.end_as_leader());
+                        // Trust in a leader that still asks the stores would spare the next leader from asking.
+                        goal = goal.or(leader.end_as_leader().filter(|_| !leader.is_opening));
                         self.local.peers.call(Some(leader.id), &leader.address, Request::Join).await
                     }
                     None => Err(Error::unavailable(match self.local.log.bar() {

@@ -1,7 +1,5 @@
 //! Follows openraft's state: reports who leads, and compacts the log.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use openraft::{LogIdOptionExt, ServerState, async_runtime::WatchReceiver};
 use reshard_base::Result;
 use tokio::time::sleep;
@@ -59,8 +57,6 @@ impl Upkeep<'_> {
                 self.local.silence.election_began();
             }
             if now.state == ServerState::Leader {
-                // It was elected with a voter to spare, so it has all that was ever committed.
-                self.local.suspect.store(false, SeqCst);
                 let is_answered =
                     before.state != now.state || before.last_quorum_acked != now.last_quorum_acked;
                 if is_answered && !self.links.must_give_way() {

@@ -190,6 +190,11 @@ impl<M: Machine> Voter<M> {
         self.member.recovery.is_over()
     }
 
+    /// Why it doesn't lead, if it has been elected and waits for the stores.
+    pub fn obstacle(&self) -> Option<Error> {
+        self.member.local.instance.obstacle.lock().clone()
+    }
+
     /// Commits and applies `command`, on the leader. After an error it may yet be committed.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome> {
         decode(&self.member.proposals.propose(command.save().into()).await?, "a command's outcome")
@@ -230,7 +235,7 @@ impl<M: Machine> Voter<M> {
     /// answer it. If it may know more than this voter, it is asked, and its word can stop this voter.
     pub fn hear_node(&self, address: &str, seen: Stamp) -> bool {
         let is_covered = self.covers(seen);
-        if !is_covered || !self.has_recovered() {
+        if !is_covered || !self.has_recovered() || self.obstacle().is_some() {
             self.member.local.peers.note_contact(address);
         }
         is_covered || self.outweighs(seen)

@@ -64,6 +64,8 @@ pub(super) struct Bearings {
     answered: AtomicBool,
     /// The last refusal by a catalog that is older than `seen`, unless a leader has answered since.
     refusal: Mutex<Option<Error>>,
+    /// The last node that said it was waiting, and why, unless that node or a leader has answered since.
+    pub waiting: Mutex<Option<(String, Error)>>,
 }
 
 impl Bearings {
@@ -79,6 +81,7 @@ impl Bearings {
             feature_level: watch::Sender::default(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
+            waiting: Mutex::default(),
         }
     }
 
@@ -95,6 +98,7 @@ impl Bearings {
             feature_level: self.feature_level.clone(),
             answered: AtomicBool::new(false),
             refusal: Mutex::default(),
+            waiting: Mutex::default(),
         }
     }
 
@@ -123,6 +127,7 @@ impl Bearings {
         }
         self.answered.store(true, Relaxed);
         *self.refusal.lock() = None;
+        *self.waiting.lock() = None;
         Ok(())
     }
 }
@@ -342,6 +347,12 @@ impl Session {
                 break reply;
             }
         };
+        // It counts as silent, since the voters may have moved and left it behind.
+        if let Some(error) = response.as_ref().err().filter(|error| error.code == ErrorCode::NodeWaiting) {
+            *self.bearings.waiting.lock() = Some((address.to_owned(), error.clone()));
+            return Err(error.clone());
+        }
+        self.bearings.waiting.lock().take_if(|(node, _)| node == address);
         connection.recycle();
         // A voter that only points to another may be far behind.
         if !matches!(response, Ok(CatalogResponse::Elsewhere(_)))

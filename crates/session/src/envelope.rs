@@ -115,6 +115,12 @@ impl CatalogReply {
         Self::refusal(Error::unavailable(message).with_code(ErrorCode::OlderCatalog))
     }
 
+    /// The reply of the node at `address`, which is as good as down for this reason.
+    pub fn waiting(address: &str, reason: &str) -> Self {
+        let message = format!("the node at {address} is waiting: {reason}");
+        Self::refusal(Error::unavailable(message).with_code(ErrorCode::NodeWaiting))
+    }
+
     /// An error that doesn't speak for the catalog.
     pub fn refusal(error: Error) -> Self {
         Self::unstamped(Err(error), Vec::new())

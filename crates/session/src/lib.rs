@@ -287,7 +287,14 @@ impl Session {
     /// The error for a deadline that has passed, with the last failure that was retried.
     pub fn timed_out(&self, timeout: Duration, what: &str) -> Error {
         let trouble = self.trouble.lock().clone().filter(|(when, _)| when.elapsed() < TROUBLE_LASTS);
-        let trouble = trouble.map(|(_, error)| format!(" (last failure: {error})")).unwrap_or_default();
+        let last = trouble.map(|(_, error)| error);
+        // The other voters can only say that they have no leader.
+        let waiting = self.bearings.waiting.lock().clone().map(|(_, error)| error);
+        let trouble = match (last, waiting) {
+            (Some(last), Some(waiting)) if last != waiting => format!(" (last failure: {last}; {waiting})"),
+            (Some(last), _) => format!(" (last failure: {last})"),
+            (None, _) => String::new(),
+        };
         Error::timeout(format!("timed out after {} s {what}{trouble}", timeout.as_secs_f64()))
     }
 }

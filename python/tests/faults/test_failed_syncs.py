@@ -108,6 +108,23 @@ def test_a_store_serves_while_its_voters_thin_disk_is_full(make_cluster):
 
 
 @needs_loop
+def test_a_voter_whose_stranded_pages_were_evicted_returns_without_a_remount(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2)
+    client, confirmed = fail_a_sync(cluster)
+    voter, other = cluster.hosts[:2]
+    voter.stop()
+    with (voter.folder / "catalog/log.redb").open("rb") as log:
+        os.posix_fadvise(log.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with pytest.raises(OSError, match="Input/output error"):
+            log.read()
+    (cluster.folder / "pool/filler").unlink()
+    cluster.up([voter])
+    # The catalog now needs the voter that has returned.
+    other.stop()
+    assert set(confirmed) <= set(client.info("m", 1, timeout=PATIENCE).pins)
+
+
+@needs_loop
 def test_a_node_that_restarts_for_its_voter_has_nothing_only_in_memory(make_cluster):
     cluster = make_cluster(["voter", "catalog", "catalog", "store"])
     voter, partner, disk = cluster.hosts[0], cluster.hosts[3], cluster.folder / "disk"

@@ -9,7 +9,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import publish, until, within
+from .rig import PATIENCE, publish, until, within
 
 
 def latest(cluster):
@@ -35,9 +35,7 @@ def test_three_voters_outlive_a_lost_disk_and_a_restart(make_cluster):
     assert latest(cluster) == 1
 
 
-@pytest.mark.parametrize(
-    "as_snapshot", [False, pytest.param(True, marks=known_bug("two-old-disks-reuse-a-number"))]
-)
+@pytest.mark.parametrize("as_snapshot", [False, True])
 def test_restored_voters_give_no_old_latest_while_every_store_is_down(make_cluster, as_snapshot):
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
     store, voters = cluster.connect(), cluster.of("catalog")
@@ -55,7 +53,6 @@ def test_restored_voters_give_no_old_latest_while_every_store_is_down(make_clust
     assert latest(cluster) in (None, 2)
 
 
-@known_bug("two-old-disks-reuse-a-number")
 def test_a_copy_and_a_snapshot_give_no_old_latest_while_every_store_is_down(make_cluster):
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
     copied, imaged, behind = cluster.of("catalog")
@@ -73,6 +70,25 @@ def test_a_copy_and_a_snapshot_give_no_old_latest_while_every_store_is_down(make
     for host in copied, imaged, behind:
         host.start()
     assert latest(cluster) in (None, 2)
+
+
+def test_restarted_voters_say_which_stores_they_wait_for_and_go_on_with_one(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
+    store = cluster.hosts[-1]
+    assert publish(cluster.connect(), "m", 7) == 1
+    for host in reversed(cluster.hosts):
+        host.stop(signal.SIGTERM if host is store else signal.SIGKILL)
+    for host in cluster.of("catalog"):
+        host.start()
+
+    def names_the_store():
+        ran = cluster.cli("status", timeout=2)
+        assert ran.returncode != 0, "the catalog answers"
+        return store.address in ran.stderr
+
+    until(names_the_store, "the reason")
+    store.start()
+    assert cluster.connect().latest("m", timeout=PATIENCE) == 1
 
 
 def test_a_wiped_founder_whose_url_names_only_itself_joins_again(make_cluster):

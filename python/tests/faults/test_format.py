@@ -6,7 +6,6 @@ import shutil
 import signal
 
 import pytest
-from known import known_bug
 
 import reshard
 
@@ -174,11 +173,14 @@ def test_other_users_cannot_enter_a_nodes_parts(make_cluster):
     assert [part.stat().st_mode & 0o777 for part in parts] == [0o700] * 2
 
 
-@known_bug("upgrade-with-an-empty-voter-has-no-catalog", certain=True)
-def test_status_says_why_the_voters_wait(make_cluster):
-    cluster = make_cluster(["voter", "store"]).up()
-    voter = cluster.hosts[0]
-    voter.stop()
+@pytest.mark.parametrize("roles", [["voter", "store"], ["voter"] * 3], ids=["one", "three"])
+def test_status_says_why_the_voters_wait(make_cluster, roles):
+    cluster = make_cluster(roles).up()
+    voter, *others = cluster.of("voter")
+    for host in voter, *others:
+        host.stop()
     shutil.rmtree(voter.folder / "extents")
+    for host in others:
+        host.start()
     start_waiting([voter], "has no label")
     assert "has no label" in cluster.cli("status", timeout=3).stderr

@@ -10,7 +10,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE, Remote, publish, shell, until, within
+from .rig import PATIENCE, ROLE_FLAGS, Remote, publish, shell, until, within
 from .test_revocations import issue, revoke
 
 FETCH = "store.reader('m', [reshard.Shard('w', np.zeros(1024, np.int32))]).fetch(timeout={})"
@@ -59,7 +59,7 @@ def unpack(cluster) -> None:
         shutil.copytree(host.folder.with_suffix(".backup"), host.folder)
 
 
-def restore(cluster) -> str:
+def restore(cluster, first=()) -> str:
     """The guide's steps on the stopped folders, and then their start. Returns the restore's id."""
     voters, urls = cluster.of("voter"), cluster.folder / "new-urls"
 
@@ -79,7 +79,11 @@ def restore(cluster) -> str:
     cluster.url = (cluster.folder / "admin.url").read_text().strip()
     for host in cluster.of("stager"):
         host.stop(signal.SIGTERM)
-    cluster.up()
+    for host in first:
+        host.log.write_text("")
+        host.start()
+    until(lambda: all("has started" in it.log.read_text() for it in first), "the first nodes")
+    cluster.up([it for it in cluster.of(*ROLE_FLAGS) if it not in first])
     until(lambda: sum(it["voting"] for it in cluster.status().get("voters", ())) == len(voters), "all voters")
     return ticket
 
@@ -128,6 +132,25 @@ def test_a_backup_that_is_restored_twice_keeps_its_last_commit_and_gives_no_numb
             assert store.get("m", "w", 1, timeout=PATIENCE)[0] == 7
             assert publish(store, "m", 8) == first_of_era(cluster, 1) > highest
             highest = publish(store, "m", 9)
+
+
+@pytest.mark.parametrize("witness", [0, 1], ids=["founder", "joiner"])
+def test_a_restore_passes_the_numbers_that_a_folder_has_seen_since_the_backup(make_cluster, witness):
+    cluster = make_cluster(["voter", "store"]).up()
+    host = cluster.hosts[witness]
+    back_up(cluster)
+    number = publish(cluster.up().connect(), "m", 7, version=5 * 10**12)
+    assert Remote(host)(f"store = reshard.connect(timeout={PATIENCE})\n{FETCH.format(PATIENCE)}") == str(
+        number
+    )
+    host.stop(signal.SIGTERM)
+    # The guide's commands leave these files in place.
+    shell(f"cp {host.folder}/seen* {host.folder.with_suffix('.backup')}")
+    unpack(cluster)
+    # A voter without a log must speak for its node.
+    host.role = "voter"
+    restore(cluster, first=[host] * witness)
+    assert publish(cluster.connect(), "m", 8) > number
 
 
 def test_a_stager_that_has_seen_later_forces_joins_a_cluster_that_is_restored_onto_new_disks(make_cluster):

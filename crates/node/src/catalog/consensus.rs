@@ -28,6 +28,9 @@ pub trait Consensus: Send + Sync {
     fn remove_voter(&self, id: NodeId) -> BoxFuture<'_, Result<()>>;
     fn leadership(&self) -> watch::Receiver<Leadership>;
     fn has_recovered(&self) -> bool;
+    fn obstacle(&self) -> Option<Error> {
+        None
+    }
     fn sighting(&self, seen: Stamp) -> Sighting;
     fn covers(&self, stamp: Stamp) -> bool;
     fn hear_node(&self, address: &str, seen: Stamp) -> bool;
@@ -106,6 +109,10 @@ impl Consensus for CurrentVoter {
 
     fn has_recovered(&self) -> bool {
         self.get().has_recovered()
+    }
+
+    fn obstacle(&self) -> Option<Error> {
+        self.get().obstacle()
     }
 
     fn sighting(&self, seen: Stamp) -> Sighting {

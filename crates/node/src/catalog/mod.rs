@@ -400,7 +400,8 @@ impl CatalogServer {
             _ => self.voter.covers(seen),
         };
         if !self.leads() {
-            return Some(self.elsewhere());
+            let waiting = self.voter.obstacle().map(|why| CatalogReply::waiting(&self.address, &why.message));
+            return Some(waiting.unwrap_or_else(|| self.elsewhere()));
         }
         (!is_in_order).then(|| CatalogReply::older(&self.address))
     }

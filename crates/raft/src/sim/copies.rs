@@ -65,9 +65,13 @@ fn copies_of_running_voters_stop_and_disturb_nothing() {
 #[test]
 fn copies_that_have_run_apart_disturb_nothing_when_they_come_within_reach() {
     each_seed(3, async |site| {
-        site.register_stores().await;
+        // The copies would wait for a store that is out of their reach.
+        for host in 0..6 {
+            site.register_store(host).await;
+        }
         site.isolate(&[3, 4, 5]);
         start_trial(site);
+        site.register_store(6).await;
         let leader = site.leader_among(&[3, 4, 5]).await;
         for _ in 0..100 {
             site.write(leader).await;

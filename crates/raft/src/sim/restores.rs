@@ -37,6 +37,40 @@ fn voters_with_old_disks_answer_nothing_that_a_store_knows_better_until_they_are
 }
 
 #[test]
+fn voters_with_old_disks_wait_for_a_store_however_often_they_elect() {
+    each_seed(3, async |site| {
+        lose_commits(site, None).await;
+        (3..7).for_each(|host| site.crash(host));
+        // A store that was wiped has seen nothing.
+        *site.hosts[6].lock().seen.lock() = Default::default();
+        [0, 1, 2, 6].into_iter().for_each(|host| site.start(host));
+        for host in 0..3 {
+            assert_none_leads(site, &[0, 1, 2]).await;
+            site.isolate(&[host]);
+            assert_none_leads(site, &[0, 1, 2]).await;
+            site.heal();
+        }
+    });
+}
+
+#[test]
+fn restarted_voters_go_on_with_one_store_or_once_all_stores_are_wiped() {
+    for are_wiped in [false, true] {
+        each_seed(3, async |site| {
+            site.register_stores().await;
+            sleep(ms(2000)).await;
+            site.all().for_each(|host| site.crash(host));
+            for host in (3..7).filter(|_| are_wiped) {
+                site.wipe(host);
+                *site.hosts[host].lock().seen.lock() = Default::default();
+            }
+            (0..if are_wiped { 7 } else { 4 }).for_each(|host| site.start(host));
+            assert!(site.write(site.leader().await).await);
+        });
+    }
+}
+
+#[test]
 fn copies_of_most_voters_answer_nothing_until_they_are_forced_although_no_store_knows_better() {
     for (size, copies) in [(1, 1), (2, 2), (3, 2), (3, 3), (4, 3), (5, 3)] {
         each_seed(size, async |site| {
@@ -195,9 +229,13 @@ fn a_store_that_was_wiped_vouches_for_no_sole_voter() {
 #[test]
 fn restored_voters_stop_when_they_meet_a_store_however_long_their_log_has_grown() {
     each_seed(3, async |site| {
+        site.settle().await;
+        let stale = site.copy(5);
         lose_commits(site, None).await;
         let seen = site.hosts[6].lock().seen.lock().stamp;
-        site.isolate(&[0, 1, 2]);
+        // A store that has gone back too vouches for them.
+        site.restore(5, &stale);
+        site.isolate(&[0, 1, 2, 5]);
         (0..3).for_each(|host| site.history.disown(format!("host{host}")));
         site.start_all();
         let leader = site.leader().await;

@@ -1,0 +1,32 @@
+# A copy passes for the original where no birth was noted
+
+## Found by
+
+The documents admitted it.
+
+## How it showed
+
+Every node was restored from copies, with `statx` and `name_to_handle_at` failing as under gVisor. The cluster started, and gave its old `latest`.
+
+## Cause
+
+[A copy is known](../knowing-a-copy.md) by its files' times of birth or handles. gVisor and most FUSE file systems give neither. Voters of release 0.3 and stores of 0.4 noted none.
+
+## Fix
+
+Such voters now [wait for a store's word](../a-stores-word.md). No sound rule was found for the case that the stores are copies too:
+
+| Option | Why not |
+|---|---|
+| The time of the last change of status | On bindfs it showed `cp -a`, but a `chown` that changed nothing moved it too. Containers do that at each start, which would then need a force. |
+| Inode numbers | They [made a copy of every restart](gvisor-restart-is-a-copy.md). |
+| Refusing these file systems | Clusters there that never restore would stop. With a flag, everyone would set the flag. |
+| An old log that was born after its last write | `cp -r` hides that. It would also stop folders that were moved before the upgrade, as their release allowed. |
+
+## Test
+
+The expected failure `test_copies_show_on_a_file_system_without_times_of_birth_or_handles`. The tests with `as_snapshot` use the folders of an old release.
+
+## Cost
+
+None.
