@@ -59,7 +59,11 @@ async fn readers_have_a_version_before_it_is_saved_and_saving_needs_neither_its_
     assert_eq!(worker.fetch(Selector::Latest, &model(2)).await, Ok(2));
     assert_error(commit.wait(Duration::from_millis(50)).await, Timeout, &["to be saved"]);
     assert_error(rank.writer.close(Duration::from_millis(50)).await, Timeout, &["to be saved"]);
-    assert_error(rig.store.pin(MODEL, 2, "best", Duration::from_millis(50)).await, Timeout, &["to be saved"]);
+    assert_error(
+        rig.store.pin(MODEL, 2, "other", Duration::from_millis(50)).await,
+        Timeout,
+        &["to be saved"],
+    );
     let info = async || rig.store.info(MODEL, Selector::Latest, WAIT).await.unwrap().version;
     assert_eq!((info().await.state, info().await.pins), (VersionState::Committed, vec![]));
     let (home, url) = (Home::new(), rig.url().unwrap().reveal());
@@ -74,7 +78,10 @@ async fn readers_have_a_version_before_it_is_saved_and_saving_needs_neither_its_
     rig.pace_disk(1, DiskPace::Full).unwrap();
     rig.start(0).unwrap();
     rig.store.wait_saved(MODEL, 2, WAIT).await.unwrap();
-    assert_eq!((info().await.state, info().await.pins), (VersionState::Saved, vec!["best".into()]));
+    // The call that timed out may or may not have reached the catalog. Only the publish asks for "best".
+    rig.store.pin(MODEL, 2, "other", WAIT).await.unwrap();
+    let pins = vec!["best".into(), "other".into()];
+    assert_eq!((info().await.state, info().await.pins), (VersionState::Saved, pins));
 }
 
 #[tokio::test(flavor = "multi_thread")]

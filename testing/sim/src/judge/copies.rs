@@ -82,7 +82,7 @@ pub fn inventory(machine: usize) -> Option<Rc<Inventory>> {
     known(machine, |known| known.inventory.clone())
 }
 
-fn lists(inventory: &Inventory, id: ExtentId) -> bool {
+pub(super) fn lists(inventory: &Inventory, id: ExtentId) -> bool {
     inventory.sound.contains(id) || inventory.damaged.contains(id)
 }
 

@@ -126,7 +126,7 @@ pub(super) fn applied(before: &Catalog, command: &Command, outcome: &Result<Outc
         (Command::Change { request, change }, Ok(_)) if record.requests.insert(request.number) => {
             match change.clone() {
                 Change::Pin { model, version, name } | Change::MovePin { model, version, name } => {
-                    pins::ask(before, &model, &name, version)
+                    pins::ask(&model, &name, version)
                 }
                 Change::Unpin { model, name } => pins::set(&model, &name, None),
                 Change::Remove { model, version } => {

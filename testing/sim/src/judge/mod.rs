@@ -161,7 +161,8 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     for (model, version) in versions(before).filter(is_deleted) {
         settled_by(command, version).inspect(|it| leaves_window(model, it, version.info.state));
     }
-    pins::settle(after);
+    racks::settle(before, after);
+    pins::settle();
     for (model, version) in versions(before).filter(is_deleted) {
         note("version deleted", (model, version.info.number));
         refusals::deleted(version);

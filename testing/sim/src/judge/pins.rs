@@ -2,10 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshard_proto::{
-    Time, VersionInfo, VersionState,
-    catalog::{Catalog, Model},
-};
+use reshard_proto::{Time, VersionInfo, VersionState, catalog::Model};
 
 use super::Question;
 use crate::world::{note, now, world};
@@ -29,11 +26,11 @@ pub(super) fn promise(model: &str, name: &str, version: u64) {
 }
 
 /// A pin moves when its version is saved in its racks, unless a user or a later version has taken it since.
-pub(super) fn settle(catalog: &Catalog) {
+pub(super) fn settle() {
     let world = world();
     let promised = world.judge.pins.borrow().promised.clone();
     for (model, version, name) in promised {
-        if is_acknowledged(catalog, &model, version) {
+        if is_acknowledged(&model, version) {
             put(&model, &name, Some(version), version + 1);
         } else if is_read_back(&model, version) {
             let promised = &mut world.judge.pins.borrow_mut().promised;
@@ -46,13 +43,13 @@ fn is_read_back(model: &str, version: u64) -> bool {
     super::committed(model, version).is_some_and(|it| it.info.state == VersionState::Saved)
 }
 
-fn is_acknowledged(catalog: &Catalog, model: &str, version: u64) -> bool {
-    is_read_back(model, version) && !catalog.models[model].awaits_racks(version)
+fn is_acknowledged(model: &str, version: u64) -> bool {
+    is_read_back(model, version) && !super::racks::is_waiting(model, version)
 }
 
 /// A user has pinned a version.
-pub(super) fn ask(catalog: &Catalog, model: &str, name: &str, version: u64) {
-    match is_acknowledged(catalog, model, version) {
+pub(super) fn ask(model: &str, name: &str, version: u64) {
+    match is_acknowledged(model, version) {
         true => set(model, name, Some(version)),
         false => promise(model, name, version),
     }

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use reshard_base::FeatureLevel;
 use reshard_proto::{Copies, ExtentId, Placed, Time, VersionState, catalog::Catalog};
 
 use super::saving;
@@ -17,18 +18,13 @@ const LEADER_TRAILS: Duration = Duration::from_secs(1);
 pub(super) struct Record {
     /// Since when each model has asked for three copies.
     threes: BTreeMap<String, Time>,
-    /// The versions that had never been acknowledged before the last entry, by model and number.
+    /// The versions that are read back, and wait for a second rack or for a later version that has one. By model and number.
     waiting: BTreeSet<(String, u64)>,
 }
 
 pub(super) fn applied(before: &Catalog, after: &Catalog) {
     let world = world();
-    let Record { threes: record, waiting } = &mut *world.judge.racks.borrow_mut();
-    waiting.extend(super::versions(before).map(|(model, version)| (model.clone(), version.info.number)));
-    waiting.retain(|(model, number)| {
-        before.models[model].awaits_racks(*number)
-            || super::state_in(before, model, *number) == Some(VersionState::Committed)
-    });
+    let record = &mut world.judge.racks.borrow_mut().threes;
     let threes = after.models.iter().filter(|(_, model)| model.settings.copies == Copies::THREE);
     *record = threes.map(|(name, _)| (name.clone(), record.get(name).copied().unwrap_or(now()))).collect();
     for (model, version) in super::versions(after) {
@@ -50,17 +46,64 @@ pub(super) fn applied(before: &Catalog, after: &Catalog) {
     }
 }
 
+/// Whether one rack has all copies of an extent, although a store that isn't draining is in another rack of that site.
+fn is_in_one_rack(catalog: &Catalog, placed: &Placed) -> bool {
+    let place = |id| {
+        let store = catalog.stores.get(id)?;
+        Some((&store.place.site, store.place.rack.as_ref().ok_or(&store.host)))
+    };
+    let places = BTreeSet::from_iter(placed.holders.iter().map(place));
+    let Some(&Some((site, rack))) = places.first().filter(|_| places.len() == 1) else { return false };
+    let open = catalog.stores.iter().filter(|(_, store)| !store.draining);
+    open.filter_map(|(id, _)| place(id)).any(|other| other.0 == site && other.1 != rack)
+}
+
+/// Works out which versions wait after an entry. The catalog must say the same of those that it has.
+pub(super) fn settle(before: &Catalog, after: &Catalog) {
+    let is_saved = |model: &str, number| {
+        super::committed(model, number).is_some_and(|it| it.info.state == VersionState::Saved)
+    };
+    let mut waiting = std::mem::take(&mut world().judge.racks.borrow_mut().waiting);
+    for (model, version) in super::versions(before).chain(super::versions(after)) {
+        let (number, key) = (version.info.number, (model.clone(), version.info.number));
+        let is_crowded = after.feature_level() >= FeatureLevel::SECOND
+            && version.extents.iter().any(|placed| is_in_one_rack(after, placed));
+        if !is_crowded {
+            waiting.remove(&key);
+        } else if super::state_in(before, model, number) != Some(VersionState::Saved) {
+            waiting.insert(key);
+        }
+    }
+    waiting.retain(|(model, number)| is_saved(model, *number));
+    let crowded = waiting.clone();
+    waiting.retain(|(model, number)| {
+        let mut later = after.models[model].visible().map(|it| it.info.number).filter(|it| it > number);
+        super::state_in(after, model, *number).is_some()
+            || !later.any(|it| is_saved(model, it) && !crowded.contains(&(model.clone(), it)))
+    });
+    world().judge.racks.borrow_mut().waiting = waiting;
+    for (model, version) in super::versions(after) {
+        let (number, waits) = (version.info.number, is_waiting(model, version.info.number));
+        let flaw = if waits { "is acknowledged within one rack" } else { "waits for a rack in vain" };
+        require!(Saving, after.models[model].awaits_racks(number) == waits, "version {number} {flaw}");
+    }
+}
+
+pub(super) fn is_waiting(model: &str, number: u64) -> bool {
+    world().judge.racks.borrow().waiting.contains(&(model.into(), number))
+}
+
 /// A version that is removed while it waits for a rack was never acknowledged, so it is lost. So are the deleted ones
 /// that waited for it alone.
 pub(super) fn removed(before: &Catalog, name: &str, only: Option<u64>) {
     let (world, model) = (world(), &before.models[name]);
     let goes = |number: u64| only.is_none_or(|only| only == number);
-    let last_left = model.versions.keys().copied().rfind(|it| !goes(*it) && model.awaits_racks(*it));
+    let last_left = model.versions.keys().copied().rfind(|it| !goes(*it) && is_waiting(name, *it));
     let waited = world.judge.racks.borrow().waiting.clone();
     let deleted = waited
         .iter()
         .filter(|(of, it)| of == name && !model.versions.contains_key(it) && Some(*it) > last_left);
-    let removed = model.versions.keys().filter(|it| goes(**it) && model.awaits_racks(**it));
+    let removed = model.versions.keys().filter(|it| goes(**it) && is_waiting(name, **it));
     for &number in removed.chain(deleted.map(|(_, number)| number)) {
         let mut history = world.judge.history.borrow_mut();
         history.entry((name.into(), number)).and_modify(|it| it.info.state = VersionState::Lost);

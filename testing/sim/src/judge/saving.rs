@@ -89,8 +89,7 @@ fn count(machine: usize, is_silent: bool, fault: impl FnOnce()) {
     window::count(machine, store, parts, is_silent);
     let files_after = copies::sound_files(machine);
     let spoiled = files_before.iter().filter(|(id, count)| files_after.get(id) < Some(count));
-    // A compacted base counts even while the freed files that it has replaced still give its bytes.
-    spoiled.clone().for_each(|(id, _)| window::harm(machine, *id));
+    window::note_masked(machine, spoiled.clone().map(|(id, _)| *id));
     world.judge.saving.borrow_mut().spoiled.extend(spoiled.map(|(id, _)| ((*id, store), now())));
     let after = copies::replicas(machine);
     let lost = before.iter().filter(|(id, replica)| after.get(id) != Some(replica));

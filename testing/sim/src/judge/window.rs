@@ -29,6 +29,8 @@ pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
     /// The machines that have lost each extent since the cluster was last seen to be whole.
     harmed: BTreeMap<ExtentId, BTreeSet<usize>>,
+    /// The extents of which a fault has spoiled a file, on machines whose other files still give them.
+    masked: BTreeSet<(ExtentId, usize)>,
     /// The extent on which each delta rests, among those that a store had at some unsaved commit.
     links: BTreeMap<ExtentId, ExtentId>,
     /// The publishes on which each one's deltas rest, until it is saved.
@@ -64,8 +66,32 @@ pub(super) fn harm(machine: usize, id: ExtentId) {
     world().judge.window.borrow_mut().harmed.entry(id).or_default().insert(machine);
 }
 
+/// A spoiled base that compaction has made shows only once the freed files that it has replaced are deleted.
+pub(super) fn note_masked(machine: usize, spoiled: impl Iterator<Item = ExtentId>) {
+    let intact = copies::intact(machine);
+    let masked = spoiled.filter(|id| intact.contains(id)).map(|id| (id, machine));
+    world().judge.window.borrow_mut().masked.extend(masked);
+}
+
+/// Such a fault counts from when it has cost the machine a state that it needs. Damage to a freed file never does.
+fn unmask() {
+    let masked = world().judge.window.borrow().masked.clone();
+    for (id, machine) in masked {
+        let intact = copies::intact(machine);
+        let is_listed = |id| copies::inventory(machine).is_none_or(|has| copies::lists(&has, id));
+        let is_orphan = |&(child, _): &(ExtentId, ExtentId)| {
+            is_listed(child) && !intact.contains(&child) && copies::ancestors(machine, child).contains(&id)
+        };
+        if !intact.contains(&id) {
+            world().judge.window.borrow_mut().masked.remove(&(id, machine));
+            (is_listed(id) || copies::parents(machine).iter().any(is_orphan)).then(|| harm(machine, id));
+        }
+    }
+}
+
 /// How many machines have lost the extent, or a file that it rests on.
 fn faults_on(id: ExtentId) -> usize {
+    unmask();
     let world = world();
     let record = world.judge.window.borrow();
     let chain = std::iter::successors(Some(&id), |id| record.links.get(id));
@@ -74,6 +100,7 @@ fn faults_on(id: ExtentId) -> usize {
 
 /// Every loss so far has been made good.
 pub(super) fn heal() {
+    unmask();
     world().judge.window.borrow_mut().harmed.clear();
 }
 
