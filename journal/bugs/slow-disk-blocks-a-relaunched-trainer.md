@@ -14,13 +14,14 @@ The new writer reads its base from one holder at a time, and waits for as long a
 
 ## Fix
 
-None yet: this is open. Nothing was tried, for lack of time. The read should race the other holder, as a worker's does.
+A fill asks the next holder too if no answer has begun after 3 s, and reads the bytes of the first that begins. A store that has taken four times as long as
+the winner is raced at once for the next 10 s, so that a large model doesn't wait 3 s for each extent. It isn't skipped, since it may be the host's own, which spares the link.
+The same `publish` now blocks for 3.1 s.
 
 ## Test
 
-`test_a_relaunched_trainer_takes_its_base_from_the_healthy_holders` in `python/tests/faults/test_slow_reads.py`, an
-expected failure.
+`test_a_relaunched_trainer_takes_its_base_from_the_healthy_holders` in `python/tests/faults/test_slow_reads.py`.
 
 ## Cost
 
-None yet.
+Where stores take over 3 s for an extent because all are busy, both holders may rebuild it, and it may cross a link although the host has it.

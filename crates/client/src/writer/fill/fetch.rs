@@ -1,12 +1,14 @@
 //! Reading a version's bytes from its stores, for a fill.
 //!
 //! Unlike a reader, a fill takes no hold and waits for no repair. It asks each holder once, and does without what none gives.
+//! A store whose disk is slow keeps sending keepalives, so the next holder is asked too if an answer takes long to begin.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, NodeId, Result, encode, timing::PATIENCE};
-use reshard_net::{Address, Lane};
+use reshard_net::{Address, Connection, Lane};
 use reshard_plan::Gather;
 use reshard_proto::{
     ExtentId, Located, Peer, PublishId, Seal,
@@ -14,15 +16,19 @@ use reshard_proto::{
     message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
 };
 use reshard_session::{exchange, expect, unexpected_answer};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Info,
     writer::{holders::Parent, rank::Rank},
 };
 
-/// How long a store that couldn't be reached isn't asked again.
+/// How long a store that couldn't be reached isn't asked again, and a slow one is raced at once.
 const SKIPPED_FOR: Duration = Duration::from_secs(10);
+/// How long a store has to itself.
+const RACED_AFTER: Duration = Duration::from_secs(3);
+/// A store is slow if it has taken this many times as long as the one that has beaten it.
+const LAG_FACTOR: u32 = 4;
 
 /// Asks stores for bytes, the host's own first.
 pub(super) struct Fetcher {
@@ -30,11 +36,13 @@ pub(super) struct Fetcher {
     model: String,
     /// When each store last couldn't be reached.
     unreachable: Mutex<BTreeMap<NodeId, Instant>>,
+    /// When each was last found slow.
+    slow: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Fetcher {
     pub fn new(rank: Arc<Rank>, model: &str) -> Self {
-        Self { rank, model: model.to_owned(), unreachable: Mutex::default() }
+        Self { rank, model: model.to_owned(), unreachable: Mutex::default(), slow: Mutex::default() }
     }
 
     /// Reads an extent of the rank's own layout, and gives its committed seal. Comparing checks the bytes against that.
@@ -50,8 +58,11 @@ impl Fetcher {
             .local
             .as_ref()
             .and_then(|(id, _)| Some(self.rank.outlook.lock().stores.get(*id)?.peer.clone()));
+        let others =
+            parent.holders.iter().filter(|holder| own.as_ref().is_none_or(|own| own.id != holder.id));
+        let others = Vec::from_iter(others.cloned());
         for is_last_try in [false, true] {
-            match self.read(own.as_slice(), (&goal, &order), out, check).await {
+            match self.read((own.as_slice(), &others), (&goal, &order), out, check).await {
                 Ok(seal) => return Ok(seal),
                 Err(_) if is_last_try || self.catch_up(own.as_slice(), index, parent).await.is_none() => {
                     break;
@@ -59,9 +70,7 @@ impl Fetcher {
                 Err(_) => {}
             }
         }
-        let others =
-            parent.holders.iter().filter(|holder| own.as_ref().is_none_or(|own| own.id != holder.id));
-        self.read(&Vec::from_iter(others.cloned()), (&goal, &order), out, check).await
+        self.read((&others, &[]), (&goal, &order), out, check).await
     }
 
     /// Has the host's own store fetch the deltas that it lacks. After an outage it has the rest, even if it is no holder.
@@ -97,26 +106,54 @@ impl Fetcher {
             Head::Packed { sum } if sum == name.checksum(bytes) => Some(()),
             _ => None,
         };
-        self.read(&holders, (&goal, &order), out, check).await
+        self.read((&holders, &[]), (&goal, &order), out, check).await
     }
 
-    /// Gives what `check` makes of the first answer that it accepts.
+    /// Gives what `check` makes of the first answer that it accepts. The `rivals` are asked only to race a holder.
     async fn read<T>(
         &self,
-        holders: &[Peer],
+        (holders, rivals): (&[Peer], &[Peer]),
         (goal, order): (&Goal, &Order),
         out: &mut [u8],
         check: impl Fn(Head, &[u8]) -> Option<T>,
     ) -> Result<T> {
         let index = order.extent.index;
-        for (store, address) in self.ways_to(index, holders) {
-            match self.ask(&address, goal, order, out).await.map(|head| check(head, out)) {
+        let [mut ways, mut rivals] = [holders, rivals].map(|stores| self.ways_to(index, stores).into_iter());
+        let ask = async |(store, address): (NodeId, Address)| (store, self.ask(&address, goal, order).await);
+        let (mut asking, mut began) = (FuturesUnordered::new(), BTreeMap::new());
+        let mut next = ways.next();
+        while next.is_some() || !asking.is_empty() {
+            began.extend(next.as_ref().map(|(store, _)| (*store, Instant::now())));
+            asking.extend(next.take().map(&ask));
+            let is_slow = |store| self.slow.lock().get(store).is_some_and(|at| at.elapsed() < SKIPPED_FOR);
+            let patience = if began.keys().all(is_slow) { Duration::ZERO } else { RACED_AFTER };
+            let (store, answer) = tokio::select! {
+                biased;
+                Some(answer) = asking.next() => answer,
+                () = sleep(patience), if ways.len() + rivals.len() > 0 => {
+                    next = ways.next().or_else(|| rivals.next());
+                    continue;
+                }
+            };
+            let took = began.remove(&store).expect("it was asked").elapsed();
+            let read = async {
+                let (head, mut connection) = answer?;
+                if !matches!(head, Head::Lacking) {
+                    let beaten = began.iter().filter(|(_, at)| at.elapsed() > took * LAG_FACTOR);
+                    self.slow.lock().extend(beaten.map(|(store, _)| (*store, Instant::now())));
+                    connection.read_payload(out).await?;
+                }
+                connection.recycle();
+                Result::<_>::Ok(check(head, out))
+            };
+            match read.await {
                 Ok(Some(accepted)) => return Ok(accepted),
                 Err(error) if error.is_transient() => {
                     _ = self.unreachable.lock().insert(store, Instant::now())
                 }
                 _ => {}
             }
+            next = ways.next();
         }
         Err(Error::not_found(format!("no store gives extent {index} of the newest version")))
     }
@@ -142,8 +179,8 @@ impl Fetcher {
         ways
     }
 
-    /// Gives a parcel's head, and reads its bytes if it has any.
-    async fn ask(&self, address: &Address, goal: &Goal, order: &Order, out: &mut [u8]) -> Result<Head> {
+    /// Gives a parcel's head, and the connection on which its bytes follow.
+    async fn ask(&self, address: &Address, goal: &Goal, order: &Order) -> Result<(Head, Connection)> {
         let endpoint = &self.rank.session.endpoint;
         let mut connection = endpoint.connect(address, Lane::Data, PATIENCE).await?.trusted_with(None)?;
         let ask = Ask {
@@ -154,12 +191,7 @@ impl Fetcher {
             orders: vec![order.clone()],
         };
         let response = exchange(&mut connection, &DataRequest::Ask(ask)).await?;
-        let head = expect!(response, DataResponse::Parcel { head, .. } => head)?;
-        if !matches!(head, Head::Lacking) {
-            connection.read_payload(out).await?;
-        }
-        connection.recycle();
-        Ok(head)
+        Ok((expect!(response, DataResponse::Parcel { head, .. } => head)?, connection))
     }
 }
 
