@@ -47,3 +47,6 @@ Versions that come as patches or fit in memory are not affected.
 ## How it ended
 
 It was not fixed, and no rule can fix it. Neither version's bytes are within reach. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.
+
+A second developer (a model) checked that argument, and that for the `timeout`. A read that has overwritten some of the arrays can end in time only by leaving a mix, so one of the two promises must go, and waiting gives no wrong byte.
+`test_a_read_whose_spill_file_and_stores_fail_keeps_its_timeout_and_one_version` asks for both, and is expected to fail.

@@ -15,14 +15,13 @@ read back.
 
 ## Fix
 
-None yet: this is open. Nothing was tried, for lack of time. A store that is an obstacle should be nobody's first
-source.
+A store that lags in reading back is repair's last source. It is no longer taken for a store that was away, which would get its chains back at once.
+With [the rule for two holders](slow-holder-of-a-small-model-is-never-passed-by.md), none of 31 commits waited. The three changes weren't measured apart.
 
 ## Test
 
-`test_sparse_commits_go_on_past_the_length_of_the_trail` in `python/tests/faults/test_slow_reads.py`, an expected
-failure.
+`test_sparse_commits_go_on_past_the_length_of_the_trail` in `python/tests/faults/test_slow_reads.py`.
 
 ## Cost
 
-None yet.
+With no store to spare, commits still go at the pace of the slow disk once the trail is full.

@@ -123,6 +123,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
                 insists: false,
                 lacks_only_deltas: false,
                 min_room_bytes: 0,
+                hopeless_for: None,
                 id,
                 digest: extent.digest,
                 durability,

@@ -46,6 +46,10 @@ pub struct RepairOrder {
     /// The room that the store must have to take a chain that it lacks, since no version's safety depends on this copy.
     #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
     pub min_room_bytes: u64,
+    /// How long ago these same sources were tried in vain for another version of the chain. A state that they have
+    /// failed to make up since then isn't tried again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hopeless_for: Option<Duration>,
 }
 
 /// What a store knows of an extent.

@@ -394,6 +394,7 @@ async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
                 insists: false,
                 lacks_only_deltas: false,
                 min_room_bytes: 0,
+                hopeless_for: None,
                 archived: None,
             },
         )
@@ -538,6 +539,7 @@ async fn a_drains_copy_is_refused_where_it_would_take_the_publishes_room() {
             archived,
             lacks_only_deltas,
             min_room_bytes,
+            hopeless_for: None,
         };
         let error = rig.store.repairer.repair(&session(), &order).await.unwrap_err();
         assert_eq!(error.kind == reshard_base::ErrorKind::Full, is_refused, "{error}");

@@ -92,6 +92,19 @@ def test_a_read_whose_version_is_lost_while_its_spill_file_fails_leaves_one_vers
     assert out.all() or not out.any()
 
 
+@known_bug("large-spill-fails-with-no-store", certain=True)
+def test_a_read_whose_spill_file_and_stores_fail_keeps_its_timeout_and_one_version(make_cluster):
+    cluster, staged, out, file = spill(make_cluster, 4 << 20)
+    checked = staged._check(PATIENCE)
+    os.truncate(file, out.nbytes // 2)
+    mend = cluster.cut(cluster.of("voter"))
+    with ThreadPoolExecutor() as pool:
+        has_ended = wait([pool.submit(checked.write, 0.1)], timeout=1).done
+        has_one_version = out.all() or not out.any()
+        mend()
+    assert has_ended and has_one_version
+
+
 def test_a_read_finishes_without_the_spill_disk_that_has_died_in_mid_write(make_cluster):
     cluster, staged, out, file = spill(make_cluster, 24 << 20)
     checked = staged._check(PATIENCE)

@@ -4,7 +4,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from known import known_bug
 
 import reshard
 
@@ -31,13 +30,11 @@ def train_beside_a_slow_disk(make_cluster, stores, size, steps):
     return writer, step, launch
 
 
-@known_bug("slow-holder-of-a-small-model-is-never-passed-by")
 def test_a_model_of_one_extent_is_saved_through_a_spare_store(make_cluster):
     writer, step, _ = train_beside_a_slow_disk(make_cluster, 4, 2 << 20, 24)
     assert step(writer).wait(20) == 25
 
 
-@known_bug("slow-disk-stalls-sparse-commits-once-the-trail-is-full")
 def test_sparse_commits_go_on_past_the_length_of_the_trail(make_cluster):
     writer, step, _ = train_beside_a_slow_disk(make_cluster, 3, 16 << 20, 8)
     for version in range(9, 40):
@@ -45,7 +42,6 @@ def test_sparse_commits_go_on_past_the_length_of_the_trail(make_cluster):
         time.sleep(1)  # A training step.
 
 
-@known_bug("slow-disk-blocks-a-relaunched-trainer")
 def test_a_relaunched_trainer_takes_its_base_from_the_healthy_holders(make_cluster):
     writer, step, launch = train_beside_a_slow_disk(make_cluster, 4, 32 << 20, 24)
     writer.close()

@@ -292,6 +292,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         archived: None,
         lacks_only_deltas: false,
         min_room_bytes: 0,
+        hopeless_for: None,
     };
     let manifest =
         message::ManifestName { url: String::new(), model: OTHER.into(), series: 1, number: 1, id: digest };

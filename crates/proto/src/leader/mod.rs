@@ -694,6 +694,7 @@ impl State {
         self.holds.tick(step);
         self.fleets.tick(step, &self.holds);
         self.saves.tick(step, &self.nodes, &self.repair);
+        self.repair.laggards = self.saves.laggards();
         self.repair.obstacles = self.saves.obstacles(step, &self.nodes);
         let catalog = step.catalog;
         self.repair.tick(step, &self.nodes, |publish| self.saves.urge(catalog, publish));

@@ -91,6 +91,8 @@ struct Loss {
     /// When the first attempt with these sources ended, and the last.
     since: Time,
     when: Time,
+    /// When the last began.
+    began: Time,
 }
 
 #[derive(Debug, Default)]
@@ -99,6 +101,8 @@ pub(super) struct Repair {
     pub absences: Absences,
     /// The copies of unsaved versions that don't wait for their stores to count as lost.
     pub obstacles: BTreeSet<(crate::PublishId, NodeId)>,
+    /// The stores that read slowly. They are asked last, and get no chain back.
+    pub laggards: BTreeSet<NodeId>,
     next_scan: Time,
     /// Copies that the last scan missed. An inventory trails a commit, so one miss means nothing.
     missed: BTreeSet<(ExtentId, NodeId)>,
@@ -365,7 +369,9 @@ impl Repair {
                 self.waiting.get(&extent).map(|(since, _)| *since).or(returns_since).unwrap_or(step.now);
             // Saving reads the chain back once the gap is filled.
             let since = (need != Need::Gap).then_some(since);
-            order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources, since, job.haste);
+            let mut sources = job.sources.clone();
+            sources.sort_by_key(|source| (source.has, self.laggards.contains(&source.store)));
+            order_copy(step, Pending::Repair(extent), job.to, extent, &sources, since, job.haste);
             self.running.insert(extent, job);
             false
         };
@@ -413,7 +419,11 @@ impl Repair {
             })
         };
         let to = match need {
-            Need::Levelling => self.levelling.shift(catalog, extent).map(|shift| shift.to).filter(fits),
+            Need::Levelling => self
+                .levelling
+                .shift(catalog, extent)
+                .map(|shift| shift.to)
+                .filter(|to| fits(to) && !self.laggards.contains(to)),
             Need::Gap => Some(from).filter(fits),
             // A holder that runs gets its own copy back. Otherwise a store that has the chain takes its place, if any does.
             _ => [from]
@@ -438,13 +448,19 @@ impl Repair {
         let lacks_only_deltas = need == Need::Gap
             || need == Need::Levelling && self.levelling.returns_since(catalog, extent).is_some();
         let min_room_bytes = if need == Need::Draining { draining::min_room_bytes(step, extent) } else { 0 };
+        let versions =
+            catalog.model_of(extent.publish).into_iter().flat_map(|it| catalog.models[it].versions.values());
+        let of_chain =
+            versions.filter_map(|it| self.losses.get(&ExtentId { publish: it.info.publish, ..extent }));
+        let alike = of_chain.filter(|loss| just_failed(loss)).map(|loss| step.now.saturating_sub(loss.began));
+        let hopeless_for = if self.losses.is_empty() { None } else { alike.max() };
         Some(Job {
             from,
             to,
             sources,
             need,
             began: step.now,
-            haste: Haste { insists, lacks_only_deltas, min_room_bytes },
+            haste: Haste { insists, lacks_only_deltas, min_room_bytes, hopeless_for },
         })
     }
 
@@ -474,7 +490,9 @@ impl Repair {
                 }
                 if from != to && matches!(need, Need::Absent | Need::Lost) {
                     self.levelling.follow(step, nodes, extent);
-                    self.levelling.note_eviction(step.catalog, extent, shift);
+                    if !self.laggards.contains(&from) || !nodes.is_storing(step, from) {
+                        self.levelling.note_eviction(step.catalog, extent, shift);
+                    }
                 }
                 if was_absent || from != to {
                     nodes.note_copy(step, extent, to, began);
@@ -487,7 +505,7 @@ impl Repair {
             Err(ErrorKind::NotFound) if sources.iter().all(|source| source.has != Has::Sound) => {
                 let same = self.losses.get(&extent).filter(|loss| loss.sources == *sources);
                 let since = same.map_or(step.now, |loss| loss.since);
-                self.losses.insert(extent, Loss { sources: sources.clone(), since, when: step.now });
+                self.losses.insert(extent, Loss { sources: sources.clone(), since, when: step.now, began });
             }
             Err(ErrorKind::Conflict) if need == Need::Levelling && self.strikes.rank(to, sources) > 0 => {
                 self.levelling.rest(step, nodes, to)

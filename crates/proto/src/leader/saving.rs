@@ -3,6 +3,8 @@
 //! Each model has one round at a time. A round asks every holder once, for all the versions that were unsaved at its start.
 //! A version is saved only if all its holders pass it in the same round. After a failure the next round asks them all
 //! again, which costs little, since a store reads a version back only once. Repair does any mending meanwhile.
+//!
+//! A round goes on without a store that lags. That store's answer counts for the round during which it comes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -59,8 +61,8 @@ struct Saver {
     decided: BTreeSet<PublishId>,
     /// The round that runs, or else the last.
     round: Round,
-    /// The stores that have yet to answer an earlier round.
-    laggards: BTreeSet<NodeId>,
+    /// The stores that have yet to answer an earlier round, each with the versions as that round had them.
+    laggards: BTreeMap<NodeId, BTreeMap<PublishId, Arc<[Placed]>>>,
     /// Since when each store has failed every pass.
     failing: BTreeMap<NodeId, Time>,
     /// The stores whose failures a restart has excused. The next restart excuses none, until the store has answered.
@@ -76,8 +78,11 @@ impl Saver {
         self.failing.retain(|id, since| !(nodes.has_started_since(*id, *since) && self.excused.insert(*id)));
         let round = &mut self.round;
         let is_late = step.now > round.began + LAGS_AFTER + self.longest_pass * LAG_FACTOR;
-        if is_late && round.answers > round.awaited.len() {
-            self.laggards.extend(std::mem::take(&mut round.awaited).into_values());
+        if is_late && round.answers >= round.awaited.len() {
+            for store in std::mem::take(&mut round.awaited).into_values() {
+                let asked = round.candidates.iter().map(|(publish, it)| (*publish, it.extents.clone()));
+                self.laggards.insert(store, asked.collect());
+            }
         }
         let due = Vec::from_iter(model.unsaved().filter(|it| !self.decided.contains(&it.info.publish)));
         let has_news = due.iter().any(|version| !round.candidates.contains_key(&version.info.publish));
@@ -105,7 +110,7 @@ impl Saver {
                 passes.entry(holder).or_default().push(UnsavedPart { publish, extents, durability });
             }
         }
-        passes.retain(|id, _| !self.laggards.contains(id) && nodes.silence(step, *id) <= NODE_DEAD_AFTER);
+        passes.retain(|id, _| !self.laggards.contains_key(id) && nodes.silence(step, *id) <= NODE_DEAD_AFTER);
         for (id, parts) in passes {
             let store = Peer { id, address: step.catalog.address(id) };
             let read_back = |ticket| Action::ReadBack { ticket, store, parts };
@@ -115,7 +120,7 @@ impl Saver {
     }
 
     fn note_answer(&mut self, now: Time, ticket: Ticket, store: NodeId, failed: Result<Vec<ExtentId>>) {
-        self.laggards.remove(&store);
+        let asked_earlier = self.laggards.remove(&store);
         let (belongs, round) = (self.round.awaited.remove(&ticket).is_some(), &mut self.round);
         let Ok(failed) = failed else {
             self.failing.entry(store).or_insert(now);
@@ -123,13 +128,21 @@ impl Saver {
         };
         self.failing.remove(&store);
         self.excused.remove(&store);
-        if !belongs {
+        if belongs {
+            round.answers += 1;
+            self.longest_pass = self.longest_pass.max(now.saturating_sub(round.began));
+        } else if asked_earlier.is_none() {
             return;
         }
-        round.answers += 1;
-        self.longest_pass = self.longest_pass.max(now.saturating_sub(round.began));
         for (publish, candidate) in &mut round.candidates {
-            if failed.iter().all(|extent| extent.publish != *publish) {
+            // Repair may have given a laggard more of the version since it was asked.
+            let was_asked = |then: &Arc<[Placed]>| {
+                let mut extents = then.iter().zip(candidate.extents.iter());
+                extents.all(|(then, now)| then.holders.contains(&store) || !now.holders.contains(&store))
+            };
+            if asked_earlier.as_ref().is_none_or(|asked| asked.get(publish).is_some_and(was_asked))
+                && failed.iter().all(|extent| extent.publish != *publish)
+            {
                 candidate.unpassed.remove(&store);
             }
         }
@@ -181,7 +194,7 @@ impl Saver {
 
     fn is_an_obstacle(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
         nodes.silence(step, store) > NODE_DEAD_AFTER
-            || self.laggards.contains(&store)
+            || self.laggards.contains_key(&store)
             || self.failing.get(&store).is_some_and(|since| step.now > *since + NODE_DEAD_AFTER)
     }
 }
@@ -264,6 +277,11 @@ impl Saves {
     /// Whether the store is down, or has failed or lagged in reading back.
     pub fn is_an_obstacle(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
         self.savers.values().any(|saver| saver.is_an_obstacle(step, nodes, store))
+    }
+
+    /// The stores that read back far more slowly than the others.
+    pub fn laggards(&self) -> BTreeSet<NodeId> {
+        self.savers.values().flat_map(|saver| saver.laggards.keys().copied()).collect()
     }
 
     /// The stores that keep an awaited version from being saved, since they are down, fail, or read far too slowly.

@@ -194,6 +194,26 @@ fn a_store_that_reads_far_slower_than_the_rest_holds_up_no_version_that_it_has_n
 }
 
 #[test]
+fn the_slow_one_of_two_holders_is_passed_by() {
+    let mut rig = Rig::with_unsaved();
+    rig.await_first();
+    rig.read_back(2, &[]);
+    rig.pass(8, &[beat(1, true), beat(2, true), beat(3, false)]);
+    assert_eq!(rig.asked_stores(), [3]);
+}
+
+#[test]
+fn a_laggards_late_answer_saves_the_versions_that_it_was_asked_for() {
+    let (mut rig, beats) = (Rig::with_unsaved(), [1, 2].map(|store| heartbeat(store, store, None)));
+    rig.read_back(2, &[]);
+    rig.commit_unproven(1, [1, 2]);
+    rig.pass(6, &beats);
+    assert_eq!(rig.reading(), [(1, 1), (2, 2)]);
+    [1, 2].into_iter().for_each(|store| rig.read_back(store, &[]));
+    assert_eq!(rig.unsaved(), [2]);
+}
+
+#[test]
 fn a_publish_that_finds_no_room_waits_for_what_saving_will_free() {
     let mut rig = Rig::with_version();
     let may_come = [1, 2, 3, 4].map(|sequence| {

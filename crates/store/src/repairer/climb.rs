@@ -49,6 +49,8 @@ struct Goal {
     insists: bool,
     /// Whether it is worth fetching a base for.
     wants_base: bool,
+    /// See [`RepairOrder::hopeless_for`].
+    hopeless_since: Option<Instant>,
 }
 
 /// A state that this store can't rebuild, and what is known of it.
@@ -124,6 +126,7 @@ impl Repairer {
             check: since.map_or(Check::Unchecked, Check::Since),
             insists: order.insists,
             wants_base: true,
+            hopeless_since: order.hopeless_for.and_then(|it| Instant::now().checked_sub(it)),
         };
         let sources = || Sources::new(session, &self.copying, &order.sources, Purpose::Repair);
         let work = async {
@@ -192,6 +195,7 @@ impl Repairer {
             check: Check::Unchecked,
             insists: offer.insists,
             wants_base: true,
+            hopeless_since: None,
         };
         self.take_from(session, goal, (holders, stand_ins)).await
     }
@@ -211,6 +215,7 @@ impl Repairer {
             check: Check::Unchecked,
             insists: false,
             wants_base: false,
+            hopeless_since: None,
         };
         let work = async { Ok(self.take_from(session, goal, (holders, &[])).await.map(drop)?) };
         self.chains.unless_disk(|disk| disk.is_slow, work).await
@@ -326,7 +331,7 @@ impl Repairer {
             if has_parent && self.copy_delta(goal, rung, sources).await? {
                 continue;
             }
-            failure = self.copy_whole(&rung.own, goal.durability, goal.insists, sources).await.err();
+            failure = self.try_whole(goal, rung, sources).await.err();
             if let Some(Fault::Failed(error)) = failure {
                 return Err(error.into());
             }
@@ -345,6 +350,24 @@ impl Repairer {
             .await?;
         }
         Ok(chain)
+    }
+
+    /// Gets the rung's state whole. Every version above a lost base would otherwise try all states below it once more.
+    async fn try_whole(
+        self: &Arc<Self>,
+        goal: Goal,
+        rung: &Rung<'_>,
+        sources: &mut Sources<'_>,
+    ) -> Result<(), Fault> {
+        let state = rung.own.state;
+        if goal.hopeless_since.is_some_and(|since| self.copying.was_defeated_since(state, since)) {
+            return Err(Fault::Absent(format!("the same files have just failed to give {}", state.id)));
+        }
+        let copied = self.copy_whole(&rung.own, goal.durability, goal.insists, sources).await;
+        if matches!(copied, Err(Fault::Absent(_))) && sources.are_all_heard() {
+            self.copying.note_defeat(state);
+        }
+        copied
     }
 
     /// Tells whether this store now has the rung's delta.

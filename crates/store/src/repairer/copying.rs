@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_proto::ExtentId;
+use reshard_proto::{ExtentId, chain::State};
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use crate::gates::Gates;
@@ -12,6 +12,8 @@ use crate::gates::Gates;
 const TAKEN_OVER_AT_ONCE: usize = 4;
 /// How long a source that has failed is asked last by repair, and not at all by hand-overs.
 const SHUN_FOR: Duration = Duration::from_secs(10);
+/// How long a state that couldn't be made up is remembered.
+const DEFEATS_LAST: Duration = Duration::from_secs(600);
 
 /// Below this rate, what TCP has in flight would hold up a sync, even though repair stops reading at once.
 const THIN_BYTES_PER_S: f64 = 20e6;
@@ -26,6 +28,8 @@ pub(super) struct Copying {
     turns: Gates<(u64, u32)>,
     /// When each source last failed.
     failures: Mutex<BTreeMap<String, Instant>>,
+    /// When the files of all sources together last failed to make up each state.
+    defeats: Mutex<BTreeMap<State, Instant>>,
     /// The bytes a second at which the last whole extent came.
     last_rate: Mutex<f64>,
 }
@@ -54,6 +58,16 @@ impl Copying {
     pub fn window(&self, least_round_trip: Duration) -> Option<usize> {
         let has_room = 2.0 * THIN_BYTES_PER_S * least_round_trip.as_secs_f64() <= THIN_WINDOW_BYTES as f64;
         (has_room && *self.last_rate.lock() < THIN_BYTES_PER_S).then_some(THIN_WINDOW_BYTES)
+    }
+
+    pub fn note_defeat(&self, state: State) {
+        let mut defeats = self.defeats.lock();
+        defeats.retain(|_, when| when.elapsed() < DEFEATS_LAST);
+        defeats.insert(state, Instant::now());
+    }
+
+    pub fn was_defeated_since(&self, state: State, since: Instant) -> bool {
+        self.defeats.lock().get(&state).is_some_and(|when| *when >= since)
     }
 
     pub fn shun(&self, source: &str) {

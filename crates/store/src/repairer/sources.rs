@@ -253,6 +253,11 @@ impl<'a> Sources<'a> {
         self.answering.retain(|other| *other != source);
     }
 
+    /// Whether they are all the stores that may have some of the chain, and each has answered.
+    pub fn are_all_heard(&self) -> bool {
+        self.purpose == Purpose::Repair && self.silence.is_none()
+    }
+
     /// A part is absent only if every store has answered.
     pub fn give_up(&self, state: State, last: Fault) -> Fault {
         let what = format!("{} can't be repaired: {}", state.id, Error::from(last).message);

@@ -19,6 +19,7 @@ pub(in crate::leader) struct Haste {
     pub insists: bool,
     pub lacks_only_deltas: bool,
     pub min_room_bytes: u64,
+    pub hopeless_for: Option<Duration>,
 }
 
 /// Has `to` make sure of its copy of an extent of a version that exists. It reads back the files that it hasn't
@@ -30,7 +31,7 @@ pub(in crate::leader) fn order_copy(
     id: ExtentId,
     sources: &[Source],
     since: Option<Time>,
-    Haste { insists, lacks_only_deltas, min_room_bytes }: Haste,
+    Haste { insists, lacks_only_deltas, min_room_bytes, hopeless_for }: Haste,
 ) {
     let catalog = step.catalog;
     let version = catalog.version_of(id.publish).expect("the caller has looked it up");
@@ -48,6 +49,7 @@ pub(in crate::leader) fn order_copy(
             .map(Box::new),
         lacks_only_deltas,
         min_room_bytes,
+        hopeless_for,
     };
     let store = Peer { id: to, address: catalog.address(to) };
     step.start(pending, |ticket| Action::Repair { ticket, store, order });

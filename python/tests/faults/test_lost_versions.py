@@ -1,0 +1,99 @@
+"""Versions whose every copy is gone or damaged."""
+
+import contextlib
+import os
+import signal
+
+import numpy as np
+import pytest
+from known import known_bug
+
+import reshard
+
+from .rig import PATIENCE
+
+
+class Job:
+    """Two stores, with five saved versions, of which the first has left their caches."""
+
+    def __init__(self, make_cluster, *flags, durability="disk") -> None:
+        self.cluster = make_cluster(["catalog", "store", "store"], flags, slow_disks=True).up()
+        self.stores, self.store = self.cluster.of("store"), self.cluster.connect()
+        self.store.configure("m", durability=durability)
+        self.weights = np.random.default_rng(0).integers(0, 255, 2 << 20, np.uint8)
+        self.writer = self.store.writer("m", [reshard.Shard("w", self.weights)])
+        for _ in range(5):
+            self.step().wait(PATIENCE)
+
+    def step(self):
+        self.weights[::101] += 1
+        return self.writer.publish()
+
+    def spoil_bases(self) -> None:
+        """Overwrite the same half MiB of each, and leave no sign of that in the file's times."""
+        for host in self.stores:
+            host.node.send_signal(signal.SIGSTOP)
+            os.waitpid(host.node.pid, os.WUNTRACED)
+            files = [(it, it.stat()) for it in host.folder.glob("extents/*.extent")]
+            for base, before in [it for it in files if it[1].st_size > 1 << 20]:
+                with base.open("r+b") as file:
+                    os.pwrite(file.fileno(), os.urandom(512 << 10), 256 << 10)
+                os.utime(base, ns=(before.st_atime_ns, before.st_mtime_ns))
+            host.node.send_signal(signal.SIGCONT)
+
+    def commit_unsaved(self, count: int) -> list:
+        """Their read-back hangs until the stores restart."""
+        for host in self.stores:
+            host.slow_file.with_suffix(".slow.reads").write_text("1000000")
+        commits = [self.step() for _ in range(count)]
+        commits[-1].wait(PATIENCE, saved=False)
+        return commits
+
+    def restart_stores(self) -> None:
+        for host in self.stores:
+            host.stop()
+            host.slow_file.with_suffix(".slow.reads").write_text("0")
+        for host in self.stores:
+            host.start()
+
+    def reader(self) -> reshard.Reader:
+        return self.store.reader("m", [reshard.Shard("w", np.zeros_like(self.weights))])
+
+
+def test_all_versions_on_a_lost_base_are_lost_without_an_attempt_for_each(make_cluster):
+    job = Job(make_cluster)
+    commits = job.commit_unsaved(8)
+    job.spoil_bases()
+    job.restart_stores()
+    for commit in commits:
+        with pytest.raises(reshard.Lost):
+            commit.wait(PATIENCE)
+    log = "".join(it.log.read_text() for it in job.stores)
+    assert 0 < log.count("no store that answers has") < log.count("can't be repaired")
+
+
+@known_bug("version-that-readers-have-is-lost", certain=True)
+def test_a_version_that_a_reader_has_is_saved(make_cluster):
+    job = Job(make_cluster)
+    reader = job.reader()
+    reader.fetch(timeout=PATIENCE)
+    (commit,) = job.commit_unsaved(1)
+    reader.fetch(6, timeout=PATIENCE)
+    job.spoil_bases()
+    job.restart_stores()
+    assert commit.wait(PATIENCE) == 6
+
+
+@known_bug("options-that-give-up-safety", certain=True)
+def test_a_trusted_disk_saves_no_version_on_damage(make_cluster):
+    job = Job(make_cluster, "--trust-disk")
+    job.spoil_bases()
+    with contextlib.suppress(reshard.Lost):
+        assert job.reader().fetch(job.step().wait(PATIENCE), timeout=2) == 6
+
+
+@known_bug("options-that-give-up-safety", certain=True)
+def test_a_version_in_memory_outlives_both_its_stores(make_cluster):
+    job = Job(make_cluster, durability="memory")
+    job.restart_stores()
+    assert job.reader().fetch(timeout=3) == 5
