@@ -57,6 +57,6 @@ Both now say in their `Timeout` what to write instead. Before, the second said n
 - A rank that gives no step for a whole epoch shows no fall, so its next step can pair with the last epoch's. Publishing on a closed writer gives no step. That caller gives one step to two states.
 - `abandon` gives no step either. In place of a launch's first publish, it leaves the first steps unequal unless the ranks retry that step.
 - A holder without a node that dies within 30 s before an election leaves its hold, which fails `status --check` until `reshard release`.
-- A `Timeout` can quote a connection's last failure long after it has passed, such as "knows no leader".
+- A `Timeout` can quote a connection's last failure long after it has passed, such as "knows no leader". That was [fixed later](bugs/timeout-quotes-a-failure-that-is-over.md).
 - `reshard chaos` reports leaked shared memory if its binary lies on a tmpfs, since the kernel then counts the program's own pages as shared. One run failed that way, with 26 MB. An idle node
   showed 24 MB from a tmpfs and none from a disk, and the same seed passed from a disk.

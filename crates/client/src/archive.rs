@@ -116,7 +116,9 @@ impl Store {
             Some(why) if status.is_stopped => {
                 return Err(Error::conflict(why).with_code(ErrorCode::NotArchived));
             }
-            Some(why) => self.session().note(&Error::unavailable(why)),
+            Some(why) => {
+                self.session().note_failure(reshard_session::Effort::Archive, &Error::unavailable(why))
+            }
             None => {}
         }
         tokio::time::sleep(POLL_EVERY).await;

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    CatalogCall, CatalogReply, Errand, Session, Signed,
+    CatalogCall, CatalogReply, Effort, Errand, Session, Signed,
     pace::{Manner, Pace},
     round_trip,
     search::LeaderSearch,
@@ -251,13 +251,18 @@ impl Session {
                     continue;
                 }
                 Ok(CatalogResponse::Elsewhere(Some(leader))) => hint = Some(leader),
-                Ok(CatalogResponse::Elsewhere(None)) => self
-                    .note(&Error::unavailable(format!("{address} knows no leader; most voters must be up"))),
-                Err(error) if error.is_transient() => self.note(&error),
+                Ok(CatalogResponse::Elsewhere(None)) => self.note_failure(
+                    Effort::Search,
+                    &Error::unavailable(format!("{address} knows no leader; most voters must be up")),
+                ),
+                Err(error) if error.is_transient() => {
+                    self.note_failure(if was_heard { Effort::Call } else { Effort::Search }, &error)
+                }
                 answer => {
                     let has_joined =
                         answer.is_ok() && (manner.joins || matches!(request, CatalogRequest::Open(_)));
                     self.bearings.has_joined.fetch_or(has_joined, Relaxed);
+                    (failures + put_offs > 0).then(|| self.note_success(Effort::Call));
                     return answer;
                 }
             }
@@ -340,11 +345,16 @@ impl Session {
             ..CatalogCall::new(seen, errand)
         };
         self.unless_succeeded(address, patience, connection.send(&call)).await?;
+        let sent = tokio::time::Instant::now();
         let CatalogReply { sighting, passed_on, revocations, stores, feature_level, response } = loop {
             if let Some(reply) =
                 self.unless_succeeded(address, patience, connection.recv_or_keepalive()).await?
             {
                 break reply;
+            }
+            // A wait for news may get no answer before its timeout. Only a leader keeps a call this long.
+            if sent.elapsed() > PATIENCE {
+                self.note_success(Effort::Search);
             }
         };
         // It counts as silent, since the voters may have moved and left it behind.
@@ -359,6 +369,7 @@ impl Session {
             && !response.as_ref().is_err_and(Error::is_transient)
         {
             self.revocations.hear(revocations);
+            self.note_success(Effort::Search);
         }
         if let Some(error) = response.as_ref().err().filter(|error| error.code == ErrorCode::OlderCatalog) {
             *self.bearings.refusal.lock() = Some(error.clone());

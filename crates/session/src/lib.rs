@@ -21,6 +21,7 @@ mod revocations;
 mod search;
 pub mod serve;
 mod succession;
+mod trouble;
 
 use std::{
     path::PathBuf,
@@ -50,15 +51,14 @@ use reshard_proto::{
 };
 pub use revocations::fingerprint;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{task::JoinHandle, time::Instant};
+use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
+pub use trouble::Effort;
 
 /// How many layouts a process keeps.
 const LAYOUTS_KEPT: usize = 16;
 /// How many of the leader's answers a courier keeps.
 const ANSWERS_KEPT: usize = 8;
-/// How long a failure that was retried is still worth mentioning in a timeout's message.
-const TROUBLE_LASTS: Duration = Duration::from_secs(15);
 
 /// Takes the expected variant out of a response. Any other is an error.
 #[macro_export]
@@ -113,7 +113,7 @@ pub struct Session {
     pub roster_size: Mutex<usize>,
     /// Tells that this host, as a courier, has kept the answer to a call of its own.
     answer_kept: tokio::sync::Notify,
-    trouble: Mutex<Option<(Instant, Error)>>,
+    trouble: Mutex<Option<trouble::Trouble>>,
     /// Goodbyes that a clean exit waits for: releases of holds, and ranks leaving their groups.
     pub goodbyes: TaskTracker,
     /// Its tasks, randomness and surroundings.
@@ -268,12 +268,6 @@ impl Session {
         self.layouts.get_or_fetch(hash, Box::pin(fetch)).await
     }
 
-    /// Remembers a failure that is being retried, to explain a timeout that may follow.
-    pub fn note(&self, error: &Error) {
-        tracing::debug!(%error, "trying again");
-        *self.trouble.lock() = Some((Instant::now(), error.clone()));
-    }
-
     /// Gives `work` a deadline. `what` completes "timed out after N s ...".
     pub async fn within<T>(
         &self,
@@ -282,20 +276,6 @@ impl Session {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         tokio::time::timeout(timeout, work).await.unwrap_or_else(|_| Err(self.timed_out(timeout, &what())))
-    }
-
-    /// The error for a deadline that has passed, with the last failure that was retried.
-    pub fn timed_out(&self, timeout: Duration, what: &str) -> Error {
-        let trouble = self.trouble.lock().clone().filter(|(when, _)| when.elapsed() < TROUBLE_LASTS);
-        let last = trouble.map(|(_, error)| error);
-        // The other voters can only say that they have no leader.
-        let waiting = self.bearings.waiting.lock().clone().map(|(_, error)| error);
-        let trouble = match (last, waiting) {
-            (Some(last), Some(waiting)) if last != waiting => format!(" (last failure: {last}; {waiting})"),
-            (Some(last), _) => format!(" (last failure: {last})"),
-            (None, _) => String::new(),
-        };
-        Error::timeout(format!("timed out after {} s {what}{trouble}", timeout.as_secs_f64()))
     }
 }
 

@@ -26,6 +26,7 @@ mod stages;
 mod staging;
 mod tally;
 mod uncut;
+mod witness;
 
 pub use ahead::{Audience, LoneReader};
 pub use guard::Guard;

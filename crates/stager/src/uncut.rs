@@ -10,16 +10,22 @@ use reshard_plan::{CHUNK_BYTES, Layout};
 use reshard_proto::{Located, Seal, message::Hop};
 use reshard_source::Resident;
 
+/// The bytes that follow these hops, unless they are too many for their extent.
+pub(crate) fn bytes_of_deltas(hops: &[Hop], extent_len: u64) -> Result<u64> {
+    let bytes = hops.iter().map(|hop| u64::from(hop.len)).sum();
+    if bytes > extent_len + CHUNK_BYTES as u64 {
+        return Err(Error::unavailable("the deltas are longer than their extent"));
+    }
+    Ok(bytes)
+}
+
 /// Reads deltas, and checks each against its writer's checksum.
 pub(crate) async fn read_deltas(
     connection: &mut Connection,
     (layout, extent): (&Layout, &Located),
     hops: Vec<Hop>,
 ) -> Result<Vec<(Hop, Bytes)>> {
-    let bytes: u64 = hops.iter().map(|hop| u64::from(hop.len)).sum();
-    if bytes > layout.extent(extent.index).len + CHUNK_BYTES as u64 {
-        return Err(Error::unavailable("the deltas are longer than their extent"));
-    }
+    bytes_of_deltas(&hops, layout.extent(extent.index).len)?;
     let mut deltas = Vec::new();
     for hop in hops {
         let delta = connection.read_new(hop.len as usize).await?;

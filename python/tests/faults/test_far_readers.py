@@ -4,7 +4,6 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from known import known_bug
 
 import reshard
 
@@ -79,7 +78,6 @@ def test_a_waiting_reader_goes_back_to_its_restarted_node(make_cluster):
     assert reader._store.traffic().received < job.weights.nbytes / 4
 
 
-@known_bug("two-cut-off-keepers-stall-their-sites-healthy-hosts")
 def test_healthy_hosts_go_round_two_keepers_that_reach_no_store(make_cluster):
     job = Job(make_cluster, far=4, tensors=32)
     readers = [job.reader(it, np.s_[0:, 256 * at : 256 * at + 256]) for at, it in enumerate(job.hosts)]
@@ -105,7 +103,6 @@ def test_a_keeper_frees_a_removed_version_that_nothing_rests_on(make_cluster):
     assert within(8, lambda: kept() < job.weights.nbytes / 4)
 
 
-@known_bug("rollback-crosses-the-link-once-for-each-layout")
 def test_a_revert_crosses_the_link_once(make_cluster):
     job = Job(make_cluster, far=5, tensors=4)
     boxes = [np.s_[0 : 1024 - 64 * at, 64 * at :] for at in range(5)]

@@ -11,6 +11,7 @@ use reshard_proto::{
     message::{Base, Lack},
     placement::{StoreEntry, Wish},
 };
+use reshard_session::Effort;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -123,9 +124,10 @@ impl Extent {
             {
                 return Err(error);
             }
-            self.rank().session.note(&error);
+            self.rank().session.note_failure(Effort::Put(self.index()), &error);
             sleep(ROUND_PAUSE).await;
         }
+        self.rank().session.note_success(Effort::Put(self.index()));
         self.rank().outlook.lock().unstored_bytes.remove(&self.index());
         self.whole.release();
         Ok(takers)

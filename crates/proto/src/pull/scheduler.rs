@@ -84,6 +84,8 @@ pub enum Ending {
     Cancelled,
     /// The source was silent while its [rival](Scheduler::rival) answered. It is asked again if the others fail.
     Quiet,
+    /// The source is a keeper that has failed to reach stores which this host reaches. It is asked again if the others fail.
+    CutOff,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -308,6 +310,9 @@ impl Scheduler {
         }
         if matches!(ending, Ending::Failed | Ending::Quiet) {
             self.shun(now, id, SHUN_FAILED_FOR);
+        }
+        if ending == Ending::CutOff {
+            self.leave_keeper(now, id);
         }
         if ending == Ending::Declined {
             self.sources[id].declines_until = now + DECLINED_FOR;

@@ -19,7 +19,7 @@ use super::room::{Charge, Room};
 const DELTAS_LEFT: usize = 8;
 const SHARE_LEFT: f64 = 0.25;
 /// The cuts of some deltas are counted as this many times the deltas.
-const CUTS_PER_DELTA: u64 = 2;
+pub(super) const CUTS_PER_DELTA: u64 = 2;
 
 fn damaged() -> Error {
     Error::not_found("it doesn't match its seal")

@@ -13,15 +13,15 @@ use reshard_proto::{
     PublishId,
     message::{Form, Head, Order, Tier},
 };
-use reshard_session::unexpected_answer;
-use reshard_source::{Parcel, check_stencils};
+use reshard_session::{Effort, unexpected_answer};
+use reshard_source::{Deltas, Parcel, check_stencils};
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::Instant,
 };
 
-use super::{Job, Keep, ask::Source, room::Charge};
-use crate::{patches::longest_patches, quiet::UnlessQuiet};
+use super::{Job, Keep, ask::Source, chain::CUTS_PER_DELTA, room::Charge};
+use crate::{patches::longest_patches, quiet::UnlessQuiet, uncut::bytes_of_deltas};
 
 /// How many orders are being passed on to stores at a time.
 const ORDERS_AT_ONCE: usize = 48;
@@ -29,6 +29,8 @@ const ORDERS_AT_ONCE: usize = 48;
 struct Fetched {
     head: Head,
     body: Bytes,
+    /// The same bytes, if they are uncut deltas.
+    deltas: Option<Arc<Deltas>>,
     _charge: Charge,
 }
 
@@ -40,6 +42,7 @@ impl Fetched {
             (Head::Patches(head), Form::Patches(name, _) | Form::Fingerprints(name, _)) => {
                 head.split(*name, job.goal.base, &self.body)?;
             }
+            (Head::Hops(..), Form::Deltas) if self.deltas.as_ref().is_some_and(|it| it.check().is_ok()) => {}
             _ => return Err(Error::unavailable("the parcel's checksum is wrong")),
         }
         Ok(Parcel::new(self.head.clone(), vec![self.body.clone()]))
@@ -82,6 +85,15 @@ impl Forwarded {
 impl Keep {
     /// The parcel as a store cuts it.
     pub(super) async fn forward(&self, job: &Job, form: &Form) -> Result<Parcel> {
+        Ok(self.share(job, form).await?.0)
+    }
+
+    /// What a store gives to lead from the job's base to its state, with the cuts that have been made of that.
+    pub(super) async fn forward_uncut(&self, job: &Job) -> Result<Arc<Deltas>> {
+        self.share(job, &Form::Deltas).await?.1.ok_or_else(unexpected_answer)
+    }
+
+    async fn share(&self, job: &Job, form: &Form) -> Result<(Parcel, Option<Arc<Deltas>>)> {
         let Forwarded { entries, turns } = &self.forwarded;
         let key = Hash::of(&wire::encode(&(&job.goal, job.state(), form)));
         let fetched = {
@@ -95,7 +107,8 @@ impl Keep {
             let _turn = turns.acquire().await;
             self.fetch_parcel(job, form).await
         };
-        let parcel = fetched.get_or_try_init(fetch).await?.parcel(job, form);
+        let fetched = fetched.get_or_try_init(fetch).await?;
+        let parcel = fetched.parcel(job, form).map(|parcel| (parcel, fetched.deltas.clone()));
         if !self.room.fits_whole(0) {
             self.forwarded.trim(|publish| publish != job.goal.publish);
         }
@@ -127,7 +140,7 @@ impl Keep {
             };
             match async { self.read_parcel(store, job, form, answer?).await }.await {
                 Ok(fetched) => return Ok(fetched),
-                Err(error) => self.session.note(&error),
+                Err(error) => self.session.note_failure(Effort::Pull(job.goal.publish), &error),
             }
         }
         Err(Error::not_found("no store gives this keeper the parcel"))
@@ -147,10 +160,11 @@ impl Keep {
             {
                 head.bytes()
             }
+            (Head::Hops(hops, _), Form::Deltas) => bytes_of_deltas(hops, job.len())?,
             _ => return Err(unexpected_answer()),
         };
         let before = connection.frame_bytes().received;
-        let body = connection.read_new(bytes as usize).await?.into();
+        let body: Bytes = connection.read_new(bytes as usize).await?.into();
         // Only coded bytes come in frames.
         let coded_bytes = Some(connection.frame_bytes().received - before).filter(|bytes| *bytes > 0);
         coded_bytes.inspect(|_| self.session.environment.note_coded(bytes));
@@ -159,7 +173,16 @@ impl Keep {
         }
         connection.recycle();
         self.room.fetched_bytes.fetch_add(bytes, Relaxed);
-        let fetched = Fetched { head, body, _charge: self.room.charge(bytes) };
+        let mut rest = body.clone();
+        let deltas = if let Head::Hops(hops, _) = &head {
+            Some(Arc::new(Deltas::new(
+                hops.iter().map(|hop| (*hop, rest.split_to(hop.len as usize))).collect(),
+            )))
+        } else {
+            None
+        };
+        let cut_bytes = deltas.as_ref().map_or(0, |_| CUTS_PER_DELTA * bytes);
+        let fetched = Fetched { head, body, deltas, _charge: self.room.charge(bytes + cut_bytes) };
         fetched.parcel(job, form).map(|_| fetched)
     }
 }

@@ -187,8 +187,11 @@ impl Keep {
         let find = || job.kept.chain.lock().deltas(&self.room, base, job.state());
         for _ in 0..2 {
             if find().is_none() {
-                if !job.goal.leads_forward() || self.is_far(&job.extent) && !self.is_wanted(job).await {
+                if self.is_far(&job.extent) && !self.is_wanted(job).await {
                     return Err(Miss::Declined);
+                }
+                if !job.goal.leads_forward() {
+                    return self.patches_back(job, base, stencils).await.map(Some).ok_or(Miss::Declined);
                 }
                 self.fetch_deltas(job, base, true).await?;
             }
@@ -199,6 +202,20 @@ impl Keep {
             }
         }
         Err(lacking().into())
+    }
+
+    /// The cuts back to an earlier state, as after a revert. Only a store can make that change, but it need cross only once.
+    async fn patches_back(
+        &self,
+        job: &Job,
+        base: PublishId,
+        stencils: &Arc<[Stencil]>,
+    ) -> Option<Vec<Patch>> {
+        if base.is_origin() || !self.is_far(&job.extent) {
+            return None;
+        }
+        let deltas = self.forward_uncut(job).await.ok()?;
+        self.workshop.cut(&job.goal, job.extent.index, &deltas, stencils).await.ok()
     }
 
     /// Fetches what a path from `base` lacks. If `may_be_whole`, a store that has no such path may send the extent.

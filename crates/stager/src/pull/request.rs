@@ -1,22 +1,25 @@
 //! One request to one source.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Error, Result, timing::FAR_PATIENCE};
 use reshard_net::{Address, Lane};
 use reshard_proto::{
     Located,
     message::{Ask, DataRequest, DataResponse, Head, Order, Tier},
     pull::{Ending, RequestId},
 };
-use reshard_session::expect;
+use reshard_session::{Effort, expect};
 use tokio::{sync::mpsc, time::Instant};
 
 use super::{Sink, Transfer};
-use crate::quiet::UnlessQuiet;
+use crate::{quiet::UnlessQuiet, witness};
 
 /// A parcel that is in the sink.
 pub(super) struct Arrival {
@@ -82,14 +85,27 @@ impl<S: Sink> Request<S> {
     pub async fn run(self) -> Result<Ending> {
         let mut span =
             Span { request: &self, began: Instant::now(), parcels: 0, bytes: 0, ending: "cancelled".into() };
-        let result = self.exchange(&mut span).await;
+        let (session, extent) = (&self.transfer.session, &self.parcels[0].1);
+        let must_cross = session.place().is_some_and(|place| extent.is_far_from(place));
+        let is_witness = AtomicBool::new(self.tier == Tier::Keeper && must_cross);
+        let watch = async {
+            Box::pin(witness::until_link_fails(session, extent)).await;
+            is_witness.store(false, Relaxed);
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.exchange(&mut span, &is_witness) => result,
+            never = watch, if is_witness.load(Relaxed) => never,
+        };
         span.ending = result
             .as_ref()
             .map_or_else(|error| error.message.clone(), |ending| format!("{ending:?}").to_lowercase());
         result.context(|| format!("pulling parcel {} from {}", self.parcels[0].0, self.address))
     }
 
-    async fn exchange(&self, span: &mut Span<'_, S>) -> Result<Ending> {
+    /// This host `is_witness` if the source is a keeper that must fetch from another site, which this host has reached so far.
+    async fn exchange(&self, span: &mut Span<'_, S>, is_witness: &AtomicBool) -> Result<Ending> {
         let Transfer { session, goal, tally, weights, .. } = &*self.transfer;
         tally.iter().for_each(|tally| tally.asked(&self.address));
         let unless_quiet = UnlessQuiet { session, rival: self.rival.as_deref() };
@@ -130,8 +146,16 @@ impl<S: Sink> Request<S> {
             let (parcel, extent) =
                 asked.ok_or_else(|| Error::unavailable("a parcel came that wasn't asked for"))?;
             if matches!(head, Head::Lacking) {
-                session
-                    .note(&Error::not_found(format!("{} can't give extent {}", self.address, extent.index)));
+                session.note_failure(
+                    Effort::Pull(goal.publish),
+                    &Error::not_found(format!("{} can't give extent {}", self.address, extent.index)),
+                );
+                if is_witness.load(Relaxed)
+                    && span.began.elapsed() >= FAR_PATIENCE
+                    && Box::pin(witness::reaches_a_store(session, extent)).await
+                {
+                    return Ok(Ending::CutOff);
+                }
                 lacks_some = true;
                 continue;
             }

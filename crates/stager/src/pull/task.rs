@@ -20,6 +20,7 @@ use reshard_proto::{
     message::{PullTime, Roster, Tier},
     pull::{Action, Circumstances, Ending, FarWindow, Meter, RequestId, Routes, Scheduler},
 };
+use reshard_session::Effort;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::{self, AbortHandle, JoinError, JoinSet},
@@ -155,6 +156,7 @@ impl<S: Sink> Puller<S> {
     }
 
     async fn finish(mut self) {
+        self.transfer.session.note_success(Effort::Pull(self.transfer.goal.publish));
         if self.sink.has_failed() {
             self.requests.abort_all();
         } else if let Reach::Peers { peers, .. } = &self.transfer.reach {
@@ -355,7 +357,7 @@ impl<S: Sink> Puller<S> {
         let (task, ending) = match ended {
             Ok((task, Ok(ending))) => (task, ending),
             Ok((task, Err(error))) => {
-                self.transfer.session.note(&error);
+                self.transfer.session.note_failure(Effort::Pull(self.transfer.goal.publish), &error);
                 (task, Ending::Failed)
             }
             Err(error) if error.is_cancelled() => (error.id(), Ending::Cancelled),
