@@ -6,7 +6,7 @@ A job's node deleted its folder at SIGTERM, or when its input ended. Six scripts
 
 ## The rule
 
-A node ends when its job tells it to, through standard input. The line `delete` comes only after `job finish` has succeeded. A job with an archive that ends in any other way
+A node ends when its job tells it to, through standard input. The line `delete` comes only after `job finish` has succeeded, which first ends all changes to the models that have an archive. A job with an archive that ends in any other way
 leaves its folders, each with a `job.env` from which the node starts again.
 
 ## Options
@@ -21,8 +21,16 @@ leaves its folders, each with a `job.env` from which the node starts again.
 | | Wait a while for a successor | Not built: a clock would decide a deletion. |
 | | A TCP connection from the driver as the node's input | Chosen. The driver's kernel closes it exactly when the driver ends. A connection that breaks proves nothing, and keeps the folder. |
 | What does a node do that starts again with no folder? | Make a new one | No. A tester had seen that found the cluster twice under one URL. `--again` stays out. |
+| What stops a trainer that outlives the command? | Kill its steps or actors | Not built: a job doesn't know all who have its URL. |
+| | `fence`, or archive until nothing changes | Not built: a trainer opens again after a fence, and can save between the last look and the deletion. |
+| | A log entry after which changes are refused | Chosen. Whatever was acknowledged comes before it. |
+| The catalog is silent at the end, and no model was named. | Delete after 15 s | Built, and wrong: the command may have set an archive itself. |
+| | Always wait, and then fail | Built before that. A job with no archive kept its hosts for half an hour. |
+| | Wait if any voter knows of an archive, and else end but keep the folders | Chosen. |
+| Who ends a job whose first host is lost? | Slurm, without `--no-kill` | Not built: the loss of any host would end the job. |
+| | The first host that Slurm still lists | Chosen. Slurm's word decides, and no clock of ours. |
 
-A node whose folder stays gets SIGINT, for a clean stop. Under Ray it at first never stopped, since it had inherited a worker's mask of signals.
+A node at first got SIGINT for its clean stop. Under Ray it never stopped, since it had inherited a worker's mask of signals, and under Slurm a warning by SIGINT stopped it. Now the end of its own input does.
 
 The script at first answered signals inside its traps. Cancelled jobs then hung in `wait` with no child left, so its traps now only take note.
 

@@ -20,25 +20,26 @@ export RESHARD_SOCKET=$folder/node.sock SLURM_EXPORT_ENV=ALL
 # A stager ignores the warnings that are meant for the command, and ends at a line of input.
 # shellcheck disable=SC2016 # Each host fills in its own name.
 stager='trap "" HUP QUIT USR1 USR2 ALRM XCPU INT TERM
-    reshard node --dir "$0" --url-file "$1" --listen 0.0.0.0:7400 --host-id "$SLURMD_NODENAME" &
-    { read -r; kill $!; } <&0 &
-    wait %1; kill -KILL $! 2>/dev/null; rm -rf "$0"'
-inputs=() steps=()
+    reshard node --dir "$0" --url-file "$1" --listen 0.0.0.0:7400 --host-id "$SLURMD_NODENAME" \
+        --until-input-ends < <(exec head -n 1 2>&-)
+    rm -rf "$0"'
+# Each stager's srun holds a lock on this file.
+inputs=() running=$(mktemp)
 end_stagers() {
-    trap '' PIPE
+    trap '' PIPE TERM
     for input in "${inputs[@]}"; do echo 1>&"$input" 2>/dev/null || true; done
     # A host that is lost never answers.
-    SECONDS=0
-    for step in "${steps[@]}"; do
-        while kill -0 "$step" 2>/dev/null && ((SECONDS < 60)); do sleep 0.2; done
-    done
+    flock --timeout 60 "$running" true || true
+    rm -f "$running"
 }
 trap end_stagers EXIT
 # Each host has a step of its own, since srun ends a whole step when one of its hosts reboots.
 for host in $(scontrol show hostnames); do
-    exec {input}> >(exec srun --overlap --nodes=1 --ntasks=1 --nodelist="$host" --gres=none --cpu-bind=none \
+    # Slurm may signal all of this script's descendants, and srun would answer SIGTERM by killing its stager.
+    exec {input}> >(exec setsid --fork flock --shared "$running" \
+        srun --overlap --nodes=1 --ntasks=1 --nodelist="$host" --gres=none --cpu-bind=none \
         bash -c "$stager" "$folder" "$urls/stager.url")
-    inputs+=("$input") steps+=($!)
+    inputs+=("$input")
 done
 
 # A reader that starts before its stager would pull its first version straight from the stores.

@@ -6,8 +6,8 @@
 
 **Cause.** It asked which models have an archive, with the timeout for moving bytes.
 
-**Fix.** If no model must last, that question has the short timeout, and with `--if-reachable` its failure is only a warning. Asking nothing would have been simpler, but a job's command may set an archive itself, and its last version would then be lost.
+**Fix.** If no model must last, that question has the short timeout, and its failure doesn't fail the job. At first it [also let the folders go](job-deletes-due-versions-after-a-pause-at-its-end.md). Asking nothing would have been simpler, but a job's command may set an archive itself, and its last version would then be lost.
 
-**Test.** `only_a_job_without_an_archive_can_finish_without_its_cluster`.
+**Test.** `no_job_is_finished_without_its_catalog_and_one_with_an_archive_fails`.
 
 **Cost.** Such a job still waits for the short timeout.

@@ -14,7 +14,7 @@ Slurm signals every step, and the nodes had no handler. With TERM they deleted t
 
 ## Fix
 
-`job node --until-input-ends` ignores such signals, and blocks them for its node. The script passes a signal that is sent to it
+`job node --until-input-ends` ignores such signals, and so does its node. The script passes a signal that is sent to it
 alone on to the command. [A job's end](../a-jobs-end.md) has the rule.
 
 ## Test

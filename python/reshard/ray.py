@@ -25,6 +25,8 @@ _FOLDERS_STAY = (
     "Each host keeps its folder, reshard-job-ID-INDEX. To get at its versions, run `. FOLDER/job.env; "
     "reshard job node --again --index INDEX` on each, and then `reshard job finish`."
 )
+#: The exit code of a `finish` that has found no archive, and can't rule one out.
+_ARCHIVES_UNKNOWN = 10
 _BY_EXIT_CODE = dict(
     enumerate([InvalidArgument, NotFound, Conflict, Unavailable, Timeout, Denied, Full, Lost], 2)
 )
@@ -113,8 +115,8 @@ def cluster(
     """Run a reshard node on each Ray node, and give the admin's URL once all are ready.
 
     The cluster and its versions are deleted when the block ends, or the calling process does.
-    The block's end first waits until the last version of each model with an archive is there. If a job
-    with an archive ends in any other way, the nodes' folders stay.
+    The block's end first ends all changes to the models with an archive, and waits until their last versions
+    are there. If a job with an archive ends in any other way, the nodes' folders stay.
 
     Args:
         nodes: The ids of two or more Ray nodes, voters first. The default is all live ones that have CPUs.
@@ -167,11 +169,14 @@ def cluster(
             yield url
         finally:
             try:
-                _run(["finish", "--if-reachable"], own)
+                is_archived = _run(["finish"], own) == 0
             except BaseException as error:
                 error.add_note(_FOLDERS_STAY)
                 raise
-            verdict = b"delete"
+            if is_archived:
+                verdict = b"delete"
+            else:
+                print(_FOLDERS_STAY, file=sys.stderr)
     finally:
         try:
             # That also ends the line of a host whose node never started.
@@ -181,11 +186,12 @@ def cluster(
             _end_nodes(lines, verdict, timeout)
 
 
-def _run(arguments: Sequence[str], environment: Mapping[str, str]) -> None:
+def _run(arguments: Sequence[str], environment: Mapping[str, str]) -> int:
     ran = subprocess.run([*_JOB, *arguments], env=environment, stderr=subprocess.PIPE, text=True)
-    if ran.returncode:
+    if ran.returncode not in (0, _ARCHIVES_UNKNOWN):
         raise _BY_EXIT_CODE.get(ran.returncode, Error)(ran.stderr.strip())
     sys.stderr.write(ran.stderr)
+    return ran.returncode
 
 
 def _wait_for_url(lines: Sequence[socket.socket], job: Mapping[str, str], timeout: float) -> str:

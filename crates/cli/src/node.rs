@@ -2,6 +2,7 @@
 
 use std::{
     ffi::OsString,
+    io,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
@@ -9,6 +10,7 @@ use std::{
 
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
+use futures::FutureExt;
 use reshard_base::{Context, Error, Result};
 use reshard_net::{Role, Url};
 use reshard_node::{Ending, HttpConfig, NodeConfig};
@@ -23,6 +25,9 @@ pub struct NodeArgs {
     /// A TOML file of settings, named like the flags but with underscores
     #[arg(long, env = "RESHARD_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Ignore the signals that a scheduler sends to a whole job, and stop when standard input ends
+    #[arg(long)]
+    until_input_ends: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -154,15 +159,27 @@ pub fn node(args: NodeArgs, command: &[OsString]) -> Result<()> {
     let given = args.settings;
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
     logs::start("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
-    match reshard_node::run(merge(given, file)?)? {
+    let config = merge(given, file)?;
+    let ending = if args.until_input_ends {
+        runtime::ignore_warnings();
+        reshard_node::run(config, || Ok(end_of_input()))?
+    } else {
+        let ending = reshard_node::run(config, runtime::stop_signal)?;
+        runtime::note_stop_signals()?;
+        ending
+    };
+    match ending {
         Ending::Stopped => Ok(()),
         Ending::NeedsRestart => restart(command),
     }
 }
 
+fn end_of_input() -> impl Future<Output = ()> {
+    tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink())).map(drop)
+}
+
 /// The process keeps its id, so whatever started it can still stop it.
 fn restart(command: &[OsString]) -> Result<()> {
-    runtime::note_stop_signals()?;
     logs::flush();
     if runtime::is_stopped() {
         return Ok(());

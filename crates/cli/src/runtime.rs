@@ -9,8 +9,9 @@ use std::{
     time::Duration,
 };
 
+use futures::TryFutureExt;
+use libc::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
 use reshard_base::{Context, Error, Result};
-use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::{
     runtime::Handle,
     signal::unix::{SignalKind, signal},
@@ -36,6 +37,11 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Runs a command until it ends or a signal ends it, and returns its exit code.
 pub fn run(command: impl Future<Output = Result<()>>) -> Result<u8> {
+    run_for_code(command.map_ok(|()| 0))
+}
+
+/// [`run`], for a command that gives its own exit code.
+pub fn run_for_code(command: impl Future<Output = Result<u8>>) -> Result<u8> {
     block_on(async {
         let stop = stop_signal()?;
         note_stop_signals()?;
@@ -49,14 +55,14 @@ pub fn run(command: impl Future<Output = Result<()>>) -> Result<u8> {
     })
 }
 
-async fn until_stopped(command: impl Future<Output = Result<()>>, stop: impl Future) -> Result<u8> {
+async fn until_stopped(command: impl Future<Output = Result<u8>>, stop: impl Future) -> Result<u8> {
     tokio::pin!(command);
     tokio::select! {
         outcome = &mut command => match outcome {
             Err(_) if must_stop() => Ok(INTERRUPTED),
-            outcome => outcome.map(|()| 0),
+            outcome => outcome,
         },
-        _ = stop => if MUST_FINISH.load(SeqCst) { command.await.map(|()| 0) } else { Ok(INTERRUPTED) },
+        _ = stop => if MUST_FINISH.load(SeqCst) { command.await } else { Ok(INTERRUPTED) },
     }
 }
 
@@ -112,6 +118,15 @@ pub fn stop_signal() -> Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Ignores the signals that a scheduler may send to all of a job's processes, to warn its command.
+pub fn ignore_warnings() {
+    let named = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGXCPU];
+    for signal in named.into_iter().chain(libc::SIGRTMIN()..=libc::SIGRTMAX()) {
+        // SAFETY: this installs no handler, so no code runs at the signal.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
 }
 
 /// Runs a future on another thread, until it ends or the result is dropped.

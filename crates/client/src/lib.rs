@@ -29,6 +29,7 @@ mod archive;
 mod errands;
 mod fleet;
 mod hold;
+mod job;
 mod keeper;
 mod local;
 mod memory;

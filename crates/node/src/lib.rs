@@ -54,7 +54,6 @@ use socket::LocalSocket;
 pub use socket::spare_socket;
 use tokio::{
     runtime::{Builder, Runtime},
-    signal::unix::{SignalKind, signal},
     sync::oneshot,
     task::JoinSet,
 };
@@ -142,14 +141,17 @@ pub fn survey(dir: &Path) -> Result<Survey> {
 /// Why a node has ended without an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// It got SIGTERM or SIGINT.
+    /// It was told to stop.
     Stopped,
     /// Its folder was lost, or its log was damaged or couldn't be opened. A new process with the same settings mends that.
     NeedsRestart,
 }
 
-/// Runs a node until SIGTERM or SIGINT.
-pub fn run(config: NodeConfig) -> Result<Ending> {
+/// Runs a node until the future from `stop` ends. That is called inside the node's runtime.
+pub fn run<Stop: Future<Output = ()>>(
+    config: NodeConfig,
+    stop: impl FnOnce() -> Result<Stop>,
+) -> Result<Ending> {
     let needed = if config.voter || config.store { Role::Node } else { Role::Stager };
     if !config.url.access().covers(needed) {
         return Err(Error::denied(format!(
@@ -169,7 +171,7 @@ pub fn run(config: NodeConfig) -> Result<Ending> {
     let control: Vec<Runtime> = control.into_iter().flatten().collect::<Result<_>>()?;
     let lane = |at: usize| control.get(at).unwrap_or(&data).handle().clone();
     let lanes = Lanes { raft: lane(0), catalog: lane(1), data: data.handle().clone() };
-    let result = data.block_on(serve(config, lanes));
+    let result = data.block_on(async { serve(config, lanes, stop()?).await });
     control.into_iter().chain([data]).for_each(Runtime::shutdown_background);
     result
 }
@@ -178,8 +180,8 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime> {
     Ok(Builder::new_multi_thread().worker_threads(threads.max(1)).thread_name(name).enable_all().build()?)
 }
 
-async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+async fn serve(config: NodeConfig, lanes: Lanes, stop: impl Future<Output = ()>) -> Result<Ending> {
+    let mut stop = std::pin::pin!(stop.fuse());
     let web = OptionFuture::from(config.http.as_ref().map(http::Server::bind)).await.transpose()?;
     let (host, endpoint) = (host_id(&config)?, Endpoint::new(&config.url)?);
     check_name("host", &host)?;
@@ -188,8 +190,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
     let folder = tokio::select! {
         folder = waiting::for_folder(&config, &tcp, &address, web.as_ref()) => folder?,
-        _ = terminate.recv() => return Ok(Ending::Stopped),
-        _ = interrupt.recv() => return Ok(Ending::Stopped),
+        () = &mut stop => return Ok(Ending::Stopped),
     };
     let dir = folder.path();
     let Started { node, folder, voter, tcp, unix } =
@@ -224,8 +225,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
             .then(|| voter_failure::await_the_disk(folder.catalog(), node.pulse.clone())),
     );
     let result = tokio::select! {
-        _ = terminate.recv() => Ok(Ending::Stopped),
-        _ = interrupt.recv() => Ok(Ending::Stopped),
+        () = &mut stop => Ok(Ending::Stopped),
         Some(error) = voter_failed => Err(error),
         Some(()) = log_opens => Ok(Ending::NeedsRestart),
         Some(Ok(error)) = beating.join_next() => Err(error),
@@ -249,7 +249,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let mut told_to_stop = matches!(result, Ok(Ending::Stopped));
     tracing::info!("the node has stopped");
     let result = result.or_else(|error| voter_failure::restart_if_damaged(&folder, error));
-    told_to_stop |= terminate.recv().now_or_never().or_else(|| interrupt.recv().now_or_never()).is_some();
+    told_to_stop |= stop.now_or_never().is_some();
     result.map(|ending| if told_to_stop { Ending::Stopped } else { ending })
 }
 

@@ -1,10 +1,12 @@
 """A network of namespaces from which no packet can leave, and whose processes end with the test."""
 
+import contextlib
 import functools
 import itertools
 import os
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -120,6 +122,14 @@ class Host:
 
     def cut_off(self):
         run("ip", "link", "delete", self._link)
+
+    def lose_power(self):
+        self.cut_off()
+        own = os.readlink(f"/proc/{self._keeper.pid}/ns/net")
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if os.readlink(path / "ns/net") == own:
+                    os.kill(int(path.name), signal.SIGKILL)
 
 
 def processes(*words):

@@ -124,7 +124,7 @@ def test_only_the_jobs_script_ends_its_nodes():
     job = slurm.submit("cluster.sbatch", script, f"--export={','.join(os.environ)}")
     until("the job has published", Path("published").exists)
     nodes = [processes("node", f"{host}:7400") for host in HOSTS]
-    for flags in ["--signal=USR1"], ["--signal=TERM"], ["--signal=USR2", "--batch"]:
+    for flags in ["--signal=USR1"], ["--signal=INT"], ["--signal=TERM"], ["--signal=USR2", "--batch"]:
         run("scancel", *flags, job)
     until("the command has been warned", Path("warned").exists)
 
@@ -164,20 +164,30 @@ def test_an_inference_job_keeps_its_stagers_through_a_warning_and_then_stops_the
     run("reshard", "init", "--dir=urls", f"--voters={GATEWAY}:7400")
     with open("voter.log", "w") as log:
         subprocess.Popen(["reshard", "node", "--dir=urls", "--voter", f"--listen={GATEWAY}:7400"], stderr=log)
-    script = (
-        "touch serving$SLURM_PROCID; until [[ -e go ]]; do sleep 0.1; done; test -S $RESHARD_SOCKET; exit 3"
-    )
+    script = """trap 'touch warned$SLURM_PROCID' USR2; touch serving$SLURM_PROCID
+        until [[ -e go ]]; do sleep 0.1 || true; done; test -S $RESHARD_SOCKET; exit 3"""
     source = (ROOT / "deploy/slurm/inference.sbatch").read_text()
     Path("inference.sbatch").write_text(source.replace("#SBATCH --gres=gpu:8\n", ""))
     job = slurm.submit(
         Path("inference.sbatch").absolute(),
-        f"trap '' USR1; {script}",
+        f"trap '' USR1 INT TERM; {script}",
         "--ntasks-per-node=1",
         RESHARD_URLS="urls",
     )
     until("the job serves", lambda: len(list(Path().glob("serving?"))) == 3)
-    run("scancel", "--signal=USR1", job)
+    for name in "USR1", "INT", "TERM", "USR2":
+        run("scancel", f"--signal={name}", job)
+    until("the last warning has come", lambda: len(list(Path().glob("warned?"))) == 3)
     Path("go").touch()
     status, output = slurm.finish(job)
     assert (status, output.count("the node has stopped")) == (3, 3), output
+    assert not slurm.leftovers()
+
+    script = "touch again; sleep infinity"
+    job = slurm.submit(
+        Path("inference.sbatch").absolute(), script, "--ntasks-per-node=1", RESHARD_URLS="urls"
+    )
+    until("the next job serves", Path("again").exists)
+    run("scancel", job)
+    slurm.finish(job)
     assert not slurm.leftovers()

@@ -1,6 +1,6 @@
 //! `reshard job resume` and `finish`, which carry models from one job's cluster to the next through an archive.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use clap::builder::FalseyValueParser;
 use futures::future::{join, join_all, try_join_all};
@@ -42,6 +42,9 @@ pub struct ResumeArgs {
     client: Client,
 }
 
+/// The exit code of a `finish` that has found no archive, and can't rule one out.
+const ARCHIVES_UNKNOWN: u8 = 10;
+
 #[derive(clap::Args)]
 pub struct FinishArgs {
     /// The archive that `resume` was given
@@ -50,9 +53,9 @@ pub struct FinishArgs {
     /// The models that must last there, even if they have lost that setting
     #[arg(long, env = "RESHARD_JOB_MODELS", value_delimiter = ',', value_name = "MODEL,...")]
     models: Vec<String>,
-    /// If no model must last, succeed even if the cluster doesn't answer
+    /// Let the job go on changing its models. What it then changes takes another `finish`
     #[arg(long)]
-    if_reachable: bool,
+    keep_open: bool,
     #[command(flatten)]
     client: Client,
 }
@@ -117,8 +120,8 @@ async fn set_archive(
     store.configure_with_archive(model, (None, None, None), options, timeout).await.map(drop)
 }
 
-/// One failure cuts no other upload short.
-pub async fn finish(FinishArgs { archive, mut models, if_reachable, client }: FinishArgs) -> Result<()> {
+/// Returns the exit code. One failure cuts no other upload short.
+pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: FinishArgs) -> Result<u8> {
     // A variable that is empty counts as unset.
     let url = archive.unwrap_or_default();
     models.retain(|model| !model.is_empty());
@@ -127,38 +130,50 @@ pub async fn finish(FinishArgs { archive, mut models, if_reachable, client }: Fi
     }
     let (start, timeout) = (Instant::now(), client.bulk_timeout());
     let left = || timeout.saturating_sub(start.elapsed());
-    let reached = async {
-        let store = client.connect().await?;
-        let status = store.status(if models.is_empty() { client.timeout() } else { timeout }).await?;
-        Result::Ok((store, status))
-    };
-    let (store, status) = match reached.await {
-        Err(error @ Error { kind: ErrorKind::Timeout | ErrorKind::Unavailable, .. })
-            if if_reachable && models.is_empty() =>
-        {
-            output::complain(format_args!(
-                "the cluster doesn't answer, so nothing more is archived: {error}"
-            ));
-            return Ok(());
+    let store = client.connect().await?;
+    if models.is_empty() {
+        match finish_if_nothing_lasts(&store, keep_open, client.timeout()).await {
+            Ok(true) => return Ok(0),
+            Ok(false) => {}
+            Err(error) if error.kind == ErrorKind::Timeout => {
+                output::complain(format_args!(
+                    "no voter that answers knows of an archive, but only a majority can rule one out: {error}"
+                ));
+                return Ok(ARCHIVES_UNKNOWN);
+            }
+            Err(error) => return Err(error),
         }
-        reached => reached?,
+    }
+    let archives = store.status(left()).await?.archives;
+    let set_again = async |model: &String| match archives
+        .iter()
+        .any(|it| it.model == *model && it.settings.url == url.trim_end_matches('/'))
+    {
+        true => Ok(()),
+        false => set_archive(&store, model, &url, None, left()).await,
     };
+    let settings = join_all(models.iter().map(set_again)).await;
+    if !keep_open {
+        store.finish_job(left()).await?;
+    }
+    let status = store.status(left()).await?;
     let complete = async |model: &String| {
-        let is_set = status
-            .archives
-            .iter()
-            .any(|it| it.model == *model && it.settings.url == url.trim_end_matches('/'));
-        if models.contains(model) && !is_set {
-            set_archive(&store, model, &url, None, left()).await?;
-        }
         let pushed = push_last(&store, &status, model, left).await;
         let waited = store.wait_archived(model, None, left()).await;
         let status =
             pushed.context(|| format!("cannot archive the last version of {model:?}")).and(waited)?;
         client.format.announce(&status, || archive::describe(&status))
     };
-    let lasting = BTreeSet::from_iter(status.archives.iter().map(|it| &it.model).chain(&models));
-    join_all(lasting.into_iter().map(&complete)).await.into_iter().collect()
+    let uploads = join_all(status.archives.iter().map(|it| complete(&it.model))).await;
+    settings.into_iter().chain(uploads).collect::<Result<()>>().map(|()| 0)
+}
+
+/// Returns whether no model has an archive. Such a job waits only briefly for a catalog that may never come back.
+async fn finish_if_nothing_lasts(store: &Store, keep_open: bool, timeout: Duration) -> Result<bool> {
+    if !keep_open && !store.has_archives(timeout).await? {
+        store.finish_job(timeout).await?;
+    }
+    Ok(!store.has_archives(timeout).await?)
 }
 
 /// Pushes the newest version that isn't lost. That may never be saved, so the newest that is saved doesn't wait for it.

@@ -36,7 +36,7 @@ pub enum JobCommand {
     },
     /// Restore each model's newest archived version, if there is one, and archive the model from now on
     Resume(lasting::ResumeArgs),
-    /// Archive the last version of each model that has an archive, and wait for all that are due
+    /// End all changes to the models that have an archive, archive their last versions, and wait for all that are due
     Finish(lasting::FinishArgs),
 }
 
@@ -80,7 +80,7 @@ pub fn job(command: JobCommand, program: &[OsString]) -> Result<u8> {
         JobCommand::Node(args) => runtime::block_on(node::node(args, program)).map(|()| 0),
         JobCommand::Url { job, timeout } => runtime::run(print_url(&job, timeout)),
         JobCommand::Resume(args) => runtime::run(lasting::resume(args)),
-        JobCommand::Finish(args) => runtime::run(lasting::finish(args)),
+        JobCommand::Finish(args) => runtime::run_for_code(lasting::finish(args)),
     }
 }
 

@@ -6,24 +6,21 @@ use std::{
     fs,
     os::unix::net::UnixStream,
     path::{self, Path, PathBuf},
+    process::Stdio,
     time::Duration,
 };
 
 use futures::FutureExt;
 use reshard_base::{Context, Error, ErrorKind, NodeId, Result};
 use reshard_net::{Role, Url};
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::{
-    process::{Child, Command},
-    time::timeout,
-};
+use tokio::{process::Command, time::timeout};
 
 use super::{
     Job, SECRET_VARIABLE,
     ending::{self, Ending},
     folder::Folder,
 };
-use crate::{exit_code, output, up::child_node};
+use crate::{exit_code, output, runtime, up::child_node};
 
 /// How a node ends whose settings are wrong, or whose port is taken.
 const REFUSALS: [ErrorKind; 2] = [ErrorKind::InvalidArgument, ErrorKind::Conflict];
@@ -56,7 +53,7 @@ pub struct NodeArgs {
 
 pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
     let ending = if args.until_input_ends {
-        ending::ignore_warnings();
+        runtime::ignore_warnings();
         ending::by_input()
     } else {
         ending::by_signal()?
@@ -72,10 +69,7 @@ pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
         true => Folder::find(&args.dir, &admin, args.index)?,
         false => Folder::make(&args.dir, &admin, args.index, &variables(&args, &admin)?)?,
     };
-    let mut command = command(&args, &admin, &folder.path, program)?;
-    if args.until_input_ends {
-        ending::block_warnings(&mut command);
-    }
+    let command = command(&args, &admin, &folder.path, program)?;
     let has_archive = env::var_os(ARCHIVE_VARIABLE).is_some_and(|it| !it.is_empty());
     let is_kept = ending.map(|ending| match ending {
         Ending::Delete => false,
@@ -118,6 +112,7 @@ fn command(args: &NodeArgs, admin: &Url, folder: &Path, program: &[OsString]) ->
     let mut command = child_node(program);
     command.arg("node").arg("--dir").arg(folder).args(["--advertise", address]);
     command.args([format!("--voter={votes}"), format!("--store={stores}")]);
+    command.arg("--until-input-ends").stdin(Stdio::piped());
     command.env("RESHARD_URL", url.reveal()).env_remove("RESHARD_URL_FILE").env_remove(SECRET_VARIABLE);
     let defaults = [("RESHARD_LISTEN", format!("{everywhere}:{port}")), ("RESHARD_HOST_ID", address.clone())];
     command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
@@ -128,12 +123,13 @@ fn command(args: &NodeArgs, admin: &Url, folder: &Path, program: &[OsString]) ->
 async fn keep_running(mut command: Command, mut ending: impl Future<Output = bool> + Unpin) -> Result<bool> {
     let mut is_first = true;
     loop {
-        let status = match command.spawn() {
-            Ok(mut child) => tokio::select! {
+        let status = match command.spawn().map(|mut child| (child.stdin.take(), child)) {
+            Ok((input, mut child)) => tokio::select! {
                 biased;
                 is_kept = &mut ending => {
                     // What a clean stop would save may be about to be deleted.
-                    if is_kept { stop_cleanly(&mut child).await } else { _ = child.kill().await }
+                    if is_kept { drop(input) } else { _ = child.start_kill() }
+                    _ = child.wait().await;
                     return Ok(is_kept);
                 }
                 status = child.wait() => status,
@@ -147,21 +143,11 @@ async fn keep_running(mut command: Command, mut ending: impl Future<Output = boo
             return Err(Error::new(kind, "the node cannot start, for the cause that it has logged"));
         }
         is_first = false;
-        // A scheduler's signal reaches the node too, and its exit is then no news.
         if let Ok(ending) = timeout(RESTART_PAUSE, &mut ending).await {
             return Ok(ending);
         }
         let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
         output::complain(format_args!("The node ended ({status}), and starts again."));
-    }
-}
-
-/// A node ignores the signal until it has installed its handler, so it is repeated.
-async fn stop_cleanly(node: &mut Child) {
-    // There is no id once the process is reaped.
-    while let Some(id) = node.id().and_then(|id| Pid::from_raw(id as i32)) {
-        _ = kill_process(id, Signal::INT);
-        _ = timeout(RESTART_PAUSE, node.wait()).await;
     }
 }
 

@@ -40,7 +40,7 @@ async fn a_job_that_only_reads_adds_nothing_and_two_that_train_are_a_conflict() 
     let second = resumed(&[]).await;
     archive(&first, 2).await;
     let id = listed(&first, "id")[1].as_str().unwrap().to_owned();
-    job(&second, "finish", &[]).ok();
+    job(&second, "finish", &["--keep-open"]).ok();
     assert_newest(&first, 2).await;
     restore(&first, &["--version", "1", "--as", "copy"]).ok();
 
@@ -74,7 +74,7 @@ async fn a_job_hands_on_its_newest_version_that_exists_with_its_pins() {
     check_fetch(&second.store, MODEL, Selector::Pin("last".into()), &cut(&weights(2), &[])).await;
     run(&second, &["configure", MODEL, "--no-archive"]).ok();
     second.publish(&weights(4)).await.unwrap();
-    job(&second, "finish", &[]).ok();
+    job(&second, "finish", &["--keep-open"]).ok();
     assert_newest(&second, 4).await;
     run(&second, &["unpin", MODEL, "last"]).ok();
     run(&second, &["rm", MODEL]).ok();
@@ -84,15 +84,30 @@ async fn a_job_hands_on_its_newest_version_that_exists_with_its_pins() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_a_job_without_an_archive_can_finish_without_its_cluster() {
-    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
-    rig.kill(0);
-    let (home, finish) = (Home::new(), ["job", "finish", "--if-reachable", "--timeout=1"]);
-    let with = |args: &[&str]| {
-        Ran::of(home.command(&finish).args(args).env("RESHARD_URL", rig.url().unwrap().reveal()))
-    };
-    with(&[]).ok();
-    with(&["--archive", URL, "--models", MODEL]).fails(Unavailable, &["no voter"]);
+async fn no_job_is_finished_without_its_catalog_and_one_with_an_archive_fails() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    for has_archive in [false, true] {
+        let rig = Rig::launch(&[BOTH, BOTH, BOTH], &[]).await;
+        if has_archive {
+            run(&rig, &["configure", MODEL, "--archive", URL]).ok();
+        }
+        let leader = rig.leader().await;
+        (0..3).filter(|host| *host != leader).for_each(|host| rig.kill(host));
+        let (home, finish) = (Home::new(), ["job", "finish", "--timeout=5"]);
+        let ran = Ran::of(home.command(&finish).env("RESHARD_URL", rig.url().unwrap().reveal()));
+        match has_archive {
+            true => _ = ran.fails(Timeout, &["catalog"]),
+            false => assert_eq!(ran.code, Some(10)),
+        }
+        rig.kill(leader);
+        let mut finish = home.command(&finish);
+        Ran::of(
+            finish
+                .args(["--archive", URL, "--models", MODEL])
+                .env("RESHARD_URL", rig.url().unwrap().reveal()),
+        )
+        .fails(Unavailable, &["no voter"]);
+    }
 }
 
 /// Release 0.5 wrote the fixture. Three jobs of "policy" followed each other: steps 10 and 20, then 20 and 30, and then 5
@@ -172,13 +187,13 @@ async fn jobs_that_change_pins_at_once_are_merged_unless_they_disagree() {
     let fourth = resumed(&[]).await;
     assert_eq!(pins_of(&fourth).await, all);
     let fifth = resumed(&["--id", id.as_str().unwrap()]).await;
-    job(&fourth, "finish", &[]).ok();
+    job(&fourth, "finish", &["--keep-open"]).ok();
     job(&fifth, "finish", &[]).ok();
     delete_series(&series).await;
     let sixth = resumed(&[]).await;
     assert_eq!(pins_of(&sixth).await, all);
     sixth.check(1, &weights(1)).await;
-    job(&sixth, "finish", &[]).ok();
+    job(&sixth, "finish", &["--keep-open"]).ok();
 
     // The sixth job has seen the fourth's manifest, but not this change.
     pin(&fourth, 1, "best").await;

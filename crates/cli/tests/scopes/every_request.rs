@@ -67,7 +67,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         Names | Quotas | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
         Revocations { .. } | Revoke { .. } | Promote { .. } => Gets::Refusal,
         Report(_) | Readers { .. } | WaitApplied { .. } | Follow(_) => Gets::Refusal,
-        Census | Clients(_) | FinishUpgrade => Gets::Refusal,
+        Census | Clients(_) | FinishUpgrade | ArchivedModels => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
         Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => Gets::Refusal,
@@ -197,6 +197,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Readers { model: model() },
         Fleets,
         Quotas,
+        ArchivedModels,
         WaitApplied { model: model(), version: 1, among: reshard_proto::Among::count(1), within_ms: 0 },
         Follow(message::FollowerReport {
             site: None,
@@ -220,7 +221,7 @@ fn forged_reader() -> message::ReaderReport {
     message::ReaderReport { model, name, host, ranks: 1, version: Some(1), ..Default::default() }
 }
 
-fn changes(store: NodeId) -> [Change; 15] {
+fn changes(store: NodeId) -> [Change; 16] {
     let (model, name) = (|| OTHER.to_owned(), || "pin".to_owned());
     [
         Change::Pin { model: model(), version: 1, name: name() },
@@ -233,6 +234,7 @@ fn changes(store: NodeId) -> [Change; 15] {
         Change::Fence { model: model() },
         Change::RemoveNode(store),
         Change::Revoke(1),
+        Change::FinishJob,
         Change::Quota { models: Scope::of([OWN]).unwrap(), limit_bytes: None },
         Change::Archive { model: model(), version: 1 },
         // Not even for its own model, since the stores would write with their credentials.

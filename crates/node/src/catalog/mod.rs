@@ -333,6 +333,12 @@ impl CatalogServer {
             Ok(subjects) => subjects,
             Err(error) => return refused(error),
         };
+        if matches!(asked.request, CatalogRequest::ArchivedModels)
+            && let models = self.voter.read(Catalog::archived_models)
+            && !models.is_empty()
+        {
+            return Ok(CatalogReply::unstamped(Ok(CatalogResponse::Names(models)), Vec::new()));
+        }
         if let Some(refusal) = self.check_history(seen, &asked) {
             return Ok(refusal);
         }

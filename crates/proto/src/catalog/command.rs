@@ -116,6 +116,7 @@ impl Command {
             {
                 FeatureLevel::SECOND
             }
+            Self::Change { change: Change::FinishJob, .. } => FeatureLevel::SECOND,
             Self::YieldArchivesOf(_) | Self::NoteDeaths { .. } => FeatureLevel::SECOND,
             Self::Uploaded { .. } | Self::MarkedRemoved(_) => FeatureLevel::SECOND,
             Self::Commit(commit) if commit.options.restored.is_some() => FeatureLevel::SECOND,
@@ -173,6 +174,8 @@ pub enum Change {
     Fence { model: String },
     /// Limits the bytes that these models keep between them, or ends that limit.
     Quota { models: Scope, limit_bytes: Option<u64> },
+    /// Ends the writer groups of the models that have an archive, and refuses all later changes to their versions and pins.
+    FinishJob,
 }
 
 /// What is fixed when a group is sealed.

@@ -8,6 +8,7 @@ mod archive;
 mod command;
 mod copies;
 mod descent;
+mod finishing;
 mod force;
 mod holds;
 mod launches;
@@ -126,6 +127,9 @@ pub struct Catalog {
     /// By model, the [`NewGroup::first_launch`] of the trainer that began last.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     newest_launches: BTreeMap<String, LaunchId>,
+    /// Whether there has been a [`Change::FinishJob`].
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    is_job_finished: bool,
     /// By publish, the model and the number of the oldest version that has its extents.
     published: BTreeMap<PublishId, (String, u64)>,
     last_group: u64,
@@ -381,6 +385,7 @@ impl Catalog {
             let world_size = processes.len() as u32;
             (0..).zip(processes).try_for_each(|(rank, process)| members.check(rank, world_size, *process))?;
         }
+        self.check_unfinished(&sealed.model)?;
         self.check_quotas_at_opening(&sealed.model, sealed.bytes)?;
         self.admit_launch(&sealed)?;
         self.last_group += 1;
@@ -512,6 +517,7 @@ impl Catalog {
     }
 
     fn change(&mut self, change: Change) -> Result<Outcome> {
+        self.check_change_lasts(&change)?;
         let level = self.feature_level();
         match change {
             Change::Pin { model, version, name } => {
@@ -538,6 +544,7 @@ impl Catalog {
                 }
                 let copies = copies.map(|count| self.check_copies(&name, count)).transpose()?;
                 archive.map(|change| self.configure_archive(&name, change)).transpose()?;
+                self.end_finished_groups();
                 if retain.is_some() || durability.is_some() || copies.is_some() {
                     self.models
                         .entry(name.clone())
@@ -558,6 +565,10 @@ impl Catalog {
             }
             Change::Archive { model, version } => {
                 self.edit(&model, |it| it.push_to_archive(version, level).map(|()| None))?
+            }
+            Change::FinishJob => {
+                self.is_job_finished = true;
+                self.end_finished_groups();
             }
             Change::Quota { models, limit_bytes } => self.set_quota(models, limit_bytes)?,
             Change::DrainSpare(node) => self.drain_spare(node)?,

@@ -462,6 +462,7 @@ impl State {
             | IsLost(_)
             | Models
             | Names
+            | ArchivedModels
             | Quotas
             | Fleets
             | Status => {
@@ -549,6 +550,7 @@ impl State {
                 models.map(|(name, model)| model.summary(catalog.parked_in(name))).collect(),
             ),
             Names => CatalogResponse::Names(models.map(|(name, _)| name.clone()).collect()),
+            ArchivedModels => CatalogResponse::Names(catalog.archived_models()),
             Quotas => CatalogResponse::Quotas(catalog.quotas_within(scope)),
             Fleets => self.fleets.summaries(step, scope),
             IsLost(extent) => CatalogResponse::Lost(self.repair.is_beyond_repair(step, &self.nodes, *extent)),

@@ -167,6 +167,9 @@ pub enum CatalogRequest {
     Follow(super::FollowerReport),
     /// Answered with `History`. It needs the second feature level.
     History { model: String, pin: Option<String> },
+    /// Answered with the `Names` of the models that have an archive. A voter that knows of any answers even if it doesn't lead.
+    /// It needs the second feature level.
+    ArchivedModels,
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
