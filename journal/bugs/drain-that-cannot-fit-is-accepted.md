@@ -14,14 +14,15 @@ A store was replaced by a smaller one. The drain filled that and never ended, an
 
 ## Fix
 
-Only stores that may take some copy count. A model that has published within an hour is spared room as if its writer were open. A store checks a copy's room in memory too.
+Only stores that may take some copy count. The leader and the store check the room in memory too. Sparing room for closed writers [was tried and undone](drain-refused-after-a-single-publish.md).
 
-The catalog has no extent's length, and heartbeats don't say what a store keeps in memory. So some drains that can't end are still accepted. They stop at the publishes' room, and `status` calls their copies overdue.
+The catalog has no extent's length, and heartbeats don't say what a store keeps in memory. So some drains that can't end are still accepted. They stop at the open writers' room, and `status` calls their copies overdue.
 
 ## Test
 
 `a_drain_is_refused_unless_the_others_have_room_beside_the_next_publishes` and `a_drains_copy_is_refused_where_it_would_take_the_publishes_room`. The first had counted a store that could take nothing.
+`test_a_drain_that_is_undone_meanwhile_does_not_say_drained` relied on such a drain being accepted, and now stalls it with a cut link.
 
 ## Cost
 
-A drain that would only just fit is refused for an hour after a publish.
+None.

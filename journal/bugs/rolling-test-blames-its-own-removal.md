@@ -18,3 +18,5 @@ The record check knew that rule. This test has a list of its own of the errors t
 
 The test was wrong. It now excuses a loss only if its reason is a removal, and the record shows that the load had begun to remove that very version of that model. Any other loss still fails it.
 It also passes over a last line that the load's end has cut short, as the record check does.
+
+Two models that didn't write the change have read it, and found the excuse narrow. It also covers a removal that failed, since one that timed out may have taken effect.

@@ -131,3 +131,21 @@ def test_work_that_no_call_waits_for_has_only_a_lease(cluster, store, model):
         assert holds() == [(1, 1)]
         with reader.stage(after=1, timeout=PATIENCE):
             assert holds() == [(1, 0)]
+
+
+@known_bug("short-stage-poll-holds-for-good")
+def test_a_poll_that_times_out_over_the_last_step_leaves_only_a_lease(cluster, store, model):
+    def lasting():
+        return [it["holds"] - it["leases"] for it in cluster.status()["holds"] if it["model"] == model]
+
+    publish(store, model, 1)
+    with reshard.connect() as own:
+        reader = own.reader(model, [reshard.Shard("w", np.zeros(1024, np.int32))])
+
+        def poll():
+            try:
+                return reader.stage(after=0, timeout=0)
+            except reshard.Timeout:
+                assert not any(lasting())
+
+        until(poll, "the version").close()

@@ -524,7 +524,7 @@ async fn a_drains_copy_is_refused_where_it_would_take_the_publishes_room() {
     for (durability, min_room_bytes, is_refused) in [
         (Durability::Disk, 1 << 19, false),
         (Durability::Disk, 1 << 21, true),
-        (Durability::Memory, 1, false),
+        (Durability::Memory, 1 << 21, false),
         (Durability::Memory, u64::MAX, true),
     ] {
         let State { id, digest } = state(1);

@@ -18,11 +18,11 @@ def test_a_voter_without_a_store_is_drained_at_once_and_the_last_two_stores_neve
 
 def test_a_drain_that_is_undone_meanwhile_does_not_say_drained(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"]).up()
-    # The only spare store has no room for the version, so the drain can't finish.
+    # The only spare store can't reach the version, so the drain can't finish.
     spare = cluster.hosts[3]
     spare.stop(signal.SIGTERM)
     publish(cluster.connect(), "m", 1, size=4 << 20)
-    spare.flags = ["--disk", "1MiB"]
+    cluster.cut([spare], cluster.hosts[1:3])
     cluster.up([spare])
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(cluster.cli, "drain", "h1", timeout=PATIENCE)

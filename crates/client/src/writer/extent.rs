@@ -23,7 +23,7 @@ use super::{
     sealed::Sealed,
     snapshot::{Difference, Packed},
     takers::{Taker, Takers},
-    waiting::Waiting,
+    waiting::{Shortfall, Waiting},
 };
 
 /// A version with fewer extents than this commits too soon for an early report to gain anything.
@@ -117,7 +117,7 @@ impl Extent {
                 break;
             };
             let error = shortfall.error();
-            let (elapsed, lack) = (began.elapsed(), self.lack(&shortfall.holders, durability));
+            let (elapsed, lack) = (began.elapsed(), self.lack(&shortfall, durability));
             if !waiting.goes_on(&shortfall, elapsed)
                 && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, self.rank().make_room(lack)))
                     .await
@@ -147,10 +147,11 @@ impl Extent {
         lacking as u32
     }
 
-    fn lack(&self, holders: &[String], durability: Durability) -> Lack {
-        let (rank, copies) = (self.rank().rank, self.note_copies(holders.len()));
+    fn lack(&self, shortfall: &Shortfall, durability: Durability) -> Lack {
+        let (rank, copies) = (self.rank().rank, self.note_copies(shortfall.holders.len()));
         let bytes = self.rank().outlook.lock().unstored_bytes.values().sum();
-        Lack { rank, durability, bytes, extent_bytes: self.copy_bytes(), holders: holders.to_vec(), copies }
+        let (holders, silent) = (shortfall.holders.clone(), shortfall.silent_hosts());
+        Lack { rank, durability, bytes, extent_bytes: self.copy_bytes(), holders, copies, silent }
     }
 
     /// How long it should take, to judge by the last whole extents.

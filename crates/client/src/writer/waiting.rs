@@ -32,6 +32,15 @@ impl Shortfall {
         self.is_mended_by(|error| error.is_transient() || error.kind == ErrorKind::Full)
     }
 
+    /// The hosts on which every store that was tried has failed for the time being.
+    pub fn silent_hosts(&self) -> Vec<String> {
+        let has_answered = |host: &String| {
+            self.holders.contains(host)
+                || self.failures.iter().any(|(it, error)| it == host && !error.is_transient())
+        };
+        self.failures.iter().map(|(host, _)| host).filter(|host| !has_answered(host)).cloned().collect()
+    }
+
     /// One failure of each kind. A lasting one leads, since an operator can act on it.
     pub fn error(&self) -> Error {
         let find = |transient| {

@@ -3,22 +3,16 @@
 //! The catalog doesn't know who is up, and the last heartbeat may be from a process that has since been killed. So a store
 //! counts only once it has spoken after the drain was asked for.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Error, NodeId, Result, timing::NODE_DEAD_AFTER};
 
-use super::{Call, Pending, Step, nodes::Nodes};
+use super::{Call, Pending, Step, nodes::Nodes, room::room_of};
 use crate::{
     Durability, ExtentId, Time,
-    catalog::{Change, Command, RequestId},
+    catalog::{Catalog, Change, Command, RequestId, Version},
     sizing::max_file_bytes,
 };
-
-/// A model with no open writer is in use for this long after a publish, since a job may open one for each save.
-const IN_USE_FOR: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
 struct Drain {
@@ -97,44 +91,46 @@ impl Drain {
 }
 
 /// The room that a store needs to take this extent from one that drains. It may be taking another at the same time.
-pub(super) fn min_room_bytes(step: &Step, extent: ExtentId) -> u64 {
-    let Some(version) = step.catalog.version_of(extent.publish) else { return 0 };
+pub(super) fn min_room_bytes(catalog: &Catalog, extent: ExtentId) -> u64 {
+    let Some(version) = catalog.version_of(extent.publish) else { return 0 };
     let extent_bytes = version.info.bytes / version.extents.len() as u64;
-    match publishes_bytes(step, version.info.durability, None) {
+    match publishes_bytes(catalog, version.info.durability, None) {
         0 => 0,
         spared => spared.saturating_add(max_file_bytes(2 * extent_bytes, 2)),
     }
 }
 
-/// The room that a drain's copies leave on each store: its share of one version of each model in use, of the size of the last.
-fn publishes_bytes(step: &Step, durability: Durability, without: Option<NodeId>) -> u64 {
-    let catalog = step.catalog;
-    let models = catalog.models.values().filter(|model| model.settings.durability == durability);
-    let bytes = models.map(|model| {
-        let open = model.group.and_then(|id| catalog.groups.get(&id)).filter(|group| group.ended.is_none());
-        let mut published = model.visible().map(|it| &it.info).filter(|it| it.reverted_to.is_none());
-        let bytes = match open.map(|group| &group.sealed) {
-            Some(group) => published
-                .rfind(|it| it.layout == group.layout)
-                .and_then(|it| it.stored_bytes())
-                .unwrap_or(group.bytes),
-            None => published
-                .next_back()
-                .filter(|it| u128::from(step.unix_ms.saturating_sub(it.time_ms)) < IN_USE_FOR.as_millis())
-                .map_or(0, |it| it.stored_bytes().unwrap_or(it.bytes)),
-        };
-        bytes.saturating_mul(model.settings.copies.count() as u64)
-    });
+/// The room that a drain's copies leave on each store: its share of one version of each open writer, of the size of the last.
+fn publishes_bytes(catalog: &Catalog, durability: Durability, without: Option<NodeId>) -> u64 {
+    let open = catalog.groups.values().filter(|group| group.ended.is_none()).map(|group| &group.sealed);
+    let bytes =
+        open.filter(|group| catalog.models[&group.model].settings.durability == durability).map(|group| {
+            let model = &catalog.models[&group.model];
+            let newest =
+                model.visible().rfind(|it| it.info.reverted_to.is_none() && it.info.layout == group.layout);
+            let bytes = newest.and_then(|version| version.info.stored_bytes()).unwrap_or(group.bytes);
+            bytes.saturating_mul(model.settings.copies.count() as u64)
+        });
     let stores = catalog.stores.iter().filter(|(id, store)| Some(**id) != without && !store.draining);
     bytes.fold(0, u64::saturating_add) / stores.count().max(1) as u64
 }
 
+/// About what the versions that are only in memory take on a store.
+fn memory_bytes(catalog: &Catalog, id: NodeId) -> u64 {
+    let versions = catalog.models.values().flat_map(|model| model.versions.values());
+    let share = |Version { info, extents, .. }: &Version| {
+        let held = extents.iter().filter(|placed| placed.holders.contains(&id)).count();
+        info.stored_bytes().unwrap_or(0) / extents.len().max(1) as u64 * held as u64
+    };
+    versions
+        .filter(|it| it.info.durability == Durability::Memory && it.info.reverted_to.is_none())
+        .map(share)
+        .sum()
+}
+
 /// Refuses a drain that could never end. A store that doesn't say how much it has may have any amount.
 fn check_room(step: &Step, nodes: &Nodes, id: NodeId) -> Result<()> {
-    let (catalog, standing) =
-        (step.catalog, |id| nodes.standing(step, id).filter(|it| it.capacity_bytes > 0));
-    let needed = standing(id).map_or(0, |it| it.capacity_bytes.saturating_sub(it.room_bytes));
-    let spared = publishes_bytes(step, Durability::Disk, Some(id));
+    let catalog = step.catalog;
     let all_holders = catalog.extents().map(|(_, placed)| placed.holders).filter(|it| it.contains(&id));
     let all_holders = BTreeMap::from_iter(all_holders.map(|it| (it.to_vec(), it)));
     let takes_any = |other: NodeId| {
@@ -145,13 +141,20 @@ fn check_room(step: &Step, nodes: &Nodes, id: NodeId) -> Result<()> {
     let others = catalog.stores.iter().filter(|(other, it)| {
         **other != id && !it.draining && !nodes.is_lost(step, **other) && takes_any(**other)
     });
-    let rooms =
-        others.map(|(other, _)| standing(*other).map_or(u64::MAX, |it| it.room_bytes.saturating_sub(spared)));
-    match rooms.fold(0, u64::saturating_add) {
-        room if room >= needed || all_holders.is_empty() => Ok(()),
-        room => Err(Error::conflict(format!(
-            "node {id} holds {needed} bytes, and the stores on hosts and in racks without the other copies have room for \
-             {room} beside the next publishes; add a store there, or `unpin` or `rm` versions first"
-        ))),
+    let disk_bytes = nodes.standing(step, id).map_or(0, |it| it.capacity_bytes.saturating_sub(it.room_bytes));
+    for (durability, needed) in
+        [(Durability::Disk, disk_bytes), (Durability::Memory, memory_bytes(catalog, id))]
+    {
+        let spared = publishes_bytes(catalog, durability, Some(id));
+        let rooms =
+            others.clone().map(|(other, _)| room_of(step, nodes, *other, durability).saturating_sub(spared));
+        let room = rooms.fold(0, u64::saturating_add);
+        if room < needed && !all_holders.is_empty() {
+            return Err(Error::conflict(format!(
+                "node {id} holds {needed} bytes, and the stores on hosts and in racks without the other copies have room for \
+                 {room} beside the open writers' next versions; add a store there, or `unpin` or `rm` versions first"
+            )));
+        }
     }
+    Ok(())
 }

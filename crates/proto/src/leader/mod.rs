@@ -488,13 +488,11 @@ impl State {
     /// earlier release has applied must give the same result again.
     fn check_growth(&mut self, step: &mut Step, request: &CatalogRequest) -> Result<()> {
         use catalog::Change::{MovePin, Pin};
-        let check = |model: &str| {
-            catalog::check_size(self.catalog_bytes.0)?;
-            match self.quotas_past_their_share.iter().any(|models| models.has(model)) {
-                true => Err(catalog::past_its_share(model)),
-                false => Ok(()),
-            }
+        let check_share = |model: &str| match self.quotas_past_their_share.iter().any(|it| it.has(model)) {
+            true => Err(catalog::past_its_share(model)),
+            false => Ok(()),
         };
+        let check = |model: &str| catalog::check_size(self.catalog_bytes.0).and_then(|()| check_share(model));
         match request {
             // The rank hears of it as of any end of its group, which also settles that the publish never commits.
             CatalogRequest::Receipt(receipt) => {
@@ -507,6 +505,7 @@ impl State {
                 Ok(())
             }
             CatalogRequest::Change { change: Pin { model, .. } | MovePin { model, .. }, .. } => check(model),
+            CatalogRequest::Revert { model, .. } => check_share(model),
             _ => Ok(()),
         }
     }

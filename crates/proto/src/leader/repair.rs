@@ -447,7 +447,8 @@ impl Repair {
         let insists = need < Need::Draining && best_rank > 0;
         let lacks_only_deltas = need == Need::Gap
             || need == Need::Levelling && self.levelling.returns_since(catalog, extent).is_some();
-        let min_room_bytes = if need == Need::Draining { draining::min_room_bytes(step, extent) } else { 0 };
+        let min_room_bytes =
+            if need == Need::Draining { draining::min_room_bytes(catalog, extent) } else { 0 };
         let versions =
             catalog.model_of(extent.publish).into_iter().flat_map(|it| catalog.models[it].versions.values());
         let of_chain =

@@ -14,7 +14,7 @@ use reshard_plan::MAX_EXTENT_BYTES;
 
 use super::{Pending, Step, holds::Holds, nodes::Nodes, predecessor, publishing::Publishes};
 use crate::{
-    Durability, ExtentId, HoldId, PublishId, Tenure, Time,
+    Durability, ExtentId, HoldId, Tenure, Time,
     catalog::{Command, Version},
     message::Lack,
     sizing::max_file_bytes,
@@ -170,23 +170,19 @@ fn surplus<'a>(step: &Step<'a>, holds: &Holds) -> BTreeMap<&'a str, Surplus> {
             surplus.has_archived |= model.kept_only_for_archive().any(|kept| kept == number);
         }
         let version = &model.versions[&number];
-        let PublishId { group, sequence } = version.info.publish;
-        let follows =
-            last.replace((may_yield, group, sequence.wrapping_add(1))) == Some((may_yield, group, sequence));
-        add_bytes(
-            if may_yield { &mut surplus.bytes_now } else { &mut surplus.bytes_later },
-            version,
-            follows,
-        );
+        let chain = (name, may_yield, version.info.layout);
+        let steps =
+            last.replace((chain, number)).filter(|(it, _)| *it == chain).map(|(_, last)| number - last);
+        add_bytes(if may_yield { &mut surplus.bytes_now } else { &mut surplus.bytes_later }, version, steps);
     }
     models
 }
 
 /// Adds the most that deleting a version frees on each store. A delta may take its base with it.
 ///
-/// If the version `follows` one that has been counted, that base has been too. It then adds its own files, and its share of
+/// If it is so many `steps` after one that has been counted, that base has been too. Each step then adds a delta, and its share of
 /// later bases: a store writes one for every so many deltas, or once they are as long.
-fn add_bytes(by_store: &mut BTreeMap<NodeId, u64>, version: &Version, follows: bool) {
+fn add_bytes(by_store: &mut BTreeMap<NodeId, u64>, version: &Version, steps: Option<u64>) {
     let mut counts = BTreeMap::<NodeId, u64>::new();
     version
         .extents
@@ -197,11 +193,8 @@ fn add_bytes(by_store: &mut BTreeMap<NodeId, u64>, version: &Version, follows: b
     for (store, count) in counts {
         let bytes = version.info.bytes.min(count * MAX_EXTENT_BYTES as u64);
         let whole = max_file_bytes(bytes, count);
-        let own = version
-            .info
-            .stored_bytes()
-            .filter(|_| follows)
-            .map_or(u64::MAX, |it| 2 * it + whole / DELTAS_PER_BASE);
+        let step = version.info.stored_bytes().map(|it| 2 * it + whole / DELTAS_PER_BASE);
+        let own = step.zip(steps).map_or(u64::MAX, |(bytes, steps)| bytes.saturating_mul(steps));
         *by_store.entry(store).or_default() += own.min(files * whole);
     }
 }
@@ -215,8 +208,11 @@ fn may_fit<'a>(
     freed: impl Iterator<Item = &'a BTreeMap<NodeId, u64>> + Clone,
 ) -> bool {
     let (mut total, mut hosts) = (0, BTreeSet::new());
-    for (id, store) in
-        step.catalog.stores.iter().filter(|(id, it)| !it.draining && !nodes.is_lost(step, **id))
+    for (id, store) in step
+        .catalog
+        .stores
+        .iter()
+        .filter(|(id, it)| !it.draining && !nodes.is_lost(step, **id) && !lack.silent.contains(&it.host))
     {
         let room = freed
             .clone()
@@ -233,7 +229,7 @@ fn may_fit<'a>(
     total >= lack.bytes && hosts.len() >= lack.copies as usize
 }
 
-fn room_of(step: &Step, nodes: &Nodes, store: NodeId, durability: Durability) -> u64 {
+pub(super) fn room_of(step: &Step, nodes: &Nodes, store: NodeId, durability: Durability) -> u64 {
     let room = nodes.standing(step, store).and_then(|it| match durability {
         Durability::Disk => (it.capacity_bytes > 0).then_some(it.room_bytes),
         Durability::Memory => it.memory_room_bytes,

@@ -388,6 +388,9 @@ pub struct Lack {
     pub holders: Vec<String>,
     /// How many more it needs.
     pub copies: u32,
+    /// The hosts whose stores don't answer the rank, so that their room is of no use to it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silent: Vec<String>,
 }
 
 /// A version and where its bytes are.

@@ -94,6 +94,7 @@ fn the_models_of_one_quota_leave_half_of_the_catalog_to_the_others() {
 
     set_quota(&mut rig, 12, MODEL);
     assert_refused(pin(&mut rig, 2), ErrorKind::Full, "half of the catalog");
+    assert_refused(rig.ask(crate::reverts::revert(3, 1)), ErrorKind::Full, "half of the catalog");
     let refused = rig.ask(closing(PublishId { sequence: 1, ..FIRST }, 0, [1, 2], Default::default()));
     assert_refused(refused, ErrorKind::Full, "half of the catalog");
 }

@@ -67,16 +67,47 @@ fn nothing_yields_to_a_publish_that_would_not_fit_even_then() {
     assert_eq!(ask(rig, 1, 4, 1), (false, [2, 2]));
 }
 
-#[test]
-fn versions_that_share_a_base_free_it_only_once() {
-    let rig = &mut with_two_archives();
+/// Model "a" has eight small deltas more, of which every second one has been removed.
+fn with_sparse_versions() -> Rig {
+    let mut rig = with_two_archives();
     for sequence in 2..10 {
         let extents = vec![Placed { is_delta: true, ..placed([1, 2]) }];
         let footprint = Some(Footprint { stored_bytes: 1 << 14, ..Default::default() });
         rig.catalog.apply(Command::Commit(Commit { extents, footprint, ..commit(1, sequence) })).unwrap();
     }
+    for version in [4, 6, 8] {
+        let change = Change::Remove { model: "a".into(), version: Some(version) };
+        rig.catalog.apply(Command::Change { request: version.into(), change }).unwrap();
+    }
+    rig
+}
+
+#[test]
+fn versions_that_share_a_base_free_it_only_once() {
+    let rig = &mut with_sparse_versions();
     let kept = rig.catalog.models["a"].versions.len();
     assert_eq!([0, 1].map(|rank| ask(rig, rank, 12, 1)), [(false, [kept, 2]); 2]);
+}
+
+/// It is expected to fail: see `journal/bugs/hopeless-publish-still-deletes-due-versions.md`.
+#[test]
+#[should_panic(expected = "would yield in vain")]
+fn a_base_that_a_retained_version_rests_on_counts_as_no_room() {
+    assert!(!ask(&mut with_sparse_versions(), 0, 4, 1).0, "they would yield in vain");
+}
+
+#[test]
+fn the_room_of_a_store_that_the_rank_cannot_reach_does_not_count() {
+    let rig = &mut with_two_archives();
+    rig.pass(1, &beats(16)[2..]);
+    let host = rig.catalog.stores[&NodeId(3)].host.clone();
+    for (silent, may_come) in [(vec![host], false), (vec![], true)] {
+        let lack = Lack { bytes: 12 * MIB, extent_bytes: MIB, copies: 1, silent, ..Default::default() };
+        assert_eq!(
+            rig.ask(CatalogRequest::MakeRoom { group: 2, lack }),
+            Ok(CatalogResponse::RoomMayCome(may_come))
+        );
+    }
 }
 
 #[test]
@@ -90,21 +121,16 @@ fn the_publishers_own_model_yields_first_and_another_only_if_that_is_too_little(
 
 #[test]
 fn a_drain_is_refused_unless_the_others_have_room_beside_the_next_publishes() {
-    let drain = |room, are_closed| {
+    let drain = |room| {
         let mut rig = with_two_archives();
-        for group in (1..=2).filter(|_| are_closed) {
-            rig.catalog.apply(Command::EndGroup { group, reason: Error::conflict("closed") }).unwrap();
-        }
         let call =
             rig.send(CatalogRequest::Change { request: 9.into(), change: Change::DrainSpare(NodeId(1)) });
         rig.pass(3, &beats(room));
         rig.reply(call).unwrap()
     };
     // Store 2 has the other copies, so only store 3 can take any.
-    for are_closed in [false, true] {
-        assert_refused(drain(8, are_closed), ErrorKind::Conflict, "have room for");
-        assert_eq!(drain(9, are_closed), Ok(CatalogResponse::Done));
-    }
+    assert_refused(drain(8), ErrorKind::Conflict, "have room for");
+    assert_eq!(drain(9), Ok(CatalogResponse::Done));
 }
 
 #[test]
