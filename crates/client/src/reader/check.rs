@@ -64,6 +64,13 @@ impl<'a> Check<'a> {
             Some(mirror) => Ok(self.copy_from(mirror)?),
             None => self.assess_supply()?,
         };
+        if let Ok(Work::FromMirror { mirror, apply, .. }) = &work
+            && !mirror.is_sound(matches!(self.goal, Goal::Part { .. }).then_some(apply))
+        {
+            tracing::warn!("bits have flipped in this reader's mirror, so it takes the version whole");
+            self.forget(mirror);
+            return Ok(Err(Lack::Everything(Relapse::SpillFailed)));
+        }
         Ok(work.map(|work| Checked {
             standing: self.standing.clone(),
             stage: self.stage.clone(),
@@ -72,20 +79,24 @@ impl<'a> Check<'a> {
             memory_may_fail: matches!(self.goal, Goal::Arrays(memory, _) if memory.may_fail()),
             was_overwritten: self.progress.was_overwritten,
             is_empty: self.goal.is_empty_part(),
+            has_waited: false,
         }))
     }
 
     fn assess_supply(&mut self) -> Result<Result<Work, Lack>> {
-        let work = match self.progress.supply.clone() {
-            Supply::Whole(whole) => self.assess_whole(whole)?,
-            Supply::Patches(patches) => self.assess_patches(patches)?,
-        };
-        if matches!(&work, Ok(Work::FromMirror { mirror, .. }) if !mirror.is_sound()) {
-            tracing::warn!("bits have flipped in this reader's mirror, so it takes the version whole");
-            *self.standing.base.lock() = Base::Nowhere;
-            return Ok(Err(Lack::Everything(Relapse::SpillFailed)));
+        match self.progress.supply.clone() {
+            Supply::Whole(whole) => self.assess_whole(whole),
+            Supply::Patches(patches) => self.assess_patches(patches),
         }
-        Ok(work)
+    }
+
+    /// The reader's own mirror stays if it is another.
+    fn forget(&self, damaged: &Arc<Mirror>) {
+        self.stage.mirror.lock().take_if(|mirror| Arc::ptr_eq(mirror, damaged));
+        let mut base = self.standing.base.lock();
+        if matches!(&*base, Base::Mirror(mirror) if Arc::ptr_eq(mirror, damaged)) {
+            *base = Base::Nowhere;
+        }
     }
 
     /// Pulls until nothing is lacking.

@@ -84,11 +84,12 @@ impl Unfinished {
             memory_may_fail: false,
             was_overwritten,
             is_empty: false,
+            has_waited: false,
         }
     }
 }
 
-const CHANGED: &str = "something else has written the arrays since they were checked";
+const CHANGED: &str = "bits have flipped in this reader's memory, or something else has written the arrays since they were checked";
 const CONTRADICTORY: &str =
     "some arrays are one memory that is mapped twice, but the version gives them different values";
 const SPILL_FAILED: &str = "the staging buffer or the spill file failed in mid-write";
@@ -123,6 +124,8 @@ pub struct Checked {
     pub(super) was_overwritten: bool,
     /// Whether the destinations are a part with no element.
     pub(super) is_empty: bool,
+    /// Whether the caller has had it since the check, for a vote that may have taken any time.
+    pub(super) has_waited: bool,
 }
 
 impl Checked {
@@ -136,6 +139,7 @@ impl Checked {
             memory_may_fail: false,
             was_overwritten: false,
             is_empty: false,
+            has_waited: false,
         }
     }
 
@@ -159,8 +163,27 @@ impl Checked {
             || matches!(self.sharing, Some(Sharing::Shared | Sharing::Aliased))
     }
 
+    /// For a caller that writes it later.
+    pub(super) fn for_later(self) -> Self {
+        Self { has_waited: true, ..self }
+    }
+
+    /// Whether bits have flipped in its mirror or its patches. A buffer is checked as it is copied.
+    fn has_flips(&self) -> bool {
+        match &self.work {
+            Work::FromMirror { mirror, apply, .. } => {
+                !mirror.is_sound(self.sharing.is_none().then_some(apply))
+            }
+            Work::Patch(patches, _) => !patches.damaged(self.bound()).is_empty(),
+            Work::Nothing(_) | Work::FromWhole { .. } | Work::Rest(_) => false,
+        }
+    }
+
     /// An error means that nothing was written.
     pub(super) fn try_write(self, memory: &mut dyn ViewMemory) -> Result<Written> {
+        if self.has_waited && self.has_flips() {
+            return Ok(Written::Lacking { is_torn: false });
+        }
         if self.sharing.map_or(memory.may_be_mapped_twice(), |it| it == Sharing::Aliased) {
             refuse_mapped_twice(&memory.spans())?;
         }

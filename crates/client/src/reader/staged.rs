@@ -198,14 +198,16 @@ impl Staged {
     pub async fn check(&self, destinations: &dyn ViewMemory, timeout: Duration) -> Result<Checked> {
         let _pause = self.stage.meter.pause();
         let check = self.run_check(|| self.begin(None, destinations), &self.source, Runner::Callers);
-        self.within(&self.source, timeout, check).await
+        self.within(&self.source, timeout, check).await.map(Checked::for_later)
     }
 
     /// The first step of [`Self::copy`].
     pub async fn check_part(&self, part: &[Shard], timeout: Duration) -> Result<Checked> {
         let _pause = self.stage.meter.pause();
         let begin = || Ok(Check::new(&self.standing, &self.stage, Goal::part(&self.stage.hold.bound, part)?));
-        self.within(&self.source, timeout, self.run_check(begin, &self.source, Runner::Callers)).await
+        self.within(&self.source, timeout, self.run_check(begin, &self.source, Runner::Callers))
+            .await
+            .map(Checked::for_later)
     }
 
     /// Runs the check that `begin` gives, and once more if its pull lacked room that the reader could free.
