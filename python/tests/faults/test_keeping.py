@@ -172,3 +172,26 @@ def test_an_import_waits_for_the_room_of_a_version_that_was_just_removed(make_cl
             host.node.send_signal(signal.SIGCONT)
         assert importing.result().returncode == 0, importing.result()
     trainer.close()
+
+
+def test_a_publish_leaves_a_hung_disk_for_a_store_that_gets_room(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"], slow_disks=True)
+    _, small, sick = cluster.of("store")
+    small.flags = ["--disk", "16MiB"]
+    store, array = cluster.up().connect(), noise(9 << 20)
+    sick.slow_file.write_text(str(20 * 1000 * 2 * PATIENCE))
+    with store.writer("old", [reshard.Shard("w", array)], timeout=PATIENCE) as writer:
+        writer.publish().wait(PATIENCE)
+    writer = store.writer("m", [reshard.Shard("w", array)], timeout=PATIENCE)
+    commit = writer.publish()
+
+    def has_tried_all():
+        with pytest.raises(reshard.Timeout) as raised:
+            commit.wait(0.5)
+        return "can't store two copies" in str(raised.value)
+
+    until(has_tried_all, "the writer to try every store")
+    until(lambda: "hangs" in str(cluster.status().get("problems")), "the disk to hang")
+    assert cluster.cli("rm", "old").returncode == 0
+    assert commit.wait(PATIENCE) == 1
+    assert (store.get("m", "w", timeout=PATIENCE) == array).all()

@@ -30,6 +30,7 @@ use crate::{
     compactor::Compactor,
     copy::ExtentCopy,
     header::{DeltaFrame, Header},
+    health::Verdict,
     repairer::Repairer,
     verifier::{Check, Verifier},
 };
@@ -41,6 +42,12 @@ impl Offer {
     /// Whether it needs the disk, and another store's would do.
     fn may_leave(&self) -> bool {
         self.durability == Durability::Disk && !self.insists
+    }
+
+    /// Whether its writer is sent away. Even one that insists can't wait for a disk that hangs, since it would neither ask
+    /// for room elsewhere nor ever give up.
+    fn is_refused_by(&self, disk: &Verdict) -> bool {
+        disk.is_slow && self.may_leave() || disk.hangs && self.durability == Durability::Disk
     }
 
     /// The sending of so many bytes for it.
@@ -138,8 +145,7 @@ impl Ingest {
         offer: &Offer,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T, Failure> {
-        working(connection, self.chains.unless_disk(|disk| disk.is_slow && offer.may_leave(), Box::pin(work)))
-            .await
+        working(connection, self.chains.unless_disk(|disk| offer.is_refused_by(disk), Box::pin(work))).await
     }
 
     /// Keeps the extent as a delta if it can, and otherwise whole.
