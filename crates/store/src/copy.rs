@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, checksum};
 use reshard_memory::Buffer;
+use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
     Seal,
     chain::{Link, State},
@@ -48,9 +49,12 @@ pub(super) struct ExtentCopy {
     /// The tail of a whole extent's file, if that was made as the extent arrived and isn't written yet.
     pub tail: Mutex<Option<Tail>>,
     pub file: OnceLock<ExtentFile>,
+    /// The bytes of a whole extent that was damaged in memory and has no file, for the chunks that are still right. They
+    /// are outside the budget, which their replacement needs.
+    remains: OnceLock<Box<[u8]>>,
     /// Whether this process has written or verified it. Only then does it count towards a commit.
     pub checked: AtomicBool,
-    /// When it was made, or when the last reading back of its file began.
+    /// When it was made, or when its last reading back began.
     pub proven: Mutex<Instant>,
     /// Whether this process has read the delta's chain back since its publish closed, and seen it give the bytes of its seal.
     pub was_rebuilt: AtomicBool,
@@ -89,6 +93,7 @@ impl ExtentCopy {
             delta: Mutex::default(),
             tail: Mutex::default(),
             file: OnceLock::new(),
+            remains: OnceLock::new(),
             checked: is_fresh.into(),
             proven: Instant::now().into(),
             was_rebuilt: false.into(),
@@ -210,6 +215,13 @@ impl ExtentCopy {
         first_chunk: usize,
         bytes: &mut [u8],
     ) -> Result<(), Fault> {
+        if let Some(remains) = self.remains.get().filter(|_| !self.is_on_disk()) {
+            let chunks = remains.get(first_chunk * CHUNK_BYTES..).and_then(|rest| rest.get(..bytes.len()));
+            let chunks = chunks.filter(|chunks| self.seal.matches(first_chunk, chunks));
+            return chunks
+                .map(|chunks| bytes.copy_from_slice(chunks))
+                .ok_or_else(|| self.damaged_in_memory());
+        }
         match self.with_file(index, |file| file.read(&self.seal, first_chunk, bytes)) {
             Err(Fault::Damaged(_)) => {
                 self.with_file(index, |file| file.read_mending(&self.seal, first_chunk, bytes))
@@ -236,9 +248,30 @@ impl ExtentCopy {
 
     /// Lets go of whole bytes that have failed a check, so that they are read again.
     pub fn drop_damaged(self: &Arc<Self>, index: &Mutex<Index>, bytes: &Resident) {
-        if self.memory.lock().take_if(|cached| cached.is(bytes)).is_some() {
-            self.note_damaged_memory(index, self.is_on_disk() || self.link.is_some());
+        let can_be_read_again = self.is_on_disk() || self.link.is_some();
+        if !can_be_read_again {
+            self.remains.get_or_init(|| bytes[..].into());
         }
+        if self.memory.lock().take_if(|cached| cached.is(bytes)).is_some() {
+            self.note_damaged_memory(index, can_be_read_again);
+        }
+    }
+
+    /// Checks a copy that has no file, and blocks meanwhile. A damaged one goes into quarantine.
+    pub fn check_memory(self: &Arc<Self>, index: &Mutex<Index>) -> Result<(), Fault> {
+        let is_sound = if self.link.is_some() {
+            self.cached_delta(index).is_some()
+        } else {
+            let whole = self.memory.lock().clone();
+            whole.is_some_and(|it| {
+                it.check(0..it.len())().inspect_err(|_| self.drop_damaged(index, &it)).is_ok()
+            })
+        };
+        is_sound.then_some(()).ok_or_else(|| self.damaged_in_memory())
+    }
+
+    fn damaged_in_memory(&self) -> Fault {
+        Fault::Damaged(format!("{} is damaged in this store's memory", self.seal.id))
     }
 
     fn note_damaged_memory(self: &Arc<Self>, index: &Mutex<Index>, can_be_read_again: bool) {

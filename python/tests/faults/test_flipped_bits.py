@@ -100,6 +100,16 @@ def test_a_flipped_copy_that_has_no_file_is_repaired(make_cluster):
     assert reader.fetch(1, timeout=PATIENCE) == 1 and (out == job.weights).all()
 
 
+@pytest.mark.parametrize("rows", [[700], [0, 2047]], ids=["one copy", "both copies"])
+def test_a_revert_mends_flipped_copies_that_have_no_file(make_cluster, rows):
+    job = Job(make_cluster, durability="memory")
+    for host, row in zip(job.stores, rows, strict=False):
+        job.flip(host.node, row)
+    assert job.store.revert("m", 1, timeout=PATIENCE) == 2
+    job.stores[1].stop()
+    assert (job.store.get("m", "w", 2, timeout=PATIENCE) == job.weights).all()
+
+
 def test_a_flip_in_a_nodes_staging_buffer_reaches_no_reader(make_cluster):
     job = Job(make_cluster)
     host = job.hosts[0]
@@ -151,7 +161,33 @@ def test_a_flip_in_a_mirror_is_not_handed_on_to_the_next_version(make_cluster):
     assert worker(f"(out == {WEIGHTS.format(1)})[:, 1:].all() and not out[:, 0].any()") == "True"
 
 
-@pytest.mark.parametrize("where", ["node", "reader"])
+@pytest.mark.parametrize("version", [1, 2], ids=["whole", "sparse"])
+def test_a_flip_in_a_mirror_between_two_parts_reaches_neither(make_cluster, version):
+    job = Job(make_cluster)
+    job.weights[:, 0] = 0
+    job.publish()
+    worker = job.worker(job.hosts[0])
+    for number in range(1, version + 1):
+        first = "staged.copy([reshard.Shard('w', out[:600], (0, 0))])"
+        assert worker(f"staged = reader.stage({number})\n{first}\n0") == "0"
+    job.flip(worker.process)
+    assert worker("staged.copy([reshard.Shard('w', out[600:], (600, 0))])\n0") == "0"
+    assert worker(f"(out == {WEIGHTS.format(1)})[:, 1:].all()") == "True"
+    assert worker("out[:, 0].any()") == str(version == 1)
+
+
+def test_a_flip_in_a_mirror_during_a_vote_reaches_no_array(make_cluster):
+    job = Job(make_cluster)
+    worker = job.worker(job.hosts[0], "mirror=True")
+    assert worker("reader.fetch()") == "1"
+    job.weights[:, 0] = 0
+    assert worker(f"staged = reader.stage({job.publish()})\nchecked = staged._check({PATIENCE})\n0") == "0"
+    job.flip(worker.process)
+    assert worker(f"checked.write({PATIENCE})\n0") == "0"
+    assert worker(f"(out == {WEIGHTS.format(1)})[:, 1:].all() and not out[:, 0].any()") == "True"
+
+
+@pytest.mark.parametrize("where", ["node", "reader", "voting reader"])
 def test_a_flip_in_a_piece_that_waits_among_patches_reaches_no_array(make_cluster, where):
     job = Job(make_cluster)
     host, weights = job.hosts[0], np.zeros(100 << 20, np.uint8)
@@ -166,6 +202,10 @@ def test_a_flip_in_a_piece_that_waits_among_patches_reaches_no_array(make_cluste
     weights[: 24 << 20] = eval(change)
     writer.publish().wait(PATIENCE)
     assert first("staged = reader.stage(2)\n0") == "0"
+    write = "staged.apply()"
+    if where == "voting reader":
+        assert first(f"checked = staged._check({PATIENCE})\n0") == "0"
+        write = f"checked.write({PATIENCE})\nreader.version"
     flip(host.node if where == "node" else first.process, weights[1000:1032])
-    assert (first("staged.apply()"), second("reader.fetch(2)")) == ("2", "2")
+    assert (first(write), second("reader.fetch(2)")) == ("2", "2")
     assert [worker(f"(out[: 24 << 20] == {change}).all()") for worker in workers] == ["True"] * 2

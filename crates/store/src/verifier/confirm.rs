@@ -59,7 +59,10 @@ impl Verifier {
             Occasion::Revert => (now, false),
         };
         // A whole extent that this publish has just written and synced rests on nothing.
-        chains.retain(|chain| !self.trusts_disk.load(Relaxed) && (!is_new || !chain.deltas.is_empty()));
+        chains.retain(|chain| match self.trusts_disk.load(Relaxed) {
+            false => !is_new || !chain.deltas.is_empty(),
+            true => !is_new && chain.copies().any(|copy| !copy.is_on_disk()),
+        });
         let heads = Vec::from_iter(chains.into_iter().map(|chain| chain.head().state()));
         let proof = Proof { check: Check::Since(since), seals_from: publish, is_patient: !is_new };
         let proofs = stream::iter(heads).map(|state| self.prove(state, proof));

@@ -26,7 +26,7 @@ use crate::{
     gates::Gates,
 };
 
-/// Which files are read back.
+/// Which copies are read back, from their files or else from memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Check {
     /// Those that this process has neither written nor read back.
@@ -38,7 +38,7 @@ pub(crate) enum Check {
 impl Check {
     fn covers(self, copy: &ExtentCopy) -> bool {
         let is_old = matches!(self, Self::Since(moment) if *copy.proven.lock() <= moment);
-        copy.is_on_disk() && (is_old || !copy.checked.load(Relaxed))
+        is_old || !copy.checked.load(Relaxed)
     }
 }
 
@@ -98,7 +98,7 @@ impl Verifier {
         Ok(is_sound)
     }
 
-    /// Tells whether the files that `check` covers are sound, and leaves the deltas in the page cache. It reads all of them,
+    /// Tells whether the copies that `check` covers are sound, and leaves the deltas in the page cache. It reads all of them,
     /// so that one repair mends all the damage.
     fn verify_all<'a>(
         &self,
@@ -115,7 +115,7 @@ impl Verifier {
         Ok(is_sound)
     }
 
-    /// Reads a copy's file back from the disk, and leaves nothing in the page cache.
+    /// Reads a copy back, and leaves nothing in the page cache.
     pub(crate) fn verify(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
         self.read_back(copy, |_, _| {}).inspect(|()| copy.forget_cache())
     }
@@ -129,9 +129,12 @@ impl Verifier {
         })
     }
 
-    /// A file that an earlier process wrote is synced first. `visit` is lent each chunk of a whole extent.
+    /// A file that an earlier process wrote is synced first. `visit` is lent each chunk of a whole extent's file.
     fn read_back(&self, copy: &Arc<ExtentCopy>, visit: impl FnMut(usize, &mut [u8])) -> Result<(), Fault> {
         let began = Instant::now();
+        if !copy.is_on_disk() {
+            return copy.check_memory(&self.chains.index).map(|()| *copy.proven.lock() = began);
+        }
         if !copy.checked.load(Relaxed) {
             copy.with_file(&self.chains.index, |file| file.sync())?;
         }

@@ -1,4 +1,4 @@
-//! Reading every file back from the disk now and then, so that damage is repaired before it is needed.
+//! Reading every copy back now and then, from the disk or else from memory, so that damage is repaired before it is needed.
 
 use std::{
     cmp::Reverse,
@@ -105,10 +105,9 @@ impl Verifier {
         let parents: BTreeSet<_> = copies.iter().filter_map(|copy| copy.parent()).collect();
         let mut bytes_per_s = 0.0;
         for copy in &copies {
-            let Some(file) = copy.file.get() else { continue };
             let is_in_chain = copy.link.is_some() || parents.contains(&copy.state());
             let gap = if is_in_chain { MAX_GAP_IN_CHAIN } else { MAX_GAP };
-            bytes_per_s += file.bytes() as f64 * f64::from(SHARE_ONE_IN) / gap.as_secs_f64();
+            bytes_per_s += copy.bytes() as f64 * f64::from(SHARE_ONE_IN) / gap.as_secs_f64();
             if let Some((since, lane)) = copy.scrub.lock().due(is_in_chain) {
                 queues[lane as usize].due.push((since, Arc::downgrade(copy)));
             }
