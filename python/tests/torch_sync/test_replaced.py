@@ -66,6 +66,57 @@ def test_nor_does_its_first_save(cluster, store, model, resumes):
         save(woken, model, 1002)
 
 
+def load(store, model, version="last", planner=None):
+    dcp.load(
+        {"w": torch.tensor([0])}, storage_reader=CheckpointReader(store, model, version), planner=planner
+    )
+
+
+@pytest.mark.parametrize(
+    "way", ["paused in its load", "loads its version again", "another version is newest"]
+)
+def test_nor_does_that_of_a_trainer_that_has_only_older_states(cluster, store, model, way):
+    with reshard.connect(cluster.url) as dead, reshard.connect(cluster.url) as woken:
+        save(dead, model, 1)
+        if way == "paused in its load":
+            planner = dcp.DefaultLoadPlanner()
+            planner.finish_plan = lambda plan: save(store, model, 1000) or plan
+            load(woken, model, planner=planner)
+        else:
+            load(woken, model)
+            save(store, model, 1000)
+        if way == "loads its version again":
+            load(woken, model, 1)
+        if way == "another version is newest":
+            with Publisher(store, model, {"w": torch.zeros(1)}) as publisher:
+                publisher.publish().wait()
+        with pytest.raises(reshard.Conflict, match="a later launch"):
+            save(woken, model, 2)
+    assert store.get(model, "w", "last")[0] == 1000
+    save(store, model, 1001)
+
+
+def test_a_new_trainer_may_go_back_to_an_old_checkpoint_while_the_last_one_is_dying(cluster, store, model):
+    with reshard.connect(cluster.url) as dead, reshard.connect(cluster.url) as dying:
+        save(dead, model, 1)
+        save(dying, model, 2)
+        load(store, model, 1)
+        save(dying, model, 3)
+        save(store, model, 1000)
+    assert store.get(model, "w", "last")[0] == 1000
+
+
+@known_bug("first-save-of-a-woken-trainer", certain=True)
+def test_a_first_save_is_refused_though_the_successors_checkpoints_are_gone(cluster, store, model):
+    with reshard.connect(cluster.url) as woken:
+        assert not CheckpointReader(woken, model, "last").exists()
+        save(store, model, 1000)
+        store.unpin(model, "last")
+        store.remove(model, 1)
+        with pytest.raises(reshard.Conflict, match="a later launch"):
+            save(woken, model, 1)
+
+
 @known_bug("first-save-of-a-woken-trainer", certain=True)
 def test_nor_does_a_first_save_that_was_paused_while_it_planned(cluster, store, model):
     planner = dcp.DefaultSavePlanner()

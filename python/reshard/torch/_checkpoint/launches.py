@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import torch
 
-from reshard import NotFound, Store
+from reshard import Info, NotFound, Store
 from reshard._native import draw_launch
 from reshard._store import FirstLaunch
 
@@ -45,29 +45,34 @@ def first_launches(store: Store) -> dict[str, FirstLaunch]:
 
 
 class Sight(NamedTuple):
-    """A model's newest version at some moment.
+    """The newest checkpoint that a trainer knows of.
 
     The catalog knows nothing of a trainer before its first save. So that save is refused if another trainer
-    has begun to save since this one looked for its checkpoint.
+    has begun to save since this one first looked for its checkpoint, unless it has loaded that one's state.
     """
 
     version: int = 0
     run: str = ""
 
     @classmethod
-    def of(cls, store: Store, model: str, timeout: float | None) -> Sight:
-        for version in reversed(store.versions(model, timeout=timeout)):
+    def of(cls, store: Store, model: str, timeout: float | None, after: int = 0) -> Sight:
+        """That of the newest checkpoint. Imports and publishes say nothing of who saves."""
+        for version in reversed([it for it in store.versions(model, timeout=timeout) if it > after]):
             with suppress(NotFound):
-                return cls(version, store.info(model, version, timeout=timeout).run)
+                if (run := store.info(model, version, timeout=timeout).run).startswith(RUN_PREFIX):
+                    return cls(version, run)
         return cls()
 
-    def shows_a_new_trainer(self, since: Sight) -> bool:
-        return self.version > since.version and self.run != since.run and self.run.startswith(RUN_PREFIX)
+    def with_loaded(self, info: Info) -> Sight:
+        return max(self, Sight(info.version, info.run)) if info.run.startswith(RUN_PREFIX) else self
+
+    def misses_a_trainer(self, store: Store, model: str, timeout: float | None) -> bool:
+        return Sight.of(store, model, timeout, after=self.version).run not in ("", self.run)
 
 
 _sights: weakref.WeakKeyDictionary[Store, dict[str, Sight]] = weakref.WeakKeyDictionary()
 
 
 def sights(store: Store) -> dict[str, Sight]:
-    """By model, that of the store's last load, or else of its first `exists`."""
+    """By model, that of the store's first look for a checkpoint, with what it has loaded since."""
     return _sights.setdefault(store, {})

@@ -122,7 +122,7 @@ def agree_on_save(
     if continues is None and any(save.is_replaced for save in saves):
         raise Conflict(
             f"a later launch has saved model {name!r} since this trainer looked for its checkpoint, so this "
-            "one should stop. To take the model back on purpose, load a checkpoint again, or connect anew",
+            "one should stop. To take the model back on purpose, load its newest checkpoint, or connect anew",
             "launch_replaced",
         )
     if any(save.has_timeout for save in saves):

@@ -104,8 +104,6 @@ class CheckpointReader(StorageReader):
 
     def exists(self) -> bool:
         """Tell whether there is a checkpoint to load. If the cluster can't say, it raises."""
-        if self._name not in (seen := sights(store := self._link.store())):
-            seen[self._name] = Sight.of(store, self._name, self._timeout)
         try:
             self._hold().close()
         except NotFound:
@@ -185,7 +183,6 @@ class CheckpointReader(StorageReader):
                 self._check_targets(plan, planner, metadata)
             else:
                 refuse_mapped_twice(_planned_tensors(plan, planner))
-            sight = Sight.of(store, self._name, self._timeout)
             rooms = [_room(item, chosen.info) for item in plan.items]
             with (
                 store._unlisted_reader(self._name, rooms, self._timeout) as reader,
@@ -195,11 +192,14 @@ class CheckpointReader(StorageReader):
                 pairs = zip(plan.items, rooms, strict=True)
                 filled = ((it.dest_index.fqn, self._load(it, room, staged, planner)) for it, room in pairs)
                 _refuse_aliases(filled, list(filter(is_foreign, _planned_tensors(plan, planner))))
-        self.version, sights(store)[self._name] = version, sight
+            sights(store)[self._name] = sights(store)[self._name].with_loaded(chosen.info)
+        self.version = version
         return done(None)
 
     def _hold(self) -> Held:
         store = self._link.store()
+        if self._name not in (seen := sights(store)):
+            seen.setdefault(self._name, Sight.of(store, self._name, self._timeout))
         try:
             return store._hold(self._name, selector(self._wanted), "hour", self._timeout)
         except NotFound:

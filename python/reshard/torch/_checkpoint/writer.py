@@ -25,7 +25,7 @@ from .._team import Team, describe
 from . import pairing
 from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .items import to_shards
-from .launches import RUN_PREFIX, SharedLaunch, Sight, shared_launch, sights
+from .launches import RUN_PREFIX, SharedLaunch, shared_launch, sights
 from .link import Link
 from .saves import Save, StagedState, Staging
 from .staging import snapshot
@@ -218,7 +218,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         """The launch that this rank continues, and whether it has been replaced before it had one."""
         if (first := self._link.first_launches().get(self._name)) or save.sight is None:
             return first, False
-        return None, Sight.of(self._link.store(), self._name, self._timeout).shows_a_new_trainer(save.sight)
+        return None, save.sight.misses_a_trainer(self._link.store(), self._name, self._timeout)
 
     def _abandon(self, seat: _Seat, error: Exception) -> None:
         """The other ranks would wait for this one until their timeout."""
