@@ -50,8 +50,8 @@ class Left(NamedTuple):
     """What an apply has left in memory that other processes may reach."""
 
     summed: list[SummedTensor]
-    #: The tensors that a binding lent its reader, which knows their sums.
-    lent: tuple[weakref.ref[Binding], list[WeakTensor]] | None = None
+    #: The tensors that the binding lent its reader, which knows their sums.
+    lent: list[WeakTensor] | None = None
 
     @classmethod
     def by_code(cls, tensors: Iterable[torch.Tensor]) -> Left:
@@ -60,18 +60,23 @@ class Left(NamedTuple):
         return cls([SummedTensor(it) for one in local for it in backing(one) if is_foreign(it) and it.is_cpu])
 
     @classmethod
-    def by_reader(cls, reader: Reader, binding: Binding, tensors: Iterable[torch.Tensor]) -> Left | None:
+    def by_reader(cls, reader: Reader, tensors: Iterable[torch.Tensor]) -> Left | None:
         is_shared = reader._native.shares_arrays()
-        return cls([], (weakref.ref(binding), list(map(WeakTensor, tensors)))) if is_shared else None
+        return cls([], list(map(WeakTensor, tensors))) if is_shared else None
+
+    def without_reader(self, binding: Binding) -> Left:
+        """With the sums that the tensors have now, for when their reader goes on to another binding."""
+        assert self.lent is not None
+        return Left.by_code(it for at in binding.positions if (it := self.lent[at].get()) is not None)
 
     def is_overwritten(self, reader: Reader, binding: Binding, *, has_turn: bool) -> bool:
-        if self.lent is None or self.lent[0]() is not binding:
+        if self.lent is None:
             return any(it.has_changed() for it in self.summed)
         if not has_turn or binding.shards.lent:
             # A call is running, which lends them itself.
             return reader._native.finds_overwritten(reader._arrays)
         try:
-            binding.shards.lent[:] = tensors = [it.get() for it in self.lent[1]]
+            binding.shards.lent[:] = tensors = [it.get() for it in self.lent]
             return all(it is not None for it in tensors) and reader._native.finds_overwritten(reader._arrays)
         finally:
             binding.let_go()

@@ -298,7 +298,7 @@ class Target:
             if look.may_fail:
                 self._left = Left.by_code(it for _, it in look.own_tensors())
             else:
-                self._left = Left.by_reader(reader, binding, look.scan.tensors)
+                self._left = Left.by_reader(reader, look.scan.tensors)
             self.version = staged.version
         except BaseException:
             if checked is None or checked.wrote:
@@ -349,7 +349,17 @@ class Target:
         look.fit(info)
         self._bind(look, info)
 
+    def _take_over_sums(self) -> None:
+        """A reader watches shared memory only through the binding that it has filled."""
+        if self._open is not None and self._left is not None and self._left.lent is not None:
+            # They are taken first, so that no write falls between the two.
+            left = self._left.without_reader(self._open[1])
+            if self.is_overwritten(has_turn=True):
+                self.version = None
+            self._left = left
+
     def _bind(self, look: Look, info: Info | None) -> None:
+        self._take_over_sums()
         reader, old = self._open or (None, None)
         entries = look.scan.entries()
         refuse_mapped_twice(look.written())

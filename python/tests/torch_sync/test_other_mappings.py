@@ -32,6 +32,21 @@ def test_a_subscriber_names_no_version_for_tensors_that_another_has_half_written
         assert subscriber.version is None
 
 
+@pytest.mark.parametrize("is_written_first", [False, True])
+def test_nor_does_one_that_has_staged_a_version_with_other_tensors(store, model, tmp_path, is_written_first):
+    ours, theirs = ({name: mapped(tmp_path / name) for name in "ab"} for _ in range(2))
+    subscriber = Subscriber(store, model, ours, strict=False)
+    subscriber.fetch(publish(store, model, {"a": torch.ones(64)}))
+    theirs["a"] += is_written_first
+    subscriber.stage(publish(store, model, DIFFERENT)).close()
+    if not is_written_first:
+        theirs["b"] += 1
+        assert subscriber.version == 1
+        theirs["a"] += 1
+    assert subscriber.version is None
+    assert subscriber.fetch() == subscriber.version == 2
+
+
 @pytest.mark.parametrize(
     "way",
     [
