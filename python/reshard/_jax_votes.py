@@ -15,9 +15,8 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, wait
 from contextlib import contextmanager
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 import jax
 from jax._src.distributed import global_state
@@ -103,7 +102,7 @@ class Call:
     def leave(self, error: BaseException) -> None:
         """If the store is silent, the verdict reaches it later."""
         if not self._is_settled:
-            wait([_submit(functools.partial(_propose, self._prefix, _note_of(error)))], MIN_WAIT_S)
+            _submit(functools.partial(_propose, self._prefix, _note_of(error))).wait(MIN_WAIT_S)
 
     def _vote(self, note: dict[str, Any], end: float, final: bool) -> list[Any]:
         vote, began = next(self._votes), time.monotonic()
@@ -169,12 +168,12 @@ def _propose(prefix: str, verdict: object, client: Any) -> Any:
 
 
 def _ask(request: Callable[[Any], T], end: float) -> T:
-    answer, end = _submit(request), max(end, time.monotonic() + MIN_WAIT_S)
+    question, end = _submit(request), max(end, time.monotonic() + MIN_WAIT_S)
     while True:
         # The time is taken first, so that a pause of this process doesn't pass for the store's silence.
         is_late = time.monotonic() >= end
-        if wait([answer], MAX_POLL_S).done:
-            return answer.result()
+        if question.wait(MAX_POLL_S):
+            return question.result()
         if is_late:
             raise Timeout(
                 "JAX's coordinator, in process 0, didn't answer in time; call again in every process"
@@ -182,24 +181,45 @@ def _ask(request: Callable[[Any], T], end: float) -> T:
         _native.check_cancelled()
 
 
-def _submit(request: Callable[[Any], T]) -> Future[T]:
+class _Question(Generic[T]):
+    """A `Future` or an `Event` takes its lock in Python code, where Ctrl-C can leave it taken for good."""
+
+    _outcome: T | Unavailable
+
+    def __init__(self, request: Callable[[Any], T]) -> None:
+        self._request, self._unanswered = request, threading.Lock()
+        self._unanswered.acquire()
+
+    def answer(self) -> None:
+        try:
+            self._outcome = self._request(global_state.client)
+        except Exception as error:
+            self._outcome = Unavailable(f"JAX's coordinator can't be reached: {error}")
+        self._unanswered.release()
+
+    def wait(self, timeout: float) -> bool:
+        """Tell whether the answer has come. It says so only once."""
+        return self._unanswered.acquire(timeout=timeout)
+
+    def result(self) -> T:
+        if isinstance(self._outcome, Unavailable):
+            raise self._outcome
+        return self._outcome
+
+
+def _submit(request: Callable[[Any], T]) -> _Question[T]:
     """The store's calls have no timeout, and ignore Ctrl-C. So a thread makes them, in order."""
-    answer: Future[T] = Future()
-    _requests().put((request, answer))
-    return answer
+    _questions().put(question := _Question(request))
+    return question
 
 
 @functools.cache
-def _requests() -> queue.SimpleQueue[tuple[Callable[[Any], Any], Future[Any]]]:
-    requests: queue.SimpleQueue[tuple[Callable[[Any], Any], Future[Any]]] = queue.SimpleQueue()
+def _questions() -> queue.SimpleQueue[_Question[Any]]:
+    questions: queue.SimpleQueue[_Question[Any]] = queue.SimpleQueue()
 
     def serve() -> None:
         while True:
-            request, answer = requests.get()
-            try:
-                answer.set_result(request(global_state.client))
-            except Exception as error:
-                answer.set_exception(Unavailable(f"JAX's coordinator can't be reached: {error}"))
+            questions.get().answer()
 
     threading.Thread(target=serve, name="reshard.votes", daemon=True).start()
-    return requests
+    return questions

@@ -41,3 +41,33 @@ def test_two_processes_publish_rows_and_fetch_blocks(store, model, start_job):
 
 def test_a_fetch_fails_in_both_processes_if_one_is_interrupted_late_or_paused(start_job):
     assert all(map(has_passed, start_job("stranded.py")))
+
+
+INTERRUPTED = """
+import itertools, sys, time
+from reshard import _jax_votes
+
+def interrupt(frame, event, argument):
+    # Python runs a signal's handler when a built-in function has returned.
+    if event == "c_return" and next(returns) == chosen:
+        raise KeyboardInterrupt
+
+def ask():
+    return _jax_votes._ask(lambda _: time.sleep(0.01) or "answer", time.monotonic() + 20)
+
+for chosen in itertools.count():
+    assert ask() == "answer"
+    returns = itertools.count()
+    try:
+        sys.setprofile(interrupt)
+        ask()
+        sys.setprofile(None)
+        break
+    except KeyboardInterrupt:
+        pass
+assert chosen > 3
+"""
+
+
+def test_the_coordinator_is_still_asked_wherever_ctrl_c_has_ended_a_question():
+    subprocess.run([sys.executable, "-c", INTERRUPTED], check=True, timeout=300)
