@@ -17,7 +17,7 @@ PEFT reads a config only when it makes the layers, and a loader of the export ha
 A `Publisher` of such an adapter has PEFT make it anew, on stand-ins without memory, and compares the values that the layers keep.
 Comparing those with the config's settings by name doesn't work: of PEFT 0.22's kinds, HRA and DEFT rename them, and BOFT and OFT derive them.
 
-Of 128 sound adapters, of every kind and on three models, none was refused. A kind whose initialisation reads the weights or the model, such as FRoD, can't be made on stand-ins. It is published unchecked, with a warning. Nor is a setting checked that no layer keeps as a plain value.
+Of 128 sound adapters, of every kind and on three models, none was refused. A kind whose initialisation reads the weights or the model, such as FRoD, can't be made on stand-ins. It is published unchecked, with a warning. Nor is a setting checked that no layer keeps as a plain value. BOFT and UniLoRA are checked on [one layer of each name and shape](publisher-of-a-fourierft-adapter-makes-it-again.md).
 
 ## Test
 

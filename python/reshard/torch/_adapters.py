@@ -55,7 +55,11 @@ class Adapters:
         self._configs: dict[str, Any] = {}
         #: By the prefix of the paths in a module that has configs, those configs by name.
         self._within: dict[str, dict[str, Any]] = {}
+        #: The models with prompt-learning adapters, which have no layers.
+        self._prompted: list[Any] = []
         for path, owner in modules:
+            if "prompt_encoder" in owner._modules and isinstance(owner, sys.modules["peft"].PeftModel):
+                self._prompted.append(owner)
             configs = vars(owner).get("peft_config") or vars(owner).get("_peft_config")
             for name, config in configs.items() if isinstance(configs, dict) else ():
                 self._within.setdefault(f"{path}." if path else "", {})[name] = config
@@ -77,6 +81,7 @@ class Adapters:
         if len(names := sorted({key.rpartition(".")[2] for key in self._configs})) < 2:
             return {}
         active = {name for _, _, layer, _ in self._layers() for name in layer.active_adapters}
+        active |= {it.active_adapter for it in self._prompted}
         return {name: int(name in active) for name in names}
 
     def compare_switches(self, contents: bytes, at_first: Mapping[str, int], version: str) -> None:
@@ -98,11 +103,14 @@ class Adapters:
         if not (ours := self._layers_settings(active)):
             return
         bases = {key: layer.get_base_layer() for _, key, layer, _ in self._layers() if key in ours}
-        if not (again := Adapters(remade(active, bases))):
+        tuner, keys = remade(active, bases)
+        if not (again := Adapters(tuner)):
             return
         (config,) = again._configs.values()
         theirs = again._layers_settings(config)
         for key, settings in ours.items():
+            if key not in keys:
+                continue
             if names := [
                 name
                 for name, it in settings.items()

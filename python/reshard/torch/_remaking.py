@@ -13,26 +13,28 @@ from torch.nn import Linear, Module
 from ._bare import with_tensors
 
 
-def remade(config: Any, bases: Mapping[str, Module]) -> Module | None:
-    """A new adapter on stand-ins for these layers. It is None if its kind needs more than their shapes."""
+def remade(config: Any, bases: Mapping[str, Module]) -> tuple[Module | None, set[str]]:
+    """A new adapter on stand-ins for layers, and their keys. None if its kind needs more than shapes."""
     from peft import PEFT_TYPE_TO_TUNER_MAPPING
 
     # Some kinds seed the trainer's generators.
     devices = [torch.cuda.current_device()] if torch.cuda.is_initialized() else []  # type: ignore[no-untyped-call]
-    try:
-        with torch.random.fork_rng(devices):
+    # Some kinds read their own tensors. Real ones can cost as much as a layer, so one of each sort must do.
+    samples = {(key.rpartition(".")[2], repr(base)): key for key, base in bases.items()}
+    for device, keys in ("meta", list(bases)), ("cpu", list(samples.values())):
+        try:
             root = Module()
-            for key, base in bases.items():
-                with torch.device("meta"):
-                    _place(root, key.split("."), _stand_in(base))
-            tuner: Module = PEFT_TYPE_TO_TUNER_MAPPING[config.peft_type](
-                root, copy.deepcopy(config), "default"
-            )
-            return tuner
-    except Exception as error:
-        message = "the config of the %s adapter can't be checked against its layers: %r"
-        logging.getLogger("reshard").warning(message, config.peft_type, error)
-        return None
+            with torch.device("meta"):
+                for key in keys:
+                    _place(root, key.split("."), _stand_in(bases[key]))
+            with torch.random.fork_rng(devices), torch.device(device):
+                kind = PEFT_TYPE_TO_TUNER_MAPPING[config.peft_type]
+                return kind(root, copy.deepcopy(config), "default"), set(keys)
+        except Exception as error:
+            reason = repr(error)
+    message = "the config of the %s adapter can't be checked against its layers: %s"
+    logging.getLogger("reshard").warning(message, config.peft_type, reason)
+    return None, set()
 
 
 def _place(parent: Module, path: list[str], layer: Module) -> None:

@@ -1,6 +1,7 @@
 """An adapter is published alone only while the rest of its model is what a worker has."""
 
 import subprocess
+from unittest import mock
 
 import peft
 import pytest
@@ -8,6 +9,7 @@ import torch
 from conftest import COMMAND
 from known import known_bug
 from torch.distributed.fsdp import FullyShardedDataParallel
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from reshard import InvalidArgument
 from reshard.torch import Publisher, Subscriber
@@ -116,11 +118,55 @@ def test_a_worker_with_another_active_adapter_is_refused_unless_it_has_chosen_th
     assert (switching.fetch(1), switching.fetch(2)) == (1, 2)
 
 
+@pytest.mark.parametrize("kind", [peft.PrefixTuningConfig, peft.PromptTuningConfig])
+def test_so_is_one_with_another_prompt_learning_adapter(store, model, kind):
+    def make():
+        configs = (kind(task_type="CAUSAL_LM", num_virtual_tokens=4) for _ in range(2))
+        (both := peft.get_peft_model(build("llama", 1), next(configs))).add_adapter("second", next(configs))
+        return both.eval()
+
+    trainer, worker = make(), make()
+    publisher, subscriber = Publisher(store, model, trainer), Subscriber(store, model, worker)
+    subscriber.fetch(publisher.publish().wait())
+    trainer.set_adapter("second")
+    with pytest.raises(InvalidArgument, match=r"\['second'\] active, and the target has \['default'\]"):
+        subscriber.fetch(publisher.publish().wait())
+    worker.set_adapter("second")
+    assert subscriber.fetch() == 2 and torch.equal(logits(worker), logits(trainer))
+
+
+def test_checking_a_config_computes_nothing_of_a_layers_size(store, model):
+    sizes = []
+
+    class Watch(TorchDispatchMode):
+        def __torch_dispatch__(self, operator, types, args=(), kwargs=None):
+            result = operator(*args, **kwargs or {})
+            if torch.Tag.nondeterministic_seeded in operator.tags and not result.is_meta:
+                sizes.append(result.numel())
+            return result
+
+    base = torch.nn.Sequential(torch.nn.Linear(256, 256))
+    trainer = peft.get_peft_model(base, peft.FourierFTConfig(target_modules=["0"]))
+    with Watch():
+        Publisher(store, model, trainer, names="checkpoint").close()
+    assert max(sizes, default=0) < 256 * 256
+
+
+def test_a_kind_that_needs_real_tensors_is_made_once_for_alike_layers(store, model):
+    config = peft.BOFTConfig(target_modules=["q_proj", "v_proj"])
+    trainer, layer = peft.get_peft_model(build("llama", 1), config), peft.tuners.boft.BOFTLayer
+    assert sum(isinstance(it, layer) for it in trainer.modules()) > 2
+    with mock.patch.object(layer, "perm2mat", autospec=True, side_effect=layer.perm2mat) as make:
+        Publisher(store, model, trainer, names="checkpoint").close()
+    assert sum(it.args[1].is_cpu for it in make.call_args_list) == 2
+
+
 @pytest.mark.parametrize(
     ("kind", "edit"),
     [
         (peft.LoHaConfig, {"alpha": 16}),
         (peft.LoKrConfig, {"alpha_pattern": {"v_proj": 3}}),
+        (peft.BOFTConfig, {"boft_block_size": 8}),
         (peft.HRAConfig, {"apply_GS": True}),
         (peft.VeraConfig, {"target_modules": {"q_proj"}}),
         pytest.param(

@@ -214,7 +214,9 @@ def test_a_base_weight_that_is_unfrozen_later_is_refused_too(store, model):
         (partial(peft.FourierFTConfig, n_frequency=64), "random_loc_seed"),
     ],
 )
-def test_an_edited_config_of_another_kind_is_refused_on_either_side(store, model, names, kind, setting):
+def test_an_edited_config_of_another_kind_is_refused_on_either_side(
+    store, model, names, kind, setting, monkeypatch
+):
     def made(value, claimed):
         config = kind(target_modules=["q_proj", "v_proj"], **{setting: value})
         adapter = peft.get_peft_model(build("llama", 1), config).eval()
@@ -226,7 +228,8 @@ def test_an_edited_config_of_another_kind_is_refused_on_either_side(store, model
     if names == "checkpoint":
         with pytest.raises(InvalidArgument, match="Editing a config"):
             publish(store, model, made(8, 16), names=names)
-        return
+        # Earlier releases published it.
+        monkeypatch.setattr("reshard.torch._adapters.Adapters.check_config", lambda *_: None)
     publish(store, model, trained(made(8, 16)), names=names)
     assert_refused(store, model, made(16, 16), names, "Editing a config")
 
