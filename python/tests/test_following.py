@@ -221,8 +221,8 @@ def test_a_dead_replica_frees_its_turn(store, model, replica, command, victim):
     until(lambda: (other.weights == 2).all())
 
 
-@pytest.mark.parametrize("has_successor", [True, False])
-def test_a_version_that_is_removed_during_a_rollout_goes_no_further(store, model, replica, has_successor):
+@pytest.mark.parametrize("successor", ["before", "after", None])
+def test_a_version_that_is_removed_during_a_rollout_goes_no_further(store, model, replica, successor):
     publish(store, model, 1)
     servers = [replica(), replica()]
     for server in servers:
@@ -230,14 +230,16 @@ def test_a_version_that_is_removed_during_a_rollout_goes_no_further(store, model
         server.may_apply.clear()
     publish(store, model, 2)
     until(lambda: any(it.is_paused for it in servers) and all(2 in it.staged for it in servers))
+    if successor == "before":
+        publish(store, model, 3)
     store.remove(model, 2)
-    last = publish(store, model, 3) if has_successor else 1
+    if successor == "after":
+        publish(store, model, 3)
+    last = 3 if successor else 1
     for server in servers:
         server.may_apply.set()
     until(lambda: all(it.applied[-1] == last and (it.weights == last).all() for it in servers))
-    assert sorted(it.applied for it in servers) == (
-        [[1, 2, 3], [1, 3]] if has_successor else [[1], [1, 2, 1]]
-    )
+    assert sorted(it.applied for it in servers) == ([[1, 2, 3], [1, 3]] if successor else [[1], [1, 2, 1]])
 
 
 def test_a_replica_is_unready_after_its_follower_has_died_but_not_after_it_was_stopped(

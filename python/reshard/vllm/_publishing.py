@@ -97,7 +97,7 @@ class Publishing:
         def wait() -> bool:
             if self._last is not None:
                 with contextlib.suppress(reshard.Lost):
-                    self._last.wait()
+                    self._last.wait(self._init.timeout)
                     return True
             return False
 

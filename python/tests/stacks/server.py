@@ -16,6 +16,7 @@ import requests
 import torch
 
 from reshard import _native
+from reshard._engines.access import proved
 
 
 class Server:
@@ -57,6 +58,18 @@ class Server:
         response = requests.post(f"{self.url}/{path}", json=body, headers=headers)
         response.raise_for_status()
         return response.json() if response.content else None
+
+    def post_signed(self, path: str, **body) -> dict:
+        """As a follower calls: with a proof in place of the token."""
+
+        def post(challenge: str) -> requests.Response:
+            signed = proved(f"/{path}", body, challenge)
+            return requests.post(
+                f"{self.url}/{path}", json=signed, headers={"Authorization": self.credential}
+            )
+
+        (response := post(post("").json()["challenge"])).raise_for_status()
+        return response.json()
 
     def is_up(self) -> bool:
         return requests.get(f"{self.url}/version").ok

@@ -289,12 +289,12 @@ def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, 
     }
     update |= dict.fromkeys(["pin", "name", "step"])
     with ThreadPoolExecutor() as pool, cluster.paused():
-        staging = pool.submit(server.post, "reshard/stage", **update)
+        staging = pool.submit(server.post_signed, "reshard/stage", **update)
         assert [server.versions_of_an_answer() for _ in range(5)] == [["1"]] * 5 and not staging.done()
     assert "received_bytes" in staging.result() and server.versions_of_an_answer() == ["1"]
     headers = {"Authorization": server.credential}
     assert requests.post(f"{server.url}/reshard/apply", json=update, headers=headers).status_code == 403
-    server.post("reshard/apply", **update)
+    server.post_signed("reshard/apply", **update)
     assert server.versions_of_an_answer() == ["2"]
 
 

@@ -20,7 +20,7 @@ def test_an_embedding_names_its_version_in_a_process_that_no_follower_has_called
             info = store.info(model, publisher.publish().wait())
             update = {"model": model, "version": info.version, "run": info.run, "pin": None, "name": None}
             update |= {"time_ms": round(info.time * 1000), "timeout": 600}
-            server.post("reshard/apply", **update)
+            server.post_signed("reshard/apply", **update)
             for it in pool.map(lambda _: server.post("encode", input_ids=[5, 17])["meta_info"], range(32)):
                 assert it["weight_version"] == str(info.version)
                 assert "weight_version" not in it["finish_reason"]

@@ -16,6 +16,8 @@ from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard.torch import Publisher, iter_weights
+from reshard.vllm._publishing import Publishing
+from reshard.vllm.trainer import ReshardTrainerInitInfo
 
 from . import trainers, trl_async_job, trl_job
 from .models import llama, save
@@ -103,6 +105,15 @@ def test_training_ends_with_the_trained_model_saved(
     if keeps_the_best:
         trainer.evaluate()
         assert server.version() == str(store.latest(model)) and server.answers_as(trainer.model, [5, 17, 400])
+
+
+def test_the_wait_for_the_trained_model_has_the_trainers_timeout(cluster, model):
+    publishing = Publishing(ReshardTrainerInitInfo(model, None, 77, rank=0), llama(0))
+    publishing.commit(1)
+    with mock.patch.object(reshard.Commit, "wait", autospec=True, side_effect=reshard.Commit.wait) as wait:
+        assert publishing.wait_until_saved()
+    wait.assert_called_once_with(mock.ANY, 77)
+    publishing.close()
 
 
 def test_a_model_without_plain_shards_goes_through_trls_own_gathering(
@@ -253,7 +264,10 @@ def test_a_trainer_only_publishes_for_a_replica_that_follows(
 ):
     follower = store.follow(model, server.url)
     job = [job.__file__, checkpoint, server.url, model, tmp_path, *kind]
-    subprocess.run([*TORCHRUN, f"--nproc-per-node={ranks}", *job], check=True)
+    output = subprocess.check_output([*TORCHRUN, f"--nproc-per-node={ranks}", *job], text=True)
+    # Only the asynchronous trainer syncs after its last step.
+    served = [(str(step), str(step + 1)) for step in range(3 if kind else 4)]
+    assert re.findall(r"synced step (\d+), serving (\w+);", output) == served
     assert [store.info(model, it).step for it in store.versions(model)] == [0, 1, 2, 3]
     assert follower.wait(4) == 4 and server.version() == "4"
     followed, trained = server.checksums(), AutoModelForCausalLM.from_pretrained(tmp_path)

@@ -63,7 +63,10 @@ def make(checkpoint, server, name, folder, token_budget=64):
 
 
 if __name__ == "__main__":
+    from trl_job import reporting
+
     async_grpo_trainer._flash_attn = lambda _: SimpleNamespace(flash_attn_varlen_func=attention)
     trainer = make(*sys.argv[1:])
+    trainer._sync_weight_merged = reporting(trainer._sync_weight_merged, trainer, sys.argv[2])
     trainer.train()
     trainer.model.save_pretrained(sys.argv[4])

@@ -7,6 +7,7 @@ import sys
 
 import datasets
 import peft
+import requests
 import trl
 
 import reshard.trl
@@ -39,8 +40,24 @@ def make(checkpoint, server, name, folder, kind, lora=False, timeout=None, froze
     )
 
 
+def reporting(sync, trainer, server):
+    """Prints which version the server has at the moment when `sync` returns."""
+
+    def reported(*arguments):
+        result = sync(*arguments)
+        if trainer.accelerator.is_main_process:
+            version = requests.get(f"{server}/weight_info").json()["weight_version"]
+            print(f"synced step {trainer.state.global_step}, serving {version};", flush=True)
+        return result
+
+    return reported
+
+
 if __name__ == "__main__":
     trainer = make(*sys.argv[1:])
+    if "fleet" in sys.argv:
+        generation = trainer.vllm_generation
+        generation.sync_weights = reporting(generation.sync_weights, trainer, sys.argv[2])
     trainer.train()
     if "fleet" not in sys.argv:
         trainer.vllm_generation.sync_weights()
