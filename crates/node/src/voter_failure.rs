@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, ErrorCode, ErrorKind, Result};
+use reshard_base::{Error, ErrorCode, ErrorKind, Result, timing::RAFT_LEASE};
 use reshard_raft::{LogState, VoterConfig};
 use tokio::{
     runtime::Handle,
@@ -75,15 +75,16 @@ pub(crate) fn unless_the_disk_refuses<T>(folder: &Folder, opened: Result<T>) -> 
 
 /// Resolves once the disk no longer keeps a log in `dir` from opening. Only a new start can then give the node its voter.
 pub(crate) async fn await_the_disk(dir: PathBuf, pulse: Arc<Pulse>) {
-    let mut pause = LOOK_EVERY;
+    let (mut pause, began) = (LOOK_EVERY, Instant::now());
     loop {
         sleep(pause).await;
-        let (dir, pulse) = (dir.clone(), pulse.clone());
+        // A leader that needed this voter goes on answering for a while.
+        let (dir, is_spare) = (dir.clone(), began.elapsed() > RAFT_LEASE && pulse.reaches_leader());
         let is_refused = move || match reshard_raft::inspect(&dir) {
             // The next start must set it aside, and make a new one.
             Ok(LogState::Damaged(_)) => !has_room(&dir) || refuses_a_folder(&dir),
             // A leader that answers without this voter has all that its log has.
-            Err(error) if is_the_disks(&error) && is_alone_unreadable(&dir) && pulse.reaches_leader() => {
+            Err(error) if is_the_disks(&error) && is_spare && is_alone_unreadable(&dir) => {
                 let tell = |place: &PathBuf| {
                     let place = reshard_net::shown(place);
                     tracing::warn!(
@@ -117,11 +118,15 @@ fn is_alone_unreadable(dir: &Path) -> bool {
 }
 
 fn takes_a_file(dir: &Path) -> bool {
-    let trial = dir.join("trial.file");
-    let synced = File::create(&trial)
-        .and_then(|mut file| file.write_all(&vec![1; ROOM_BYTES as usize]).and_then(|()| file.sync_all()));
+    let trial = dir.join("log.trial");
+    let read_back = File::create(&trial).and_then(|mut file| {
+        file.write_all(&vec![1; ROOM_BYTES as usize])?;
+        file.sync_all()?;
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        fs::read(&trial)
+    });
     _ = fs::remove_file(&trial);
-    synced.is_ok()
+    read_back.is_ok()
 }
 
 /// Free space says nothing of inodes or a quota.

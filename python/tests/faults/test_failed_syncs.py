@@ -4,6 +4,7 @@ import itertools
 import os
 import re
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -209,3 +210,25 @@ def test_the_file_that_counts_commits_is_synced_before_its_birth_is_noted(make_c
         return trace.exists() and re.search(r"(?s).*/catalog/count>.*?/log\.origin\.new>", trace.read_text())
 
     assert re.search(r"/catalog/count/\d+>", until(syncs_before_the_note, "the count to begin")[0])
+
+
+def test_two_followers_whose_logs_cannot_be_read_for_a_while_keep_them(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    publish(cluster.connect(), "m", 1)
+    leader = cluster.leader()
+    followers = [it for it in cluster.hosts if it is not leader]
+    for voter in followers:
+        voter.stop()
+    for voter in followers:
+        log, trace = voter.folder / "catalog/log.redb", voter.folder.with_suffix(".trace")
+        voter.enter += ["strace", "-D", "-f", "-P", log, "-o", trace, "--inject=read,pread64:error=EIO"]
+        voter.start()
+    until(lambda: all("without its voter" in it.log.read_text() for it in followers), "both to fail")
+    until(lambda: not cluster.status(), "the catalog to stop")
+    for voter in followers:
+        status = Path(f"/proc/{voter.node.pid}/status").read_text()
+        tracer = int(re.search(r"TracerPid:\s+(\d+)", status)[1])
+        assert tracer
+        os.kill(tracer, signal.SIGKILL)
+    assert not any("set aside" in it.log.read_text() for it in followers)
+    assert publish(cluster.connect(), "m", 2) == 2

@@ -395,6 +395,8 @@ impl Repair {
         let placed = placement(step, extent)?;
         let kept = if need == Need::TooFew { placed.holders } else { placed.holders.without(from) };
         let fit = |id: &NodeId| catalog.fit(*id, from, kept);
+        let is_only_slow =
+            need == Need::Lost && self.laggards.contains(&from) && nodes.serves(step, from, extent);
         let fits = |id: &NodeId| {
             room.contains_key(id)
                 && !self.obstacles.contains(&(extent.publish, *id))
@@ -403,6 +405,7 @@ impl Repair {
                 && (need == Need::TooFew || catalog.spares_stand_in(&placed, from, *id))
                 && (need != Need::SameRack || fit(id) == Fit::default())
                 && (need != Need::Draining || !catalog.gives_up_a_rack(placed.holders, from, *id))
+                && (!is_only_slow || fit(id).shares_a_rack <= fit(&from).shares_a_rack)
         };
         let sources = nodes.sources(step, extent, placed.holders);
         let rank = |id: &NodeId| self.strikes.rank(*id, &sources);

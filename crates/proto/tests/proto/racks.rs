@@ -231,3 +231,17 @@ fn a_drain_waits_for_a_full_store_where_any_other_would_put_all_copies_in_one_ra
     rig.pass(5, beats);
     assert_eq!(rig.asked_stores(), [3], "the site has no other rack now");
 }
+
+#[test]
+fn a_slow_holder_keeps_its_copy_where_any_other_store_is_in_the_other_rack() {
+    for (spare, asked) in [("a", vec![]), ("b", vec![3])] {
+        let beats = &beats(&["a", "b", spare]);
+        let rig = &mut Rig::with_group(1);
+        rig.pass(1, beats);
+        rig.commit_unproven(0, [1, 2]);
+        rig.await_first();
+        rig.read_back(1, &[]);
+        rig.pass(8, beats);
+        assert_eq!(rig.asked_stores(), asked);
+    }
+}

@@ -26,7 +26,7 @@ impl Rig {
         rig
     }
 
-    fn commit_unproven(&mut self, sequence: u64, holders: [u64; 2]) -> Call {
+    pub fn commit_unproven(&mut self, sequence: u64, holders: [u64; 2]) -> Call {
         let call = self.send(closing(PublishId { sequence, ..FIRST }, 0, holders, Default::default()));
         std::mem::take(&mut self.asked).into_iter().for_each(|(_, it)| self.handle(Event::Unproven(it)));
         call
@@ -41,12 +41,12 @@ impl Rig {
         self.passes.remove(self.passes.iter().position(|it| it.0 == store).expect("it was asked")).1
     }
 
-    fn read_back(&mut self, store: u64, failed: &[ExtentId]) {
+    pub fn read_back(&mut self, store: u64, failed: &[ExtentId]) {
         let ticket = self.take_pass(store);
         self.handle(Event::ReadBack(ticket, Ok(failed.to_vec())));
     }
 
-    fn await_first(&mut self) -> Call {
+    pub fn await_first(&mut self) -> Call {
         self.send(CatalogRequest::AwaitSaved(SaveQuery::new(MODEL, 1, None)))
     }
 
