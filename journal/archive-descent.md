@@ -21,6 +21,7 @@ The record travels in the restore's own commit. A second entry would have left a
 It counts only for versions from the restore on. Otherwise an old pinned version, uploaded late, would supersede work that came after it.
 
 A restored version is a *copy* if the model had nothing but copies before. A restore over the model's own versions is a rollback, and counts as a revert does.
+So is [an `archive restore` of any but the newest version over a copy](bugs/rollback-by-restore-in-a-job-is-undone.md).
 
 A removal is an object of its own, since the listing shows it for free, and no version may be left whose manifest could carry it.
 

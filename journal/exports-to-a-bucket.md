@@ -27,7 +27,20 @@ meanwhile, so the next export removes whatever a killed one has left.
 | `model.safetensors`, with other small files | Loaders take it whatever the index says. The first plan was to overwrite it last, but a kill would then leave old weights that load with a new tokenizer. So the new weights get a shard's name, and the old file goes once they are there. |
 | An adapter | It has no index, so its config is spoiled and written last instead. |
 
-## What is left
+## Late requests
 
-A DELETE that is so late that it outlasts the *next* export can still remove a small file or a `model.safetensors` that this
-next export has written again.
+An attempt that got no answer may arrive after its export, or after the next one. Testers showed that with
+[a PUT](bugs/late-put-destroys-a-finished-adapter-export.md) and [a DELETE](bugs/late-delete-destroys-the-next-export.md).
+The options that lost were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| `If-Match` on every request | Not enough. An ETag is a hash of the bytes, and exporting an earlier version brings those back. |
+| Keep the lock until a repeated request's signature has expired | One dropped connection would shut a prefix for 15 minutes. |
+| **Write each file as a multipart upload** | Chosen. An upload can be completed only once. |
+| **Overwrite a small file with unique bytes, and delete just those** | Chosen. The prefix doesn't load at that moment anyway. |
+| The same for `model.safetensors` | Loaders prefer it to the index, so a kill would leave a prefix that doesn't load. |
+| **Note a repeated deletion of `model.safetensors`, and never use that name again** | Chosen. It also holds on a server that ignores `If-Match`. |
+
+The note follows the deletion. If an export dies between the two, only `If-Match` guards the name, and that doesn't help
+a later export of the very same weights.

@@ -22,7 +22,7 @@ slow save, so shards that are newer than their index must also have stayed for 5
 That let through a save that had died, or paused for longer. Refusing all such shards would refuse most downloads, whose
 small index arrives first. So would refusing shards on both sides of the index, since a parallel download gives that too.
 But a save writes the config, the shards in turn, and the index. So an import refuses just this order of times: the last
-shards, the index, the config if there is one, the first shards. Tools that go by the alphabet write the config before the
+shards, the index, and then the first shards and the config if there is one. Tools that go by the alphabet write the config before the
 index. A copy in random order, or an edit by hand, can give that order too, and `--ignore-times` is for those.
 
 **What stays open.** A copy with new times, as in a bucket, has exactly the bytes and names of a sound checkpoint, and

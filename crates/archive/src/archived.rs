@@ -12,7 +12,7 @@ use reshard_memory::Memory;
 use reshard_objects::{Bucket, Payload};
 use reshard_plan::Layout;
 use reshard_proto::{
-    VersionInfo,
+    ExtentId, PublishId, VersionInfo,
     message::{ArchiveDescent, ArchiveOrigin, ArchivedPins, ManifestName},
 };
 
@@ -133,6 +133,16 @@ impl Archived {
             true => Ok(Contents { layout, objects }),
             false => Err(damaged("a version's extents don't fit its layout")),
         }
+    }
+
+    /// Whether a publish whose extents have these digests has the version's bytes.
+    pub async fn equals(&self, manifest: &Manifest, publish: PublishId, digests: &[Hash]) -> Result<bool> {
+        let objects = self.objects(manifest).await?;
+        let digest = |(index, name)| async move {
+            self.header(name).await.map(|header| header.digest_as(ExtentId { publish, index }))
+        };
+        let own = stream::iter((0..).zip(objects.iter().copied())).map(digest).buffered(LINKS_AT_ONCE);
+        Ok(own.try_collect::<Vec<_>>().await? == digests)
     }
 
     /// Reads only the names.

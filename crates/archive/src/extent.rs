@@ -2,7 +2,7 @@
 
 use reshard_base::{Hash, Result, checksum, decode, encode};
 use reshard_plan::{CHUNK_BYTES, Delta, Summed};
-use reshard_proto::Seal;
+use reshard_proto::{ExtentId, Seal};
 use serde::{Deserialize, Serialize};
 
 use crate::{FORMAT, damaged};
@@ -49,6 +49,11 @@ impl Header {
     /// Whether the object gives the bytes that this seal describes.
     pub fn gives(&self, seal: &Seal) -> bool {
         (self.len, &self.sums) == (seal.len, &seal.sums)
+    }
+
+    /// The digest that the catalog would have for these bytes.
+    pub(crate) fn digest_as(self, id: ExtentId) -> Hash {
+        Seal::from((id, self.len, self.sums)).digest()
     }
 
     /// The object's name.

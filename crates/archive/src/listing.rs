@@ -87,6 +87,12 @@ impl Listing {
         self.removals.contains(&(sibling.key.model_folder.clone(), version))
     }
 
+    /// The highest number that is marked in this version's series.
+    pub(crate) fn last_mark_in_series(&self, Archived { key, .. }: &Archived) -> Option<u64> {
+        let at = |version| (key.model_folder.clone(), Origin { series: key.series, version });
+        self.removals.range(at(0)..=at(u64::MAX)).next_back().map(|(_, it)| it.version)
+    }
+
     /// The versions that no other supersedes. Each comes as its original, if that is there, and then its copies.
     pub(crate) async fn leaves(&self) -> Result<&[Vec<Entry>]> {
         Ok(self.leaves.get_or_try_init(|| self.read_leaves()).await?)

@@ -19,6 +19,18 @@ struct Change<'a> {
     to: Option<&'a Origin>,
 }
 
+impl Change<'_> {
+    fn overrules(&self, earlier: &Self) -> bool {
+        let is_later = self.by.follows(&earlier.by.version);
+        // An heir only repeats what it found, so a change of that is later even if their clusters overlapped.
+        let ends_an_inheritance =
+            earlier.from == earlier.to && self.from != self.to && !earlier.by.follows(&self.by.version);
+        let was_left_out =
+            !self.by.manifest.took_all_pins && self.from.is_none() && earlier.to != Some(&self.by.origin());
+        (self.from == earlier.to && (is_later || ends_an_inheritance)) || (is_later && was_left_out)
+    }
+}
+
 /// One copy's pins, from its original's to its present ones.
 struct History<'a> {
     copy: &'a Entry,
@@ -78,8 +90,8 @@ pub(crate) fn merge(entries: &[Entry]) -> Result<Merged> {
     ) {
         let changes = Vec::from_iter(copies.iter().filter_map(|it| Some((it, it.change(pin)?))));
         let mut rivals = Vec::new();
-        for (history, Change { by, to, .. }) in &changes {
-            if !changes.iter().any(|(_, later)| later.from == *to && later.by.follows(&by.version)) {
+        for (history, change @ Change { by, to, .. }) in &changes {
+            if !changes.iter().any(|(_, later)| later.overrules(change)) {
                 rivals.push((*by, *to));
                 let has_changed_too = by.manifest.took_all_pins && history.before.get(pin) != before.get(pin);
                 rivals.extend(original.filter(|_| has_changed_too).map(|it| (it, before.get(pin))));

@@ -57,13 +57,17 @@ impl Listing {
         };
         let leaves = self.known_leaves().await;
         let mut descent = ArchiveDescent { job, ..self.descent(&entry, leaves) };
-        let merged = match descent.was_newest.then(|| merge(&leaves[0])) {
+        let witnesses =
+            if descent.was_newest { Some(self.witnesses_of_pins(&leaves[0]).await?) } else { None };
+        let merged = match witnesses.as_deref().map(merge) {
             Some(Err(_)) if id.is_some() => None,
             merged => merged.transpose()?,
         };
         descent.took_all_pins = merged.is_some() && !is_newest_only;
-        let Merged { mut before, mut after } =
-            merged.unwrap_or(Merged { before: entry.pins(), after: entry.pins() });
+        let Merged { mut before, mut after } = match merged {
+            Some(merged) => merged,
+            None => self.pins_up_to(&entry).await.map(|pins| Merged { before: pins.clone(), after: pins })?,
+        };
         if is_newest_only {
             after.retain(|_, version| *version == entry.origin());
             before.clone_from(&after);
@@ -75,14 +79,45 @@ impl Listing {
         self.with_pins(Restore { entry, pins: Vec::new(), descent }, after).await
     }
 
+    /// The last pins of the version's series. One that has moved to a later version is where it was before.
+    async fn pins_up_to(&self, entry: &Entry) -> Result<Pins> {
+        let then = entry.pins();
+        let Some(last) = self.end_of_series(entry).await? else { return Ok(then) };
+        let place = |(pin, now): (String, Origin)| {
+            let is_there = now == entry.origin() || now.version < entry.manifest.version;
+            let version = if is_there { now } else { *then.get(&pin)? };
+            Some((pin, version))
+        };
+        Ok(last.pins().into_iter().filter_map(place).collect())
+    }
+
+    /// The same version in other series, where its manifest can be read.
+    pub async fn other_copies(&self, entry: &Entry) -> Vec<Entry> {
+        let mut copies = Vec::new();
+        for version in self.versions.iter().filter(|it| it.key.id != entry.manifest.id) {
+            if entry.names().iter().any(|name| name.version == version.key.number) {
+                copies.extend(Entry::read(version).await.ok().filter(|it| it.origin() == entry.origin()));
+            }
+        }
+        copies
+    }
+
     async fn with_pins(&self, mut newest: Restore, pins: Pins) -> Result<Resumption> {
         let mut by_version = BTreeMap::<_, Vec<_>>::new();
-        for (pin, origin) in pins.into_iter().filter(|(_, it)| !self.is_marked(&newest.entry.version, *it)) {
+        for (pin, origin) in pins {
             by_version.entry(origin).or_default().push(pin);
         }
         newest.pins = by_version.remove(&newest.entry.origin()).unwrap_or_default();
         let (mut pinned, mut missing_pins) = (Vec::new(), Vec::new());
         for (origin, pins) in by_version {
+            // The newest version's cluster may have restored a removed version, and kept it.
+            let is_kept = |it: &crate::Archived| {
+                it.key.as_origin() == Origin { series: newest.entry.version.key.series, ..origin }
+                    && !self.is_marked(it, it.key.as_origin())
+            };
+            if self.is_marked(&newest.entry.version, origin) && !self.versions.iter().any(is_kept) {
+                continue;
+            }
             let Some(entry) = self.any_copy(origin, &newest.entry).await? else {
                 missing_pins.extend(pins);
                 continue;

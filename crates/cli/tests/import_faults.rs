@@ -219,8 +219,27 @@ fn a_save_that_has_stopped_half_way_is_refused_and_a_download_is_not() {
     };
     import([&second, &index, &config, &first], &[]).fails(Conflict, &["2.safetensors", "--ignore-times"]);
     import([&second, &index, &config, &first], &["--ignore-times"]).ok();
+    import([&second, &index, &first, &config], &[]).fails(Conflict, &["--ignore-times"]);
     import([&config, &first, &second, &index], &[]).ok();
     import([&config, &index, &second, &first], &[]).ok();
     import([&config, &first, &index, &second], &[]).ok();
     import([&config, &second, &index, &first], &[]).ok();
+}
+
+#[test]
+fn a_copy_that_keeps_the_files_times_gets_time_for_its_next_shard() {
+    let cluster = Cluster::start();
+    let [first, second, index] = ["1.safetensors", "2.safetensors", "model.safetensors.index.json"]
+        .map(|name| cluster.home.path("in").join(name));
+    save(&random_model(2, &[("b", U8, &[1000])]), &second, None);
+    fs::write(&index, r#"{"weight_map": {"a": "1.safetensors", "b": "2.safetensors"}}"#).unwrap();
+    let written_at = |path| fs::metadata(path).unwrap().modified().unwrap();
+    eventually("the disk's clock ticks", || {
+        save(&random_model(1, &[("a", U8, &[1000])]), &first, None);
+        written_at(&first) > written_at(&index)
+    });
+    let copied_at = written_at(&first);
+    File::open(&first).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    cluster.json(&["import", "m", "in"]);
+    assert!(copied_at.elapsed().unwrap().as_secs() >= 5);
 }

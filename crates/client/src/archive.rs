@@ -126,7 +126,10 @@ impl Store {
     }
 
     async fn archived(&self, model: &str, version: u64) -> Result<()> {
-        if self.archiving(model, version).await?.1.is_none() {
+        let (ArchiveStatus { pin_changes, .. }, state) = self.archiving(model, version).await?;
+        // Pins may move faster than manifests go up, so changes after this call don't count.
+        let has_the_pins = |(number, listed)| number == version && Some(listed) >= pin_changes;
+        if state.is_none() {
             // It may become due in the entry that saves it.
             self.wait_read_back(model, version, FOREVER).await?;
         }
@@ -134,6 +137,9 @@ impl Store {
             let (status, state) = self.archiving(model, version).await?;
             match (state, status.skipped.iter().rfind(|skipped| skipped.version == version)) {
                 (Some(ArchiveState::Archived), _) => return Ok(()),
+                (Some(ArchiveState::Waiting), _) if status.repinning.is_some_and(has_the_pins) => {
+                    return Ok(());
+                }
                 (Some(ArchiveState::Waiting), _) => {}
                 (_, Some(skipped)) => break format!("was skipped, since {}", skipped.reason),
                 (_, None) => {

@@ -1,15 +1,22 @@
 //! The objects below one location.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::SystemTime,
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue, header::IF_MATCH};
 use md5::{Digest, Md5};
 use object_store::{
     ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
-    aws::AmazonS3,
+    aws::{AmazonS3, AmazonS3Builder},
     list::{PaginatedListOptions, PaginatedListStore},
     multipart::MultipartStore,
     path::Path,
@@ -23,8 +30,11 @@ use crate::{
     transport::Pace,
 };
 
+/// No object has this ETag.
+const NO_TAG: &str = "\"00000000000000000000000000000000\"";
+
 /// An object as it was at one moment.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Object {
     /// Its name, below the location.
     pub key: String,
@@ -32,6 +42,24 @@ pub struct Object {
     pub size: u64,
     /// Its ETag, which changes when its bytes do.
     pub tag: Option<String>,
+    /// When it was written, by the server's clock.
+    pub written_at: Option<SystemTime>,
+}
+
+/// A listing and a download may round the time differently.
+impl PartialEq for Object {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.key, self.size, &self.tag) == (&other.key, other.size, &other.tag)
+    }
+}
+
+/// How an object was removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deletion {
+    /// By one request.
+    Over,
+    /// An earlier attempt may still arrive, and remove an object with the same key and bytes.
+    Repeated,
 }
 
 /// A client for the objects below one location. Keys are relative to that. Clones share their connections.
@@ -230,7 +258,7 @@ impl Bucket {
         let store = &self.store_for(bytes).await?;
         let put = |path| async move { store.put_opts(&path, bytes.clone(), mode.clone().into()).await };
         let tag = self.request("write", key, put).await?.e_tag.map(quoted);
-        Ok(Object { key: key.to_owned(), size: bytes.content_length() as u64, tag })
+        Ok(Object { key: key.to_owned(), size: bytes.content_length() as u64, tag, written_at: None })
     }
 
     /// Begins an object of any size. It may grow to `expected_bytes` or to 160 GB, whichever is more.
@@ -266,18 +294,39 @@ impl Bucket {
         }
     }
 
+    /// Like [`Self::delete`], but an attempt that arrives late spares an object with other bytes.
+    pub async fn delete_present(&self, key: &str) -> Result<Deletion> {
+        let tag = self.head(key).await?.and_then(|object| object.tag);
+        let store = self.with_header(IF_MATCH, tag.as_deref().unwrap_or(NO_TAG))?;
+        let (store, attempts) =
+            (&store.with_disable_bulk_delete(true).build().map_err(failure)?, AtomicU32::new(0));
+        let delete = |path| {
+            attempts.fetch_add(1, Relaxed);
+            async move { store.delete(&path).await }
+        };
+        match self.request("remove", key, delete).await {
+            Err(error) if error.kind == ErrorKind::NotFound => {}
+            Err(error) if error.kind == ErrorKind::Conflict && self.head(key).await?.is_none() => {}
+            removed => removed?,
+        }
+        Ok(if attempts.into_inner() > 1 { Deletion::Repeated } else { Deletion::Over })
+    }
+
     /// A client on the same connections that signs and sends the MD5 of `bytes`. That is the only checksum which all
-    /// servers check, and `object_store` takes headers only for a whole client.
+    /// servers check.
     pub(crate) async fn store_for(&self, bytes: &Payload) -> Result<AmazonS3> {
         let bytes = bytes.clone();
         let hash = move || bytes.iter().fold(Md5::new(), Md5::chain_update).finalize();
         let md5 = BASE64_STANDARD.encode(tokio::task::spawn_blocking(hash).await.map_err(failure)?);
-        let header = (HeaderName::from_static("content-md5"), HeaderValue::try_from(md5).map_err(failure)?);
-        (self.settings.builder.clone().with_credentials(self.store.credentials().clone()))
+        self.with_header(HeaderName::from_static("content-md5"), &md5)?.build().map_err(failure)
+    }
+
+    /// `object_store` takes headers only for a whole client.
+    pub(crate) fn with_header(&self, name: HeaderName, value: &str) -> Result<AmazonS3Builder> {
+        let header = (name, HeaderValue::try_from(value).map_err(failure)?);
+        Ok((self.settings.builder.clone().with_credentials(self.store.credentials().clone()))
             .with_client_options(ClientOptions::new().with_default_headers(HeaderMap::from_iter([header])))
-            .with_http_connector(self.settings.transport.paced(self.pace.clone()))
-            .build()
-            .map_err(failure)
+            .with_http_connector(self.settings.transport.paced(self.pace.clone())))
     }
 
     /// Makes one request about `key`, with retries. The error says that it cannot `verb` the object.
@@ -297,7 +346,12 @@ impl Bucket {
     }
 
     fn object(&self, meta: ObjectMeta) -> Object {
-        Object { key: self.location.key_of(&meta.location), size: meta.size, tag: meta.e_tag.map(quoted) }
+        Object {
+            key: self.location.key_of(&meta.location),
+            size: meta.size,
+            tag: meta.e_tag.map(quoted),
+            written_at: Some(meta.last_modified.into()),
+        }
     }
 }
 

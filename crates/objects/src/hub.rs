@@ -143,7 +143,9 @@ impl Hub {
             let (entries, next) = page.context(|| format!("cannot list {}/{folder}", self.root))?;
             for entry in entries {
                 match entry {
-                    Entry::File { path, size } => files.push(Object { key: path, size, tag: None }),
+                    Entry::File { path, size } => {
+                        files.push(Object { key: path, size, tag: None, written_at: None })
+                    }
                     Entry::Directory { path } => folders.push(path),
                 }
             }

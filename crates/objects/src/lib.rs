@@ -15,7 +15,7 @@ mod tests;
 mod transport;
 mod upload;
 
-pub use bucket::{Bucket, Object};
+pub use bucket::{Bucket, Deletion, Object};
 pub use hub::{Hub, HubLocation};
 pub use location::Location;
 /// The bytes of one request. It is made from a `Bytes` or a `Vec<u8>`, or collected from several `Bytes`.

@@ -6,8 +6,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use http::header::{IF_MATCH, IF_NONE_MATCH};
 use object_store::{
     Attribute, Attributes, GetOptions, MultipartId, ObjectStore,
+    aws::AmazonS3,
     multipart::{MultipartStore, PartId},
 };
 use reshard_base::{Checksum, Error, ErrorKind, Result, random_u64};
@@ -17,7 +19,7 @@ use tokio::{
 };
 use tokio_util::task::TaskTracker;
 
-use crate::{Bucket, Payload, retry::failure};
+use crate::{Bucket, Object, Payload, retry::failure};
 
 const MIN_PART_BYTES: u64 = 16 << 20;
 /// S3's limit.
@@ -116,6 +118,14 @@ impl Upload {
         Ok(())
     }
 
+    /// Like [`Self::flush`], and gives even an empty object a part.
+    pub async fn flush_as_parts(&mut self) -> Result<()> {
+        if self.receipts.is_empty() {
+            self.send_pending().await?;
+        }
+        self.flush().await
+    }
+
     /// Fails if a part has, without waiting for any.
     pub fn check(&mut self) -> Result<()> {
         while let Some(sent) = self.sending.try_join_next() {
@@ -147,20 +157,35 @@ impl Upload {
     /// Makes the object visible, whole, in place of any other of its name.
     pub async fn finish(mut self) -> Result<()> {
         let target = self.target.clone();
-        let Target { bucket, key, .. } = &*target;
         if self.receipts.is_empty() {
-            return bucket.put(key, self.pending.drain(..).collect::<Payload>()).await;
+            return target.bucket.put(&target.key, self.pending.drain(..).collect::<Payload>()).await;
         }
+        self.complete(&target.bucket.store).await
+    }
+
+    /// Like [`Self::finish`], but it is a conflict unless the key still has `old`. Even a small object goes as a part,
+    /// since an upload ends only once, while a late PUT takes effect whenever the old bytes are back.
+    pub async fn finish_over(mut self, old: Option<&Object>) -> Result<()> {
+        let target = self.target.clone();
+        self.flush_as_parts().await?;
+        let (name, tag) = old.map_or((IF_NONE_MATCH, None), |old| (IF_MATCH, old.tag.as_deref()));
+        self.complete(&target.bucket.with_header(name, tag.unwrap_or("*"))?.build().map_err(failure)?).await
+    }
+
+    async fn complete(mut self, store: &AmazonS3) -> Result<()> {
+        let target = self.target.clone();
+        let Target { bucket, key, .. } = &*target;
         self.flush().await?;
         let receipts = &(self.receipts.iter().cloned().collect::<Option<Vec<_>>>()).ok_or_else(|| {
             Error::unavailable(format!("a part of {} was not sent", bucket.location().join(key)))
         })?;
         let id = &target.clone().begin().await?;
-        let complete =
-            |path| async move { bucket.store.complete_multipart(&path, id, receipts.clone()).await };
+        let complete = |path| async move { store.complete_multipart(&path, id, receipts.clone()).await };
         match bucket.request("finish", key, complete).await {
             // An attempt whose answer was lost has ended the upload.
-            Err(error) if error.kind == ErrorKind::NotFound && target.is_in_place().await => {}
+            Err(error)
+                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Conflict)
+                    && target.is_in_place().await => {}
             completed => drop(completed?),
         }
         self.receipts.clear();

@@ -3,10 +3,15 @@
 import contextlib
 import json
 import os
+import select
+import socket
+import socketserver
+import threading
 import urllib.request
 
 import numpy as np
 from conftest import running
+from known import known_bug
 
 import reshard
 
@@ -152,3 +157,108 @@ def test_a_version_that_is_archived_after_a_bit_has_flipped_can_be_restored():
     with job(finishes=False) as store:
         train(store, 1, 2, then=damage)
     check_next_job(2)
+
+
+def pins():
+    listed = json.loads(run("reshard", "ls", MODEL, "--json"))
+    return {pin: it["version"] for it in listed["versions"] for pin in it["pins"]}
+
+
+@isolated
+def test_a_second_resume_adds_nothing_and_a_removed_duplicate_takes_nothing():
+    start_archive()
+    with job() as store:
+        train(store, 1, 2, then=lambda step: run("reshard", "pin", MODEL, step, f"p{step}"))
+    with job() as store:
+        run("reshard", "job", "resume")
+        assert store.latest(MODEL) == 2
+        run("reshard", "archive", "restore", MODEL, s3.ARCHIVE, "--pin", "prod")
+        run("reshard", "unpin", MODEL, "p2")
+        run("reshard", "rm", MODEL, 2)
+    with job(finishes=False):
+        assert pins() == {"p1": 1, "prod": 2}
+
+
+@isolated
+def test_pins_outlast_a_kill_and_the_removal_of_the_resumed_version():
+    start_archive()
+    with job() as store:
+        train(store, 1, 2, 3, then=lambda step: run("reshard", "pin", MODEL, 1, "candidate"))
+        run("reshard", "pin", MODEL, 1, "good")
+        run("reshard", "unpin", MODEL, "candidate")
+    with job(finishes=False, RESHARD_JOB_IDS=id_of(2)):
+        assert pins() == {"good": 1}
+    with job(finishes=False) as store:
+        run("reshard", "pin", MODEL, 1, "prod")
+        store.wait_archived(MODEL)
+    with job():
+        assert pins() == {"good": 1, "prod": 1}
+        run("reshard", "rm", MODEL, 3)
+    for _ in range(2):
+        with job() as store:
+            assert (step_of(store), pins()) == (2, {"good": 1, "prod": 1})
+
+
+@isolated
+def test_a_damaged_copy_gives_way_and_a_job_without_older_versions_may_take_their_pins():
+    start_archive()
+    with job() as store:
+        train(store, 1, 2, then=lambda step: run("reshard", "pin", MODEL, 1, "sft"))
+    sound = set(files(f"{FOLDER}/objects"))
+    with job():
+        run("reshard", "pin", MODEL, 1, "best")
+    with job(RESHARD_JOB_NEWEST_ONLY="1"):
+        run("reshard", "pin", MODEL, 2, "best")
+    with job() as store:
+        assert pins() == {"sft": 1, "best": 2}
+        store.wait_archived(MODEL)
+        for path in set(files(f"{FOLDER}/objects")) - sound:
+            at_rest("DELETE", path)
+        train(store, 3)
+    check_next_job(3)
+
+
+@known_bug("rm-of-the-resumed-version-undoes-the-pins", certain=True)
+@isolated
+def test_a_job_that_removes_its_only_version_brings_no_pin_back():
+    start_archive()
+    with job() as store:
+        train(store, 1, 2, 3, then=lambda step: run("reshard", "pin", MODEL, 1, "candidate"))
+        run("reshard", "unpin", MODEL, "candidate")
+    with job():
+        run("reshard", "rm", MODEL, 3)
+    with job(finishes=False):
+        assert pins() == {}
+
+
+@known_bug("late-manifest-brings-old-pins-back", certain=True)
+@isolated
+def test_a_late_manifest_brings_no_old_pins_back():
+    bucket, requests = ("127.0.0.1", 8333), []
+
+    class Recorder(socketserver.BaseRequestHandler):
+        def handle(self):
+            request = bytearray()
+            with socket.create_connection(bucket) as server, contextlib.suppress(ConnectionError):
+                while data := (source := select.select([self.request, server], [], [])[0][0]).recv(1 << 16):
+                    if source is server:
+                        requests.append(bytes(request))
+                        request.clear()
+                        self.request.sendall(data)
+                    else:
+                        request += data
+                        server.sendall(data)
+
+    start_archive()
+    proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 8400), Recorder)
+    proxy.daemon_threads = True
+    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:8400"
+    with job() as store:
+        train(store, 1)
+        run("reshard", "pin", MODEL, 1, "prod")
+    with socket.create_connection(bucket) as server:
+        server.sendall(next(it for it in requests if it.startswith(b"PUT") and b"/versions/" in it[:99]))
+        server.recv(1)
+    with job(finishes=False):
+        assert pins() == {"prod": 1}

@@ -59,6 +59,8 @@ pub enum Fault {
     Status(u16),
     /// The server carries the request out, and the client hears nothing.
     LoseAnswer,
+    /// The client hears nothing, and the server gets the request only at `deliver_late_requests`.
+    Late,
 }
 
 type Rule = Arc<dyn Fn(&Request) -> Fault + Send + Sync>;
@@ -68,11 +70,24 @@ pub(crate) struct Proxy {
     server: SocketAddr,
     pub rule: Mutex<Rule>,
     pub requests: Mutex<Vec<Request>>,
+    late: Mutex<Vec<Vec<u8>>>,
 }
 
 impl Proxy {
     pub fn new(server: SocketAddr) -> Arc<Self> {
-        Arc::new(Self { server, rule: Mutex::new(Arc::new(|_| Fault::None)), requests: Mutex::default() })
+        let (requests, late) = Default::default();
+        Arc::new(Self { server, rule: Mutex::new(Arc::new(|_| Fault::None)), requests, late })
+    }
+
+    /// Sends the server the requests that are late, the last first, and counts them.
+    pub fn deliver_late_requests(&self) -> io::Result<usize> {
+        let late = std::mem::take(&mut *self.late.lock());
+        for request in late.iter().rev() {
+            let mut server = TcpStream::connect(self.server)?;
+            server.write_all(request)?;
+            read_head(&mut BufReader::new(server))?;
+        }
+        Ok(late.len())
     }
 
     /// Waits until every request that has been sent to it at `address` is over.
@@ -107,10 +122,15 @@ impl Proxy {
             io::copy(&mut body, &mut io::sink())?;
             return client.write_all(refusal(status, &request).as_bytes());
         }
+        let head = format!("{}\r\nconnection: close\r\n\r\n", request.head.trim_end());
+        if fault == Fault::Late {
+            let mut whole = head.into_bytes();
+            return body.read_to_end(&mut whole).map(|_| self.late.lock().push(whole));
+        }
         let (up, down) = if request.bytes > 0 { (fault, Fault::None) } else { (Fault::None, fault) };
         let mut server = TcpStream::connect(self.server)?;
         server.set_nodelay(true).and(client.set_nodelay(true))?;
-        server.write_all(format!("{}\r\nconnection: close\r\n\r\n", request.head.trim_end()).as_bytes())?;
+        server.write_all(head.as_bytes())?;
         if copy(&mut body, &server, up)? < request.bytes {
             return Ok(());
         }

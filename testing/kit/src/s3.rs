@@ -90,6 +90,11 @@ impl S3Server {
         self.proxy.wait_until_idle(PROXY).expect("the proxy runs");
     }
 
+    /// Has the server answer each request that met [`Fault::Late`], and counts them.
+    pub fn deliver_late_requests(&self) -> usize {
+        self.proxy.deliver_late_requests().expect("the server answers")
+    }
+
     /// The requests so far, in the order of their arrival.
     pub fn requests(&self) -> Vec<Request> {
         self.proxy.requests.lock().clone()

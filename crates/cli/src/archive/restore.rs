@@ -41,8 +41,23 @@ pub async fn restore(
     let listing = Archive::open(&archive)?.list(Some(&model)).await?;
     let Restore { entry, descent, .. } = listing.restore(&model, &choice).await?;
     // Another model has series of its own.
-    let descent = target.as_ref().is_none_or(|target| *target == model).then_some(descent);
+    let descent = match target.as_ref().is_none_or(|target| *target == model) {
+        true => Some(copy_or_rollback(descent, &model, &client).await?),
+        false => None,
+    };
     publish((entry, descent), &target.unwrap_or(model), pin, &client).await.map(drop)
+}
+
+/// Any but the archive's newest version is a rollback if the model has had one before, even one that was only restored.
+async fn copy_or_rollback(
+    mut descent: ArchiveDescent,
+    model: &str,
+    client: &Client,
+) -> Result<ArchiveDescent> {
+    if !descent.was_newest && client.connect().await?.next_number(model, client.timeout()).await? > 1 {
+        descent = ArchiveDescent { follows: descent.follows, ..ArchiveDescent::default() };
+    }
+    Ok(ArchiveDescent { keeps_job: true, ..descent })
 }
 
 /// Publishes an archived version, and returns its new number.

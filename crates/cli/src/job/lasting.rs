@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::builder::FalseyValueParser;
 use futures::future::{join, join_all, try_join_all};
-use reshard_archive::{Archive, Restore, Resumption};
+use reshard_archive::{Archive, Entry, Listing, Restore, Resumption};
 use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_client::{ArchiveOptions, Selector, Store};
 use reshard_proto::ClusterStatus;
@@ -80,16 +80,36 @@ pub async fn resume(
             Err(error) if error.kind == ErrorKind::NotFound => {
                 output::complain(format_args!("{model:?} starts with no version: {error}"));
             }
-            found => restore_all(&store, model, found?, &client).await?,
+            found => restore_all(&store, model, &listing, found?, &client).await?,
         }
         set_archive(&store, model, &archive, Some(archive_every), client.timeout()).await?;
     }
     Ok(())
 }
 
-async fn restore_all(store: &Store, model: &str, resumption: Resumption, client: &Client) -> Result<()> {
-    let restore = async |Restore { entry, pins, descent }| {
-        let version = archive::publish((entry, Some(descent)), model, None, client).await?;
+async fn restore_all(
+    store: &Store,
+    model: &str,
+    listing: &Listing,
+    resumption: Resumption,
+    client: &Client,
+) -> Result<()> {
+    let restore = async |Restore { entry, pins, descent }, may_be_there: bool| {
+        let from =
+            async |entry: Entry| match may_be_there && has(store, model, &entry, client.timeout()).await? {
+                true => Ok(entry.manifest.version),
+                false => archive::publish((entry, Some(descent.clone())), model, None, client).await,
+            };
+        let mut outcome = from(entry.clone()).await;
+        if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Lost) {
+            for copy in listing.other_copies(&entry).await {
+                if let Ok(version) = from(copy).await {
+                    outcome = Ok(version);
+                    break;
+                }
+            }
+        }
+        let version = outcome?;
         for pin in pins {
             store.move_pin(model, version, &pin, client.timeout()).await?;
         }
@@ -102,11 +122,29 @@ async fn restore_all(store: &Store, model: &str, resumption: Resumption, client:
     }
     for older in resumption.pinned {
         let pins = older.pins.clone();
-        restore(older).await.context(|| {
+        restore(older, true).await.context(|| {
             format!("cannot restore the pins {pins:?} of {model:?} (RESHARD_JOB_NEWEST_ONLY=1 leaves out older versions)")
         })?;
     }
-    restore(resumption.newest).await
+    let is_latest =
+        store.latest(model, client.timeout()).await? == Some(resumption.newest.entry.manifest.version);
+    restore(resumption.newest, is_latest).await
+}
+
+/// Whether an earlier try has restored this version.
+async fn has(
+    store: &Store,
+    model: &str,
+    Entry { version, manifest }: &Entry,
+    timeout: Duration,
+) -> Result<bool> {
+    let found = match store.info(model, Selector::Number(manifest.version), timeout).await {
+        Err(error) if error.kind == ErrorKind::NotFound => return Ok(false),
+        found => found?,
+    };
+    let (own, digests) = (&found.version, Vec::from_iter(found.manifest.extents.iter().map(|it| it.digest)));
+    Ok((&own.run, own.step, &own.meta) == (&manifest.run, manifest.step, &manifest.meta)
+        && version.equals(manifest, own.publish, &digests).await?)
 }
 
 async fn set_archive(

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use futures::future::try_join_all;
@@ -32,6 +32,8 @@ pub struct Checkpoint {
     indexed_at: Option<SystemTime>,
     /// The same for the config beside its index.
     configured_at: Option<SystemTime>,
+    /// Until when the files must stay the same.
+    settled_at: Instant,
 }
 
 impl Checkpoint {
@@ -97,7 +99,15 @@ impl Checkpoint {
                 )));
             }
         }
-        Ok(Self { parts, homes, extras: Extras::default(), indexed_at: None, configured_at: None })
+        let settled_at = Instant::now() + time_to_settle(&parts, None);
+        Ok(Self {
+            parts,
+            homes,
+            extras: Extras::default(),
+            indexed_at: None,
+            configured_at: None,
+            settled_at,
+        })
     }
 
     /// transformers uses an index only as a list of files. It takes every tensor in them, listed or not, and
@@ -137,10 +147,12 @@ impl Checkpoint {
                 overruled.len()
             );
         }
-        let indexed_at = volume.open(path)?.written_at();
+        let file = volume.open(path)?;
+        let (indexed_at, settled_at) =
+            (file.written_at(), Instant::now() + time_to_settle(&parts, Some(&file)));
         let configured_at =
             indexed_at.and_then(|_| volume.open(&index.locate(CONFIG_FILE)).ok()?.written_at());
-        Ok(Self { parts, homes, extras: Extras::default(), indexed_at, configured_at })
+        Ok(Self { parts, homes, extras: Extras::default(), indexed_at, configured_at, settled_at })
     }
 
     /// A save writes the config, then each shard in turn, and then the index. This fails if the files' times show the end
@@ -149,8 +161,7 @@ impl Checkpoint {
         let is_new = |part: &Part| part.file.written_at() > self.indexed_at;
         let (new, rest) = self.parts.split_at(self.parts.iter().take_while(|part| is_new(part)).count());
         let (Some(indexed_at), [first, ..], [old, ..]) = (self.indexed_at, new, rest) else { return Ok(()) };
-        let is_between = |at| indexed_at <= at && Some(at) <= first.file.written_at();
-        if rest.iter().any(is_new) || !self.configured_at.is_none_or(is_between) {
+        if rest.iter().any(is_new) || self.configured_at.is_some_and(|at| at < indexed_at) {
             return Ok(());
         }
         Err(Error::conflict(format!(
@@ -163,10 +174,7 @@ impl Checkpoint {
     /// Fails if a file has been written since it was opened, or if one of several has been replaced.
     pub async fn check_unchanged(&self, volume: &Volume) -> Result<()> {
         let has_several = self.parts.len() > 1;
-        let newest = self.parts.iter().filter_map(|part| part.file.written_at()).max();
-        if let Some(newest) = newest.filter(|_| has_several && newest > self.indexed_at) {
-            tokio::time::sleep(SETTLED_AFTER.saturating_sub(newest.elapsed().unwrap_or_default())).await;
-        }
+        tokio::time::sleep_until(self.settled_at.into()).await;
         volume.refresh();
         let check = |file: OpenFile| {
             tokio::task::spawn_blocking(move || {
@@ -195,6 +203,19 @@ impl Checkpoint {
     pub fn homes(&self) -> impl Iterator<Item = usize> {
         self.homes.values().copied()
     }
+}
+
+/// How long a save or a copy that may be under way gets for its next shard.
+fn time_to_settle(parts: &[Part], index: Option<&OpenFile>) -> Duration {
+    let newest =
+        |time: fn(&OpenFile) -> Option<SystemTime>| parts.iter().filter_map(|part| time(&part.file)).max();
+    let times = [OpenFile::written_at, OpenFile::arrived_at];
+    if parts.len() < 2 || times.into_iter().all(|time| newest(time) <= index.and_then(time)) {
+        return Duration::ZERO;
+    }
+    // An object's time may be that of its upload's start, and is by another clock.
+    let since = newest(OpenFile::arrived_at).filter(|_| matches!(parts[0].file, OpenFile::Local(_)));
+    SETTLED_AFTER.saturating_sub(since.and_then(|it| it.elapsed().ok()).unwrap_or_default())
 }
 
 /// Each tensor's name in each file, with that file's place.

@@ -60,8 +60,9 @@ impl<'a> Replacement<'a> {
             // Loaders take the whole file whatever the index says, so it must go before a small file changes. The new
             // weights must be there by then.
             if replacement.names == [WHOLE_FILE]
-                && volume.has(&folder.join(WHOLE_FILE))
-                && replacement.changes_small_files(&replacement.leftovers()?)
+                && (remote.may_lose_whole_file(folder)
+                    || (volume.has(&folder.join(WHOLE_FILE))
+                        && replacement.changes_small_files(&replacement.leftovers()?)))
             {
                 replacement.draw_names();
             }

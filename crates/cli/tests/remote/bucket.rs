@@ -153,7 +153,10 @@ fn cut_off_at_each_write(s3: &S3Server, cluster: &Cluster, options: &[&str]) -> 
         s3.set_faults(move |request| {
             let md5 = request.header("content-md5").map(str::to_owned);
             let (write, mut writes) = ((request.method.clone(), request.target.clone(), md5), writes.lock());
-            let is_free = request.method == "GET" || writes.contains(&write);
+            // A small file's upload counts as one write, at its end.
+            let prepares = (is_a_part(request) || request.target.contains("?uploads"))
+                && !request.target.contains(".safetensors?");
+            let is_free = ["GET", "HEAD"].contains(&&*request.method) || prepares || writes.contains(&write);
             if is_free || (writes.len() < allowed && writes.insert(write)) {
                 Fault::None
             } else {
@@ -221,6 +224,65 @@ fn a_deletion_that_takes_effect_again_harms_no_finished_export() {
         }
         assert_eq!(version_in_bucket(&cluster), Some(version));
     }
+}
+
+/// Exports with the first attempt of each write held back, except for the lock's.
+fn export_with_late_writes(s3: &S3Server, cluster: &Cluster, version: u64) {
+    let seen = Mutex::new(BTreeSet::new());
+    s3.set_faults(move |it| {
+        let write = (it.method.clone(), it.target.clone(), it.header("content-md5").map(str::to_owned));
+        let is_spared = ["GET", "HEAD"].contains(&&*it.method) || it.target.ends_with(LOCK);
+        if !is_spared && seen.lock().insert(write) { Fault::Late } else { Fault::None }
+    });
+    Ran::of(&mut export(cluster, version, &[])).ok();
+    s3.heal();
+}
+
+#[test]
+fn late_writes_harm_no_later_export_though_it_brings_the_old_bytes_back() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    export_with_late_writes(&s3, &cluster, 2);
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    assert!(s3.deliver_late_requests() > 0);
+    assert_eq!(version_in_bucket(&cluster), Some(1));
+}
+
+#[test]
+fn late_writes_harm_no_adapter_that_has_kept_its_config() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    std::fs::create_dir(cluster.home.path("step")).unwrap();
+    std::fs::write(cluster.home.path("step/README.md"), "new").unwrap();
+    add_two_steps(&cluster, "adapter_model.safetensors", "adapter_config.json");
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    on_bucket(async |bucket| bucket.put("README.md", "old").await);
+    export_with_late_writes(&s3, &cluster, 2);
+    assert!(s3.deliver_late_requests() > 0);
+    assert_eq!(version_in_bucket(&cluster), Some(2));
+}
+
+#[test]
+fn an_import_gives_a_running_upload_time_for_its_next_shard() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    let put = |name: &str| {
+        let path = cluster.home.path("next.safetensors");
+        save(&random_model(1, &[(name, super::U8, &[9])]), &path, None);
+        on_bucket(async |it| it.put(&format!("{name}.safetensors"), std::fs::read(path).unwrap()).await);
+    };
+    put("b");
+    let index = r#"{"weight_map": {"a": "a.safetensors", "b": "b.safetensors"}}"#;
+    on_bucket(async |bucket| bucket.put("model.safetensors.index.json", index).await);
+    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let indexed = second();
+    eventually("the bucket's clock ticks", || second() > indexed);
+    put("a");
+    let began = std::time::Instant::now();
+    cluster.json(&["import", "m", OUT]);
+    assert!(began.elapsed().as_secs() >= 5);
 }
 
 #[test]
@@ -321,7 +383,7 @@ fn an_export_that_is_paused_in_its_swap_keeps_others_out() {
     let Some(s3) = S3Server::for_this_test() else { return };
     let cluster = Cluster::start();
     (1..=2).for_each(|version| add_source(&cluster, version, 9));
-    let completes = |it: &Request| it.method == "POST" && it.target.contains("uploadId");
+    let completes = |it: &Request| it.method == "POST" && it.target.contains(".safetensors?uploadId");
     let paused = start_until(&s3, export(&cluster, 1, &[]), completes);
     Ran::of(&mut export(&cluster, 2, &[])).fails(Conflict, &["another export", LOCK]);
     assert_eq!((resume(paused), version_in_bucket(&cluster)), (Some(0), Some(1)));
@@ -340,8 +402,8 @@ fn the_next_export_removes_a_killed_ones_parts_and_lock() {
     cluster.json(&["export", "lora", OUT]);
     let moments: [fn(&Request) -> bool; 3] = [
         |it| it.method == "PUT" && it.target.ends_with(LOCK),
-        |it| it.method == "POST" && it.target.contains("uploadId"),
-        |it| it.method == "PUT" && it.target.ends_with("/config.json"),
+        |it| it.method == "POST" && it.target.contains(".safetensors?uploadId"),
+        |it| it.method == "POST" && it.target.contains("/config.json?uploadId"),
     ];
     for moment in moments {
         let (mut killed, fate) = start_until(&s3, export(&cluster, 2, &[]), moment);

@@ -238,3 +238,54 @@ async fn an_id_gives_way_only_to_the_work_of_the_same_job() {
         archive(&rig, next).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_over_the_resumed_version_is_a_rollback_for_the_next_job_too() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    archive(&first, 2).await;
+    let id = listed(&first, "id").remove(1);
+    let args = ["--id", id.as_str().unwrap(), "--job", "7"];
+    let second = resumed(&args).await;
+    restore(&second, &["--version", "1"]).ok();
+    job(&second, "finish", &[]).ok();
+    assert_newest(&first, 1).await;
+    drop((first, second));
+    resumed(&args).await.check(3, &weights(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_changes_no_pin_disagrees_with_nobody() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    let series = listed(&first, "series").remove(0);
+    let second = resumed(&[]).await;
+    run(&second, &["pin", MODEL, "1", "best"]).ok();
+    job(&second, "finish", &[]).ok();
+    drop((first, second));
+    delete_series(&series).await;
+    let (reader, third) = tokio::join!(resumed(&[]), resumed(&[]));
+    run(&third, &["unpin", MODEL, "best"]).ok();
+    for rig in [third, reader] {
+        job(&rig, "finish", &[]).ok();
+    }
+    assert_eq!(pins_of(&resumed(&[]).await).await, json!({}));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_push_ends_though_a_pin_moves_during_every_upload() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let rig = resumed(&[]).await;
+    archive(&rig, 1).await;
+    rig.store.pin(MODEL, 1, "old", WAIT).await.unwrap();
+    archive(&rig, 2).await;
+    let (store, runtime) = (rig.store.clone(), tokio::runtime::Handle::current());
+    s3.set_faults(move |_| {
+        (1..=2).for_each(|version| _ = runtime.block_on(store.move_pin(MODEL, version, "eval", WAIT)));
+        reshard_kit::Fault::None
+    });
+    run(&rig, &["archive", "push", MODEL]).ok();
+    s3.heal();
+}

@@ -91,6 +91,7 @@ impl Archive {
 
     /// All that the catalog knows of it. The leader adds the rest.
     pub fn status(&self, model: &str) -> ArchiveStatus {
+        let again = self.waiting.intersection(&self.archived).last().copied();
         ArchiveStatus {
             model: model.to_owned(),
             settings: self.settings.clone(),
@@ -107,6 +108,8 @@ impl Archive {
             uploaded_bytes: self.uploaded_bytes,
             skipped_count: self.skipped_count,
             skipped: self.skipped.iter().cloned().collect(),
+            pin_changes: Some(self.pin_changes).filter(|count| *count > 0),
+            repinning: again.filter(|it| self.listed_pins.is_none() && !self.unchecked.contains(it)).zip(self.listed_pin_changes),
         }
     }
 
@@ -255,6 +258,13 @@ impl Model {
     /// Has the newest manifest written again if the model's pins have changed, since a job resumes with them.
     pub(super) fn review_archived_pins(&mut self) {
         let Some((number, pins)) = self.archive.as_ref().and_then(|it| it.listed_pins.as_ref()) else {
+            let resumed = self.newest_saved().filter(|number| self.is_restored(*number));
+            if let (Some(number), Some(archive)) = (resumed, &mut self.archive)
+                && archive.pin_changes > 0
+                && archive.state(number).is_none()
+            {
+                archive.make_due(number);
+            }
             return;
         };
         let has_changed = |it: &Archive| it.listed_pin_changes.is_some_and(|listed| listed != it.pin_changes);

@@ -34,6 +34,14 @@ impl Model {
     pub(super) fn note_restore(&mut self, number: u64, mut new: ArchiveDescent) {
         let Forebears { restored, descent, earlier_copies, removed, .. } =
             self.forebears.get_or_insert_default();
+        if std::mem::take(&mut new.keeps_job) {
+            new.job = descent.job;
+            if new.origin.is_some() && new.origin == descent.origin {
+                new.took_all_pins = descent.took_all_pins;
+                new.pins_before.clone_from(&descent.pins_before);
+                new.pins_at_start.clone_from(&descent.pins_at_start);
+            }
+        }
         // An earlier restore may have been from another archive.
         for (series, last) in std::mem::take(&mut descent.follows) {
             if new.follows.len() < ArchiveDescent::MAX_SERIES {
@@ -63,6 +71,12 @@ impl Model {
         let copy = if number == *restored { Some(descent) } else { earlier_copies.get(&number) };
         let earlier = series.iter().find(|(_, last)| number <= *last);
         copy.and_then(|it| it.origin).or(earlier.map(|&(series, _)| ArchiveOrigin { series, number }))
+    }
+
+    /// The origin of a removed version, unless the model still has another copy of that.
+    pub fn origin_removed_with(&self, number: u64) -> Option<ArchiveOrigin> {
+        let origin = self.origin_of(number);
+        origin.filter(|_| self.visible().all(|it| self.origin_of(it.info.number) != origin))
     }
 
     pub(super) fn is_restored(&self, number: u64) -> bool {

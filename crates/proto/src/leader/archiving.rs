@@ -288,7 +288,7 @@ impl Upload {
             return Box::new(ArchiveOrder {
                 manifest,
                 layout: Hash::default(),
-                part: ArchivePart::Removal { origin: model.origin_of(self.manifest.number) },
+                part: ArchivePart::Removal { origin: model.origin_removed_with(self.manifest.number) },
                 is_checked,
             });
         }

@@ -59,6 +59,9 @@ pub struct ArchiveDescent {
     /// A hash of the job that has started from an id, and of that id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<Hash>,
+    /// Whether the restore keeps the model's `job`, and for the same version the pins at its start. Only a commit has this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_job: bool,
 }
 
 impl ArchiveDescent {

@@ -109,4 +109,10 @@ pub struct ArchiveStatus {
     pub skipped_count: u64,
     /// The last of those.
     pub skipped: Vec<Skipped>,
+    /// Grows with each change of the model's pins.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pin_changes: Option<u64>,
+    /// The version that waits only for its manifest to get newer pins, and the `pin_changes` that the bucket has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repinning: Option<(u64, u64)>,
 }

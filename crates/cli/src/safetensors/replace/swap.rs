@@ -162,6 +162,14 @@ impl Replacement<'_> {
     }
 
     fn place_small_files(&self, leftovers: Leftovers, extras: Vec<Staged>, must_pause: bool) -> Result<()> {
+        if let Volume::Remote(_) = self.volume {
+            // A late deletion removes only the bytes that it was meant for, so those must never come back.
+            self.volume.refresh();
+            let paths = leftovers.stale.iter().map(|name| self.folder.join(name));
+            let present = Vec::from_iter(paths.filter(|path| self.volume.has_file(path)));
+            let mark = index::encode_unfinished(&BTreeSet::new()).into_bytes();
+            self.volume.place(present.into_iter().map(|path| Staged::Small(path, mark.clone())))?;
+        }
         self.remove(&leftovers.stale)?;
         self.volume.place_and_sync(Vec::from_iter(leftovers.list))?;
         self.volume.place_and_sync(extras)?;

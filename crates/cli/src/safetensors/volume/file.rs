@@ -106,6 +106,19 @@ impl OpenFile {
         }
     }
 
+    /// When it came to be as it is here. Unlike [`Self::written_at`], no copy can keep an older time.
+    pub fn arrived_at(&self) -> Option<SystemTime> {
+        match self {
+            Self::Local(file) => {
+                let (seconds, nanos) =
+                    (file.opened.ctime().try_into().ok()?, file.opened.ctime_nsec() as u32);
+                SystemTime::UNIX_EPOCH.checked_add(Duration::new(seconds, nanos))
+            }
+            Self::Remote(_, object) => object.written_at,
+            Self::InMemory(_) => None,
+        }
+    }
+
     /// When a local file was last written before it was opened.
     pub fn written_at(&self) -> Option<SystemTime> {
         if let Self::Local(file) = self { file.opened.modified().ok() } else { None }

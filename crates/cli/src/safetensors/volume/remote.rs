@@ -11,18 +11,23 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result, random_u64};
-use reshard_objects::{Bucket, Hub, HubLocation, Location, Object, Payload, Upload, Variables};
+use reshard_objects::{Bucket, Deletion, Hub, HubLocation, Location, Object, Payload, Upload, Variables};
 use tokio::runtime::Handle;
 
 use super::{
     Found, Staged, Volume,
     note::{Begun, Note},
 };
-use crate::{runtime, safetensors::source::FILE_SUFFIX};
+use crate::{
+    runtime,
+    safetensors::source::{FILE_SUFFIX, WHOLE_FILE},
+};
 
 const REQUESTS_AT_ONCE: usize = 16;
 const MAX_DOWNLOADS: usize = 8;
 const LOCK_FILE: &str = ".reshard-export.lock";
+/// Says that the deletion of the whole file beside it was sent more than once.
+const REPEATED_FILE: &str = ".reshard-export.repeated";
 
 /// What a folder holds, by name. An entry with no object is a folder.
 type Listing = BTreeMap<String, Option<Object>>;
@@ -224,29 +229,60 @@ impl Remote {
         })
     }
 
+    /// No file changes before the server has the bytes of all.
     pub(super) fn place(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
-        self.for_each(staged, async |staged| match staged {
-            Staged::Small(path, bytes) => self.put(&path, bytes).await,
-            Staged::Large(upload) => upload.finish().await,
-            Staged::File(_) => unreachable!("a volume places only its own files"),
+        let sent = Mutex::new(Vec::new());
+        self.for_each(staged, async |staged| {
+            let (small, upload) = match staged {
+                Staged::Small(path, bytes) => {
+                    let mut upload = self.upload(&path, bytes.len() as u64);
+                    upload.write(bytes.into()).await?;
+                    upload.flush_as_parts().await?;
+                    (Some(path), upload)
+                }
+                Staged::Large(upload) => (None, upload),
+                Staged::File(_) => unreachable!("a volume places only its own files"),
+            };
+            sent.lock().push((small, upload));
+            Ok(())
+        })?;
+        self.for_each(sent.into_inner(), async |(small, upload)| match small {
+            Some(path) => self.put(&path, upload).await,
+            None => upload.finish().await,
         })
     }
 
-    async fn put(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
+    async fn put(&self, path: &Path, upload: Upload) -> Result<()> {
         let key = self.key(path);
-        let old = self.watched.lock().get(&key).cloned();
-        let Some(old) = old else { return self.bucket().put(&key, bytes).await };
-        let new =
-            self.bucket().replace(&key, old.as_ref(), bytes).await.map_err(|error| match error.kind {
-                ErrorKind::Conflict => overtaken(path),
-                _ => error,
-            })?;
-        self.watched.lock().insert(key, Some(new));
+        let watched = self.watched.lock().get(&key).cloned();
+        let old = match watched.clone() {
+            Some(old) => old,
+            None => self.bucket().head(&key).await?,
+        };
+        upload.finish_over(old.as_ref()).await.map_err(|error| match error.kind {
+            ErrorKind::Conflict => overtaken(path),
+            _ => error,
+        })?;
+        if watched.is_some() {
+            let new = self.bucket().head(&key).await?;
+            self.watched.lock().insert(key, new);
+        }
         Ok(())
     }
 
     pub(super) fn remove(&self, paths: impl Iterator<Item = PathBuf>) -> Result<()> {
-        self.for_each(paths, async |path| self.bucket().delete(&self.key(&path)).await)
+        self.for_each(paths, async |path| {
+            let deletion = self.bucket().delete_present(&self.key(&path)).await?;
+            if deletion == Deletion::Repeated && path.ends_with(WHOLE_FILE) {
+                self.bucket().put(&self.key(&path.with_file_name(REPEATED_FILE)), WHOLE_FILE).await?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Whether a request to delete this folder's `model.safetensors` may still be on its way.
+    pub fn may_lose_whole_file(&self, folder: &Path) -> bool {
+        self.object(&folder.join(REPEATED_FILE)).is_ok()
     }
 
     fn for_each<T>(
@@ -271,7 +307,10 @@ impl Drop for Lock<'_> {
         if remote.failure.get().is_some_and(|error| error.kind == ErrorKind::Unavailable) {
             return;
         }
-        if let Err(error) = runtime::wait_for(&remote.runtime, remote.bucket().delete(key)) {
+        // A conflict means that the next export has the lock already.
+        if let Err(error) = runtime::wait_for(&remote.runtime, remote.bucket().delete_present(key))
+            && error.kind != ErrorKind::Conflict
+        {
             tracing::warn!("{error}; delete it before the next export");
         }
     }
