@@ -99,9 +99,14 @@ impl Listing {
     }
 
     /// The manifest that has the last pins of this version's cluster, if that is a later one.
-    pub(crate) async fn end_of_series(&self, Entry { version, .. }: &Entry) -> Result<Option<Entry>> {
+    pub(crate) async fn end_of_series(&self, Entry { version, manifest }: &Entry) -> Result<Option<Entry>> {
         let series = self.series().find(|it| it[0].key.series == version.key.series).unwrap_or_default();
-        let last = self.last_word(series).await?;
+        // After a removal the pins go to the newest version that the cluster still has, which needn't be the series' last.
+        let is_outdated = |last: &Entry| {
+            self.last_mark_in_series(version) > Some(last.manifest.version)
+                && last.manifest.archived_ms < manifest.archived_ms
+        };
+        let last = self.last_word(series).await?.filter(|it| !is_outdated(it));
         Ok(last.filter(|it| it.manifest.version > version.key.number && it.manifest.model_pins.is_some()))
     }
 
