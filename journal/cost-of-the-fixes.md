@@ -60,7 +60,94 @@ by the median, and each just beyond the old range.
 
 Sparse syncs take about as long as before, though `real-slice`'s pause is 15% longer. **A dense sync takes 25% longer, and its reader's pause 2.6 times as long.** The scale model's first sync takes 5% longer.
 
+## An engine's pause
+
+Release 0.5 (2ff2d229) and 834d4ae7 ran in turn, three times each, on one VM of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
+Each had its own release wheel, environment and script, in a network namespace with only loopback. vLLM 0.36.0 and SGLang 1.0.1 ran on CPUs, in bf16, with no requests.
+
+```sh
+scripts/stacks run vllm python bench/scripts/fleet_sync.py --model random-135m --rounds 5 --only 'vLLM in bf16'
+scripts/stacks run vllm python bench/scripts/fleet_sync.py --model random-135m --rounds 5 --only SGLang
+```
+
+Each figure is one run's median of five rounds, in milliseconds, with the worst in brackets. A round before those warms up. A sync moves 5.3 MB.
+Joining happens once in a run, and moves 269 MB.
+
+| Engine and path | Figure | 0.5 | With the fixes |
+|---|---|---|---|
+| vLLM, newest | Pause | 49 (54), 49 (55), 46 (49) | 57 (62), 53 (70), 51 (56) |
+| | Staging | 38 (41), 37 (40), 35 (38) | 95 (107), 99 (104), 96 (98) |
+| | Sync | 144 (157), 154 (158), 147 (155) | 233 (235), 219 (246), 206 (229) |
+| | Trainer blocked | 44 (46), 45 (48), 44 (51) | 50 (58), 48 (55), 51 (55) |
+| vLLM, rolling | Pause | 46 (59), 55 (57), 52 (56) | 60 (65), 64 (73), 53 (60) |
+| | Staging | 36 (39), 29 (38), 31 (35) | 61 (99), 64 (82), 67 (99) |
+| | Sync | 178 (182), 169 (182), 174 (182) | 233 (241), 231 (248), 213 (227) |
+| | Trainer blocked | 44 (46), 47 (51), 45 (53) | 50 (58), 53 (59), 46 (56) |
+| vLLM, pin | Pause | 43 (57), 51 (57), 45 (55) | 56 (58), 56 (61), 45 (55) |
+| | Staging | 63 (68), 67 (71), 67 (73) | 141 (149), 135 (141), 124 (131) |
+| | Sync | 660 (670), 670 (705), 663 (729) | 751 (815), 730 (778), 712 (733) |
+| | Trainer blocked | 41 (59), 43 (50), 45 (46) | 47 (52), 45 (50), 51 (54) |
+| vLLM, joining | Pause | 114, 138, 105 | 830, 189, 121 |
+| | Staging | 1288, 1337, 1360 | 1645, 1396, 1408 |
+| | Sync | 1408, 1482, 1472 | 2490, 1597, 1542 |
+| vLLM's own reload | Pause | 1121 (1166), 1118 (1125), 1053 (1110) | 1185 (1293), 1068 (1112), 1116 (1153) |
+| SGLang, newest | Pause | 143 (402), 152 (238), 122 (162) | 270 (464), 266 (281), 181 (208) |
+| | Staging | 31 (37), 34 (40), 32 (35) | 99 (103), 98 (110), 97 (99) |
+| | Sync | 230 (493), 252 (329), 211 (246) | 429 (626), 430 (445), 341 (361) |
+| | Trainer blocked | 42 (48), 43 (49), 42 (44) | 41 (46), 48 (52), 42 (48) |
+| SGLang, rolling | Pause | 164 (372), 178 (351), 110 (327) | 441 (609), 462 (535), 331 (422) |
+| | Staging | 31 (32), 32 (35), 31 (33) | 99 (106), 96 (104), 96 (98) |
+| | Sync | 296 (508), 300 (493), 200 (451) | 628 (791), 650 (739), 484 (638) |
+| | Trainer blocked | 44 (47), 41 (45), 37 (42) | 50 (51), 49 (50), 39 (49) |
+| SGLang, pin | Pause | 126 (143), 144 (429), 119 (138) | 152 (188), 130 (149), 120 (141) |
+| | Staging | 66 (70), 63 (76), 62 (68) | 136 (138), 124 (134), 121 (134) |
+| | Sync | 698 (763), 745 (1140), 706 (711) | 847 (920), 778 (905), 766 (778) |
+| | Trainer blocked | 46 (50), 44 (49), 41 (48) | 46 (48), 44 (46), 39 (40) |
+| SGLang, joining | Pause | 110, 199, 203 | 121, 223, 133 |
+| | Staging | 450, 474, 422 | 574, 615, 569 |
+| | Sync | 567, 680, 630 | 706, 849, 714 |
+| SGLang's own reload | Pause | 79 (84), 221 (281), 75 (120) | 131 (221), 102 (146), 77 (107) |
+
+By the median of the three runs:
+
+- **SGLang's pause grew from 143 to 266 ms on the newest version, and from 164 to 441 ms in a rolling update.** Every new run's median is above every old one's. With a pin, it stayed in the old range.
+- **vLLM's pause grew by 4 to 11 ms:** from 49 to 53 on the newest version, 52 to 60 in a rolling update, and 45 to 56 with a pin.
+- **Staging, during which the engine serves, takes 33 to 68 ms longer,** or two to three times as long. A sync to the newest version went from 147 to 219 ms in vLLM, and from 230 to 429 ms in SGLang.
+- The trainer is blocked for up to 8 ms longer.
+
+No cause was traced, and no fix was timed by itself. SGLang's pause on CPUs [varied from 0.12 to 0.74 s](timing-the-fleet.md) before the fixes too. Since it didn't grow with a pin,
+where the load comes later, our guess is that the load competes with the stores for cores, rather than that it has more to do.
+The VM's cores waited for the host's for 2.4, 7.4 and 1.6 s in all in the old runs, and for 17.7, 10.8 and 1.6 s in the new ones. That may inflate the first two new runs,
+and the one pause of 830 ms. The third pair waited alike, and still shows the longer staging and SGLang's longer pause. In it, vLLM's pause grew by 0 to 5 ms.
+
+FP8, adapters, syncs that a trainer drives, engines with requests in flight or several ranks, larger models and GPUs weren't timed.
+
+## Archiving
+
+The same two commits ran in turn, three times each, on a fresh VM of that kind. The three nodes and SeaweedFS 4.18 shared one ext4 disk, and no link was capped.
+
+```sh
+unshare --map-root-user --net python bench/scripts/archive.py --mib 1024 --rounds 1
+```
+
+Figures are in seconds. Those with a range are a run's median of four syncs, and the others are single timings.
+
+| Figure | 0.5 | With the fixes |
+|---|---|---|
+| `curl` uploads 1 GiB | 1.508, 1.340, 1.358 | 1.439, 1.466, 1.453 |
+| Archiving a whole version | 4.492, 1.190, 1.186 | 1.104, 1.222, 1.170 |
+| Restore | 1.893, 1.299, 1.616 | 1.494, 1.623, 1.577 |
+| Sync with no archive | 0.160 (0.148 to 0.166), 0.158 (0.145 to 0.165), 0.190 (0.186 to 0.217) | 0.172 (0.155 to 0.174), 0.147 (0.137 to 0.179), 0.182 (0.177 to 0.185) |
+| Sync while every version is archived | 0.165 (0.156 to 0.179), 0.149 (0.147 to 0.162), 0.188 (0.172 to 0.224) | 0.170 (0.166 to 0.221), 0.234 (0.186 to 0.270), 0.199 (0.169 to 0.228) |
+| Sync beside a whole upload | 0.181, 0.162, 0.212 | 0.181, 0.215, 0.184 |
+| Processor time of the whole run | 158, 120, 138 | 147, 156, 157 |
+
+Archiving a whole version and restoring take as long as before. A sync while every version is archived went from 0.165 to 0.199 s by the median, and processor time
+grew by 13%, but in both the ranges overlap.
+
+The reading back itself wasn't timed. The stores read back what a new version rests on, and the script times only the first upload into an empty archive.
+How long a later version takes to be archived, and the cost on a slow link, remain unmeasured.
+
 ## Not measured
 
-The benchmark's ranks are in Rust, so nothing here times the Python connectors or an engine's pause. A follower now asks the catalog once more before
-each load, and each of an engine's ranks reads the version's `config.json`.
+The PyTorch and JAX connectors, whose merged and quantised publishes now go over gloo. The later checks of mirrors and patches, after a vote and between the parts of a read.

@@ -95,9 +95,12 @@ impl Archived {
             pins_at_start: descent.and_then(|it| it.pins_at_start.as_ref()).map(convert_pins),
             job: descent.and_then(|it| it.job).map(|job| job.to_string()),
         };
+        // A store that stalls from here on must not replace a manifest with newer pins.
+        let (key, bytes) = (self.key.manifest(), Bytes::from(manifest.encode()));
+        let old = self.bucket.head(&key).await?;
         let put = |bytes: Vec<u8>| self.put(self.key.object(Hash::of(&bytes)), vec![bytes.into()]);
         let (layout_bytes, table_bytes) = futures::try_join!(put(layout.encode()), put(table))?;
-        Ok(layout_bytes + table_bytes + self.put(self.key.manifest(), vec![manifest.encode().into()]).await?)
+        Ok(layout_bytes + table_bytes + self.bucket.replace(&key, old.as_ref(), bytes).await?.size)
     }
 
     /// Marks the version and all its copies as removed, so that only a restore that names one takes it.

@@ -2,6 +2,8 @@
 
 import signal
 
+from conftest import is_stopped
+
 from .rig import PATIENCE, Remote, publish, until
 
 OPEN = "reader = store.reader('m', [reshard.Shard('w', np.zeros(1024, np.int32))], name='it', timeout=3)\n0"
@@ -25,6 +27,7 @@ def test_a_reader_that_opens_behind_a_paused_node_is_listed(make_cluster):
     worker = Remote(host)
     assert worker("store = reshard.connect()\nstore.latest('m')") == "1"
     host.node.send_signal(signal.SIGSTOP)
+    until(lambda: is_stopped(host.node.pid), "all of its threads to stop")
     # This finds the node silent.
     assert worker("store.hold('m', 1).close()") == "None"
     assert worker(OPEN) == "0"

@@ -231,7 +231,6 @@ def test_a_job_that_removes_its_only_version_brings_no_pin_back():
         assert pins() == {}
 
 
-@known_bug("late-manifest-brings-old-pins-back", certain=True)
 @isolated
 def test_a_late_manifest_brings_no_old_pins_back():
     bucket, requests = ("127.0.0.1", 8333), []
