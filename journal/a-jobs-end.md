@@ -28,7 +28,8 @@ leaves its folders, each with a `job.env` from which the node starts again.
 | | Always wait, and then fail | Built before that. A job with no archive kept its hosts for half an hour. |
 | | Wait if any voter knows of an archive, and else end but keep the folders | Chosen. |
 | Who ends a job whose first host is lost? | Slurm, without `--no-kill` | Not built: the loss of any host would end the job. |
-| | The first host that Slurm still lists | Chosen. Slurm's word decides, and no clock of ours. |
+| | The first host that Slurm still lists | Built, and undone: it deleted a live job's versions [with `--batch`](bugs/live-job-is-taken-over.md), and [when only slurmd had died](bugs/slurmd-crash-ends-a-live-job.md). |
+| | The user, or the time limit | Chosen. No other host can tell that the command has ended. |
 
 A node at first got SIGINT for its clean stop. Under Ray it never stopped, since it had inherited a worker's mask of signals, and under Slurm a warning by SIGINT stopped it. Now the end of its own input does.
 

@@ -18,20 +18,8 @@ RESHARD_JOB_HOSTS=$(printf "%s:${RESHARD_JOB_PORT:-7400}\n" "${hosts[@]}" | past
 export RESHARD_JOB_SECRET RESHARD_JOB_HOSTS SLURM_OVERLAP=1 SLURM_EXPORT_ENV=ALL
 # The submitting shell's would be another cluster's.
 unset RESHARD_SOCKET RESHARD_URL
-# Each host has a pipe here, from which it hears the URL once the command starts, and then `delete` or `keep`.
+# Each host has a pipe here, from which its node hears `delete` or `keep`. Nothing else ends a node.
 pipes=$(mktemp -d)
-# If this host is lost, the others find their verdict in a file of this name.
-RESHARD_JOB_VERDICT=${RESHARD_JOB_DIR:-/var/tmp}/reshard-verdict-$(</proc/sys/kernel/random/uuid)
-export RESHARD_JOB_VERDICT
-
-on_host() {
-    srun --nodes=1 --ntasks=1 --nodelist="$1" --job-name=reshard --gres=none --whole --cpu-bind=none "${@:2}"
-}
-
-# Prints a field of squeue. The id of an array's last task also names its siblings.
-ask_slurm() {
-    squeue --noheader --jobs="$SLURM_JOB_ID" --format="%A $1" "${@:2}" | awk -v id="$SLURM_JOB_ID" '$1 == id { print $2 }'
-}
 
 finish() {
     local code
@@ -40,72 +28,29 @@ finish() {
     return "$code"
 }
 
-# Slurm lets a job run on without its first host, and so without this script. The first host that is left then ends it.
-take_over() {
-    local verdict=keep failed='' host job
-    if [[ -n ${RESHARD_URL-} ]]; then finish >&2 && verdict=delete || failed=yes; fi
-    for host; do on_host "$host" cp /dev/stdin "$RESHARD_JOB_VERDICT" <<<"$verdict" >&2 & done
-    # Another host may be lost too.
-    SECONDS=0
-    while [[ -n $(jobs -r) ]] && ((SECONDS < 60)); do sleep 0.2; done
-    # A job that was cancelled meanwhile must stay so.
-    until job=$(ask_slurm %i --states=RUNNING); do sleep 1; done
-    [[ -z $job ]] || { [[ -z $failed ]] && scontrol requeue "$job" >&2; } || scancel "$job"
-    echo "$verdict"
-}
-
-# Prints the verdict of the host that takes over. Later hosts ask Slurm more rarely, to spare its controller.
-stand_by() {
-    local look left verdict
-    for ((look = 1; ; look++)); do
-        sleep 1
-        if [[ -O $RESHARD_JOB_VERDICT ]] && read -r verdict <"$RESHARD_JOB_VERDICT"; then
-            rm "$RESHARD_JOB_VERDICT"
-            echo "$verdict" && return
-        fi
-        (($1 > 0 && look % (10 * $1) == 0)) || continue
-        mapfile -t left < <(ask_slurm %N --states=RUNNING | xargs -r scontrol show hostnames)
-        [[ ${left[0]} == "$SLURMD_NODENAME" ]] && take_over "${left[@]:1}" && return
-    done
-}
-
-# Gives a host's node the first verdict, from this script or from `stand_by`.
-relay() {
-    local line
-    while stand_by "$1" & read -r line; kill -KILL $!; [[ $line == *://* ]]; do export RESHARD_URL=$line; done
-    echo "$line"
-}
-
 # Each host has a step of its own, since srun ends a whole step when one of its hosts reboots.
 run_host() {
-    local start=--keep pause=1
-    local step="set -o pipefail; trap '' ${warnings[*]}; $(declare -f on_host ask_slurm finish take_over stand_by relay)
-        exec reshard job node --index $1 --until-input-ends \$0 < <(exec 2>/dev/null; relay $1)"
+    local flags=(--index "$1" --until-input-ends --keep) pause=1
     trap : "${warnings[@]}"
-    until on_host "${hosts[$1]}" bash -c "$step" "$start"; do
+    until srun --nodes=1 --ntasks=1 --nodelist="${hosts[$1]}" --job-name=reshard --gres=none --whole --cpu-bind=none \
+        reshard job node "${flags[@]}"; do
         # The node has refused its settings, its folder or its port.
         case $? in 2 | 3 | 4) break ;; esac
-        start=--again
-        [[ -e $pipes/ended ]] || read -rt "$pause"
-        [[ ! -e $pipes/ended ]] && kill -0 $$ || break
-        [[ ! -e $pipes/url ]] || cat "$pipes/url" >&0
+        flags=(--index "$1" --until-input-ends --again)
+        [[ ! -e $pipes/ended ]] && ! read -rt "$pause" && kill -0 $$ || break
         pause=$((pause < 300 ? 2 * pause : pause))
     done
     rm -f "$pipes/$1.pipe"
 }
 
-tell_hosts() {
-    local pipe
-    for pipe in "$pipes"/*.pipe; do
-        [[ ! -p $pipe ]] || echo "$1" 1<>"$pipe"
-    done
-}
-
 end_nodes() {
+    local pipe
     trap '' "${warnings[@]}"
     [[ -z $watchdog ]] || kill -KILL -- "-$watchdog" 2>/dev/null
     touch "$pipes/ended"
-    tell_hosts "$verdict"
+    for pipe in "$pipes"/*.pipe; do
+        [[ ! -p $pipe ]] || echo "$verdict" 1<>"$pipe"
+    done
     # A host that is lost never answers.
     SECONDS=0
     while [[ -n $(find "$pipes" -type p) ]] && ((SECONDS < 60)); do sleep 0.2; done
@@ -113,7 +58,7 @@ end_nodes() {
 }
 
 is_cancelled() {
-    [[ $(ask_slurm %T) == COMPLETING ]]
+    [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --format=' %A %T') == *" $SLURM_JOB_ID COMPLETING"* ]]
 }
 
 # Slurm kills everything once a cancelled job's grace is over. So each version is archived as it comes, and the command
@@ -165,8 +110,6 @@ unset RESHARD_JOB_SECRET
 
 ((${#warned[@]} == 0)) || exit $((128 + $(kill -l "${warned[0]}")))
 verdict=keep
-echo "$RESHARD_URL" >"$pipes/url"
-tell_hosts "$RESHARD_URL"
 "$@" &
 command=$!
 set +m

@@ -14,12 +14,12 @@ Minutes after Slurm had called the host down, the job was running with no comman
 
 ## Fix
 
-Each other host's step asks Slurm now and then which hosts the job has. The first that is left runs `job finish`, gives all hosts the verdict, and requeues the job. It cancels the job if `finish` has failed or Slurm won't requeue it.
+Open. We had the first host that Slurm still listed run `job finish`, delete the folders and requeue the job. That deleted the versions of live jobs, [with `--batch`](live-job-is-taken-over.md) and [when only slurmd had died](slurmd-crash-ends-a-live-job.md), so it is undone. The hang deletes nothing.
 
 ## Test
 
-`test_a_job_that_loses_its_first_host_is_archived_and_requeued_and_a_wrapped_trainer_gets_the_grace` in `python/tests/schedulers/test_finishing.py`.
+`test_a_job_that_loses_its_first_host_ends` in `python/tests/schedulers/test_finishing.py` is expected to fail.
 
 ## Cost
 
-Host N runs `squeue` every 10 N seconds, which is under one call a second for a thousand hosts.
+The job keeps its hosts until it is cancelled or its time is up, and its last versions must be archived by hand.

@@ -3,10 +3,12 @@
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from conftest import running
+from known import known_bug
 
 import reshard
 
@@ -54,25 +56,49 @@ def test_a_trainer_that_outlives_its_job_saves_nothing_more():
 
 @needs_slurm
 @isolated
-def test_a_job_that_loses_its_first_host_is_archived_and_requeued_and_a_wrapped_trainer_gets_the_grace():
-    slurm = Slurm(4)
+def test_a_command_keeps_its_cluster_though_slurm_calls_its_host_down():
+    slurm = Slurm()
+    script = f"""{CLIENT} publish 1; touch published; until [[ -e go ]]; do sleep 0.1; done
+        {CLIENT} check 1; touch checked"""
+    slurm.submit("cluster.sbatch", script)
+    until("the job has published", Path("published").exists)
+    network = run(*slurm.hosts[0].enter, "readlink", "/proc/self/ns/net").strip()
+    (slurmd,) = (it for it in processes("slurmd", "-D") if os.readlink(f"/proc/{it}/ns/net") == network)
+    os.kill(slurmd, signal.SIGKILL)
+    run("scontrol", "update", "nodename=host0", "state=down", "reason=silent")
+    # Nothing must happen, so there is no condition to wait for.
+    time.sleep(15)
+    assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
+    Path("go").touch()
+    until("the command has read its version", Path("checked").exists)
+
+
+@known_bug("slurm-job-hangs-after-losing-its-first-host")
+@needs_slurm
+@isolated
+def test_a_job_that_loses_its_first_host_ends():
+    slurm = Slurm()
+    slurm.submit("cluster.sbatch", "touch started; sleep infinity")
+    until("the command runs", Path("started").exists)
+    slurm.hosts.pop(0).lose_power()
+    run("scontrol", "update", "nodename=host0", "state=down", "reason=silent")
+    deadline = time.monotonic() + 15
+    while run("squeue", "--noheader", "--states=RUNNING"):
+        assert time.monotonic() < deadline, "the job keeps its other hosts"
+        time.sleep(0.2)
+
+
+@needs_slurm
+@isolated
+def test_a_wrapped_trainer_gets_the_grace():
+    slurm = Slurm()
     archive_only_the_last(GATEWAY)
     Path("trainer").write_text(f"""trap 'touch told' TERM; touch training
         until [[ -e save ]]; do sleep 0.1; done; {CLIENT} publish 3""")
-    script = f"""[[ -e published ]] || {{ {CLIENT} publish 1; touch published; sleep infinity; }}
-        {CLIENT} check 1; {CLIENT} publish 2; bash trainer; echo trained"""
-    job = slurm.submit("cluster.sbatch", script)
-    until("the job has published", Path("published").exists)
-    slurm.hosts.pop(0).lose_power()
-    run("scontrol", "update", "nodename=host0", "state=down", "reason=silent")
-    until("the job is requeued", lambda: run("squeue", "--noheader", "--format=%T").strip() == "PENDING")
-    assert s3.versions(MODEL) == [1]
-    assert not slurm.leftovers()
-
-    # Slurm would start it again only after two minutes.
-    run("scancel", job)
-    job = slurm.submit("cluster.sbatch", script)
-    until("the next job trains", Path("training").exists)
+    job = slurm.submit(
+        "cluster.sbatch", f"{CLIENT} publish 1; {CLIENT} publish 2; bash trainer; echo trained"
+    )
+    until("the job trains", Path("training").exists)
     run("scancel", job)
     until("the job archives", lambda: Path("told").exists() and 2 in s3.versions(MODEL))
     Path("save").touch()

@@ -124,8 +124,9 @@ def test_only_the_jobs_script_ends_its_nodes():
     job = slurm.submit("cluster.sbatch", script, f"--export={','.join(os.environ)}")
     until("the job has published", Path("published").exists)
     nodes = [processes("node", f"{host}:7400") for host in HOSTS]
-    for flags in ["--signal=USR1"], ["--signal=INT"], ["--signal=TERM"], ["--signal=USR2", "--batch"]:
-        run("scancel", *flags, job)
+    for name in "USR1", "INT", "TERM", signal.SIGRTMIN + 1:
+        run("scancel", f"--signal={name}", job)
+    run("scancel", "--signal=USR2", "--batch", job)
     until("the command has been warned", Path("warned").exists)
 
     # srun ends a step like this when its host reboots.

@@ -1,0 +1,25 @@
+# A live Slurm job was taken over
+
+## Found by
+
+An independent tester of the jobs' fixes (a model).
+
+## How it showed
+
+With `sbatch --batch=FEATURE` the script ran on the third host, and the first lost power. The second deleted all folders under the running command, and requeued the job.
+
+## Cause
+
+The takeover took the first host of the list for the script's.
+
+## Fix
+
+No host takes over. Asking Slurm for the script's host would have left [another loss](slurmd-crash-ends-a-live-job.md).
+
+## Test
+
+`test_a_command_keeps_its_cluster_though_slurm_calls_its_host_down` in `python/tests/schedulers/test_finishing.py` covers the same takeover, though without `--batch`.
+
+## Cost
+
+[A job that loses its first host hangs](slurm-job-hangs-after-losing-its-first-host.md) again.
