@@ -61,7 +61,7 @@ The tests of these rules took 30 to 70 s each on real time. Seven scripted cases
 That merged test, `test_only_a_holders_own_death_ends_its_hold`, failed in 2 of its first 35 runs under load. The two ran side by side, and failed after as long as a pass takes. I hadn't kept their output, and
 the 28 runs since have passed, so the cause is unknown.
 Later it failed in 2 of 21 runs, again the first two and side by side. Both lacked the holds of the two paused readers whose nodes had gone. Those are just the holds that would end if something had killed every holder,
-and reading the claims' code found no race. The test now checks that those two live, so the next failure will tell.
+and reading the claims' code found no race. The test now checks that those two live, so the next failure will tell. It did: [the kernel had killed them](bugs/test-of-holders-fails-when-its-shell-ends.md).
 
 ## Proof of death
 

@@ -13,7 +13,8 @@ import pytest
 
 from .rig import FOLDER_VARIABLE, Cluster
 
-UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+# Without a session of its own, a test's paused processes would get SIGHUP if the shell that started it ended.
+UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", "setsid"]
 
 
 @pytest.hookimpl(tryfirst=True)
