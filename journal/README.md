@@ -111,7 +111,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [freeing-on-proof](freeing-on-proof.md) | A store keeps the files below a gap in a chain. | |
 | [background-share](background-share.md) | Repair and the scrub get a share of a busy store's time. | For repair, [giving-way](giving-way.md) |
 | [archive](archive.md) | Stores upload the difference from the last archived version, under names that are hashes. | Its order of versions, by [archive-descent](archive-descent.md) |
-| [archive-descent](archive-descent.md) | The newest archived version follows from what each restore saw, and not from clocks. | |
+| [archive-descent](archive-descent.md) | The newest archived version follows from what each restore saw, and not from clocks. | Its pins, by [archived-pins](archived-pins.md) |
+| [archived-pins](archived-pins.md) | Each series records its pins in objects of their own, and a change replaces those that its job had read. | |
 | [giving-way](giving-way.md) | Repair pauses in mid-extent while a sync is in flight. | |
 | [slow-disks](slow-disks.md) | A store times its own disk, and refuses work while that is slow. | |
 

@@ -16,6 +16,8 @@ The new pins reach only the copy's manifest. The choice of the newest version pa
 
 A copy records the pins from which it began. A job gets the original's pins, with [each copy's changes](../archive-descent.md#a-version-goes-by-its-origin).
 
+[A record of pins](../archived-pins.md) has since replaced this code.
+
 ## Test
 
 `test_a_job_that_only_changes_pins_hands_them_on` in `python/tests/schedulers/test_resuming.py`, and `jobs_that_change_pins_at_once_are_merged_unless_they_disagree` in `crates/cli/tests/scenarios/resuming.rs`.

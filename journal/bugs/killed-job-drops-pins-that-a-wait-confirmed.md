@@ -16,6 +16,8 @@ Pins count in the newest version's manifest, and a resumed version without a pin
 
 A change of pins makes the resumed version due.
 
+[A record of pins](../archived-pins.md) has since replaced this code.
+
 ## Test
 
 `test_pins_outlast_a_kill_and_the_removal_of_the_resumed_version` in `python/tests/schedulers/test_resuming.py`.

@@ -17,6 +17,8 @@ Our first guesses, a `finish` that didn't wait and a late feature level, were wr
 
 A store notes the manifest's tag before it writes anything, and replaces only that. On a conflict the leader orders it again. An order that stalls before that first look could still come late.
 
+[A record of pins](../archived-pins.md) has since replaced this code.
+
 ## Test
 
 `test_a_late_manifest_brings_no_old_pins_back` in `python/tests/schedulers/test_resuming.py`.

@@ -16,6 +16,8 @@ The entry that noted the manifest made the version wait again at once, for the n
 
 A wait ends once the bucket has the pins from when it began.
 
+[A record of pins](../archived-pins.md) has since replaced this code.
+
 ## Test
 
 `a_push_ends_though_a_pin_moves_during_every_upload` in `crates/cli/tests/scenarios/resuming.rs`.

@@ -17,6 +17,8 @@ A change overruled another only if it began where that ended, and its job had se
 
 A job also overrules a pin that it has left out, and one that an overlapping job has merely inherited.
 
+[A record of pins](../archived-pins.md) has since replaced this code.
+
 ## Test
 
 `test_a_damaged_copy_gives_way_and_a_job_without_older_versions_may_take_their_pins` in `python/tests/schedulers/test_resuming.py`.

@@ -14,19 +14,16 @@ Only the manifests of the newest version counted. That was now version 3, which 
 
 ## Fix
 
-The last manifest of a job that has removed its resumed version counts as the newest version's original does.
+Pins now have [a record of their own](../archived-pins.md), which needs no version.
 
-**What stays open.** A job with no older pinned version has no manifest left to say that it has no pins. The next job then
-gets those that version 3's manifest lists. A fix needs a record of pins that is no version's manifest, which I had no time for.
-The same goes for a job that removes its own newest version, once retention has deleted the one before. It writes its pins
-into an older pinned version's manifest, which the next job doesn't consult. A second developer found this, and tried no fix.
+The first fix let the last manifest of such a job count. That missed a job with no version left, and one whose pins went into
+an older pinned version's manifest. It is deleted.
 
 ## Test
 
-`test_pins_outlast_a_kill_and_the_removal_of_the_resumed_version` in `python/tests/schedulers/test_resuming.py`.
-`test_a_job_that_removes_its_only_version_brings_no_pin_back` there is expected to fail, and so is
-`test_removing_the_only_retained_version_leaves_the_pins` in `python/tests/schedulers/test_resumed_pins.py`.
+`test_pins_outlast_a_kill_and_the_removal_of_the_resumed_version` and `test_a_job_that_removes_its_only_version_brings_no_pin_back` in
+`python/tests/schedulers/test_resuming.py`. `test_removing_the_only_retained_version_leaves_the_pins` in `python/tests/schedulers/test_resumed_pins.py`.
 
 ## Cost
 
-A resume reads one more manifest for each series that has a removal.
+See [the record's costs](../archived-pins.md#what-it-costs).

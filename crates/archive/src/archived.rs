@@ -1,6 +1,6 @@
 //! Writing and reading the objects of one version. Whatever is read is checked before it is given out.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
@@ -13,14 +13,15 @@ use reshard_objects::{Bucket, Payload};
 use reshard_plan::Layout;
 use reshard_proto::{
     ExtentId, PublishId, VersionInfo,
-    message::{ArchiveDescent, ArchiveOrigin, ArchivedPins, ManifestName},
+    message::{ArchiveDescent, ArchiveOrigin, ArchivedPins, ManifestName, PinRecord},
 };
 
 use crate::{
     Header, Manifest, Origin, damaged,
     extent::MAX_HEADER_BYTES,
-    manifest::{convert_pins, series_name},
-    names::Key,
+    manifest::{by_series_name, convert_pins, decode, encode, series_name},
+    names::{Key, RecordKey},
+    record::Record,
 };
 
 /// How many objects of one chain are fetched at a time.
@@ -67,7 +68,7 @@ impl Archived {
         name: &ManifestName,
         info: &VersionInfo,
         Contents { layout, objects }: &Contents,
-        (descent, model_pins): (Option<&ArchiveDescent>, Option<&ArchivedPins>),
+        (descent, model_pins, pin_changes): (Option<&ArchiveDescent>, Option<&ArchivedPins>, Option<u64>),
         archived_ms: u64,
     ) -> Result<u64> {
         let table = Vec::from_iter(objects.iter().flat_map(|object| object.0));
@@ -85,22 +86,36 @@ impl Archived {
             layout: layout.hash(),
             extents: Hash::of(&table),
             copy_of: descent.and_then(|it| it.copy_of).map(|id| id.to_string()),
-            follows: descent
-                .map(|it| it.follows.iter().map(|(series, last)| (series_name(*series), *last)).collect()),
+            follows: descent.map(|it| by_series_name(&it.follows)),
             origin: descent.and_then(|it| it.origin).map(Origin::from),
             was_newest: descent.is_some_and(|it| it.was_newest),
             model_pins: model_pins.map(convert_pins),
-            took_all_pins: descent.is_some_and(|it| it.took_all_pins),
-            pins_before: descent.and_then(|it| it.pins_before.as_ref()).map(convert_pins),
-            pins_at_start: descent.and_then(|it| it.pins_at_start.as_ref()).map(convert_pins),
+            pin_changes,
             job: descent.and_then(|it| it.job).map(|job| job.to_string()),
         };
-        // A store that stalls from here on must not replace a manifest with newer pins.
-        let (key, bytes) = (self.key.manifest(), Bytes::from(manifest.encode()));
+        // A store that stalls from here on must not replace the manifest of a later push.
+        let (key, bytes) = (self.key.manifest(), Bytes::from(encode(&manifest)));
         let old = self.bucket.head(&key).await?;
         let put = |bytes: Vec<u8>| self.put(self.key.object(Hash::of(&bytes)), vec![bytes.into()]);
         let (layout_bytes, table_bytes) = futures::try_join!(put(layout.encode()), put(table))?;
         Ok(layout_bytes + table_bytes + self.bucket.replace(&key, old.as_ref(), bytes).await?.size)
+    }
+
+    /// Records the series' pins, while this is its newest version. No record replaces another, so a late one does no harm.
+    pub async fn put_pins(
+        &self,
+        record: PinRecord,
+        changes: u64,
+        follows: &BTreeMap<u64, u64>,
+    ) -> Result<()> {
+        let Key { model_folder, series, number: newest, .. } = self.key.clone();
+        let key = RecordKey { model_folder, series, changes, newest };
+        self.bucket.put(&key.to_string(), encode(&Record::new(record, follows))).await
+    }
+
+    /// Reads a record of pins from the same archive.
+    pub(crate) async fn record(&self, key: &RecordKey) -> Result<Record> {
+        self.read(key.to_string(), None, |bytes| decode(&bytes)).await
     }
 
     /// Marks the version and all its copies as removed, so that only a restore that names one takes it.
@@ -121,9 +136,7 @@ impl Archived {
     pub async fn manifest(&self) -> Result<Manifest> {
         let check = |bytes: Bytes| {
             let fits = |it: &Manifest| (it.version, it.id) == (self.key.number, self.key.id);
-            Some(Manifest::decode(&bytes)?)
-                .filter(fits)
-                .ok_or_else(|| damaged("a manifest has another version's name"))
+            Some(decode(&bytes)?).filter(fits).ok_or_else(|| damaged("a manifest has another version's name"))
         };
         self.read(self.key.manifest(), None, check).await
     }

@@ -37,7 +37,7 @@ impl Entry {
         self.manifest.model_pins.clone().unwrap_or_else(own)
     }
 
-    fn has_seen(&self, other: Origin) -> bool {
+    pub(crate) fn has_seen(&self, other: Origin) -> bool {
         let last = self.manifest.follows.as_ref().and_then(|it| it.get(&series_name(other.series)));
         last >= Some(&other.version)
     }

@@ -13,6 +13,7 @@ mod manifest;
 mod names;
 mod newest;
 mod pins;
+mod record;
 mod resuming;
 
 pub use archived::{Archived, Contents};

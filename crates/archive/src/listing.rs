@@ -10,7 +10,7 @@ use tokio::sync::OnceCell;
 
 use crate::{
     Archived, Entry, Origin,
-    names::{Key, manifests_folder},
+    names::{Key, RecordKey, manifests_folder},
 };
 
 /// Which of a model's archived versions is meant.
@@ -59,6 +59,7 @@ impl Archive {
         Ok(Listing {
             versions: keys.into_iter().map(|key| Archived { bucket: self.bucket.clone(), key }).collect(),
             removals: objects.iter().filter_map(|object| Key::parse_removal(&object.key)).collect(),
+            records: objects.iter().filter_map(|object| RecordKey::parse(&object.key)).collect(),
             leaves: OnceCell::new(),
             url: self.bucket.location().to_string(),
         })
@@ -71,6 +72,8 @@ pub struct Listing {
     pub versions: Vec<Archived>,
     /// Each with its model's folder.
     removals: BTreeSet<(String, Origin)>,
+    /// The records of pins, by model and series, and oldest first.
+    pub(crate) records: Vec<RecordKey>,
     /// They are read once, so that all of a restore rests on the same manifests.
     leaves: OnceCell<Vec<Vec<Entry>>>,
     url: String,
@@ -87,10 +90,9 @@ impl Listing {
         self.removals.contains(&(sibling.key.model_folder.clone(), version))
     }
 
-    /// The highest number that is marked in this version's series.
-    pub(crate) fn last_mark_in_series(&self, Archived { key, .. }: &Archived) -> Option<u64> {
-        let at = |version| (key.model_folder.clone(), Origin { series: key.series, version });
-        self.removals.range(at(0)..=at(u64::MAX)).next_back().map(|(_, it)| it.version)
+    /// The last record of pins in each series.
+    pub(crate) fn last_records(&self) -> impl Iterator<Item = &RecordKey> {
+        self.records.chunk_by(|a, b| a.series == b.series).filter_map(<[_]>::last)
     }
 
     /// The versions that no other supersedes. Each comes as its original, if that is there, and then its copies.

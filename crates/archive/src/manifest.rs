@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use reshard_base::{Error, ErrorCode, Hash, Result, checksum};
 use reshard_proto::message::ArchiveOrigin;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::{FORMAT, damaged};
@@ -54,15 +54,9 @@ pub struct Manifest {
     /// The pins on this version and on the archived ones before it. Release 0.5 didn't record them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model_pins: Option<Pins>,
-    /// Whether it is a copy that began with all pins of those that it follows.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub took_all_pins: bool,
-    /// For a copy, the pins that it took from its original. The default is those that the original has now.
+    /// How many changes its series' record of pins had by then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pins_before: Option<Pins>,
-    /// The pins with which it began, if other copies had changed those.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pins_at_start: Option<Pins>,
+    pub pin_changes: Option<u64>,
     /// A hash of the job that has started from an id, and of that id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<String>,
@@ -115,33 +109,40 @@ fn checksum_of(manifest: &RawValue) -> String {
     format!("{:016x}", checksum(manifest.get().as_bytes()))
 }
 
-impl Manifest {
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        let manifest = &to_raw_value(self).expect("it is plain data");
-        let envelope = Envelope { format: FORMAT.into(), checksum: &checksum_of(manifest), manifest };
-        serde_json::to_vec(&envelope).expect("it is plain data")
-    }
+/// Wraps a manifest, or a record of pins.
+pub(crate) fn encode(contents: &impl Serialize) -> Vec<u8> {
+    let manifest = &to_raw_value(contents).expect("it is plain data");
+    let envelope = Envelope { format: FORMAT.into(), checksum: &checksum_of(manifest), manifest };
+    serde_json::to_vec(&envelope).expect("it is plain data")
+}
 
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
-        let malformed = |error| damaged(&format!("a manifest can't be read: {error}"));
-        let Numbered { format } = serde_json::from_slice(bytes).map_err(malformed)?;
-        if format != u32::from(FORMAT) {
-            let message = format!("the manifest has format {format}, which needs a later release of reshard");
-            return Err(Error::invalid(message).with_code(ErrorCode::UnknownMessage));
-        }
-        let Envelope { checksum, manifest, .. } = serde_json::from_slice(bytes).map_err(malformed)?;
-        if checksum != checksum_of(manifest) {
-            return Err(damaged("a manifest doesn't match its checksum"));
-        }
-        serde_json::from_str(manifest.get()).map_err(malformed)
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let malformed = |error| damaged(&format!("a manifest can't be read: {error}"));
+    let Numbered { format } = serde_json::from_slice(bytes).map_err(malformed)?;
+    if format != u32::from(FORMAT) {
+        let message = format!("the manifest has format {format}, which needs a later release of reshard");
+        return Err(Error::invalid(message).with_code(ErrorCode::UnknownMessage));
     }
+    let Envelope { checksum, manifest, .. } = serde_json::from_slice(bytes).map_err(malformed)?;
+    if checksum != checksum_of(manifest) {
+        return Err(damaged("a manifest doesn't match its checksum"));
+    }
+    serde_json::from_str(manifest.get()).map_err(malformed)
+}
+
+pub(crate) fn by_series_name(numbers: &BTreeMap<u64, u64>) -> BTreeMap<String, u64> {
+    numbers.iter().map(|(series, number)| (series_name(*series), *number)).collect()
+}
+
+pub(crate) fn by_series(numbers: &BTreeMap<String, u64>) -> impl Iterator<Item = (u64, u64)> {
+    numbers.iter().filter_map(|(name, number)| Some((u64::from_str_radix(name, 16).ok()?, *number)))
 }
 
 pub(crate) fn series_name(series: u64) -> String {
     format!("{series:016x}")
 }
 
-mod series_name {
+pub(crate) mod series_name {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
     pub fn serialize<S: Serializer>(series: &u64, serializer: S) -> Result<S::Ok, S::Error> {
@@ -194,17 +195,15 @@ mod tests {
             origin: Some(Origin { series: 0xa1, version: 2 }),
             was_newest: true,
             model_pins: None,
-            took_all_pins: false,
-            pins_before: None,
-            pins_at_start: None,
+            pin_changes: None,
             job: None,
         };
-        let bytes = manifest.encode();
-        assert_eq!(Manifest::decode(&bytes), Ok(manifest));
+        let bytes = encode(&manifest);
+        assert_eq!(decode::<Manifest>(&bytes), Ok(manifest));
         for bit in 0..8 * bytes.len() {
             let mut flipped = bytes.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert!(Manifest::decode(&flipped).is_err(), "bit {bit}");
+            assert!(decode::<Manifest>(&flipped).is_err(), "bit {bit}");
         }
     }
 }

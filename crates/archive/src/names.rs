@@ -1,5 +1,7 @@
 //! The keys of an archive's objects, below its prefix.
 
+use std::fmt;
+
 use reshard_base::Hash;
 use reshard_proto::message::ManifestName;
 
@@ -85,6 +87,38 @@ impl Key {
     /// The key of an object in the same series.
     pub fn object(&self, name: Hash) -> String {
         format!("objects/{}/{:016x}/{name}", self.model_folder, self.series)
+    }
+}
+
+/// All that the key of a record of pins says.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RecordKey {
+    pub model_folder: String,
+    pub series: u64,
+    pub changes: u64,
+    /// The highest number that the series had archived.
+    pub newest: u64,
+}
+
+impl RecordKey {
+    /// It is `None` for any other object.
+    pub fn parse(key: &str) -> Option<Self> {
+        let [_, model_folder, series, file] = Vec::from_iter(key.split('/')).try_into().ok()?;
+        let (changes, newest) = file.strip_suffix(".pins")?.split_once('-')?;
+        let parsed = Self {
+            model_folder: model_folder.to_owned(),
+            series: u64::from_str_radix(series, 16).ok()?,
+            changes: changes.parse().ok()?,
+            newest: newest.parse().ok()?,
+        };
+        (parsed.to_string() == key).then_some(parsed)
+    }
+}
+
+impl fmt::Display for RecordKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { model_folder, series, changes, newest } = self;
+        write!(formatter, "versions/{model_folder}/{series:016x}/{changes:020}-{newest:020}.pins")
     }
 }
 

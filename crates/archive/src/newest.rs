@@ -6,7 +6,7 @@ use reshard_base::{ErrorKind, Result};
 use crate::{Archived, Entry, Listing};
 
 /// How many series are looked at at a time.
-const SERIES_AT_ONCE: usize = 16;
+pub(crate) const SERIES_AT_ONCE: usize = 16;
 
 /// The highest version of a series that hasn't been removed.
 struct Head {
@@ -88,46 +88,6 @@ impl Listing {
         // Series that contradict each other must not pass for an empty archive.
         let leaves = if leaves.is_empty() { others } else { leaves };
         Ok(leaves.iter().map(|copies| copies.iter().map(|it| it.entry.clone()).collect()).collect())
-    }
-
-    /// The last manifest of a series, unless that is damaged.
-    async fn last_word(&self, series: &[Archived]) -> Result<Option<Entry>> {
-        match self.head(series).await {
-            Err(error) if error.kind == ErrorKind::Lost => Ok(None),
-            head => Ok(head?.map(|it| it.entry)),
-        }
-    }
-
-    /// The manifest that has the last pins of this version's cluster, if that is a later one.
-    pub(crate) async fn end_of_series(&self, Entry { version, manifest }: &Entry) -> Result<Option<Entry>> {
-        let series = self.series().find(|it| it[0].key.series == version.key.series).unwrap_or_default();
-        // After a removal the pins go to the newest version that the cluster still has, which needn't be the series' last.
-        let is_outdated = |last: &Entry| {
-            self.last_mark_in_series(version) > Some(last.manifest.version)
-                && last.manifest.archived_ms < manifest.archived_ms
-        };
-        let last = self.last_word(series).await?.filter(|it| !is_outdated(it));
-        Ok(last.filter(|it| it.manifest.version > version.key.number && it.manifest.model_pins.is_some()))
-    }
-
-    /// The manifests that decide the newest version's pins: its `copies`, and the last of each job that has removed the later
-    /// version which it resumed. Such a job knew all pins, so it speaks as an original does.
-    pub(crate) async fn witnesses_of_pins(&self, copies: &[Entry]) -> Result<Vec<Entry>> {
-        let mut witnesses = copies.to_vec();
-        for series in self.series() {
-            if let Some(removed) = self.last_mark_in_series(&series[0])
-                && let Some(mut last) = self.last_word(series).await?
-                && last.manifest.version < removed
-                && last.manifest.took_all_pins
-                && !last.manifest.was_newest
-                && (last.follows(&copies[0].version) || last.manifest.id == copies[0].manifest.id)
-            {
-                witnesses.retain(|it| it.manifest.id != last.manifest.id && !last.follows(&it.version));
-                (last.manifest.copy_of, last.manifest.pins_before) = (None, None);
-                witnesses.push(last);
-            }
-        }
-        Ok(witnesses)
     }
 
     /// Where the earlier runs of a job have ended. That is at most one version, unless two ran at once.

@@ -1,113 +1,170 @@
-//! The pins that go with a version, where several clusters have had that version as their newest.
+//! The pins with which a job resumes from a version: the last ones of the cluster that committed it, with the changes of
+//! every job that began once it was archived. See `journal/archived-pins.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use reshard_base::{Error, Result};
+use futures::{StreamExt, stream};
+use reshard_base::{Context, Error, ErrorKind, Result};
+use reshard_proto::message::ArchiveDescent;
 
-use crate::{Entry, Origin, Pins};
+use crate::{
+    Entry, Listing, Origin,
+    manifest::by_series,
+    names::RecordKey,
+    newest::SERIES_AT_ONCE,
+    record::{Change, Record},
+};
 
-/// The pins of a version's original, before and after its copies' changes.
-pub(crate) struct Merged {
-    pub before: Pins,
-    pub after: Pins,
+/// All that bears on the pins of a resume from one version.
+pub(crate) struct Witnesses<'a> {
+    entry: &'a Entry,
+    /// The last record of each series that counts.
+    records: BTreeMap<u64, Record>,
+    /// The pins that have since moved on to later versions, where they were while this one was the newest.
+    before: BTreeMap<String, Change>,
 }
 
-/// What one cluster has done with one pin.
-struct Change<'a> {
-    by: &'a Entry,
-    from: Option<&'a Origin>,
-    to: Option<&'a Origin>,
-}
-
-impl Change<'_> {
-    fn overrules(&self, earlier: &Self) -> bool {
-        let is_later = self.by.follows(&earlier.by.version);
-        // An heir only repeats what it found, so a change of that is later even if their clusters overlapped.
-        let ends_an_inheritance =
-            earlier.from == earlier.to && self.from != self.to && !earlier.by.follows(&self.by.version);
-        let was_left_out =
-            !self.by.manifest.took_all_pins && self.from.is_none() && earlier.to != Some(&self.by.origin());
-        (self.from == earlier.to && (is_later || ends_an_inheritance)) || (is_later && was_left_out)
-    }
-}
-
-/// One copy's pins, from its original's to its present ones.
-struct History<'a> {
-    copy: &'a Entry,
-    before: &'a Pins,
-    at_start: &'a Pins,
-    now: Pins,
-    /// Whether it also speaks for an earlier copy, whose series has been deleted.
-    is_heir: bool,
-}
-
-impl<'a> History<'a> {
-    fn of(copy: &'a Entry, all: &[Entry], originals_pins: &'a Pins) -> Self {
-        let before = copy.manifest.pins_before.as_ref().unwrap_or(originals_pins);
-        let is_heir = copy.manifest.follows.iter().flatten().any(|(series, last)| {
-            *last >= copy.manifest.version && all.iter().all(|it| it.version.series() != *series)
-        });
-        Self {
-            copy,
-            before,
-            at_start: copy.manifest.pins_at_start.as_ref().unwrap_or(before),
-            now: copy.pins(),
-            is_heir,
-        }
-    }
-
-    fn change(&self, pin: &str) -> Option<Change<'_>> {
-        let (from, to) = (self.at_start.get(pin), self.now.get(pin));
-        (from != to || (self.is_heir && self.before.get(pin) != to)).then_some(Change {
-            by: self.copy,
-            from,
-            to,
-        })
-    }
-}
-
-/// Merges the pins of one version's manifests. Two clusters that have changed one pin in different ways, each without
-/// having seen the other's change, are a `Conflict`.
-pub(crate) fn merge(entries: &[Entry]) -> Result<Merged> {
-    let replaces = |later: &Entry, earlier: &Entry| {
-        let has_no_history =
-            !later.is_copy() || (later.manifest.took_all_pins && later.manifest.pins_before.is_none());
-        has_no_history && later.is_copy() == earlier.is_copy() && later.follows(&earlier.version)
-    };
-    let last = Vec::from_iter(entries.iter().filter(|it| !entries.iter().any(|later| replaces(later, it))));
-    let original = last.iter().copied().find(|it| !it.is_copy());
-    let knowledge = |it: &&Entry| {
-        (it.manifest.took_all_pins, last.iter().filter(|other| it.follows(&other.version)).count())
-    };
-    let witness = original.or_else(|| last.iter().copied().max_by_key(knowledge));
-    let before = witness.map(|it| it.manifest.pins_before.clone().unwrap_or(it.pins())).unwrap_or_default();
-
-    let copies =
-        Vec::from_iter(last.iter().filter(|it| it.is_copy()).map(|it| History::of(it, entries, &before)));
-    let mut after = before.clone();
-    for pin in BTreeSet::from_iter(
-        copies.iter().flat_map(|it| [it.before, it.at_start, &it.now]).flat_map(Pins::keys),
-    ) {
-        let changes = Vec::from_iter(copies.iter().filter_map(|it| Some((it, it.change(pin)?))));
-        let mut rivals = Vec::new();
-        for (history, change @ Change { by, to, .. }) in &changes {
-            if !changes.iter().any(|(_, later)| later.overrules(change)) {
-                rivals.push((*by, *to));
-                let has_changed_too = by.manifest.took_all_pins && history.before.get(pin) != before.get(pin);
-                rivals.extend(original.filter(|_| has_changed_too).map(|it| (it, before.get(pin))));
+impl<'a> Witnesses<'a> {
+    pub async fn read(listing: &Listing, entry: &'a Entry) -> Result<Self> {
+        let read = async |key: &RecordKey| (key.series, entry.version.record(key).await);
+        let all: Vec<_> =
+            stream::iter(listing.last_records()).map(read).buffered(SERIES_AT_ONCE).collect().await;
+        let mut this = Self { entry, records: BTreeMap::new(), before: BTreeMap::new() };
+        for (series, record) in all {
+            let is_own = entry.names().iter().any(|name| name.series == series);
+            let is_earlier = !is_own && !entry.is_copy() && entry.has_seen(Origin { series, version: 0 });
+            let record = match record {
+                Err(_) if is_earlier => continue,
+                Err(Error { kind: ErrorKind::Lost, .. }) => record
+                    .context(|| "cannot read a record of pins (delete it to go on with the one before)")?,
+                _ => record?,
+            };
+            if is_own || entry.names().into_iter().any(|name| record.began_after(name)) {
+                this.records.insert(series, record);
             }
         }
-        if rivals.iter().any(|(_, version)| *version != rivals[0].1) {
-            let choices = Entry::choices(rivals.iter().map(|(entry, _)| *entry));
-            return Err(Error::conflict(format!(
-                "several series have each changed the pin {pin:?}; {choices}"
-            )));
-        }
-        match rivals.first() {
-            Some((_, Some(version))) => after.insert(pin.clone(), **version),
-            Some((_, None)) => after.remove(pin),
-            None => None,
-        };
+        this.look_back(listing).await.map(|()| this)
     }
-    Ok(Merged { before, after })
+
+    /// Adds what the version's own series said while that was its newest.
+    async fn look_back(&mut self, listing: &Listing) -> Result<()> {
+        let Entry { version, manifest } = self.entry;
+        let series = version.key.series;
+        let keys = || listing.records.iter().filter(|key| key.series == series);
+        let key = keys().rfind(|key| key.newest <= manifest.version);
+        let mut then = match key {
+            Some(key) if Some(key) == keys().next_back() => self.records[&series].clone(),
+            Some(key) => version.record(key).await?,
+            None => Record::default(),
+        };
+        // A manifest has the pins of its own moment. No record follows it in release 0.5, or if the job is killed just then.
+        let number = key.map_or(0, |key| key.changes);
+        if number <= manifest.pin_changes.unwrap_or(0) {
+            for (pin, to) in self.entry.pins() {
+                if then.pins.get(&pin).is_none_or(|it| it.to != Some(to)) {
+                    then.pins.insert(pin, Change { to: Some(to), series, number });
+                }
+            }
+        }
+        if key == keys().next_back() {
+            self.records.insert(series, then);
+        } else {
+            let now = &self.records[&series].pins;
+            then.pins.retain(|pin, _| now.get(pin).is_some_and(|it| !self.is_usable(it)));
+            self.before = then.pins;
+        }
+        Ok(())
+    }
+
+    /// A job can't have a pin on a later version than the one that it resumes, or on another run's.
+    fn is_usable(&self, change: &Change) -> bool {
+        let entry = self.entry;
+        change.to.is_none_or(|to| {
+            let is_before = entry.has_seen(to) || entry.names().iter().any(|it| it.series == to.series);
+            to == entry.origin() || (is_before && to.version < entry.manifest.version)
+        })
+    }
+
+    /// Whether a series had all pins that go with the version, so that one which it lacks has been removed.
+    fn had_all(&self, series: u64, record: &Record) -> bool {
+        let origin = self.entry.origin();
+        let stands_in = !self.entry.is_copy() || self.records.len() == 1;
+        series == origin.series
+            || record.resumed.is_some_and(|it| it.series == origin.series && it.version >= origin.version)
+            || (series == self.entry.version.key.series && stands_in)
+    }
+
+    /// The changes of a pin that no later one has replaced.
+    fn last_changes(&self, pin: &str) -> BTreeSet<Change> {
+        let words = self.records.iter().map(|(series, record)| (*series, record, record.pins.get(pin)));
+        let words = Vec::from_iter(words.filter(|(.., change)| change.is_none_or(|it| self.is_usable(it))));
+        let before = self.before.get(pin);
+        let is_dropped = |change: &Change| {
+            let knows = |series, record: &Record| {
+                series == change.series || (self.had_all(series, record) && record.has_seen(change))
+            };
+            let own = self.entry.version.key.series;
+            words.iter().any(|(series, record, word)| knows(*series, record) && *word != Some(change))
+                || (before.is_some() && knows(own, &self.records[&own]))
+        };
+        let is_replaced = |change: &Change| {
+            words.iter().any(|(series, record, word)| {
+                let counts =
+                    |it: &Change| it.series == *series && (before == Some(change) || !is_dropped(it));
+                *series != change.series && record.has_seen(change) && word.is_some_and(counts)
+            })
+        };
+        let told = words.iter().filter_map(|(series, record, word)| {
+            word.filter(|it| it.series == *series || self.had_all(*series, record))
+        });
+        told.filter(|it| !is_dropped(it)).chain(before).filter(|it| !is_replaced(it)).copied().collect()
+    }
+
+    /// Each pin's last change. Two that differ, and of which neither knew of the other, are a `Conflict`, unless the user
+    /// `has_chosen` a series by an id.
+    pub async fn pins(&self, listing: &Listing, has_chosen: bool) -> Result<BTreeMap<String, Change>> {
+        let mut pins = BTreeMap::new();
+        for pin in BTreeSet::from_iter(self.records.values().flat_map(|it| it.pins.keys())) {
+            let rivals = self.last_changes(pin);
+            let mut last = rivals.first();
+            if rivals.iter().any(|it| Some(it.to) != last.map(|it| it.to)) {
+                if !has_chosen {
+                    return Err(self.conflict(listing, pin, &rivals).await);
+                }
+                let own = self.records[&self.entry.version.key.series].pins.get(pin);
+                last = own.filter(|it| self.is_usable(it)).or(self.before.get(pin));
+            }
+            pins.extend(last.filter(|it| it.to.is_some()).map(|it| (pin.clone(), *it)));
+        }
+        Ok(pins)
+    }
+
+    async fn conflict(&self, listing: &Listing, pin: &str, rivals: &BTreeSet<Change>) -> Error {
+        let mut copies = listing.other_copies(self.entry).await;
+        copies.retain(|copy| rivals.iter().any(|it| it.series == copy.version.key.series));
+        // A job that was killed may have no manifest.
+        let own = (copies.len() < rivals.len()).then_some(self.entry);
+        let choices = Entry::choices(own.into_iter().chain(&copies));
+        Error::conflict(format!("several series have each changed the pin {pin:?}; {choices}"))
+    }
+
+    /// By series, the last change that these records know of.
+    pub fn seen(&self, listing: &Listing) -> BTreeMap<u64, u64> {
+        let read = listing.last_records().filter(|key| self.records.contains_key(&key.series));
+        let whole = self.records.iter().filter(|(series, record)| self.had_all(**series, record));
+        let inherited = whole.flat_map(|(_, record)| by_series(&record.seen));
+        highest_by_series(read.map(|key| (key.series, key.changes)).chain(inherited))
+    }
+}
+
+/// If the series are too many, the first ones stay.
+pub(crate) fn highest_by_series(numbers: impl IntoIterator<Item = (u64, u64)>) -> BTreeMap<u64, u64> {
+    let mut highest = BTreeMap::new();
+    for (series, number) in numbers {
+        if highest.len() < ArchiveDescent::MAX_SERIES || highest.contains_key(&series) {
+            let last = highest.entry(series).or_default();
+            *last = number.max(*last);
+        }
+    }
+    highest
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{ErrorKind, Hash, Result, encode};
-use reshard_proto::message::ArchiveDescent;
+use reshard_proto::message::{ArchiveDescent, PinRecord};
 
 use crate::{
     Choice, Entry, Listing, Origin, Pins,
-    manifest::convert_pins,
-    pins::{Merged, merge},
+    manifest::by_series,
+    pins::{Witnesses, highest_by_series},
 };
 
 /// A version that is to be restored.
@@ -35,7 +35,9 @@ impl Listing {
     /// One version, without its pins.
     pub async fn restore(&self, model: &str, choice: &Choice) -> Result<Restore> {
         let entry = self.find(model, choice).await?;
-        let descent = self.descent(&entry, self.known_leaves().await);
+        let seen = highest_by_series(self.last_records().map(|key| (key.series, key.changes)));
+        let pins = Some(PinRecord { seen, ..PinRecord::default() });
+        let descent = ArchiveDescent { pins, ..self.descent(&entry, self.known_leaves().await) };
         Ok(Restore { entry, pins: Vec::new(), descent })
     }
 
@@ -55,40 +57,20 @@ impl Listing {
             true => self.find(model, &id.map_or(Choice::Newest, |id| Choice::Id(id.to_owned()))).await?,
             false => self.only(earlier_runs, model, "version from this job")?,
         };
-        let leaves = self.known_leaves().await;
-        let mut descent = ArchiveDescent { job, ..self.descent(&entry, leaves) };
-        let witnesses =
-            if descent.was_newest { Some(self.witnesses_of_pins(&leaves[0]).await?) } else { None };
-        let merged = match witnesses.as_deref().map(merge) {
-            Some(Err(_)) if id.is_some() => None,
-            merged => merged.transpose()?,
-        };
-        descent.took_all_pins = merged.is_some() && !is_newest_only;
-        let Merged { mut before, mut after } = match merged {
-            Some(merged) => merged,
-            None => self.pins_up_to(&entry).await.map(|pins| Merged { before: pins.clone(), after: pins })?,
-        };
-        if is_newest_only {
-            after.retain(|_, version| *version == entry.origin());
-            before.clone_from(&after);
-        }
-        if before.len().max(after.len()) <= ArchiveDescent::MAX_PINS {
-            descent.pins_before = Some(convert_pins(&before));
-            descent.pins_at_start = (after != before).then(|| convert_pins(&after));
-        }
-        self.with_pins(Restore { entry, pins: Vec::new(), descent }, after).await
-    }
+        let descent = ArchiveDescent { job, ..self.descent(&entry, self.known_leaves().await) };
+        let witnesses = Witnesses::read(self, &entry).await?;
+        let (mut changes, seen) = (witnesses.pins(self, id.is_some()).await?, witnesses.seen(self));
+        changes.retain(|_, change| !is_newest_only || change.to == Some(entry.origin()));
+        let resumed = (!is_newest_only).then(|| entry.origin().into());
+        let places = changes.iter().filter_map(|(pin, change)| Some((pin.clone(), change.to?))).collect();
+        let mut resumption = self.with_pins(Restore { entry, pins: Vec::new(), descent }, places).await?;
 
-    /// The last pins of the version's series. One that has moved to a later version is where it was before.
-    async fn pins_up_to(&self, entry: &Entry) -> Result<Pins> {
-        let then = entry.pins();
-        let Some(last) = self.end_of_series(entry).await? else { return Ok(then) };
-        let place = |(pin, now): (String, Origin)| {
-            let is_there = now == entry.origin() || now.version < entry.manifest.version;
-            let version = if is_there { now } else { *then.get(&pin)? };
-            Some((pin, version))
-        };
-        Ok(last.pins().into_iter().filter_map(place).collect())
+        let restored = resumption.pinned.iter().chain([&resumption.newest]).flat_map(|it| &it.pins);
+        // Any further pins count as the job's own changes.
+        let pins =
+            restored.take(ArchiveDescent::MAX_PINS).map(|pin| (pin.clone(), changes[pin].into())).collect();
+        resumption.newest.descent.pins = Some(PinRecord { pins, seen, resumed });
+        Ok(resumption)
     }
 
     /// The same version in other series, where its manifest can be read.
@@ -126,7 +108,6 @@ impl Listing {
                 follows: newest.descent.follows.clone(),
                 copy_of: Some(entry.manifest.id),
                 origin: Some(entry.origin().into()),
-                took_all_pins: newest.descent.took_all_pins,
                 ..ArchiveDescent::default()
             };
             pinned.push(Restore { entry, pins, descent });
@@ -161,27 +142,16 @@ impl Listing {
 
     /// Whoever chose a version has passed over all the others, and over those that it follows, though they may be gone.
     fn descent(&self, restored: &Entry, leaves: &[Vec<Entry>]) -> ArchiveDescent {
-        let inherited = restored.manifest.follows.iter().flatten().filter_map(|(series, last)| {
-            Some(Origin { series: u64::from_str_radix(series, 16).ok()?, version: *last })
-        });
+        let inherited = restored.manifest.follows.iter().flat_map(by_series);
         let listed = self.versions.iter().map(|it| it.key.as_origin());
         // If the series are too many, those that are left out are superseded already.
         let needed = leaves.iter().flatten().flat_map(Entry::names).chain(restored.pins().into_values());
-        let mut follows = BTreeMap::new();
-        for Origin { series, version } in
-            restored.names().into_iter().chain(needed).chain(listed).chain(inherited)
-        {
-            if follows.len() < ArchiveDescent::MAX_SERIES || follows.contains_key(&series) {
-                let last = follows.entry(series).or_default();
-                *last = version.max(*last);
-            }
-        }
+        let known = restored.names().into_iter().chain(needed).chain(listed);
         ArchiveDescent {
-            follows,
+            follows: highest_by_series(known.map(|it| (it.series, it.version)).chain(inherited)),
             copy_of: Some(restored.manifest.id),
             origin: Some(restored.origin().into()),
             was_newest: matches!(leaves, [only] if only[0].origin() == restored.origin()),
-            pins_before: Some(BTreeMap::new()),
             ..ArchiveDescent::default()
         }
     }

@@ -105,7 +105,21 @@ impl Store {
         loop {
             let status = self.archiving(model, 0).await?.0;
             if !removals.iter().any(|it| status.removals.contains(it)) {
-                return outcome;
+                return outcome.and(self.pins_recorded(model, None).await);
+            }
+            self.pause_for_upload(status).await?;
+        }
+    }
+
+    /// Waits until the bucket has the present pins, or until `version` isn't the one that a job would resume from. Pins may
+    /// move faster than they go up, so later changes don't count.
+    async fn pins_recorded(&self, model: &str, version: Option<u64>) -> Result<()> {
+        let mut goal = None;
+        loop {
+            let status = self.archiving(model, 0).await?.0;
+            let is_behind = status.unrecorded_pins.is_some_and(|(has, all)| has < *goal.get_or_insert(all));
+            if !is_behind || version.is_some_and(|it| Some(it) != status.newest) {
+                return Ok(());
             }
             self.pause_for_upload(status).await?;
         }
@@ -126,20 +140,14 @@ impl Store {
     }
 
     async fn archived(&self, model: &str, version: u64) -> Result<()> {
-        let (ArchiveStatus { pin_changes, .. }, state) = self.archiving(model, version).await?;
-        // Pins may move faster than manifests go up, so changes after this call don't count.
-        let has_the_pins = |(number, listed)| number == version && Some(listed) >= pin_changes;
-        if state.is_none() {
+        if self.archiving(model, version).await?.1.is_none() {
             // It may become due in the entry that saves it.
             self.wait_read_back(model, version, FOREVER).await?;
         }
         let why = loop {
             let (status, state) = self.archiving(model, version).await?;
             match (state, status.skipped.iter().rfind(|skipped| skipped.version == version)) {
-                (Some(ArchiveState::Archived), _) => return Ok(()),
-                (Some(ArchiveState::Waiting), _) if status.repinning.is_some_and(has_the_pins) => {
-                    return Ok(());
-                }
+                (Some(ArchiveState::Archived), _) => return self.pins_recorded(model, Some(version)).await,
                 (Some(ArchiveState::Waiting), _) => {}
                 (_, Some(skipped)) => break format!("was skipped, since {}", skipped.reason),
                 (_, None) => {

@@ -88,6 +88,9 @@ impl Archiver {
         if let ArchivePart::Removal { origin } = order.part {
             return version.mark_removed(origin).await.map(|()| Uploaded::default());
         }
+        if let ArchivePart::Pins { record, changes, follows } = order.part {
+            return version.put_pins(record, changes, &follows).await.map(|()| Uploaded::default());
+        }
         let layout = session.layout(order.layout, None).await?;
         match order.part {
             ArchivePart::Extent { state, base } if state.id.index < layout.extent_count() => {
@@ -95,7 +98,7 @@ impl Archiver {
                 self.upload_extent(&version, state, (base, order.is_checked), layout.lanes(state.id.index))
                     .await
             }
-            ArchivePart::Manifest { info, objects, descent, model_pins }
+            ArchivePart::Manifest { info, objects, descent, model_pins, pin_changes }
                 if objects.len() == layout.extent_count() as usize =>
             {
                 let (contents, now) =
@@ -105,7 +108,7 @@ impl Archiver {
                         &order.manifest,
                         &info,
                         &contents,
-                        (descent.as_deref(), model_pins.as_ref()),
+                        (descent.as_deref(), model_pins.as_ref(), pin_changes),
                         now,
                     )
                     .await?;

@@ -1,9 +1,11 @@
 """The pins that one job's cluster hands on to the next through an archive."""
 
-from known import known_bug
+import subprocess
+
+from conftest import running
 
 from .network import isolated, needs, run
-from .test_resuming import MODEL, id_of, job, start_archive, train
+from .test_resuming import FOLDER, MODEL, at_rest, files, id_of, job, pins, start_archive, train
 
 pytestmark = needs("weed")
 
@@ -37,14 +39,12 @@ def test_a_start_from_an_id_has_the_pins_that_its_version_had_after_a_removal():
     check_next_pins({"good": 1}, RESHARD_JOB_IDS=id_of(1))
 
 
-@known_bug("rm-of-the-resumed-version-undoes-the-pins", certain=True)
 @isolated
 def test_removing_the_only_retained_version_leaves_the_pins():
     remove_the_only_retained_version()
     check_next_pins({"good": 1})
 
 
-@known_bug("rollback-by-id-loses-that-versions-pin", certain=True)
 @isolated
 def test_a_start_from_an_older_id_has_a_later_jobs_changes_to_pins():
     start_archive()
@@ -54,3 +54,34 @@ def test_a_start_from_an_older_id_has_a_later_jobs_changes_to_pins():
     with job():
         pin(1, "approved")
     check_next_pins({"approved": 1, "good": 1}, RESHARD_JOB_IDS=first)
+
+
+@isolated
+def test_a_pin_goes_back_with_a_rollback_and_for_later_jobs_only_once_that_has_trained():
+    start_archive()
+    with job() as store:
+        train(store, 1, 2, 3, then=lambda step: pin(step, "best"))
+        pin(3, "final")
+    second, third = id_of(2), id_of(3)
+    with job(RESHARD_JOB_IDS=second):
+        assert pins() == {"best": 2}
+    check_next_pins({"best": 3, "final": 3})
+    with job(RESHARD_JOB_IDS=second) as store:
+        train(store, 30, 40)
+    check_next_pins({"best": 2})
+    check_next_pins({"best": 3, "final": 3}, RESHARD_JOB_IDS=third)
+
+
+@isolated
+def test_a_damaged_record_is_named_and_a_version_without_one_has_the_pins_of_its_manifest():
+    start_archive()
+    with job(finishes=False) as store:
+        train(store, 1, 2, then=lambda _: pin(1, "good"))
+    (record,) = [it for it in files(f"{FOLDER}/versions") if it.endswith(".pins")]
+    at_rest("PUT", record, b"damaged")
+    with running():
+        resume = subprocess.run(["reshard", "job", "resume"], capture_output=True, text=True)
+    assert resume.returncode == 9
+    assert record.rpartition("/")[2] in resume.stderr
+    at_rest("DELETE", record)
+    check_next_pins({"good": 1})

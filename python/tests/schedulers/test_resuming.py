@@ -11,7 +11,6 @@ import urllib.request
 
 import numpy as np
 from conftest import running
-from known import known_bug
 
 import reshard
 
@@ -218,7 +217,6 @@ def test_a_damaged_copy_gives_way_and_a_job_without_older_versions_may_take_thei
     check_next_job(3)
 
 
-@known_bug("rm-of-the-resumed-version-undoes-the-pins", certain=True)
 @isolated
 def test_a_job_that_removes_its_only_version_brings_no_pin_back():
     start_archive()

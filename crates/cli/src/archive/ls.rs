@@ -28,7 +28,7 @@ pub async fn ls(LsArgs { archive, model, format }: LsArgs) -> Result<()> {
         Result::Ok((
             it.series(),
             listing.is_removed(&entry),
-            Manifest { meta: None, model_pins: None, ..entry.manifest },
+            Manifest { meta: None, model_pins: None, pin_changes: None, ..entry.manifest },
         ))
     };
     let read: Vec<_> = stream::iter(&listing.versions).map(read).buffered(MANIFESTS_AT_ONCE).collect().await;

@@ -55,7 +55,8 @@ async fn copy_or_rollback(
     client: &Client,
 ) -> Result<ArchiveDescent> {
     if !descent.was_newest && client.connect().await?.next_number(model, client.timeout()).await? > 1 {
-        descent = ArchiveDescent { follows: descent.follows, ..ArchiveDescent::default() };
+        descent =
+            ArchiveDescent { follows: descent.follows, pins: descent.pins, ..ArchiveDescent::default() };
     }
     Ok(ArchiveDescent { keeps_job: true, ..descent })
 }

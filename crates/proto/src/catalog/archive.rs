@@ -13,7 +13,7 @@ use crate::{
     ArchiveSettings, ArchiveState, ArchiveStatus, ExtentId, FeatureLevel, PublishId, Selector, Skipped,
     chain::State,
     limits::MAX_KEPT_FOR_ARCHIVE,
-    message::{ArchiveOrigin, ArchivedExtent, ArchivedPins, ManifestName},
+    message::{ArchivedExtent, ManifestName},
 };
 
 /// How many deleted versions are remembered as archived, and how many as skipped, for callers that ask late.
@@ -43,7 +43,7 @@ pub struct Archive {
     /// How many versions have been saved since one was due by its turn.
     saved_since_turn: u32,
     /// The archived versions that exist, and the last few others.
-    archived: BTreeSet<u64>,
+    pub(super) archived: BTreeSet<u64>,
     skipped: VecDeque<Skipped>,
     archived_count: u64,
     skipped_count: u64,
@@ -54,15 +54,6 @@ pub struct Archive {
     /// See [`ArchiveStatus::removals`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removals: BTreeSet<u64>,
-    /// The version that a job would resume from, and the pins that its manifest lists.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    listed_pins: Option<(u64, Vec<String>)>,
-    /// Grows whenever [`Model::archived_pins`] may have changed.
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub pin_changes: u64,
-    /// What that was when the manifest of `listed_pins` was ordered.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    listed_pin_changes: Option<u64>,
     /// Whether the series began at feature level 2.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) knows_descent: bool,
@@ -81,6 +72,11 @@ impl Archive {
         }
     }
 
+    /// The highest number that has been archived.
+    pub fn newest(&self) -> Option<u64> {
+        self.archived.last().copied()
+    }
+
     /// The name that a version's manifest has, or will have.
     pub fn name_of(&self, model: &str, Version { info, extents, .. }: &Version) -> ManifestName {
         let (series, number) = (self.series, info.number);
@@ -91,11 +87,10 @@ impl Archive {
 
     /// All that the catalog knows of it. The leader adds the rest.
     pub fn status(&self, model: &str) -> ArchiveStatus {
-        let again = self.waiting.intersection(&self.archived).last().copied();
         ArchiveStatus {
             model: model.to_owned(),
             settings: self.settings.clone(),
-            newest: self.archived.last().copied(),
+            newest: self.newest(),
             waiting: self.waiting.iter().copied().collect(),
             removals: self.removals.iter().copied().collect(),
             is_stopped: self.stopped_at.is_some(),
@@ -108,8 +103,7 @@ impl Archive {
             uploaded_bytes: self.uploaded_bytes,
             skipped_count: self.skipped_count,
             skipped: self.skipped.iter().cloned().collect(),
-            pin_changes: Some(self.pin_changes).filter(|count| *count > 0),
-            repinning: again.filter(|it| self.listed_pins.is_none() && !self.unchecked.contains(it)).zip(self.listed_pin_changes),
+            unrecorded_pins: None,
         }
     }
 
@@ -180,33 +174,9 @@ impl Model {
         if let (Some(past), Some(from)) = (&mut self.past, self.pins.get(&pin).filter(|it| *it != number)) {
             past.note_move(&pin, from);
         }
-        if self.pins.get(&pin) != Some(number) {
-            self.note_pin_change();
-        }
-        self.pins.insert(pin, number)
-    }
-
-    /// A model has a past from feature level 2 on.
-    pub(super) fn note_pin_change(&mut self) {
-        if let (Some(archive), Some(_)) = (&mut self.archive, &self.past) {
-            archive.pin_changes += 1;
-        }
-    }
-
-    /// The pins with which a job resumes from this version. Each is on the last version to have had it, among this one and
-    /// the archived ones before: uploads trail, so a pin that moves at each step is always on a version that is still to come.
-    pub fn archived_pins(&self, archive: &Archive, newest: u64) -> ArchivedPins {
-        let is_there = |number: &u64| {
-            let is_removed = self.forebears.as_ref().is_some_and(|it| it.removed.contains(number));
-            *number == newest || (*number < newest && archive.archived.contains(number) && !is_removed)
-        };
-        let place = |(pin, now): (&String, &u64)| {
-            let before = self.past.iter().flat_map(|past| past.once_pinned(pin));
-            let number = before.chain([*now]).rfind(is_there)?;
-            let own = ArchiveOrigin { series: archive.series, number };
-            Some((pin.clone(), self.origin_of(number).unwrap_or(own)))
-        };
-        self.pins.by_name().iter().filter_map(place).collect()
+        let before = self.pins.insert(pin.clone(), number);
+        self.record_pin(&pin);
+        before
     }
 
     pub(super) fn archive_now(&mut self, number: u64) -> Result<()> {
@@ -255,28 +225,6 @@ impl Model {
             .is_some_and(|it| later.any(|later| it.waiting.contains(&later) || it.archived.contains(&later)))
     }
 
-    /// Has the newest manifest written again if the model's pins have changed, since a job resumes with them.
-    pub(super) fn review_archived_pins(&mut self) {
-        let Some((number, pins)) = self.archive.as_ref().and_then(|it| it.listed_pins.as_ref()) else {
-            let resumed = self.newest_saved().filter(|number| self.is_restored(*number));
-            if let (Some(number), Some(archive)) = (resumed, &mut self.archive)
-                && archive.pin_changes > 0
-                && archive.state(number).is_none()
-            {
-                archive.make_due(number);
-            }
-            return;
-        };
-        let has_changed = |it: &Archive| it.listed_pin_changes.is_some_and(|listed| listed != it.pin_changes);
-        if (!self.pins.on(*number).eq(pins) || self.archive.as_ref().is_some_and(has_changed))
-            && self.resolve(&Selector::Number(*number)).is_ok()
-            && !self.is_overtaken_in_archive(*number)
-            && let Some(archive) = &mut self.archive
-        {
-            archive.waiting.extend(archive.listed_pins.take().map(|(number, _)| number));
-        }
-    }
-
     pub(super) fn skip_archiving(&mut self, number: u64, reason: &str) {
         self.archive.iter_mut().for_each(|archive| archive.let_go(number, reason));
     }
@@ -315,7 +263,9 @@ impl Catalog {
     pub(super) fn configure_archive(&mut self, name: &str, change: ArchiveChange) -> Result<()> {
         let knows_descent = self.feature_level() >= FeatureLevel::SECOND;
         let ArchiveChange::Set { url, series, every } = change else {
+            self.begin_past(name);
             return self.edit(name, |model| {
+                model.begin_record_of_pins();
                 let old = model.archive.take();
                 old.iter().filter(|_| knows_descent).for_each(|old| model.note_end_of_series(old));
                 Ok(Vec::from_iter(old.iter().flat_map(Archive::kept)))
@@ -368,15 +318,7 @@ impl Catalog {
     }
 
     /// The version may have been skipped or deleted while its manifest went up. It is in the archive all the same.
-    pub(super) fn note_archived(
-        &mut self,
-        name: &ManifestName,
-        bytes: u64,
-        (pins, pin_changes): (Option<Vec<String>>, Option<u64>),
-        is_checked: bool,
-    ) {
-        let is_newest =
-            self.models.get(&name.model).is_some_and(|it| !it.is_overtaken_in_archive(name.number));
+    pub(super) fn note_archived(&mut self, name: &ManifestName, bytes: u64, is_checked: bool) {
         let Some(Model { archive: Some(archive), versions, .. }) = self.models.get_mut(&name.model) else {
             return;
         };
@@ -385,13 +327,6 @@ impl Catalog {
             return;
         }
         archive.archived_count += u64::from(archive.archived.insert(number));
-        if is_newest {
-            archive.listed_pins = pins.map(|pins| (number, pins));
-            archive.listed_pin_changes = pin_changes;
-        } else if pin_changes.is_some() && archive.archived.last() > Some(&number) {
-            // The later manifests couldn't list this version's pins.
-            archive.pin_changes += 1;
-        }
         let remembered = archive.archived.iter().nth_back(OUTCOMES_KEPT).copied();
         archive.archived.retain(|it| Some(*it) > remembered || *it == number || versions.contains_key(it));
         archive.skipped.retain(|skipped| skipped.version != number);
@@ -400,6 +335,7 @@ impl Catalog {
             archive.base = old_base.max(archive.waiting.take(&number));
         }
         archive.uploaded_bytes = archive.uploaded_bytes.saturating_add(bytes);
+        self.models.get_mut(&name.model).into_iter().for_each(Model::record_pins);
         self.collect(&name.model, old_base.into_iter().chain([number]));
     }
 
@@ -430,10 +366,6 @@ impl Version {
             digest: self.extents[index as usize].digest,
         }
     }
-}
-
-fn is_zero(count: &u64) -> bool {
-    *count == 0
 }
 
 fn no_archive(model: &str) -> Error {

@@ -55,15 +55,10 @@ pub enum Command {
     Yield(Vec<HoldId>),
     /// Notes that a version's manifest is in the archive, and how many bytes the version has added there.
     Archived { manifest: crate::message::ManifestName, bytes: u64 },
-    /// `Archived`, with the pins that the manifest lists, and whether all that the version rests on was read back.
-    Uploaded {
-        manifest: crate::message::ManifestName,
-        bytes: u64,
-        pins: Vec<String>,
-        is_checked: bool,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        pin_changes: Option<u64>,
-    },
+    /// `Archived`, and whether all that the version rests on was read back.
+    Uploaded { manifest: crate::message::ManifestName, bytes: u64, is_checked: bool },
+    /// Notes that the archive has so many of the changes to a model's pins.
+    RecordedPins { manifest: crate::message::ManifestName, changes: u64 },
     /// Notes that the archive has the mark of a version's removal.
     MarkedRemoved(crate::message::ManifestName),
     /// Gives up on archiving a version.
@@ -118,7 +113,9 @@ impl Command {
             }
             Self::Change { change: Change::FinishJob, .. } => FeatureLevel::SECOND,
             Self::YieldArchivesOf(_) | Self::NoteDeaths { .. } => FeatureLevel::SECOND,
-            Self::Uploaded { .. } | Self::MarkedRemoved(_) => FeatureLevel::SECOND,
+            Self::Uploaded { .. } | Self::RecordedPins { .. } | Self::MarkedRemoved(_) => {
+                FeatureLevel::SECOND
+            }
             Self::Commit(commit) if commit.options.restored.is_some() => FeatureLevel::SECOND,
             _ => FeatureLevel::FIRST,
         }

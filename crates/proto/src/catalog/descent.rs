@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, Model};
+use super::{Archive, Model, archived_pins::PinLedger};
 use crate::message::{ArchiveDescent, ArchiveOrigin};
 
 /// How many of its own earlier series a model remembers.
@@ -27,20 +27,21 @@ pub(super) struct Forebears {
     /// The removed versions that some series may have. Each new series marks them, since it may be in another bucket.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removed: BTreeSet<u64>,
+    /// The pins that the model has inherited, with its own changes.
+    #[serde(default)]
+    pub pins: PinLedger,
 }
 
 impl Model {
     /// Notes that the version which is being committed comes from an archive.
     pub(super) fn note_restore(&mut self, number: u64, mut new: ArchiveDescent) {
-        let Forebears { restored, descent, earlier_copies, removed, .. } =
+        let Forebears { restored, descent, earlier_copies, removed, pins, .. } =
             self.forebears.get_or_insert_default();
+        if let Some(record) = new.pins.take() {
+            pins.note_restore(record, !new.keeps_job);
+        }
         if std::mem::take(&mut new.keeps_job) {
             new.job = descent.job;
-            if new.origin.is_some() && new.origin == descent.origin {
-                new.took_all_pins = descent.took_all_pins;
-                new.pins_before.clone_from(&descent.pins_before);
-                new.pins_at_start.clone_from(&descent.pins_at_start);
-            }
         }
         // An earlier restore may have been from another archive.
         for (series, last) in std::mem::take(&mut descent.follows) {
@@ -55,11 +56,7 @@ impl Model {
         }
         let old = std::mem::replace(descent, new);
         if old.origin.is_some() {
-            let pins_before = (!old.took_all_pins).then(BTreeMap::new);
-            earlier_copies.insert(
-                *restored,
-                ArchiveDescent { was_newest: false, pins_before, pins_at_start: None, ..old },
-            );
+            earlier_copies.insert(*restored, ArchiveDescent { was_newest: false, ..old });
             earlier_copies.retain(|number, _| self.versions.contains_key(number) || removed.contains(number));
         }
         *restored = number;
@@ -77,6 +74,13 @@ impl Model {
     pub fn origin_removed_with(&self, number: u64) -> Option<ArchiveOrigin> {
         let origin = self.origin_of(number);
         origin.filter(|_| self.visible().all(|it| self.origin_of(it.info.number) != origin))
+    }
+
+    /// Whether a version is only a copy of an archived one.
+    pub(super) fn is_copy(&self, number: u64) -> bool {
+        self.forebears.as_ref().is_some_and(|it| {
+            (it.restored == number && it.descent.origin.is_some()) || it.earlier_copies.contains_key(&number)
+        })
     }
 
     pub(super) fn is_restored(&self, number: u64) -> bool {

@@ -5,6 +5,7 @@
 //! fields, so the rules of [`reshard_base::wire`] apply to them. `stored` reads the formats of earlier releases.
 
 mod archive;
+mod archived_pins;
 mod command;
 mod copies;
 mod descent;
@@ -183,12 +184,11 @@ impl Catalog {
                 let wish = Hold { model, version: 0, by_node, tenure, credential };
                 return self.hold(id, &selector, wish).map(Outcome::Version);
             }
-            Command::Archived { manifest, bytes } => {
-                self.note_archived(&manifest, bytes, (None, None), false)
+            Command::Archived { manifest, bytes } => self.note_archived(&manifest, bytes, false),
+            Command::Uploaded { manifest, bytes, is_checked } => {
+                self.note_archived(&manifest, bytes, is_checked)
             }
-            Command::Uploaded { manifest, bytes, pins, is_checked, pin_changes } => {
-                self.note_archived(&manifest, bytes, (Some(pins), pin_changes), is_checked)
-            }
+            Command::RecordedPins { manifest, changes } => self.note_recorded_pins(&manifest, changes),
             Command::MarkedRemoved(manifest) => self.note_marked_removed(&manifest),
             Command::SkipArchiving { model, version, reason } => {
                 self.skip_archiving(&model, version, &reason)?
@@ -602,7 +602,7 @@ impl Catalog {
     /// Deletes those of the model's `doubtful` versions that nothing keeps.
     fn collect(&mut self, name: &str, doubtful: impl IntoIterator<Item = u64>) {
         self.begin_past(name);
-        self.models.get_mut(name).into_iter().for_each(Model::review_archived_pins);
+        self.models.get_mut(name).into_iter().for_each(Model::begin_record_of_pins);
         let skipped = self.models.get_mut(name).map(Model::bound_archive).unwrap_or_default();
         let for_racks = self.models.get(name).map(Model::kept_for_racks).unwrap_or_default();
         let doubtful = for_racks.into_iter().chain(doubtful).chain(skipped);

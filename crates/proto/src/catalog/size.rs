@@ -15,6 +15,8 @@ const BYTES_PER_EXTENT: u64 = 48;
 const BYTES_PER_HOLDER: u64 = 9;
 /// More than a pin takes besides its name.
 const BYTES_PER_PIN: u64 = 12;
+/// The same for its entry in the record for an archive.
+const BYTES_PER_RECORDED_PIN: u64 = 80;
 /// More than a version or a model takes besides its names, its `meta` and its extents.
 const BYTES_PER_RECORD: u64 = 384;
 
@@ -46,9 +48,11 @@ fn bytes_of(name: &str, model: &Model) -> u64 {
             + text as u64
             + (BYTES_PER_EXTENT + further_holders * BYTES_PER_HOLDER) * version.extents.len() as u64
     });
+    let recorded = model.pin_ledger().into_iter().flat_map(|it| it.record.pins.keys());
+    let recorded = recorded.map(|pin| BYTES_PER_RECORDED_PIN + pin.len() as u64);
     let pins = model.pins.by_name().keys().map(|pin| BYTES_PER_PIN + pin.len() as u64);
     let past = model.past.iter().map(|past| past.bytes());
-    BYTES_PER_RECORD + name.len() as u64 + versions.chain(pins).chain(past).sum::<u64>()
+    BYTES_PER_RECORD + name.len() as u64 + versions.chain(pins).chain(recorded).chain(past).sum::<u64>()
 }
 
 /// The refusal for a model under one of [`Catalog::quotas_past_their_share`].

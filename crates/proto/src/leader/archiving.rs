@@ -27,7 +27,7 @@ const STALLS_AFTER: Duration = Duration::from_secs(10);
 /// How long a store that has failed or stalled is the last choice for a model's later versions.
 const FAILURES_LAST: Duration = Duration::from_secs(600);
 
-/// An extent by its index, or else the manifest or the mark.
+/// An extent by its index, or else the manifest, the mark or the pins.
 type Part = Option<u32>;
 
 /// One store's share of an upload.
@@ -46,12 +46,21 @@ impl Share {
     }
 }
 
-/// One version on its way up, or the mark of its removal.
+#[derive(Clone, Copy, Debug)]
+enum Cargo {
+    Version,
+    /// The mark of a version's removal.
+    Removal,
+    /// The model's pins, with at least so many changes.
+    Pins(u64),
+}
+
+/// One cargo on its way up.
 #[derive(Debug)]
 struct Upload {
     manifest: ManifestName,
     base: Option<ManifestName>,
-    is_removal: bool,
+    cargo: Cargo,
     /// Whether its entry is on the way through the log.
     is_done: bool,
     /// Whether it began as a push, which shares no reading.
@@ -60,10 +69,8 @@ struct Upload {
     reads_back: bool,
     /// The versions that were waiting when the last reading of its chains began.
     read_for: BTreeSet<u64>,
-    /// The pins in the manifest that was last ordered.
-    pins: Vec<String>,
-    /// [`Archive::pin_changes`] at that order.
-    pin_changes: Option<u64>,
+    /// Whether the pins have gone up since it ended.
+    precedes_pins: bool,
     /// By index, what the extents that are up have become.
     objects: BTreeMap<u32, Hash>,
     bytes: u64,
@@ -101,23 +108,22 @@ impl Upload {
         }
     }
 
-    fn of_removal(name: &str, archive: &Archive, number: u64) -> Self {
+    fn of_note(name: &str, archive: &Archive, number: u64, cargo: Cargo) -> Self {
         let (url, model, series) = (archive.settings.url.clone(), name.to_owned(), archive.series);
         let manifest = ManifestName { url, model, series, number, id: Hash::default() };
-        Self { is_removal: true, ..Self::of_parts(manifest, vec![None]) }
+        Self { cargo, ..Self::of_parts(manifest, vec![None]) }
     }
 
     fn of_parts(manifest: ManifestName, undealt: Vec<Part>) -> Self {
         Self {
             manifest,
             base: None,
-            is_removal: false,
+            cargo: Cargo::Version,
             is_done: false,
             is_checked: false,
             reads_back: false,
             read_for: BTreeSet::new(),
-            pins: Vec::new(),
-            pin_changes: None,
+            precedes_pins: false,
             objects: BTreeMap::new(),
             bytes: 0,
             shares: BTreeMap::new(),
@@ -129,8 +135,12 @@ impl Upload {
     }
 
     fn is_wanted(&self, archive: &Archive) -> bool {
-        let wanted = if self.is_removal { &archive.removals } else { &archive.waiting };
-        self.manifest.series == archive.series && wanted.contains(&self.manifest.number)
+        self.manifest.series == archive.series
+            && match self.cargo {
+                Cargo::Version => archive.waiting.contains(&self.manifest.number),
+                Cargo::Removal => archive.removals.contains(&self.manifest.number),
+                Cargo::Pins(_) => true,
+            }
     }
 
     /// An extent that it waits for, and that no holder can give now.
@@ -261,16 +271,11 @@ impl Upload {
         self.trouble.take_if(|_| self.undealt.is_empty());
         let Some(index) = part else {
             let (manifest, bytes) = (self.manifest.clone(), self.bytes);
-            let command = match step.catalog.feature_level() {
-                _ if self.is_removal => Command::MarkedRemoved(manifest),
-                FeatureLevel::FIRST => Command::Archived { manifest, bytes },
-                _ => Command::Uploaded {
-                    manifest,
-                    bytes,
-                    pins: self.pins.clone(),
-                    pin_changes: self.pin_changes,
-                    is_checked: self.is_checked,
-                },
+            let command = match (self.cargo, step.catalog.feature_level()) {
+                (Cargo::Removal, _) => Command::MarkedRemoved(manifest),
+                (Cargo::Pins(changes), _) => Command::RecordedPins { manifest, changes },
+                (Cargo::Version, FeatureLevel::FIRST) => Command::Archived { manifest, bytes },
+                (Cargo::Version, _) => Command::Uploaded { manifest, bytes, is_checked: self.is_checked },
             };
             self.is_done = true;
             return step.propose(Pending::Archived(self.manifest.model.clone()), command);
@@ -282,15 +287,21 @@ impl Upload {
         }
     }
 
-    fn order(&mut self, model: &Model, part: Part) -> Box<ArchiveOrder> {
+    fn order(&self, model: &Model, part: Part) -> Box<ArchiveOrder> {
         let (manifest, is_checked) = (self.manifest.clone(), self.reads_back);
-        if self.is_removal {
-            return Box::new(ArchiveOrder {
-                manifest,
-                layout: Hash::default(),
-                part: ArchivePart::Removal { origin: model.origin_removed_with(self.manifest.number) },
-                is_checked,
-            });
+        let note = match self.cargo {
+            Cargo::Version => None,
+            Cargo::Removal => {
+                Some(ArchivePart::Removal { origin: model.origin_removed_with(manifest.number) })
+            }
+            Cargo::Pins(_) => {
+                let ledger = model.pin_ledger().cloned().unwrap_or_default();
+                let follows = model.descent_of(model.latest).unwrap_or_default().follows;
+                Some(ArchivePart::Pins { record: ledger.record, changes: ledger.changes, follows })
+            }
+        };
+        if let Some(part) = note {
+            return Box::new(ArchiveOrder { manifest, layout: Hash::default(), part, is_checked });
         }
         let version = &model.versions[&self.manifest.number];
         let base_of = |index| {
@@ -301,11 +312,10 @@ impl Upload {
             Some(index) => ArchivePart::Extent { state: version.state_of(index), base: base_of(index) },
             None => {
                 let (info, objects) = (model.info(version), self.objects.values().copied().collect());
-                self.pins.clone_from(&info.pins);
-                self.pin_changes = model.archive.as_ref().map(|it| it.pin_changes);
-                let model_pins = model.archive.as_ref().map(|it| model.archived_pins(it, info.number));
+                let pin_changes = model.pin_ledger().map(|it| it.changes);
+                let model_pins = Some(model.archived_pins(info.number));
                 let descent = model.descent_of(info.number).map(Box::new);
-                ArchivePart::Manifest { descent, model_pins, info, objects }
+                ArchivePart::Manifest { descent, model_pins, pin_changes, info, objects }
             }
         };
         Box::new(ArchiveOrder { manifest, layout: version.info.layout, part, is_checked })
@@ -335,7 +345,14 @@ fn choose(
         upload.trouble = Some(format!("no working store has extent {index} of version {number}"));
     }
     if let Some(number) = archive.removals.last() {
-        return Some(Upload::of_removal(name, archive, *number));
+        return Some(Upload::of_note(name, archive, *number, Cargo::Removal));
+    }
+    let pins = model.unrecorded_pins().map(|(_, changes)| {
+        Upload::of_note(name, archive, archive.newest().unwrap_or(0), Cargo::Pins(changes))
+    });
+    // Pins and versions take turns, so that neither can starve the other.
+    if pins.is_some() && !last.is_some_and(|it| it.precedes_pins) {
+        return pins;
     }
     let is_readable = |number: &&u64| {
         let version = &model.versions[number];
@@ -347,6 +364,7 @@ fn choose(
         .iter()
         .find(is_readable)
         .map(begin)
+        .or(pins)
         .or(current)
         .or_else(|| archive.waiting.first().map(begin))
 }
@@ -405,7 +423,12 @@ impl Archiving {
 
     /// Ends an upload whose entry has been applied. Its version may be due again by now.
     pub fn logged(&mut self, model: &str) {
-        self.finished.extend(self.uploads.extract_if(.., |name, upload| name == model && upload.is_done));
+        for (name, upload) in self.uploads.extract_if(.., |name, upload| name == model && upload.is_done) {
+            match upload.cargo {
+                Cargo::Pins(_) => self.finished.entry(name).or_insert(upload).precedes_pins = true,
+                _ => _ = self.finished.insert(name, upload),
+            }
+        }
     }
 
     pub fn status_of(&self, step: &Step, name: &str, archive: &Archive) -> ArchiveStatus {
@@ -414,6 +437,7 @@ impl Archiving {
         ArchiveStatus {
             waited_ms: since.map_or(0, |since| step.now.saturating_sub(*since).as_millis() as u64),
             trouble: self.uploads.get(name).and_then(|upload| upload.trouble.clone()).or(status.trouble),
+            unrecorded_pins: step.catalog.models.get(name).and_then(Model::unrecorded_pins),
             ..status
         }
     }

@@ -34,6 +34,28 @@ pub struct ArchiveOrigin {
 /// A model's pins, each with its version.
 pub type ArchivedPins = BTreeMap<String, ArchiveOrigin>;
 
+/// The last change of one pin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedPin {
+    /// The version that has the pin, unless the change has removed it.
+    pub version: Option<ArchiveOrigin>,
+    /// The series that made the change.
+    pub series: u64,
+    /// The change's number there.
+    pub change: u64,
+}
+
+/// What one series knows of its model's pins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinRecord {
+    /// By name.
+    pub pins: BTreeMap<String, ArchivedPin>,
+    /// By series, the last change that the cluster had read when it began.
+    pub seen: BTreeMap<u64, u64>,
+    /// The version with all of whose pins it began.
+    pub resumed: Option<ArchiveOrigin>,
+}
+
 /// Where a version stands among those of other series.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveDescent {
@@ -47,19 +69,13 @@ pub struct ArchiveDescent {
     /// Whether it is a copy of what was the newest version. No other copy supersedes what it `follows`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_newest: bool,
-    /// Whether it is a copy that began with all pins of those that it `follows`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub took_all_pins: bool,
-    /// For a copy, the pins that it took from its original.
+    /// The pins with which the model goes on. Only a commit has this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pins_before: Option<ArchivedPins>,
-    /// The pins with which it began, if other copies had changed those.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pins_at_start: Option<ArchivedPins>,
+    pub pins: Option<PinRecord>,
     /// A hash of the job that has started from an id, and of that id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<Hash>,
-    /// Whether the restore keeps the model's `job`, and for the same version the pins at its start. Only a commit has this.
+    /// Whether the restore keeps the model's `job` and its pins. Only a commit has this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_job: bool,
 }
@@ -72,10 +88,12 @@ impl ArchiveDescent {
 
     /// Whether it is within those limits.
     pub fn is_bounded(&self) -> bool {
-        let fit = |pins: &ArchivedPins| {
-            pins.len() <= Self::MAX_PINS && pins.keys().all(|name| name.len() <= MAX_NAME_BYTES)
+        let fit = |PinRecord { pins, seen, .. }: &PinRecord| {
+            pins.len() <= Self::MAX_PINS
+                && seen.len() <= Self::MAX_SERIES
+                && pins.keys().all(|name| name.len() <= MAX_NAME_BYTES)
         };
-        self.follows.len() <= Self::MAX_SERIES && self.pins_before.iter().chain(&self.pins_at_start).all(fit)
+        self.follows.len() <= Self::MAX_SERIES && self.pins.iter().all(fit)
     }
 }
 
@@ -116,9 +134,14 @@ pub enum ArchivePart {
         descent: Option<Box<ArchiveDescent>>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         model_pins: Option<ArchivedPins>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pin_changes: Option<u64>,
     },
     /// The mark that a user has removed the version. The order's `id` and `layout` mean nothing.
     Removal { origin: Option<ArchiveOrigin> },
+    /// The model's pins after so many `changes`, and what its series `follows`. The order names the newest archived version,
+    /// and its `id` and `layout` mean nothing.
+    Pins { record: PinRecord, changes: u64, follows: BTreeMap<u64, u64> },
 }
 
 /// What the bucket has acknowledged for an [`ArchiveOrder`].

@@ -109,10 +109,7 @@ pub struct ArchiveStatus {
     pub skipped_count: u64,
     /// The last of those.
     pub skipped: Vec<Skipped>,
-    /// Grows with each change of the model's pins.
+    /// If the bucket lacks changes of the model's pins: the number of the last that it has, and of the last of all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pin_changes: Option<u64>,
-    /// The version that waits only for its manifest to get newer pins, and the `pin_changes` that the bucket has.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub repinning: Option<(u64, u64)>,
+    pub unrecorded_pins: Option<(u64, u64)>,
 }

@@ -326,10 +326,9 @@ fn a_pin_that_comes_while_the_manifest_goes_up_reaches_the_bucket() {
     rig.save_next(1, Default::default());
     rig.end_upload(Ok(()));
     rig.make(Change::Pin { model: MODEL.into(), version: 1, name: "last".into() }).unwrap();
-    let ArchivePart::Manifest { info, .. } = rig.upload_all().pop().unwrap().part else {
-        panic!("no manifest")
-    };
-    assert_eq!(info.pins, ["last"]);
+    let ArchivePart::Pins { record, .. } = rig.upload_all().pop().unwrap().part else { panic!("no pins") };
+    assert_eq!(Vec::from_iter(record.pins.keys()), ["last"]);
+    assert_eq!(record.pins["last"].version.unwrap().number, 1);
 }
 
 #[test]
@@ -439,4 +438,24 @@ fn a_chain_is_read_back_once_for_the_versions_that_wait_together() {
     let checks =
         orders.iter().filter(|it| index_of(it).is_some()).map(|it| (it.manifest.number, it.is_checked));
     assert_eq!(Vec::from_iter(checks), [(2, true), (3, true), (4, false), (5, true)]);
+}
+
+#[test]
+fn an_unpin_reaches_the_bucket_right_after_an_upgrade_and_across_a_change_of_series() {
+    for changes_series in [false, true] {
+        let mut rig = Rig::archiving(1, 1);
+        rig.save_next(1, pinned("old"));
+        rig.upload_all();
+        rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::SECOND }).unwrap();
+        changes_series.then(|| rig.make(change(ArchiveChange::Stop)).unwrap());
+        rig.make(Change::Unpin { model: MODEL.into(), name: "old".into() }).unwrap();
+        rig.make(configure(URL, 1, 2)).unwrap();
+        rig.tick(1);
+        let ArchivePart::Pins { record, .. } = rig.upload_all().pop().unwrap().part else {
+            panic!("no pins")
+        };
+        // A series speaks for its own manifests, and another has to name what it has removed.
+        let removal = changes_series.then_some((None, 2));
+        assert_eq!(record.pins.get("old").map(|it| (it.version, it.series)), removal);
+    }
 }

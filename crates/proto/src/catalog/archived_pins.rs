@@ -1,0 +1,133 @@
+//! The pins that a model hands on to the next job through its archive. See `journal/archived-pins.md`.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Model};
+use crate::message::{ArchiveDescent, ArchiveOrigin, ArchivedPin, ArchivedPins, ManifestName, PinRecord};
+
+/// How many removed pins a record goes on naming once the bucket has them.
+const UNPINS_KEPT: usize = 1024;
+
+/// A model's record of pins, and how much of it the bucket has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinLedger {
+    /// What the bucket is to have.
+    pub record: PinRecord,
+    /// The series that the record belongs to, or 0 before the model's first.
+    series: u64,
+    /// The number of the record's last change.
+    pub changes: u64,
+    /// That of the last which is in the bucket.
+    recorded: u64,
+}
+
+impl PinLedger {
+    /// Only a job's resume replaces the record. Any other restore takes no pins.
+    pub(super) fn note_restore(&mut self, record: PinRecord, is_resume: bool) {
+        if is_resume {
+            self.record = record;
+        } else if self.record.resumed.is_none() {
+            self.record.seen = record.seen;
+        }
+        self.changes += u64::from(!self.is_blank());
+    }
+
+    fn is_blank(&self) -> bool {
+        self.changes == 0 && self.record.pins.is_empty() && self.record.seen.values().all(|it| *it == 0)
+    }
+
+    fn set(&mut self, pin: &str, version: Option<ArchiveOrigin>) {
+        if self.record.pins.get(pin).and_then(|it| it.version) != version {
+            self.changes += 1;
+            let (series, change) = (self.series, self.changes);
+            self.record.pins.insert(pin.to_owned(), ArchivedPin { version, series, change });
+        }
+    }
+
+    /// The changes that haven't reached the old series become the new one's.
+    fn begin_series(&mut self, series: u64) {
+        let old = std::mem::replace(&mut self.series, series);
+        let pins = self.record.pins.values_mut();
+        pins.filter(|it| it.series == old && it.change > self.recorded).for_each(|it| it.series = series);
+        if old != 0 && self.record.seen.len() < ArchiveDescent::MAX_SERIES {
+            self.record.seen.insert(old, self.changes);
+        }
+    }
+}
+
+impl Model {
+    /// It has one from feature level 2 on, once it has an archive or a restored version.
+    pub fn pin_ledger(&self) -> Option<&PinLedger> {
+        self.forebears.as_ref().map(|it| &it.pins)
+    }
+
+    /// If the bucket lacks changes of pins: the number of the last that it has, and of the last of all.
+    pub fn unrecorded_pins(&self) -> Option<(u64, u64)> {
+        self.pin_ledger().map(|it| (it.recorded, it.changes)).filter(|(recorded, all)| recorded < all)
+    }
+
+    /// The last version to have had a pin, among those that aren't removed and are `in_bucket`. Uploads trail, so a pin that
+    /// moves at each step is always on a version that is still to come.
+    fn archived_place(&self, pin: &str, in_bucket: impl Fn(u64) -> bool) -> Option<ArchiveOrigin> {
+        let is_removed = |number| self.forebears.as_ref().is_some_and(|it| it.removed.contains(&number));
+        let before = self.past.iter().flat_map(|past| past.once_pinned(pin));
+        let number = before.chain(self.pins.get(pin)).rfind(|it| in_bucket(*it) && !is_removed(*it))?;
+        self.origin_of(number).or(Some(ArchiveOrigin { series: self.archive.as_ref()?.series, number }))
+    }
+
+    fn is_in_bucket(&self, number: u64) -> bool {
+        self.is_copy(number) || self.archive.as_ref().is_some_and(|it| it.archived.contains(&number))
+    }
+
+    /// The pins that a version's manifest lists.
+    pub fn archived_pins(&self, newest: u64) -> ArchivedPins {
+        let is_there = |number| number == newest || (number < newest && self.is_in_bucket(number));
+        let place = |pin: &String| Some((pin.clone(), self.archived_place(pin, is_there)?));
+        self.pins.by_name().keys().filter_map(place).collect()
+    }
+
+    /// Brings one pin up to date in the record.
+    pub(super) fn record_pin(&mut self, pin: &str) {
+        let place = self.archived_place(pin, |number| self.is_in_bucket(number));
+        if let Some(forebears) = &mut self.forebears
+            && (place.is_some() || self.pins.get(pin).is_none())
+        {
+            forebears.pins.set(pin, place);
+        }
+    }
+
+    /// The same for all pins, after the bucket has gained a version.
+    pub(super) fn record_pins(&mut self) {
+        for pin in Vec::from_iter(self.pins.by_name().keys().cloned()) {
+            self.record_pin(&pin);
+        }
+    }
+
+    /// Moves the record to the archive's present series. A model has a past from feature level 2 on.
+    pub(super) fn begin_record_of_pins(&mut self) {
+        let (Some(archive), Some(_)) = (&self.archive, &self.past) else { return };
+        let ledger = &mut self.forebears.get_or_insert_default().pins;
+        if ledger.series != archive.series {
+            ledger.begin_series(archive.series);
+            // Manifests from before that level may list pins that are gone.
+            ledger.changes += u64::from(!ledger.is_blank() || !archive.archived.is_empty());
+            self.record_pins();
+        }
+    }
+}
+
+impl Catalog {
+    pub(super) fn note_recorded_pins(&mut self, name: &ManifestName, changes: u64) {
+        let forebears = self.models.get_mut(&name.model).and_then(|model| model.forebears.as_mut());
+        let Some(ledger) = forebears.map(|it| &mut it.pins).filter(|it| it.series == name.series) else {
+            return;
+        };
+        ledger.recorded = ledger.recorded.max(changes);
+        let unpins = ledger.record.pins.values().filter(|it| it.version.is_none() && it.change <= changes);
+        let mut unpins = Vec::from_iter(unpins.map(|it| it.change));
+        unpins.sort_unstable();
+        if let Some(forgotten) = unpins.into_iter().nth_back(UNPINS_KEPT) {
+            ledger.record.pins.retain(|_, it| it.version.is_some() || it.change > forgotten);
+        }
+    }
+}
