@@ -39,8 +39,7 @@ The options that lost were weighed on paper.
 | Keep the lock until a repeated request's signature has expired | One dropped connection would shut a prefix for 15 minutes. |
 | **Write each file as a multipart upload** | Chosen. An upload can be completed only once. |
 | **Overwrite a small file with unique bytes, and delete just those** | Chosen. The prefix doesn't load at that moment anyway. |
-| The same for `model.safetensors` | Loaders prefer it to the index, so a kill would leave a prefix that doesn't load. |
+| **The same for weights whose name may come back** | Chosen [later](bugs/late-delete-removes-identical-weights.md). Loaders prefer `model.safetensors` to the index, so a kill just then leaves a prefix that doesn't load. That is better than a loss. |
 | **Note a repeated deletion of `model.safetensors`, and never use that name again** | Chosen. It also holds on a server that ignores `If-Match`. |
 
-The note follows the deletion. If an export dies between the two, only `If-Match` guards the name, and that doesn't help
-a later export of the very same weights.
+The note follows the deletion. If an export dies between the two, `If-Match` still guards the name.

@@ -25,9 +25,16 @@ But a save writes the config, the shards in turn, and the index. So an import re
 shards, the index, and then the first shards and the config if there is one. Tools that go by the alphabet write the config before the
 index. A copy in random order, or an edit by hand, can give that order too, and `--ignore-times` is for those.
 
-**What stays open.** A copy with new times, as in a bucket, has exactly the bytes and names of a sound checkpoint, and
-safetensors has no mark of the save that wrote a shard. No import can tell the two apart. A saver that writes its shards in
-another order also passes after the 5 s.
+**What stays open.** An import also [sees an unfinished upload in parts](import-mixes-shards-of-a-running-copy.md). In each remaining
+case, a sound checkpoint can have the very same names, bytes and times, so any rule is wrong for one of the two:
+
+| The mixture | The sound checkpoint that looks the same |
+|---|---|
+| A half-saved folder, copied without its times | A model that has just those weights, as after training only the first shard's layers |
+| An upload that has replaced the first shard and has no other begun, or a saver with another order that has stopped | `aws s3 sync` of such a model, which skips the unchanged files, or a slow upload in another order |
+
+safetensors has no mark of the save that wrote a shard. The index has only names and a total size, which two steps share.
+A single PUT that is under way shows nowhere, and nor do parts to a caller who may not list them.
 
 ## Test
 

@@ -22,11 +22,13 @@ next export on the same machine [removes the lock](killed-exports-and-jobs-leave
 **What stays open.** A kill while small files change leaves a prefix that doesn't load until the next export. Loaders read
 the config, the tokenizer and the index under fixed names, and S3 can't write two keys at once. So between those writes the
 prefix either loads as a mixture or doesn't load. Exports to a new prefix each have no such moment.
+The same goes for a kill [just before the deletion of a `model.safetensors`](late-delete-removes-identical-weights.md).
 
 ## Test
 
 `with_the_same_small_files_a_prefix_loads_at_every_moment`, and the count of the weights' bytes in
 `an_export_that_is_cut_off_at_any_write_leaves_one_version_or_none`, in `crates/cli/tests/remote/bucket.rs`.
+`a_prefix_loads_after_a_kill_among_its_small_files` there is expected to fail.
 
 ## Cost
 

@@ -25,12 +25,13 @@ as it can when the lock is deleted by hand.
 | Leftover | Options that were weighed, and not built |
 |---|---|
 | The lock, for another machine | A lease lets [a paused export overwrite a later one](paused-export-overwrites-a-later-one.md). Aborting its uploads would fence its weights, but not its deletions. |
-| The parts, for another machine | `object_store` can't list unfinished uploads, and such a list doesn't say whose they are. |
+| The parts, for another machine | A list of unfinished uploads doesn't say whose they are, or whether they still run. |
 | A killed job's folders | They may have the only copies of versions that weren't archived, and one folder alone doesn't show whether they do. [Start the nodes again](../../docs/operations/jobs.md#settings-and-faults) to find out. |
 
 ## Test
 
 `the_next_export_removes_a_killed_ones_parts_and_lock` in `crates/cli/tests/remote/bucket.rs`.
+`an_export_on_another_machine_removes_a_killed_ones_parts_and_lock` there is expected to fail.
 
 ## Cost
 

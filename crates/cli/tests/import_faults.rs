@@ -243,3 +243,18 @@ fn a_copy_that_keeps_the_files_times_gets_time_for_its_next_shard() {
     cluster.json(&["import", "m", "in"]);
     assert!(copied_at.elapsed().unwrap().as_secs() >= 5);
 }
+
+#[test]
+fn a_copy_that_has_written_the_index_between_its_shards_gets_time_for_the_next() {
+    let cluster = Cluster::start();
+    let path = |name| cluster.home.path("in").join(name);
+    let age =
+        |name| fs::metadata(path(name)).unwrap().modified().unwrap().elapsed().unwrap_or_default().as_secs();
+    save(&random_model(1, &[("b", U8, &[1000])]), &path("2.safetensors"), None);
+    eventually("the shard is an old one", || age("2.safetensors") >= 5);
+    save(&random_model(2, &[("a", U8, &[1000])]), &path("1.safetensors"), None);
+    let index = r#"{"weight_map": {"a": "1.safetensors", "b": "2.safetensors"}}"#;
+    fs::write(path("model.safetensors.index.json"), index).unwrap();
+    cluster.json(&["import", "m", "in"]);
+    assert!(age("1.safetensors") >= 5);
+}

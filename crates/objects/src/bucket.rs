@@ -66,7 +66,7 @@ pub enum Deletion {
 #[derive(Clone)]
 pub struct Bucket {
     location: Location,
-    settings: Arc<Settings>,
+    pub(crate) settings: Arc<Settings>,
     pub(crate) store: AmazonS3,
     pace: Option<Pace>,
 }
@@ -244,11 +244,12 @@ impl Bucket {
         match self.put_as(key, &bytes, &mode).await {
             // It may be this call's own, from an attempt whose answer was lost.
             Err(error) if error.kind == ErrorKind::Conflict => {
-                let (object, found) = self.fetch(key, GetOptions::default()).await?;
-                let is_own = Bytes::from(found) == Bytes::from(bytes);
-                is_own
-                    .then_some(object)
-                    .ok_or_else(|| Error::conflict(format!("{} {lost}", self.location.join(key))))
+                match self.fetch(key, GetOptions::default()).await {
+                    Ok((object, found)) if Bytes::from(found.clone()) == Bytes::from(bytes) => Ok(object),
+                    // The other object may have gone again, as a lock does.
+                    Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+                    _ => Err(Error::conflict(format!("{} {lost}", self.location.join(key)))),
+                }
             }
             written => written,
         }

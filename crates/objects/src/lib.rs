@@ -13,6 +13,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 mod transport;
+mod unfinished;
 mod upload;
 
 pub use bucket::{Bucket, Deletion, Object};

@@ -14,11 +14,12 @@ use super::{
     header::{Entry, Metadata},
     index::{self, Index},
     part::Part,
+    replace::is_drawn,
     source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, CONFIG_FILE, INDEX_FILE, Source, WHOLE_FILE},
     volume::{OpenFile, Volume},
 };
 
-/// Shards that are newer than their index may be of a save that is under way, until they have stayed this long.
+/// Shards may be of a save or a copy that is under way, until they have stayed this long.
 const SETTLED_AFTER: Duration = Duration::from_secs(5);
 
 /// One or more safetensors files, and the one that counts for each tensor.
@@ -34,6 +35,8 @@ pub struct Checkpoint {
     configured_at: Option<SystemTime>,
     /// Until when the files must stay the same.
     settled_at: Instant,
+    /// Whether an unfinished upload over one of several shards is a `Conflict`.
+    pub minds_uploads: bool,
 }
 
 impl Checkpoint {
@@ -64,6 +67,12 @@ impl Checkpoint {
         };
         if (has_several_files && !is_unchanged()) || !extras.config_is_in(volume, path) {
             return Err(Error::conflict(format!("{path:?} changed while it was opened; import it again")));
+        }
+        if opened.is_err()
+            && let Source::Files(paths) = &source
+            && let Some(mark) = paths.iter().find(|path| index::is_unfinished(volume, path))
+        {
+            return Err(index::unfinished(mark));
         }
         let mut checkpoint = opened?;
         if checkpoint.homes.is_empty() {
@@ -107,6 +116,7 @@ impl Checkpoint {
             indexed_at: None,
             configured_at: None,
             settled_at,
+            minds_uploads: false,
         })
     }
 
@@ -152,7 +162,15 @@ impl Checkpoint {
             (file.written_at(), Instant::now() + time_to_settle(&parts, Some(&file)));
         let configured_at =
             indexed_at.and_then(|_| volume.open(&index.locate(CONFIG_FILE)).ok()?.written_at());
-        Ok(Self { parts, homes, extras: Extras::default(), indexed_at, configured_at, settled_at })
+        Ok(Self {
+            parts,
+            homes,
+            extras: Extras::default(),
+            indexed_at,
+            configured_at,
+            settled_at,
+            minds_uploads: false,
+        })
     }
 
     /// A save writes the config, then each shard in turn, and then the index. This fails if the files' times show the end
@@ -175,6 +193,17 @@ impl Checkpoint {
     pub async fn check_unchanged(&self, volume: &Volume) -> Result<()> {
         let has_several = self.parts.len() > 1;
         tokio::time::sleep_until(self.settled_at.into()).await;
+        if let Volume::Remote(remote) = volume
+            && has_several
+            && self.minds_uploads
+            && let paths = Vec::from_iter(self.parts.iter().map(|part| part.path.clone()))
+            && let Some(path) = remote.first_being_replaced(paths).await?
+        {
+            return Err(Error::conflict(format!(
+                "an upload over {path:?} is under way or has stopped half way; import again once one has ended, or add \
+                 --ignore-times if the shards belong together"
+            )));
+        }
         volume.refresh();
         let check = |file: OpenFile| {
             tokio::task::spawn_blocking(move || {
@@ -207,15 +236,24 @@ impl Checkpoint {
 
 /// How long a save or a copy that may be under way gets for its next shard.
 fn time_to_settle(parts: &[Part], index: Option<&OpenFile>) -> Duration {
-    let newest =
-        |time: fn(&OpenFile) -> Option<SystemTime>| parts.iter().filter_map(|part| time(&part.file)).max();
-    let times = [OpenFile::written_at, OpenFile::arrived_at];
-    if parts.len() < 2 || times.into_iter().all(|time| newest(time) <= index.and_then(time)) {
+    // No other checkpoint has the names that an export has drawn.
+    if parts.len() < 2 || parts.iter().all(|part| is_drawn(&part.path)) {
         return Duration::ZERO;
     }
-    // An object's time may be that of its upload's start, and is by another clock.
-    let since = newest(OpenFile::arrived_at).filter(|_| matches!(parts[0].file, OpenFile::Local(_)));
-    SETTLED_AFTER.saturating_sub(since.and_then(|it| it.elapsed().ok()).unwrap_or_default())
+    let times =
+        |time: fn(&OpenFile) -> Option<SystemTime>| parts.iter().filter_map(move |part| time(&part.file));
+    let ages = times(OpenFile::arrived_at).map(|it| it.elapsed().unwrap_or_default());
+    // A commit on the Hub has no times, and never changes.
+    let Some((least, most)) = ages.clone().min().zip(ages.max()) else { return Duration::ZERO };
+    // An object's time may be that of its upload's start, and is in whole seconds by another clock.
+    if !matches!(parts[0].file, OpenFile::Local(_)) {
+        return SETTLED_AFTER;
+    }
+    let index_came_last = [OpenFile::written_at, OpenFile::arrived_at]
+        .into_iter()
+        .all(|time| times(time).max() <= index.and_then(time));
+    // A copy may write the index between a new shard and an old one.
+    if index_came_last && most < SETTLED_AFTER { Duration::ZERO } else { SETTLED_AFTER.saturating_sub(least) }
 }
 
 /// Each tensor's name in each file, with that file's place.

@@ -32,7 +32,7 @@ pub struct ImportArgs {
     /// A JSON object to keep with the version
     #[arg(long, value_name = "JSON", value_parser = meta::parse)]
     meta: Option<Meta>,
-    /// Take the shards even if their times are those of a save that has stopped half way
+    /// Take the shards even if their times are those of a save or an upload that has stopped half way
     #[arg(long)]
     ignore_times: bool,
     #[command(flatten)]
@@ -41,9 +41,10 @@ pub struct ImportArgs {
 
 pub async fn import(args: ImportArgs) -> Result<()> {
     let (volume, path) = args.path.open().await?;
-    let checkpoint = Checkpoint::open(&volume, &path)?;
+    let mut checkpoint = Checkpoint::open(&volume, &path)?;
     if !args.ignore_times {
         checkpoint.check_save_has_ended()?;
+        checkpoint.minds_uploads = true;
     }
     let meta = meta::for_import(args.meta.unwrap_or_default(), &checkpoint.metadata(), checkpoint.homes());
     let options = PublishOptions { version: args.version, meta, pin: args.pin, ..Default::default() };

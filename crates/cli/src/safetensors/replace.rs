@@ -229,3 +229,10 @@ pub fn check_has_no_weights(volume: &Volume, folder: &Path) -> Result<()> {
 fn shard_names(stem: &str, count: usize) -> Vec<String> {
     (1..=count).map(|number| format!("{stem}-{number:05}-of-{count:05}{FILE_SUFFIX}")).collect()
 }
+
+/// Whether a shard has a name that an export has drawn at random.
+pub fn is_drawn(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_random = |word: &str| word.len() == 12 && word.bytes().all(|it| it.is_ascii_hexdigit());
+    matches!(Vec::from_iter(name.split('-'))[..], ["model", word, _, "of", _] if is_random(word))
+}

@@ -188,6 +188,21 @@ fn an_export_that_is_cut_off_at_any_write_leaves_one_version_or_none() {
     }
 }
 
+/// [`cut_off_at_each_write`] refuses only the end of a small file's upload.
+#[test]
+fn an_export_that_is_cut_off_within_a_small_file_fails_and_mixes_nothing() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    for step in ["/tokenizer.json?uploads", "/tokenizer.json?partNumber"] {
+        Ran::of(&mut export(&cluster, 1, &[])).ok();
+        s3.set_faults(move |it| if it.target.contains(step) { Fault::Status(403) } else { Fault::None });
+        Ran::of(&mut export(&cluster, 2, &[])).fails(Denied, &["403"]);
+        s3.heal();
+        assert_eq!((version_in_bucket(&cluster), s3.open_uploads()), (None, 0), "{step}");
+    }
+}
+
 /// Imports two versions of "source" that differ only in their weights.
 fn add_two_steps(cluster: &Cluster, weights: &str, config: &str) {
     for version in 1..=2 {
@@ -227,14 +242,14 @@ fn a_deletion_that_takes_effect_again_harms_no_finished_export() {
 }
 
 /// Exports with the first attempt of each write held back, except for the lock's.
-fn export_with_late_writes(s3: &S3Server, cluster: &Cluster, version: u64) {
+fn export_with_late_writes(s3: &S3Server, cluster: &Cluster, version: u64, options: &[&str]) {
     let seen = Mutex::new(BTreeSet::new());
     s3.set_faults(move |it| {
         let write = (it.method.clone(), it.target.clone(), it.header("content-md5").map(str::to_owned));
         let is_spared = ["GET", "HEAD"].contains(&&*it.method) || it.target.ends_with(LOCK);
         if !is_spared && seen.lock().insert(write) { Fault::Late } else { Fault::None }
     });
-    Ran::of(&mut export(cluster, version, &[])).ok();
+    Ran::of(&mut export(cluster, version, options)).ok();
     s3.heal();
 }
 
@@ -244,10 +259,108 @@ fn late_writes_harm_no_later_export_though_it_brings_the_old_bytes_back() {
     let cluster = Cluster::start();
     (1..=2).for_each(|version| add_source(&cluster, version, 9));
     Ran::of(&mut export(&cluster, 1, &[])).ok();
-    export_with_late_writes(&s3, &cluster, 2);
+    export_with_late_writes(&s3, &cluster, 2, &[]);
     Ran::of(&mut export(&cluster, 1, &[])).ok();
     assert!(s3.deliver_late_requests() > 0);
     assert_eq!(version_in_bucket(&cluster), Some(1));
+}
+
+#[test]
+fn late_writes_harm_no_export_of_the_same_weights_to_an_emptied_prefix() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_two_steps(&cluster, "model.safetensors", "config.json");
+    let sharded = ["--shard-size", "30kB"];
+    for options in [&sharded[..], &[]] {
+        let export_afresh = || {
+            for object in on_bucket(async |bucket| bucket.list("").await) {
+                on_bucket(async |bucket| bucket.delete(&object.key).await);
+            }
+            Ran::of(&mut export(&cluster, 1, options)).ok();
+        };
+        export_afresh();
+        export_with_late_writes(&s3, &cluster, 2, &sharded);
+        export_afresh();
+        assert!(s3.deliver_late_requests() > 0);
+        assert_eq!(version_in_bucket(&cluster), Some(1), "{options:?}");
+    }
+}
+
+#[test]
+fn a_killed_exports_late_deletion_harms_no_export_of_the_same_weights() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_two_steps(&cluster, "model.safetensors", "config.json");
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    let removes_it = |it: &Request| it.method == "DELETE" && it.target.ends_with("/model.safetensors");
+    kill_at(&s3, export(&cluster, 2, &["--shard-size", "30kB"]), removes_it, Fault::Late);
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    assert_eq!((s3.deliver_late_requests(), version_in_bucket(&cluster)), (1, Some(1)));
+}
+
+fn kill_at(s3: &S3Server, command: Command, moment: fn(&Request) -> bool, fault: Fault) {
+    let (mut killed, fate) = start_until(s3, command, moment);
+    killed.stop(Signal::KILL);
+    fate.set(fault).unwrap();
+    s3.wait_until_idle();
+}
+
+/// A cluster whose export of version 2 over version 1 was killed as it changed the config.
+fn killed_at_the_config(s3: &S3Server) -> Cluster {
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    let moment = |it: &Request| it.method == "POST" && it.target.contains("/config.json?uploadId");
+    kill_at(s3, export(&cluster, 2, &[]), moment, Fault::Status(503));
+    cluster
+}
+
+/// See `journal/bugs/killed-export-leaves-no-checkpoint-in-the-bucket.md`. The outer run gets no server only once the inner
+/// one has failed as expected.
+#[test]
+#[should_panic(expected = "the prefix doesn't load")]
+fn a_prefix_loads_after_a_kill_among_its_small_files() {
+    let s3 = S3Server::for_this_test().expect("the prefix doesn't load in the inner run");
+    assert!(version_in_bucket(&killed_at_the_config(&s3)).is_some(), "the prefix doesn't load");
+}
+
+/// The same for `journal/bugs/killed-exports-and-jobs-leave-files.md`.
+#[test]
+#[should_panic(expected = "the lock or the parts stay")]
+fn an_export_on_another_machine_removes_a_killed_ones_parts_and_lock() {
+    let s3 = S3Server::for_this_test().expect("the lock or the parts stay in the inner run");
+    let cluster = killed_at_the_config(&s3);
+    let ran = Ran::of(export(&cluster, 1, &[]).env("RESHARD_RUNTIME_DIR", cluster.home.path("elsewhere")));
+    if ran.code != Some(0) {
+        ran.fails(Conflict, &[LOCK]);
+    }
+    assert!(version_in_bucket(&cluster) == Some(1) && s3.open_uploads() == 0, "the lock or the parts stay");
+}
+
+#[test]
+fn of_exports_that_run_at_once_a_successful_one_stays_and_the_others_are_conflicts() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    for options in [&[][..], &[], &SHARDED, &SHARDED] {
+        let exports = [1, 2].map(|version| Process::start(&mut export(&cluster, version, options)));
+        let codes = exports.map(|mut it| it.0.wait().unwrap().code().unwrap());
+        let winner = version_in_bucket(&cluster).unwrap() as usize;
+        assert!(codes[winner - 1] == 0 && [0, 4].contains(&codes[2 - winner]), "{winner} after {codes:?}");
+        assert_eq!(s3.open_uploads(), 0);
+    }
+}
+
+#[test]
+fn an_export_that_meets_a_lock_just_before_its_release_is_a_conflict() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_source(&cluster, 1, 9);
+    on_bucket(async |bucket| bucket.put(LOCK, "another's").await);
+    let reads_it = |it: &Request| it.method == "GET" && it.target.ends_with(LOCK);
+    let refused = start_until(&s3, export(&cluster, 1, &[]), reads_it);
+    on_bucket(async |bucket| bucket.delete(LOCK).await);
+    assert_eq!(resume(refused), Some(4));
 }
 
 #[test]
@@ -259,30 +372,72 @@ fn late_writes_harm_no_adapter_that_has_kept_its_config() {
     add_two_steps(&cluster, "adapter_model.safetensors", "adapter_config.json");
     Ran::of(&mut export(&cluster, 1, &[])).ok();
     on_bucket(async |bucket| bucket.put("README.md", "old").await);
-    export_with_late_writes(&s3, &cluster, 2);
+    export_with_late_writes(&s3, &cluster, 2, &[]);
     assert!(s3.deliver_late_requests() > 0);
     assert_eq!(version_in_bucket(&cluster), Some(2));
+}
+
+/// A file whose one tensor has this name.
+fn shard(cluster: &Cluster, name: &str) -> Vec<u8> {
+    let path = cluster.home.path("next.safetensors");
+    save(&random_model(1, &[(name, super::U8, &[9])]), &path, None);
+    std::fs::read(path).unwrap()
+}
+
+fn put_shard(cluster: &Cluster, name: &str) {
+    on_bucket(async |it| it.put(&format!("{name}.safetensors"), shard(cluster, name)).await);
+}
+
+fn put_index() {
+    let index = r#"{"weight_map": {"a": "a.safetensors", "b": "b.safetensors"}}"#;
+    on_bucket(async |bucket| bucket.put("model.safetensors.index.json", index).await);
+}
+
+fn wait_for_the_next_second() {
+    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let first = second();
+    eventually("the bucket's clock ticks", || second() > first);
 }
 
 #[test]
 fn an_import_gives_a_running_upload_time_for_its_next_shard() {
     let Some(_s3) = S3Server::for_this_test() else { return };
     let cluster = Cluster::start();
-    let put = |name: &str| {
-        let path = cluster.home.path("next.safetensors");
-        save(&random_model(1, &[(name, super::U8, &[9])]), &path, None);
-        on_bucket(async |it| it.put(&format!("{name}.safetensors"), std::fs::read(path).unwrap()).await);
-    };
-    put("b");
-    let index = r#"{"weight_map": {"a": "a.safetensors", "b": "b.safetensors"}}"#;
-    on_bucket(async |bucket| bucket.put("model.safetensors.index.json", index).await);
-    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let indexed = second();
-    eventually("the bucket's clock ticks", || second() > indexed);
-    put("a");
-    let began = std::time::Instant::now();
+    put_shard(&cluster, "b");
+    put_index();
+    wait_for_the_next_second();
+    put_shard(&cluster, "a");
+    for last in ["a shard", "the index"] {
+        let began = std::time::Instant::now();
+        cluster.json(&["import", "m", OUT]);
+        assert!(began.elapsed().as_secs() >= 5, "{last} came last");
+        put_index();
+    }
+}
+
+#[test]
+fn an_unfinished_upload_over_a_shard_is_refused_until_a_later_one_has_ended() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    put_shard(&cluster, "b");
+    put_index();
+    wait_for_the_next_second();
+    put_shard(&cluster, "a");
+    on_bucket(async |bucket| {
+        let mut upload = bucket.upload("b.safetensors", 0);
+        upload.write(shard(&cluster, "b").into()).await?;
+        upload.flush().await.map(|()| std::mem::forget(upload))
+    });
+    let mut forced = Process::start(&mut command(&cluster, &["import", "forced", OUT, "--ignore-times"]));
+    cluster.run(&["import", "m", OUT]).fails(Conflict, &["b.safetensors", "--ignore-times"]);
+    assert!(forced.0.wait().unwrap().success());
+    // A caller who may not list uploads still imports.
+    s3.set_faults(|it| if it.target.contains("uploads") { Fault::Status(403) } else { Fault::None });
     cluster.json(&["import", "m", OUT]);
-    assert!(began.elapsed().as_secs() >= 5);
+    s3.heal();
+    put_shard(&cluster, "b");
+    cluster.json(&["import", "m", OUT]);
+    assert_eq!(s3.open_uploads(), 1);
 }
 
 #[test]
@@ -406,10 +561,7 @@ fn the_next_export_removes_a_killed_ones_parts_and_lock() {
         |it| it.method == "POST" && it.target.contains("/config.json?uploadId"),
     ];
     for moment in moments {
-        let (mut killed, fate) = start_until(&s3, export(&cluster, 2, &[]), moment);
-        killed.stop(Signal::KILL);
-        fate.set(Fault::Status(503)).unwrap();
-        s3.wait_until_idle();
+        kill_at(&s3, export(&cluster, 2, &[]), moment, Fault::Status(503));
         Ran::of(&mut export(&cluster, 1, &[])).ok();
         assert_eq!((version_in_bucket(&cluster), s3.open_uploads()), (Some(1), 0));
     }

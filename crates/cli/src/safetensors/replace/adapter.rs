@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, path::Path};
 use reshard_base::Result;
 
 use crate::safetensors::{
+    index,
     source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE},
     volume::{Staged, Volume},
 };
@@ -29,7 +30,9 @@ pub fn is_exported(volume: &Volume, folder: &Path) -> Result<bool> {
     }
     let sums: BTreeMap<String, String> = serde_json::from_str(&volume.read_text(&path)?).unwrap_or_default();
     for name in FILES.into_iter().filter(|name| volume.has(&folder.join(name))) {
-        if sums.get(name) != Some(&text(volume.open(&folder.join(name))?.checksum()?)) {
+        if sums.get(name) != Some(&text(volume.open(&folder.join(name))?.checksum()?))
+            && !index::is_unfinished(volume, &folder.join(name))
+        {
             return Ok(false);
         }
     }

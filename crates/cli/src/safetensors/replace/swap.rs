@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, path::PathBuf, thread, time::Duration};
 
 use reshard_base::{Context, Result, checksum};
 
-use super::{PENDING_FILE, Replacement, adapter};
+use super::{PENDING_FILE, Replacement, adapter, is_drawn};
 use crate::{
     runtime,
     safetensors::{
@@ -150,7 +150,7 @@ impl Replacement<'_> {
             volume.place(leftovers.list)?;
             volume.place(weights)?;
             volume.place(last)?;
-            self.remove(&outranking)?;
+            self.while_unloadable(|| self.remove(&outranking))?;
         }
         self.remove(&shards).and_then(|()| volume.remove([pending].into_iter())).context(|| {
             format!("{folder:?} has the new version, and may have old shards until an export to it succeeds")
@@ -162,14 +162,6 @@ impl Replacement<'_> {
     }
 
     fn place_small_files(&self, leftovers: Leftovers, extras: Vec<Staged>, must_pause: bool) -> Result<()> {
-        if let Volume::Remote(_) = self.volume {
-            // A late deletion removes only the bytes that it was meant for, so those must never come back.
-            self.volume.refresh();
-            let paths = leftovers.stale.iter().map(|name| self.folder.join(name));
-            let present = Vec::from_iter(paths.filter(|path| self.volume.has_file(path)));
-            let mark = index::encode_unfinished(&BTreeSet::new()).into_bytes();
-            self.volume.place(present.into_iter().map(|path| Staged::Small(path, mark.clone())))?;
-        }
         self.remove(&leftovers.stale)?;
         self.volume.place_and_sync(Vec::from_iter(leftovers.list))?;
         self.volume.place_and_sync(extras)?;
@@ -182,6 +174,14 @@ impl Replacement<'_> {
     fn remove(&self, names: &BTreeSet<String>) -> Result<()> {
         if names.is_empty() {
             return Ok(());
+        }
+        if let Volume::Remote(_) = self.volume {
+            // A late deletion removes only the bytes that it was meant for, so those must never come back under that name.
+            self.volume.refresh();
+            let paths = names.iter().map(|name| self.folder.join(name));
+            let present = Vec::from_iter(paths.filter(|path| !is_drawn(path) && self.volume.has_file(path)));
+            let mark = index::encode_unfinished(&BTreeSet::new()).into_bytes();
+            self.volume.place(present.into_iter().map(|path| Staged::Small(path, mark.clone())))?;
         }
         self.volume.remove(names.iter().map(|name| self.folder.join(name)))?;
         self.volume.sync_folder(self.folder)

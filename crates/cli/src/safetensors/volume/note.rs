@@ -71,7 +71,7 @@ async fn undo(bucket: &Bucket, begun: Begun) -> Result<()> {
     match begun {
         Begun::Upload { key, id } => bucket.abort_upload(&key, &id).await,
         Begun::Lock { key, owner } => match bucket.get(&key).await {
-            Ok(found) if found == owner => bucket.delete(&key).await,
+            Ok(found) if found == owner => bucket.delete_present(&key).await.map(drop),
             Ok(_) | Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(()),
             Err(error) => Err(error),
         },

@@ -160,6 +160,17 @@ impl Remote {
         )))
     }
 
+    /// The first of these files that an unfinished upload is to replace.
+    pub async fn first_being_replaced(&self, paths: Vec<PathBuf>) -> Result<Option<PathBuf>> {
+        let Server::Bucket(bucket) = &self.server else { return Ok(None) };
+        let objects = paths.iter().map(|path| self.object(path)).collect::<Result<Vec<_>>>()?;
+        let ask =
+            |it: Object| async move { Ok(bucket.is_being_replaced(&it).await?.then(|| self.path(&it.key))) };
+        let found: Result<Vec<_>> =
+            stream::iter(objects).map(ask).buffered(REQUESTS_AT_ONCE).try_collect().await;
+        Ok(found?.into_iter().flatten().next())
+    }
+
     async fn download(&self, object: &Object, range: Range<u64>) -> Result<Payload> {
         match &self.server {
             Server::Bucket(bucket) => bucket.read_once(object, range).await,
