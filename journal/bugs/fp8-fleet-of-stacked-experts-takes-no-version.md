@@ -19,13 +19,22 @@ They also stay plain if loading cuts the stack, or if its module doesn't say tha
 
 A table of families was the other option. vLLM's loader of stacks is the same for all of them, so the table would only have been too short.
 
-**Still open:** when transformers dequantises a checkpoint, as on CPUs, it drops the scales of stacked experts. That holds for the fleet's own checkpoint, and so for the export of a version in its format.
-transformers pairs scales only with a tensor named `weight`, so no one version suits both loaders.
+That brought the earlier wrong answer back. When transformers dequantises a checkpoint, as on CPUs, it pairs scales only with a tensor named `weight`, so no one set of files suits both loaders.
+So the version has the stacks in FP8, and an exported folder has them in bf16. The `Publisher` names them in a small file, with the config that lists them as plain.
+
+| Option | Verdict |
+|---|---|
+| Publish each expert by itself | transformers has no conversion that stacks this family's experts. |
+| Spoil the config for transformers | It rests on what each loader happens to check, and gives no right answer. |
+| Refuse the export | A right answer can be had. |
+| Dequantise the stacks in the export | Chosen. `--as-stored` keeps them, for an engine that is to follow the model. |
+
+An imported checkpoint has no such note, so its export is what was imported. A single `.safetensors` file has no config, and stays as stored too.
 
 ## Test
 
-`test_a_checkpoints_list_decides_about_stacks_whose_inputs_are_last` in `python/tests/torch_sync/test_quantised_families.py`. `test_transformers_opens_an_export_whose_config_leaves_stacks_unlisted` there is an expected failure for a dict.
+`test_a_checkpoints_list_decides_about_stacks_whose_inputs_are_last` and the two after it, in `python/tests/torch_sync/test_quantised_families.py`.
 
 ## Cost
 
-A dict that was written by hand, with a list of plain layers, must list `experts` if transformers is to dequantise its export.
+The export's experts are twice as large. An engine that starts from it refuses the model's versions, so that use needs `--as-stored` or `--no-weights`, as the export says.

@@ -17,6 +17,8 @@ from ._state import Scan
 #: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
 #: with this many spaces, into which they can grow.
 ROOM_BYTES = 512
+#: Tells `reshard export` of stacked experts in FP8, whose scales transformers would drop.
+STACKS = "reshard_fp8_stacks.json"
 
 
 class ModelFiles:
@@ -34,15 +36,19 @@ class ModelFiles:
         self._dtype: torch.dtype | None = None
         self._settings: object = None
         self._quantisation: Mapping[str, Any] | None = None
+        self._stacks: Mapping[str, Any] = {}
 
     def add_own(self, scan: Scan, dtype: torch.dtype | None) -> None:
         """Take the files of a model that is stored as `dtype`."""
         self._dtype, self._settings, self._own = dtype, scan.settings(), scan.files(dtype)
         self._write()
 
-    def add_quantisation(self, config: Mapping[str, Any]) -> None:
+    def add_quantisation(
+        self, config: Mapping[str, Any], stacks: Mapping[str, Any], without_stacks: Mapping[str, Any]
+    ) -> None:
         """Give the model's config, if that is among the files, this `quantization_config`."""
         self._quantisation = config
+        self._stacks = {"stacks": stacks, "quantization_config": without_stacks} if stacks else {}
         self._sizes.clear()
         self._write()
 
@@ -70,6 +76,8 @@ class ModelFiles:
         files = self._own | self._given
         if self._quantisation is not None and (config := self._config()) is not None:
             files[CONFIG] = json.dumps(config | {"quantization_config": self._quantisation}, indent=2) + "\n"
+            if self._stacks:
+                files[STACKS] = json.dumps(self._stacks)
         for name in self._own.keys() & {CONFIG, GENERATION_CONFIG} - self._given.keys():
             files[name] = self._padded(name, files[name])
         self.shards = file_shards(files)

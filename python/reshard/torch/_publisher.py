@@ -265,7 +265,7 @@ class Publisher(ClosingAfterCommits):
             raise InvalidArgument(_OTHER_QUANTIZE)
         if self._scheme is None or totals is None:
             return scan, entries
-        self._files.add_quantisation(totals.config(self._scheme))
+        self._files.add_quantisation(totals.config(self._scheme), *totals.for_export(self._scheme))
         self._quantiser = Quantiser(self._scheme, totals)
         return self._quantiser.bound(scan, entries, self._dtypes)
 

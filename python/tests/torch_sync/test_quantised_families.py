@@ -9,9 +9,10 @@ import torch
 import torch.distributed as dist
 import transformers
 from conftest import COMMAND
-from known import known_bug
+from safetensors.torch import load_file
 
 from reshard.torch import Publisher
+from reshard.torch._quantising.scheme import PRESETS
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -44,16 +45,45 @@ def test_a_checkpoints_list_decides_about_stacks_whose_inputs_are_last(store, mo
     assert {it.dtype for it in stacks} == {dtype}
 
 
-@pytest.mark.parametrize(
-    "form",
-    [lambda it: it, pytest.param(dict, marks=known_bug("fp8-fleet-of-stacked-experts-takes-no-version"))],
-)
+@pytest.mark.parametrize("form", [lambda it: it, dict])
 def test_transformers_opens_an_export_whose_config_leaves_stacks_unlisted(store, model, tmp_path, form):
     trainer = every_family.tiny("qwen3_vl_moe")
     config = form(transformers.FineGrainedFP8Config(modules_to_not_convert=["model.visual"]))
     Publisher(store, model, trainer, names="checkpoint", quantize=config).publish().wait()
     subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
     assert max(every_family.errors(trainer, tmp_path).values()) < every_family.MAX_ERROR
+
+
+@pytest.mark.parametrize(
+    ("preset", "shape", "block"),
+    [
+        # An export reads this one in pieces that begin inside blocks.
+        ("fp8-block", (2, 3000, 3000), (128, 128)),
+        ("fp8-channel", (3, 70, 50), (1, 50)),
+        ("mxfp8", (3, 70, 96), (1, 32)),
+    ],
+)
+def test_an_export_has_a_stacks_values_unless_it_is_as_stored(store, model, tmp_path, preset, shape, block):
+    name, files = "layers.0.mlp.experts.down_proj", {"config.json": '{"model_type": "any"}'}
+    key = "ignored_layers" if preset == "fp8-block" else "ignore"
+    source = {name: torch.randn(shape) * torch.rand(shape) ** 8, "layers.0.o_proj.weight": torch.ones(32, 32)}
+    Publisher(
+        store, model, source, quantize=PRESETS[preset] | {key: ["visual"]}, files=files
+    ).publish().wait()
+
+    def exported(folder, *options):
+        subprocess.run([*COMMAND, "export", model, folder, *options], check=True)
+        assert not list(folder.glob("*stacks*"))
+        config = json.loads((folder / "config.json").read_text())["quantization_config"]
+        assert ("layers.0.mlp.experts" in config[key]) == (not options)
+        return load_file(folder / "model.safetensors")
+
+    plain, stored = exported(tmp_path / "plain"), exported(tmp_path / "stored", "--as-stored")
+    (scales,) = (stored[it] for it in stored.keys() - plain.keys())
+    scales = scales if scales.is_floating_point() else (scales.float() - 127).exp2()
+    scales = scales.repeat_interleave(block[0], 1).repeat_interleave(block[1], 2)[:, : shape[1], : shape[2]]
+    assert stored[name].dtype == plain["layers.0.o_proj.weight"].dtype == torch.float8_e4m3fn
+    assert torch.equal(plain[name], (stored[name].float() * scales).bfloat16())
 
 
 def test_plain_experts_are_listed_as_engines_call_them(store, model, tmp_path):

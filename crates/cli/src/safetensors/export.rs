@@ -8,7 +8,7 @@ use std::{
 
 use bytesize::ByteSize;
 use reshard_base::{Error, Result};
-use reshard_client::{Layout, Selector};
+use reshard_client::{Held, Layout, Selector};
 use serde_json::json;
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     header::{Entry, Header},
     meta::Kept,
     replace::{Replacement, check_has_no_weights},
-    source::ADAPTER_CONFIG_FILE,
+    stacks::{self, Stacks},
     target,
     volume::{Named, Staged, Volume},
     weights::Weights,
@@ -48,6 +48,9 @@ pub struct ExportArgs {
     /// Replace a checkpoint that has another config; nothing may be loading the folder meanwhile
     #[arg(long)]
     replace_config: bool,
+    /// Leave stacked experts in FP8, for an engine that will take the model's versions. transformers may misread those
+    #[arg(long)]
+    as_stored: bool,
     #[command(flatten)]
     client: Client,
 }
@@ -62,37 +65,51 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     if one_file && args.shard_size.is_some() {
         return Err(Error::invalid(format!("--shard-size needs a folder, and {path:?} names one file")));
     }
-    let timeout = args.client.bulk_timeout();
     let store = args.client.connect().await?;
-    let selector = args.version.unwrap_or(Selector::Latest);
+    let selector = args.version.clone().unwrap_or(Selector::Latest);
     let held =
         store.hold_for(&args.model, selector, reshard_client::Tenure::Hour, args.client.timeout()).await?;
     let (version, held) = (held.version().number, Arc::new(held));
-
-    // PEFT reads no index, so an adapter is one file whatever its size.
-    let is_adapter = held.layout().tensors().any(|tensor| file_in(tensor.name) == Some(ADAPTER_CONFIG_FILE));
-    let shard_bytes = args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64();
-    let file_bytes = (!one_file && !is_adapter).then_some(shard_bytes);
-    let headers = lay_out(held.layout(), held.version().meta.as_deref(), file_bytes);
-    let tensors: usize = headers.iter().map(|header| header.entries.len()).sum();
-    let bytes = headers.iter().map(Header::data_bytes).sum();
-    let weights =
-        Weights { held: held.clone(), timeout, bar: output::progress("exporting", bytes, output::IN_BYTES) };
-    let written = if one_file {
-        to_file(&weights, volume, path, &headers[0]).await
-    } else {
-        to_folder(&weights, volume, path, &headers, args.replace_config).await
-    };
+    let written = write(held, &args, (volume, path), one_file).await;
     // The catalog must hear of the release before the process ends, or the hold lasts until its lease does.
-    drop((weights, held));
     store.close(args.client.timeout()).await;
 
-    let files: Vec<_> = written?.iter().map(|file| file.to_string_lossy().into_owned()).collect();
+    let (headers, files) = written?;
+    let tensors: usize = headers.iter().map(|header| header.entries.len()).sum();
+    let bytes: u64 = headers.iter().map(Header::data_bytes).sum();
+    let files: Vec<_> = files.iter().map(|file| file.to_string_lossy().into_owned()).collect();
     let json = json!({ "model": args.model, "version": version, "tensors": tensors, "bytes": bytes, "files": files });
     args.client.format.announce(json, || {
         let size = output::size(bytes);
         format!("Exported {tensors} tensors ({size}) of version {version} of {:?} to {path:?}.", args.model)
     })
+}
+
+/// Returns the headers of the files of weights, and the paths of all files.
+async fn write(
+    held: Arc<Held>,
+    args: &ExportArgs,
+    (volume, path): (&Volume, &Path),
+    one_file: bool,
+) -> Result<(Vec<Header>, Vec<PathBuf>)> {
+    let timeout = args.client.bulk_timeout();
+    let mut extras = if one_file { Extras::default() } else { Extras::in_version(&held, timeout).await? };
+    let stacks =
+        if args.as_stored { Stacks::default() } else { Stacks::make_plain(&mut extras, held.layout())? };
+    extras.remove(stacks::FILE);
+
+    // PEFT reads no index, so an adapter is one file whatever its size.
+    let shard_bytes = args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64();
+    let file_bytes = (!one_file && !extras.are_an_adapters()).then_some(shard_bytes);
+    let headers = lay_out(held.layout(), &stacks, held.version().meta.as_deref(), file_bytes);
+    let bar = output::progress("exporting", headers.iter().map(Header::data_bytes).sum(), output::IN_BYTES);
+    let weights = Weights { held, stacks: Arc::new(stacks), timeout, bar };
+    let files = if one_file {
+        to_file(&weights, volume, path, &headers[0]).await?
+    } else {
+        to_folder(&weights, volume, path, &headers, extras, args.replace_config).await?
+    };
+    Ok((headers, files))
 }
 
 /// A replica may start before its trainer, so this waits for the model's first version, or for the pin.
@@ -115,7 +132,8 @@ async fn export_small_files(ExportArgs { model, path, version, client, .. }: Exp
     let (version, extras) = (held.version().number, Extras::in_version(&held, client.bulk_timeout()).await);
     drop(held);
     store.close(client.timeout()).await;
-    let extras = extras?;
+    let mut extras = extras?;
+    extras.remove(stacks::FILE);
     if extras.names().next().is_none() {
         return Err(Error::not_found(format!(
             "version {version} of model {model:?} has no small files; give them to its Publisher as files="
@@ -132,7 +150,7 @@ async fn export_small_files(ExportArgs { model, path, version, client, .. }: Exp
 }
 
 /// Deals the tensors out to files of `file_bytes`, or to one. An alias becomes a tensor of its own.
-fn lay_out(layout: &Layout, meta: Option<&str>, file_bytes: Option<u64>) -> Vec<Header> {
+fn lay_out(layout: &Layout, stacks: &Stacks, meta: Option<&str>, file_bytes: Option<u64>) -> Vec<Header> {
     let mut tensors: Vec<_> = layout.tensors().filter(|tensor| file_in(tensor.name).is_none()).collect();
     let mut kept = Kept::in_meta(meta, tensors.len());
     if file_bytes.is_none()
@@ -150,7 +168,8 @@ fn lay_out(layout: &Layout, meta: Option<&str>, file_bytes: Option<u64>) -> Vec<
     let mut last_home = tensors.first().map_or(0, |(home, _)| *home);
     let (mut headers, mut header) = (Vec::new(), empty(last_home));
     for (home, tensor) in tensors {
-        let (dtype, shape) = (tensor.dtype, tensor.shape.to_vec());
+        let Some(dtype) = stacks.exported(tensor.name, tensor.dtype) else { continue };
+        let shape = tensor.shape.to_vec();
         let bytes = shape.iter().fold(dtype.size() as u64, |bytes, &length| bytes.saturating_mul(length));
         let is_full = file_bytes.is_some_and(|most| header.data_bytes() + bytes > most);
         if home != last_home || (is_full && !header.entries.is_empty()) {
@@ -185,9 +204,9 @@ async fn to_folder(
     volume: &Volume,
     folder: &Path,
     headers: &[Header],
+    extras: Extras,
     may_replace_config: bool,
 ) -> Result<Vec<PathBuf>> {
-    let extras = Extras::in_version(&weights.held, weights.timeout).await?;
     let replacement = Replacement::plan(volume, folder, headers.len(), extras, may_replace_config)?;
     volume.prepare(folder)?;
     reshard_net::raise_file_limit();

@@ -146,6 +146,10 @@ impl Extras {
         self.has(ADAPTER_CONFIG_FILE)
     }
 
+    pub fn insert(&mut self, name: &str, contents: Bytes) {
+        self.0.insert(name.to_owned(), contents);
+    }
+
     pub fn remove(&mut self, name: &str) {
         self.0.remove(name);
     }

@@ -14,6 +14,7 @@ pub mod preflight;
 mod replace;
 mod share;
 mod source;
+mod stacks;
 mod sweep;
 mod target;
 mod volume;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::ProgressBar;
 use reshard_base::{Context, Error, Result};
-use reshard_client::{Destinations, Held};
+use reshard_client::{DType, Destinations, Held, Shard};
 use reshard_memory::Memory;
 use reshard_objects::Upload;
 use rustix::fs::{Advice, fadvise};
@@ -23,6 +23,7 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     batches::{Batch, batches},
     header::Header,
+    stacks::Stacks,
     volume::{Remote, Staged, Volume},
 };
 use crate::{
@@ -37,6 +38,7 @@ const BATCHES_IN_FLIGHT: usize = 6;
 #[derive(Clone)]
 pub struct Weights {
     pub held: Arc<Held>,
+    pub stacks: Arc<Stacks>,
     pub timeout: Duration,
     pub bar: ProgressBar,
 }
@@ -59,10 +61,28 @@ impl Weights {
     }
 
     async fn read(&self, batch: &Batch, mut buffer: &mut [u8]) -> Result<()> {
-        let arrays: Vec<&mut [u8]> = (batch.shards.iter())
-            .map(|shard| buffer.split_off_mut(..shard.bytes() as usize).expect("a batch is its shards"))
-            .collect();
-        self.held.read(&batch.shards, &mut Destinations::contiguous(arrays), self.timeout).await
+        let (mut shards, mut arrays) = (Vec::new(), Vec::new());
+        for shard in &batch.shards {
+            let array = buffer.split_off_mut(..shard.bytes() as usize).expect("a batch is its shards");
+            let Some(stack) = self.stacks.get(&shard.name) else {
+                shards.push(shard.clone());
+                arrays.push(array);
+                continue;
+            };
+            let parts =
+                [Shard { dtype: DType::F8E4M3, ..shard.clone() }, stack.scales_of(shard, self.held.layout())];
+            let [mut codes, mut scales] = parts.each_ref().map(|part| vec![0; part.bytes() as usize]);
+            self.read_stored(&parts, vec![&mut codes, &mut scales]).await?;
+            tokio::task::block_in_place(|| stack.dequantise((shard, &codes), (&parts[1], &scales), array));
+        }
+        self.read_stored(&shards, arrays).await
+    }
+
+    async fn read_stored(&self, shards: &[Shard], arrays: Vec<&mut [u8]>) -> Result<()> {
+        if shards.is_empty() {
+            return Ok(());
+        }
+        self.held.read(shards, &mut Destinations::contiguous(arrays), self.timeout).await
     }
 
     /// An upload takes its bytes in order. The next file's reads begin while the last one's parts are in flight.

@@ -30,12 +30,23 @@ class Totals(NamedTuple):
     #: The layers whose matrices stay plain.
     plain: list[str]
     quantises: bool
+    #: The shapes of the stacks of experts that are quantised, and their layers.
+    stacks: dict[str, tuple[int, ...]]
+    stacked: list[str]
     #: The layers that stay plain because some rank has found them `unloadable`.
     held_back: frozenset[str] = frozenset()
 
     def config(self, scheme: Scheme) -> dict[str, Any]:
         """The `quantization_config` of the published model."""
         return scheme.without({HEAD, *self.plain})
+
+    def for_export(self, scheme: Scheme) -> tuple[dict[str, Any], dict[str, Any]]:
+        """How an export dequantises each stack, and its `quantization_config` if it does."""
+        stacks = {
+            name: {"scales": name + scheme.suffix, "block": scheme.block_of(shape)}
+            for name, shape in sorted(self.stacks.items())
+        }
+        return stacks, scheme.without({HEAD, *self.plain, *self.stacked})
 
 
 def weights_of(
@@ -66,7 +77,9 @@ def weights_of(
         if not all(_covers_its_blocks(it, shape, scheme.block_of(shape)) for it in boxes):
             straddled[name] = shape
     plain = _plain_layers(scheme, scan, entries, chosen)
-    return names, Totals(straddled, plain, bool(names) or scheme.is_served)
+    stacks = {name: matrices[name] for name in names if len(matrices[name]) == 3}
+    stacked = sorted(set(names_of_layers(scheme, scan, stacks))) if stacks else []
+    return names, Totals(straddled, plain, bool(names) or scheme.is_served, stacks, stacked)
 
 
 def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chosen: set[str]) -> list[str]:
@@ -106,7 +119,9 @@ def agree_on_totals(
         if straddled.setdefault(name, shape) != shape:
             raise InvalidArgument(f"the ranks give tensor {name!r} the shapes {straddled[name]} and {shape}")
     plain = sorted({layer for it in sent for layer in it.plain})
-    return Totals(straddled, plain, True, held_back)
+    stacks = {name: shape for it in sent for name, shape in it.stacks.items()}
+    stacked = sorted({layer for it in sent for layer in it.stacked})
+    return Totals(straddled, plain, True, stacks, stacked, held_back)
 
 
 def _of_other_layers(module: torch.nn.Module | None) -> set[str]:

@@ -1,0 +1,128 @@
+//! Stacked experts in FP8, which an exported folder has in bf16.
+//!
+//! transformers pairs scales only with a tensor named `weight`. Where it dequantises a checkpoint, as on CPUs, it would take a
+//! stack's codes for its values.
+
+use std::collections::BTreeMap;
+
+use half::{bf16, f16};
+use reshard_base::{Error, Result};
+use reshard_client::{DType, Layout, Shard};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::{extras::Extras, source::CONFIG_FILE};
+
+/// The small file in which a `Publisher` names the stacks that it has quantised. No export has it.
+pub const FILE: &str = "reshard_fp8_stacks.json";
+
+/// A version's stacks in FP8, by their names.
+#[derive(Default, Deserialize)]
+pub struct Stacks(BTreeMap<String, Stack>);
+
+#[derive(Deserialize)]
+pub struct Stack {
+    scales: String,
+    /// The lengths of the box whose elements share a scale.
+    block: [u64; 3],
+}
+
+#[derive(Deserialize)]
+struct Note {
+    stacks: Stacks,
+    /// The version's own, with the stacks among its plain layers.
+    quantization_config: Box<RawValue>,
+}
+
+type Fields = BTreeMap<String, Box<RawValue>>;
+
+impl Stacks {
+    /// Reads the version's note, and gives its files the config that goes with plain stacks.
+    pub fn make_plain(extras: &mut Extras, layout: &Layout) -> Result<Self> {
+        let Some(file) = extras.get(FILE) else { return Ok(Self::default()) };
+        let note = serde_json::from_slice::<Note>(file).ok();
+        let note = note.filter(|note| note.stacks.0.iter().all(|(name, stack)| stack.fits(name, layout)));
+        let config = extras.get(CONFIG_FILE).and_then(|file| serde_json::from_slice::<Fields>(file).ok());
+        let (Note { stacks, quantization_config }, mut config) = note.zip(config).ok_or_else(|| {
+            Error::invalid(format!(
+                "the version's {FILE} doesn't fit its tensors and config; add --as-stored"
+            ))
+        })?;
+        config.insert("quantization_config".into(), quantization_config);
+        extras.insert(CONFIG_FILE, serde_json::to_vec_pretty(&config).expect("its keys are text").into());
+        tracing::warn!(
+            "the stacked experts are written in bf16, since transformers drops their scales; for an engine that is to \
+             take this model's versions, add --as-stored"
+        );
+        Ok(stacks)
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Stack> {
+        self.0.get(name)
+    }
+
+    /// The dtype in which a tensor is exported. A stack's scales are left out.
+    pub fn exported(&self, name: &str, stored: DType) -> Option<DType> {
+        let dtype = if self.0.contains_key(name) { DType::BF16 } else { stored };
+        self.0.values().all(|stack| stack.scales != name).then_some(dtype)
+    }
+}
+
+impl Stack {
+    fn fits(&self, name: &str, layout: &Layout) -> bool {
+        let (Some(codes), Some(scales)) = (layout.tensor(name), layout.tensor(&self.scales)) else {
+            return false;
+        };
+        let grid = codes.shape.iter().zip(self.block).map(|(length, step)| length.div_ceil(step));
+        (codes.dtype, codes.shape.len()) == (DType::F8E4M3, 3)
+            && matches!(scales.dtype, DType::F32 | DType::U8)
+            && !self.block.contains(&0)
+            && grid.eq(scales.shape.iter().copied())
+    }
+
+    /// The scales of a box of the stack.
+    pub fn scales_of(&self, part: &Shard, layout: &Layout) -> Shard {
+        let (tensor, start) = (layout.tensor(&self.scales).expect("the stack fits"), start_of(part));
+        let first = [0, 1, 2].map(|axis| start[axis] / self.block[axis]);
+        let size =
+            [0, 1, 2].map(|axis| (start[axis] + part.size[axis]).div_ceil(self.block[axis]) - first[axis]);
+        Shard::part(&self.scales, tensor.dtype, tensor.shape, &first, &size)
+    }
+
+    /// Fills `values` with a box in bf16. `grid` is what [`Self::scales_of`] gave.
+    pub fn dequantise(
+        &self,
+        (part, codes): (&Shard, &[u8]),
+        (grid, scales): (&Shard, &[u8]),
+        values: &mut [u8],
+    ) {
+        let scales: Vec<f32> = match grid.dtype {
+            DType::U8 => scales.iter().map(|&exponent| 2f64.powi(i32::from(exponent) - 127) as f32).collect(),
+            _ => scales.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect(),
+        };
+        let (start, first, width) = (start_of(part), start_of(grid), part.size[2] as usize);
+        let block_at = |axis: usize, index: u64| (start[axis] + index) / self.block[axis] - first[axis];
+        let columns = Vec::from_iter((0..part.size[2]).map(|column| block_at(2, column) as usize));
+        let decoded: [f32; 256] = std::array::from_fn(|code| decode(code as u8));
+        let rows = codes.chunks(width).zip(values.as_chunks_mut::<2>().0.chunks_mut(width));
+        for (row, (codes, values)) in (0..).zip(rows) {
+            let band = block_at(0, row / part.size[1]) * grid.size[1] + block_at(1, row % part.size[1]);
+            let scales = &scales[(band * grid.size[2]) as usize..];
+            for ((&code, value), &column) in codes.iter().zip(values).zip(&columns) {
+                *value = bf16::from_f32(decoded[usize::from(code)] * scales[column]).to_le_bytes();
+            }
+        }
+    }
+}
+
+fn start_of(part: &Shard) -> [u64; 3] {
+    [0, 1, 2].map(|axis| part.offset.as_ref().map_or(0, |offset| offset[axis]))
+}
+
+/// An e4m3 is an f16 with fewer bits and a bias that is lower by 8. Only its largest code is no number.
+fn decode(code: u8) -> f32 {
+    match (u16::from(code & 0x80), u16::from(code & 0x7f)) {
+        (_, 0x7f) => f32::NAN,
+        (sign, magnitude) => f16::from_bits(sign << 8 | magnitude << 7).to_f32() * 256.0,
+    }
+}
