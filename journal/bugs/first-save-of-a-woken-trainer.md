@@ -14,17 +14,24 @@ The catalog first hears of a trainer when it opens a writer, so the woken one pa
 
 ## Fix
 
-A checkpoint's `run` names its trainer's first launch. A store notes the model's newest checkpoint when it first looks for one, and [any newer one that it loads](trainer-paused-in-its-load-saves-over-its-successor.md). Its first save is refused if another trainer has begun to save since.
-A trainer that has done neither is a new run, and takes the model over.
+A first save takes the model only from a trainer that it knows of. Its opening lists their first launches, and the leader refuses it if another has the model. They are:
 
-The check comes just before the writer opens, and is no part of that. A trainer that is paused between the two, and replaced then, still takes the model over. Closing that needs an opening
-which the catalog refuses unless a given launch is the newest. That would also cover a successor whose checkpoints have all been removed, and so leave nothing to see.
+- The one that had the model at the store's first look for a checkpoint. If it never looked, the one that has it when the save begins, or any if the catalog doesn't answer then. Failing there instead hid that a rank had never arrived.
+- Those [whose state it has loaded](trainer-paused-in-its-load-saves-over-its-successor.md): a checkpoint's saver, or the one that had the model when its latest version was loaded.
+- Its own earlier tries, since an opening can succeed unheard.
+
+Two earlier fixes had the client search the versions for another trainer's checkpoint. That missed a successor whose checkpoints had been removed, and a pause between the search and the opening.
+The leader checks as it proposes the group, so the log has nothing new. Two groups that are proposed at once still fence each other in their order.
+
+**Still open:** a trainer that is paused before it picks a checkpoint, or that never looks for one and is paused before its first save. A standby that waits for another trainer's checkpoint,
+or a driver that starts a new run on an old connection, sends the same requests in the same order, and must take the model over. Ordering trainers by when they connected would refuse both, after they have trained up
+to their first save, and `connect` would need a leader. That was not built. Only the job's scheduler knows which trainer it has replaced.
 
 ## Test
 
-`test_nor_does_its_first_save` in `python/tests/torch_sync/test_replaced.py`. The last two tests there are expected to fail.
+`test_nor_does_its_first_save` and those after it, in `python/tests/torch_sync/test_replaced.py`. The last is expected to fail.
 
 ## Cost
 
-Two more questions to the catalog in the first look and the first save. If a dying trainer's very first save comes after its successor's load, the successor is refused and must load again.
-A load leaves no record, so nothing says which of them started later. Either way the id doesn't move back.
+Until its first save, each rank asks the catalog one more question in each look and each save. If another trainer's or publisher's first opening comes after a trainer's load, that one is refused and must load again.
+A load leaves no record, so nothing says which of them started later. The catalog knows no launch until an upgrade from 0.5 is finished, nor just after a forced majority, and then refuses nobody.

@@ -14,7 +14,7 @@ A trainer was paused inside the `dcp.load` with which it resumed, and was replac
 
 ## Fix
 
-A store notes the newest checkpoint once, before it first chooses a version. After that it learns of a trainer only by loading one of that trainer's checkpoints.
+A store notes who has the model once, before it first chooses a version. After that it learns of a trainer only by loading that trainer's state.
 
 A trainer that is paused before it chooses loads its successor's state, and takes over from there as a new trainer would. A load leaves no record, so nothing tells the two apart.
 

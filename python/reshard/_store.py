@@ -34,10 +34,10 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 
-#: What a new launch is to the last one that the store was in.
 #: The first of a trainer's launches, which its later ones continue.
 FirstLaunch = NewType("FirstLaunch", str)
-Succession = Literal["takes over", "continues after a failure", "continues"] | FirstLaunch
+#: What a new launch is to the store's last one. With a list, it takes over only from those trainers.
+Succession = Literal["takes over", "continues after a failure", "continues"] | FirstLaunch | list[str]
 
 
 class _SettingsPair(NamedTuple):
@@ -355,6 +355,10 @@ class Store(ClosingAfterCommits):
     def versions(self, model: str, *, timeout: float | None = None) -> list[int]:
         """Return the versions that are committed and not deleted, in order."""
         return self._native.versions(_model(model), seconds(timeout, ASK_TIMEOUT))
+
+    def _newest_launch(self, model: str, timeout: float | None) -> str | None:
+        """The first launch of the trainer that has the model."""
+        return self._native.newest_launch(_model(model), seconds(timeout, ASK_TIMEOUT))
 
     def models(self, *, timeout: float | None = None) -> list[str]:
         """Return the names of all models."""

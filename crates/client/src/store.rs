@@ -15,8 +15,8 @@ use reshard_memory::{Budget, Pool};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{
-    ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport, Tenure,
-    VersionInfo,
+    ClusterStatus, Durability, FeatureLevel, Manifest, ModelSummary, NodeStats, Selector, Settings,
+    SyncReport, Tenure, VersionInfo,
     catalog::Change,
     launch::LaunchId,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse, SaveQuery},
@@ -278,6 +278,24 @@ impl Store {
     pub async fn versions(&self, model: &str, timeout: Duration) -> Result<Vec<u64>> {
         let response = self.ask(CatalogRequest::Versions { model: model.to_owned() }, timeout).await?;
         expect!(response, CatalogResponse::Numbers(numbers) => numbers)
+    }
+
+    /// The [first launch](Writer::first_launch) of the trainer that has the model, if the catalog knows of one.
+    pub async fn newest_launch(&self, model: &str, timeout: Duration) -> Result<Option<LaunchId>> {
+        if !self.has_second_level(model, timeout).await? {
+            return Ok(None);
+        }
+        let response = self.ask(CatalogRequest::NewestLaunch { model: model.to_owned() }, timeout).await?;
+        expect!(response, CatalogResponse::Launch(launch) => launch)
+    }
+
+    /// It may ask about the model, since any answer tells the feature level.
+    pub(crate) async fn has_second_level(&self, model: &str, timeout: Duration) -> Result<bool> {
+        let has_it = || *self.session.feature_level().borrow() >= FeatureLevel::SECOND;
+        if !has_it() {
+            self.versions(model, timeout).await?;
+        }
+        Ok(has_it())
     }
 
     /// Describes a version.

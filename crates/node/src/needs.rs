@@ -45,6 +45,7 @@ impl Needs {
             Watch { model, .. } | WatchPin { model, .. } | Upcoming { model } | Info { model, .. } => {
                 needs(Reader, [named(model)])
             }
+            NewestLaunch { model } => needs(Reader, [named(model)]),
             Latest { model } | Versions { model } | History { model, .. } | NextNumber { model } => {
                 needs(Reader, [named(model)])
             }

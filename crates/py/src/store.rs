@@ -22,6 +22,31 @@ use crate::{
 /// A reader's name, host, version and state.
 type ReaderStatus = (String, String, Option<u64>, &'static str);
 
+/// A [`client::Succession`] as Python gives it.
+#[derive(FromPyObject)]
+enum Succession {
+    Named(String),
+    TakesOverFrom(Vec<String>),
+}
+
+impl Succession {
+    fn parse(self) -> Result<client::Succession, client::Error> {
+        match self {
+            Self::Named(name) => match name.as_str() {
+                "takes over" => Ok(client::Succession::TakesOver),
+                "continues" => Ok(client::Succession::Continues),
+                "continues after a failure" => Ok(client::Succession::ContinuesAfterFailure),
+                first_launch => first_launch.parse().map(client::Succession::ContinuesFrom),
+            },
+            Self::TakesOverFrom(launches) => launches
+                .iter()
+                .map(|it| it.parse())
+                .collect::<Result<_, _>>()
+                .map(client::Succession::TakesOverFrom),
+        }
+    }
+}
+
 /// A [`Selector`] as Python gives it. `None` is the latest.
 #[derive(FromPyObject)]
 pub enum Which {
@@ -104,18 +129,12 @@ impl Store {
         py: Python<'_>,
         model: &str,
         arrays: &Arrays,
-        place: (u32, u32, Option<String>, Option<String>, Option<String>),
+        place: (u32, u32, Option<String>, Option<String>, Option<Succession>),
         aliases: Vec<(String, String)>,
         timeout: f64,
     ) -> PyResult<Writer> {
         let ((rank, world_size, launch, run, succession), shards) = (place, arrays.shards.clone());
-        let succession = succession.map(|name| match name.as_str() {
-            "takes over" => Ok(client::Succession::TakesOver),
-            "continues" => Ok(client::Succession::Continues),
-            "continues after a failure" => Ok(client::Succession::ContinuesAfterFailure),
-            first_launch => first_launch.parse().map(client::Succession::ContinuesFrom),
-        });
-        let succession = succession.transpose().map_err(raise)?;
+        let succession = succession.map(Succession::parse).transpose().map_err(raise)?;
         let writer = self.handle.call_moving(py, arrays.bytes, async |store| {
             let run = run.or_else(|| launch.clone()).unwrap_or_else(|| WriterOptions::default().run);
             let launch = launch.as_deref().map(str::parse).transpose()?;
@@ -237,6 +256,12 @@ impl Store {
 
     fn versions(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Vec<u64>> {
         self.handle.call(py, async |store| store.versions(model, seconds(timeout)).await)
+    }
+
+    fn newest_launch(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Option<String>> {
+        let launch =
+            self.handle.call(py, async |store| store.newest_launch(model, seconds(timeout)).await)?;
+        Ok(launch.map(|it| it.to_string()))
     }
 
     fn models(&self, py: Python<'_>, timeout: f64) -> PyResult<Vec<String>> {

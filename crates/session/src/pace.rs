@@ -72,6 +72,7 @@ impl Manner {
                 Latest { .. }
                     | Versions { .. }
                     | History { .. }
+                    | NewestLaunch { .. }
                     | Info { .. }
                     | Archiving { .. }
                     | Models

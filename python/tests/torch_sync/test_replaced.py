@@ -106,7 +106,6 @@ def test_a_new_trainer_may_go_back_to_an_old_checkpoint_while_the_last_one_is_dy
     assert store.get(model, "w", "last")[0] == 1000
 
 
-@known_bug("first-save-of-a-woken-trainer", certain=True)
 def test_a_first_save_is_refused_though_the_successors_checkpoints_are_gone(cluster, store, model):
     with reshard.connect(cluster.url) as woken:
         assert not CheckpointReader(woken, model, "last").exists()
@@ -117,12 +116,52 @@ def test_a_first_save_is_refused_though_the_successors_checkpoints_are_gone(clus
             save(woken, model, 1)
 
 
-@known_bug("first-save-of-a-woken-trainer", certain=True)
-def test_nor_does_a_first_save_that_was_paused_while_it_planned(cluster, store, model):
+@pytest.mark.parametrize("looks", [True, False])
+def test_nor_does_a_first_save_that_was_paused_while_it_planned(cluster, store, model, looks):
     planner = dcp.DefaultSavePlanner()
     planner.finish_plan = lambda plan: save(store, model, 1000) or plan
-    with reshard.connect(cluster.url) as woken, suppress(dcp.CheckpointException):
-        assert not CheckpointReader(woken, model, "last").exists()
+    with (
+        reshard.connect(cluster.url) as woken,
+        pytest.raises(dcp.CheckpointException, match="a later launch"),
+    ):
+        assert not (looks and CheckpointReader(woken, model, "last").exists())
         writer = CheckpointWriter(woken, model)
         dcp.save({"w": torch.tensor([1])}, checkpoint_id="last", storage_writer=writer, planner=planner)
     assert store.get(model, "w", "last")[0] == 1000
+
+
+def test_a_trainer_is_not_replaced_by_its_own_opening_of_which_it_never_heard(store, model, monkeypatch):
+    def unheard(*arguments):
+        opens(*arguments).close()
+        del store._first_launches[model]
+        raise reshard.Unavailable("the answer was lost")
+
+    assert not CheckpointReader(store, model, "last").exists()
+    opens = store._writer
+    with monkeypatch.context() as patch, pytest.raises(dcp.CheckpointException, match="was lost"):
+        patch.setattr(store, "_writer", unheard)
+        save(store, model, 1)
+    save(store, model, 2)
+    assert store.get(model, "w", "last")[0] == 2
+
+
+def test_a_trainer_may_start_from_weights_that_were_published_after_its_first_look(cluster, store, model):
+    assert not CheckpointReader(store, model).exists()
+    with reshard.connect(cluster.url) as seeder, Publisher(seeder, model, {"w": torch.tensor([7])}) as it:
+        it.publish().wait()
+    load(store, model, None)
+    save(store, model, 8)
+    assert store.get(model, "w", "last")[0] == 8
+
+
+@known_bug("first-save-of-a-woken-trainer", certain=True)
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_trainer_that_was_paused_before_it_named_its_model_saves_over_nobody(cluster, model, resumes):
+    with reshard.connect(cluster.url) as woken, reshard.connect(cluster.url) as live:
+        save(live, model, 1000)
+        if resumes:
+            load(woken, model)
+        save(live, model, 2000)
+        with suppress(reshard.Conflict):
+            save(woken, model, 1001)
+        assert live.get(model, "w", "last")[0] == 2000

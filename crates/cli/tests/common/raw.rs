@@ -51,6 +51,7 @@ pub fn opening(model: String, world_size: u32) -> CatalogRequest {
         has_heard_of,
         is_standby,
         continues: None,
+        may_replace: None,
         unanswered: None,
     })
 }

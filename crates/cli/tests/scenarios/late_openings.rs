@@ -26,6 +26,7 @@ fn opening(rig: &Rig, token: u64, is_standby: bool) -> CatalogRequest {
         has_heard_of: None,
         is_standby,
         continues: None,
+        may_replace: None,
         unanswered: None,
     })
 }

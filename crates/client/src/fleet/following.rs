@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshard_base::{FeatureLevel, Result};
+use reshard_base::Result;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, FollowerReport, History, RolloutOrder};
 use reshard_session::expect;
 
@@ -12,13 +12,8 @@ impl Store {
     /// The model's versions and the pin's moves, as far back as the catalog remembers.
     #[doc(hidden)]
     pub async fn history(&self, model: &str, pin: Option<&str>, timeout: Duration) -> Result<History> {
-        let (session, pin) = (self.session(), pin.map(str::to_owned));
-        let remembers = || *session.feature_level().borrow() >= FeatureLevel::SECOND;
-        if !remembers() {
-            // Any answer tells the level.
-            self.versions(model, timeout).await?;
-        }
-        if remembers() {
+        let pin = pin.map(str::to_owned);
+        if self.has_second_level(model, timeout).await? {
             let response =
                 self.ask(CatalogRequest::History { model: model.to_owned(), pin }, timeout).await?;
             return expect!(response, CatalogResponse::History(history) => history);

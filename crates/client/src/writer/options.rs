@@ -42,7 +42,7 @@ impl Default for WriterOptions {
 impl WriterOptions {
     pub(super) fn succession(&self) -> Succession {
         let default = self.launch.map_or(Succession::ContinuesAfterFailure, |_| Succession::TakesOver);
-        self.succession.unwrap_or(default)
+        self.succession.clone().unwrap_or(default)
     }
 
     pub(super) fn check(&self) -> Result<()> {

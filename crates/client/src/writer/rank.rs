@@ -104,7 +104,11 @@ impl Rank {
             has_opened: seat.latest.lock().is_some(),
             has_heard_of: None,
             is_standby,
-            continues: last_writer.begin_opening(options.succession()),
+            continues: last_writer.begin_opening(&options.succession()),
+            may_replace: match options.succession() {
+                super::Succession::TakesOverFrom(launches) => Some(launches),
+                _ => None,
+            },
             unanswered: earlier.as_ref().and_then(|it| it.unanswered()),
         };
         let response = open(store.session(), opening, earlier.as_deref()).await?;

@@ -12,10 +12,12 @@ use super::{fate::Fate, progress::Progress};
 
 /// What a new launch is to the last one that its store was in. One that continues it is refused if another trainer has
 /// taken the model since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Succession {
     /// It takes the model from whoever has it.
     TakesOver,
+    /// It takes the model only from a trainer that had one of these first launches, or from nobody.
+    TakesOverFrom(Vec<LaunchId>),
     /// It continues a launch whose caller has met a failure, and otherwise takes over.
     ContinuesAfterFailure,
     /// It continues, if there is a launch to continue.
@@ -43,15 +45,15 @@ pub(super) struct LastWriter {
 
 impl LastWriter {
     /// The launch that an opening continues. One that takes over forgets it, since that may succeed unheard.
-    pub fn begin_opening(&self, succession: Succession) -> Option<LaunchId> {
+    pub fn begin_opening(&self, succession: &Succession) -> Option<LaunchId> {
         let mut group = self.group.lock();
         group.take_if(|(_, progress)| match succession {
-            Succession::TakesOver => true,
+            Succession::TakesOver | Succession::TakesOverFrom(_) => true,
             Succession::ContinuesAfterFailure => !progress.lock().has_failed(),
             Succession::Continues | Succession::ContinuesFrom(_) => false,
         });
         match succession {
-            Succession::ContinuesFrom(first_launch) => Some(first_launch),
+            Succession::ContinuesFrom(first_launch) => Some(*first_launch),
             _ => group.as_ref().map(|(first_launch, _)| *first_launch),
         }
     }

@@ -113,6 +113,7 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
         | Latest { .. }
         | Versions { .. }
         | History { .. }
+        | NewestLaunch { .. }
         | NextNumber { .. }
         | Info { .. }
         | IsLost(_) => false,

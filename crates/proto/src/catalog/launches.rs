@@ -6,6 +6,11 @@ use super::{Catalog, NewGroup};
 use crate::launch::{Footing, LaunchId, replaced};
 
 impl Catalog {
+    /// The first launch of the trainer that has the model.
+    pub(crate) fn newest_launch(&self, model: &str) -> Option<LaunchId> {
+        self.newest_launches.get(model).copied()
+    }
+
     /// Refuses a launch that has had a group, if another has begun since.
     pub(crate) fn check_not_replaced(&self, model: &str, launch: LaunchId) -> Result<()> {
         match self.newest_launches.get(model) {

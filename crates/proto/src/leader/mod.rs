@@ -456,6 +456,7 @@ impl State {
             | Latest { .. }
             | Versions { .. }
             | History { .. }
+            | NewestLaunch { .. }
             | NextNumber { .. }
             | ChangesMade
             | Info { .. }
@@ -535,6 +536,7 @@ impl State {
             }
             ChangesMade => CatalogResponse::Numbers(vec![catalog.changes_made()]),
             NextNumber { model } => CatalogResponse::Numbers(vec![catalog.next_number(model)]),
+            NewestLaunch { model } => CatalogResponse::Launch(catalog.newest_launch(model)),
             History { model, pin } => CatalogResponse::History(
                 catalog.models.get(model).map(|model| model.history(pin.as_deref())).unwrap_or_default(),
             ),

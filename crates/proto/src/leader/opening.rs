@@ -13,7 +13,7 @@ use super::{Action, Call, Pending, Step, durability, nodes::Nodes, predecessor};
 use crate::{
     FeatureLevel, GroupPhase, GroupStatus, Time,
     catalog::{Catalog, Command, NewGroup, Outcome},
-    launch::{Footing, LaunchId, Members, newcomer},
+    launch::{Footing, LaunchId, Members, newcomer, replaced},
     limits::{check_name, check_rank},
     message::{CatalogResponse, Opened, Opening},
     placement::Stores,
@@ -130,8 +130,18 @@ impl Forming {
         }
     }
 
+    /// Refuses ranks that don't know of the trainer that has the model.
+    fn check_may_replace(&self, catalog: &Catalog) -> Result<()> {
+        self.arrivals.values().try_for_each(|Arrival { opening, .. }| {
+            match (&opening.may_replace, catalog.newest_launch(&opening.model)) {
+                (Some(known), Some(newest)) if !known.contains(&newest) => Err(replaced(&opening.model)),
+                _ => Ok(()),
+            }
+        })
+    }
+
     pub fn sealed(self, step: &mut Step, sealed: Result<(NewGroup, Bytes)>) {
-        match sealed {
+        match self.check_may_replace(step.catalog).and(sealed) {
             Ok((group, layout)) if self.arrivals.values().all(|arrival| arrival.opening.is_standby) => {
                 step.propose(Pending::Group(self), Command::OpenStandby { group, layout })
             }

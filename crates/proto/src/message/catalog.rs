@@ -170,6 +170,8 @@ pub enum CatalogRequest {
     /// Answered with the `Names` of the models that have an archive. A voter that knows of any answers even if it doesn't lead.
     /// It needs the second feature level.
     ArchivedModels,
+    /// Answered with `Launch`: the first launch of the trainer that has the model. It needs the second feature level.
+    NewestLaunch { model: String },
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
@@ -265,6 +267,7 @@ pub enum CatalogResponse {
     Shortfall(Shortfall),
     Rollout(super::RolloutOrder),
     History(super::History),
+    Launch(Option<LaunchId>),
 }
 
 /// One rank's wish to join a group.
@@ -297,6 +300,9 @@ pub struct Opening {
     /// The first of the launches that this one continues, for a trainer that draws another after each failure.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub continues: Option<LaunchId>,
+    /// The first launches of the trainers from which it may take the model, unless it may from any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_replace: Option<Vec<LaunchId>>,
     /// If all of that publish's ranks say this, they are answered with `Done`, and open again once it has its outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unanswered: Option<Unanswered>,

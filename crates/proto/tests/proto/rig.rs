@@ -62,6 +62,7 @@ pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequ
         has_heard_of,
         is_standby,
         continues: None,
+        may_replace: None,
         unanswered: None,
     })
 }

@@ -2,18 +2,21 @@
 
 from __future__ import annotations
 
+import re
 import weakref
-from contextlib import suppress
 from typing import NamedTuple
 
 import torch
 
-from reshard import Info, NotFound, Store
+from reshard import Info, Store
 from reshard._native import draw_launch
 from reshard._store import FirstLaunch
 
 #: A checkpoint's `run` is this, and its trainer's first launch.
 RUN_PREFIX = "saves-of-"
+SAVERS_RUN = re.compile(RUN_PREFIX + "(launch-[0-9a-f]{32})")
+#: How many launches of its own failed first saves a store remembers.
+MAX_TRIES = 256
 
 
 class SharedLaunch:
@@ -45,34 +48,50 @@ def first_launches(store: Store) -> dict[str, FirstLaunch]:
 
 
 class Sight(NamedTuple):
-    """The newest checkpoint that a trainer knows of.
+    """The first launches of the trainers from which a store's first save may take a model."""
 
-    The catalog knows nothing of a trainer before its first save. So that save is refused if another trainer
-    has begun to save since this one first looked for its checkpoint, unless it has loaded that one's state.
-    """
-
-    version: int = 0
-    run: str = ""
-
-    @classmethod
-    def of(cls, store: Store, model: str, timeout: float | None, after: int = 0) -> Sight:
-        """That of the newest checkpoint. Imports and publishes say nothing of who saves."""
-        for version in reversed([it for it in store.versions(model, timeout=timeout) if it > after]):
-            with suppress(NotFound):
-                if (run := store.info(model, version, timeout=timeout).run).startswith(RUN_PREFIX):
-                    return cls(version, run)
-        return cls()
-
-    def with_loaded(self, info: Info) -> Sight:
-        return max(self, Sight(info.version, info.run)) if info.run.startswith(RUN_PREFIX) else self
-
-    def misses_a_trainer(self, store: Store, model: str, timeout: float | None) -> bool:
-        return Sight.of(store, model, timeout, after=self.version).run not in ("", self.run)
+    #: The one that had it at the store's first look for a checkpoint, and those whose state it has loaded.
+    #: A store that has never looked has None.
+    others: frozenset[str] | None = None
+    #: Those of its own tries, whose openings may have succeeded unheard.
+    own: tuple[str, ...] = ()
 
 
 _sights: weakref.WeakKeyDictionary[Store, dict[str, Sight]] = weakref.WeakKeyDictionary()
 
 
-def sights(store: Store) -> dict[str, Sight]:
-    """By model, that of the store's first look for a checkpoint, with what it has loaded since."""
-    return _sights.setdefault(store, {})
+def note_look(store: Store, model: str, timeout: float | None) -> frozenset[str]:
+    """Before a store chooses a checkpoint. It returns the trainer that has the model, if that matters."""
+    if model in first_launches(store):
+        return frozenset()
+    owner, sights = owner_of(store, model, timeout), _sights.setdefault(store, {})
+    if (sight := sights.get(model, Sight())).others is None:
+        sights[model] = sight._replace(others=owner)
+    return owner
+
+
+def note_load(store: Store, model: str, loaded: Info, owner: frozenset[str], timeout: float | None) -> None:
+    """`owner` is from the look that chose the version. If that is the latest, the owner has none later."""
+    sights = _sights.setdefault(store, {})
+    if (others := sights.get(model, Sight()).others) is None:
+        return
+    if saver := SAVERS_RUN.fullmatch(loaded.run):
+        others |= {saver[1]}
+    if not owner <= others and store.versions(model, timeout=timeout)[-1:] == [loaded.version]:
+        others |= owner
+    sights[model] = sights[model]._replace(others=others)
+
+
+def note_save(store: Store, model: str, launch: str) -> Sight:
+    """It returns what the store knew before this save."""
+    if model in first_launches(store):
+        return Sight()
+    sights = _sights.setdefault(store, {})
+    sight = sights.get(model, Sight())
+    sights[model] = sight._replace(own=(*sight.own, launch)[-MAX_TRIES:])
+    return sight
+
+
+def owner_of(store: Store, model: str, timeout: float | None) -> frozenset[str]:
+    """The first launch of the trainer that has the model, unless none has."""
+    return frozenset(filter(None, [store._newest_launch(model, timeout)]))

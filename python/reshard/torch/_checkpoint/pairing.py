@@ -17,11 +17,11 @@ from typing import NamedTuple
 import torch
 
 from reshard import Conflict, InvalidArgument
-from reshard._native import draw_launch
 from reshard._store import FirstLaunch
 
 from .._team import Team
 from .calls import meet_before_each_step
+from .launches import Sight
 
 
 @dataclass
@@ -81,12 +81,20 @@ class Entry:
             self._shared.fill_(made)
 
 
+class Past(NamedTuple):
+    """Where one rank stands among the model's trainers."""
+
+    launch: str
+    continues: FirstLaunch | None
+    #: Without a launch to continue: what it knows, and the trainer that has the model now, if it could ask.
+    sight: Sight = Sight()
+    owner: frozenset[str] | None = None
+
+
 class _Save(NamedTuple):
     id: str | None
     missed: list[str | None]
-    launch: str
-    continues: FirstLaunch | None
-    is_replaced: bool
+    past: Past
     has_timeout: bool
 
 
@@ -95,15 +103,15 @@ def agree_on_save(
     team: Team,
     entry: Entry,
     name: str,
-    past: Callable[[], tuple[FirstLaunch | None, bool]],
+    past: Callable[[], Past],
     timeout: float | None,
-) -> tuple[str, FirstLaunch | None]:
+) -> tuple[str, FirstLaunch | list[str] | None]:
     """Wait for all ranks, and raise on all unless they are at the same save.
 
-    It returns the save's launch, and the one that it continues: that of the first rank which has one.
+    It returns the save's launch, and its `_succession`.
     """
     call = team.call(f"save of model {name!r}", timeout)
-    saves = call.agree(lambda: _Save(entry.id, entry.missed(), draw_launch(), *past(), timeout is not None))
+    saves = call.agree(lambda: _Save(entry.id, entry.missed(), past(), timeout is not None))
     ids = {save.id for save in saves}
     if len(ids - {None}) > 1:
         raise InvalidArgument(
@@ -118,16 +126,28 @@ def agree_on_save(
             "may be at different steps; give this save a new checkpoint_id, such as its step, on every rank"
         )
     entry.settle()
-    continues = next((save.continues for save in saves if save.continues), None)
-    if continues is None and any(save.is_replaced for save in saves):
+    succession = _succession(name, [save.past for save in saves])
+    if any(save.has_timeout for save in saves):
+        meet_before_each_step(driver, team, f"save of model {name!r}", timeout)
+    return saves[0].past.launch, succession
+
+
+def _succession(name: str, pasts: list[Past]) -> FirstLaunch | list[str] | None:
+    """The launch that a save continues, or else those from which the catalog lets it take the model."""
+    if continues := next((it.continues for it in pasts if it.continues), None):
+        return continues
+    if all(it.owner is None for it in pasts):
+        return None
+    owners = {launch for it in pasts for launch in it.owner or ()}
+    looks = [set(it.sight.others) for it in pasts if it.sight.others is not None]
+    known = set.intersection(*looks or [owners]).union(pasts[0].sight.own)
+    if not owners <= known:
         raise Conflict(
-            f"a later launch has saved model {name!r} since this trainer looked for its checkpoint, so this "
+            f"a later launch has taken model {name!r} since this trainer looked for its checkpoint, so this "
             "one should stop. To take the model back on purpose, load its newest checkpoint, or connect anew",
             "launch_replaced",
         )
-    if any(save.has_timeout for save in saves):
-        meet_before_each_step(driver, team, f"save of model {name!r}", timeout)
-    return saves[0].launch, continues
+    return sorted(known)
 
 
 def agree_on_load(driver: FrameType, team: Team, entry: Entry, request: str, timeout: float | None) -> None:

@@ -28,7 +28,7 @@ from .._sharing import SummedTensor, WeakTensor
 from .._values import assign, is_direct, storages
 from . import items, pairing
 from .calls import done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
-from .launches import Sight, sights
+from .launches import note_load, note_look
 from .link import Link
 from .writer import CheckpointWriter
 
@@ -90,6 +90,8 @@ class CheckpointReader(StorageReader):
         self._loading = False
         #: Whether the ranks have met for a load that torch has yet to set up.
         self._met = False
+        #: The trainer that had the model just before a version was last chosen.
+        self._owner: frozenset[str] = frozenset()
         #: The version that the load was planned for.
         self._planned: tuple[Held, Metadata] | None = None
 
@@ -192,14 +194,13 @@ class CheckpointReader(StorageReader):
                 pairs = zip(plan.items, rooms, strict=True)
                 filled = ((it.dest_index.fqn, self._load(it, room, staged, planner)) for it, room in pairs)
                 _refuse_aliases(filled, list(filter(is_foreign, _planned_tensors(plan, planner))))
-            sights(store)[self._name] = sights(store)[self._name].with_loaded(chosen.info)
+            note_load(store, self._name, chosen.info, self._owner, self._timeout)
         self.version = version
         return done(None)
 
     def _hold(self) -> Held:
         store = self._link.store()
-        if self._name not in (seen := sights(store)):
-            seen.setdefault(self._name, Sight.of(store, self._name, self._timeout))
+        self._owner = note_look(store, self._name, self._timeout)
         try:
             return store._hold(self._name, selector(self._wanted), "hour", self._timeout)
         except NotFound:

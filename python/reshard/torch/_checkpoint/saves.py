@@ -13,6 +13,7 @@ from torch.distributed.checkpoint.staging import AsyncStager
 
 from reshard import Store
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
+from reshard._native import draw_launch
 
 from .._saving import EarlierSaves
 from .._team import Team
@@ -35,7 +36,9 @@ class Save:
         #: In process mode, where it leaves its first launch.
         self.shared_launch: SharedLaunch | None = None
         #: What the caller's store saw when it resumed.
-        self.sight: Sight | None = None
+        self.sight = Sight()
+        #: Rank 0's is the save's.
+        self.launch = draw_launch()
         self._model = model
         self._turn: Turn | None = None
         self._on_the_group: EarlierSaves | None = None

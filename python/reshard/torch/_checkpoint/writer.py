@@ -25,7 +25,7 @@ from .._team import Team, describe
 from . import pairing
 from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .items import to_shards
-from .launches import RUN_PREFIX, SharedLaunch, shared_launch, sights
+from .launches import RUN_PREFIX, SharedLaunch, note_save, owner_of, shared_launch
 from .link import Link
 from .saves import Save, StagedState, Staging
 from .staging import snapshot
@@ -37,7 +37,7 @@ class _Seat(NamedTuple):
     rank: int
     world_size: int
     launch: str
-    continues: FirstLaunch | None
+    succession: FirstLaunch | list[str] | None
     shared_launch: SharedLaunch | None
     pin: str | None
     meta: Any
@@ -200,7 +200,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         pin, self._here.next_pin = self._here.next_pin, None
         save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, self._timeout)
         if (store := self._link.opened()) is not None:
-            save.sight = sights(store).get(self._name)
+            save.sight = note_save(store, self._name, save.launch)
         try:
             save.meta = json.loads(encode_meta(self._meta) or "null")
         except InvalidArgument:
@@ -214,11 +214,17 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         save.queue().drop()
         return save
 
-    def _past(self, save: Save) -> tuple[FirstLaunch | None, bool]:
-        """The launch that this rank continues, and whether it has been replaced before it had one."""
-        if (first := self._link.first_launches().get(self._name)) or save.sight is None:
-            return first, False
-        return None, save.sight.misses_a_trainer(self._link.store(), self._name, self._timeout)
+    def _past(self, save: Save) -> pairing.Past:
+        if first := self._link.first_launches().get(self._name):
+            return pairing.Past(save.launch, first)
+        try:
+            owner = owner_of(self._link.store(), self._name, self._timeout)
+        except Error:
+            if save.sight.others is not None:
+                raise
+            # A new run may take the model from anybody, and its opening reports a failure that lasts.
+            owner = None
+        return pairing.Past(save.launch, None, save.sight, owner)
 
     def _abandon(self, seat: _Seat, error: Exception) -> None:
         """The other ranks would wait for this one until their timeout."""
@@ -226,8 +232,9 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             writer.abandon(describe(error))
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
-        place = seat.rank, seat.world_size, seat.launch, RUN_PREFIX + (seat.continues or seat.launch)
-        writer = self._link.store()._writer(self._name, shards, place, None, self._timeout, seat.continues)
+        first_launch = seat.succession if isinstance(seat.succession, str) else seat.launch
+        place = seat.rank, seat.world_size, seat.launch, RUN_PREFIX + first_launch
+        writer = self._link.store()._writer(self._name, shards, place, None, self._timeout, seat.succession)
         if seat.shared_launch is not None:
             seat.shared_launch.set(writer._native.first_launch())
         # The ranks have planned this save together, and a checkpoint knows no step.
