@@ -20,13 +20,18 @@ Only the settings that both sides had were compared. Models also look for settin
 | A list of those that matter | It would miss each family's own. |
 | Refuse if the model's code looks for it, unless it has the value that the code falls back on | Chosen. The look-ups are read from the text of the family's code, of transformers' masks and RoPE, and of the checkpoint's own code. None of that is run. |
 
-At first a `hasattr` counted too. Between transformers 5.18 and 5.27 that refused seven sound families of 272, among them Gemma 3, so only a literal fallback counts.
-The rule misses a setting whose fallback is computed, and one that only code which the engine lacks looks for. `max_position_embeddings` is compared under dynamic RoPE, and under LongRoPE or YaRN without a `factor`.
+At first any `hasattr` counted. Between transformers 5.18 and 5.27 that refused seven sound families of 272, among them Gemma 3. Then only a literal fallback counted, which missed the computed ones.
+Now the code is parsed. A fallback is `getattr`'s default, or the other arm of a conditional expression on `hasattr`. Arithmetic on other settings is worked out, and any other fallback equals nothing.
+Between those two releases, that refuses no more of 710 classes' default configs than literals alone did.
+
+**Still open:** a setting that only code which the engine lacks looks for. To the engine it is the same as a trainer's label.
+
+`max_position_embeddings` is compared under dynamic RoPE, and under LongRoPE or YaRN without a `factor`.
 
 ## Test
 
-`test_a_setting_that_one_side_lacks_differs_if_the_model_looks_for_it` and the two after it, in `python/tests/stacks/test_fleet_settings.py`.
+`test_a_setting_that_one_side_lacks_differs_if_the_model_looks_for_it` and those after it, in `python/tests/stacks/test_fleet_settings.py`. `test_so_does_one_that_only_the_trainers_code_looks_for` is an expected failure.
 
 ## Cost
 
-A few source files are searched whenever a version has a new config.
+A few source files are searched whenever a version has a new config. A setting that equals a fallback which can't be worked out is refused, until the engine's config has it too.

@@ -6,10 +6,11 @@ Only that code knows them, and what it does without them.
 from __future__ import annotations
 
 import ast
-import contextlib
 import functools
-import re
-from collections.abc import Iterable, Iterator, Mapping
+import json
+import math
+import operator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -20,20 +21,80 @@ PACKAGE = Path(transformers.__file__).parent
 #: All families attend and rotate through these.
 SHARED_CODE = (PACKAGE / "masking_utils.py", PACKAGE / "modeling_rope_utils.py")
 MODELS_CODE = "modeling*.py"
-LOOK_UP = re.compile(r"""getattr\(\s*[\w.]*config,\s*["'](\w+)["'],\s*([^,()]+),?\s*\)""")
+ARITHMETIC: dict[type, Callable[[Any, Any], object]] = {
+    ast.Add: operator.add,
+    ast.Sub: operator.sub,
+    ast.Mult: operator.mul,
+    ast.Div: operator.truediv,
+    ast.FloorDiv: operator.floordiv,
+    ast.Pow: math.pow,
+}
 
 
-def fallbacks(settings: Mapping[str, Any], own_code: Iterable[str]) -> dict[str, list[object]]:
-    """By name, the values that are the same as none. `own_code` is what came with the checkpoint."""
-    found: dict[str, list[object]] = {"partial_rotary_factor": [None, 1.0]}
-    for code in (*map(_text_of, {*SHARED_CODE, *_code_of_families(settings)}), *own_code):
-        for name, fallback in LOOK_UP.findall(code):
-            # A fallback that is computed may be just what a later release writes out.
-            with contextlib.suppress(SyntaxError, ValueError):
-                found[name] = [*found.get(name, [None]), ast.literal_eval(fallback.strip())]
-    # It is worked out from other sizes, and shows in the tensors.
-    found.pop("head_dim", None)
+class Fallbacks:
+    """What the code of a model with these settings does. `own_code` is what came with the checkpoint."""
+
+    def __init__(self, settings: Mapping[str, Any], own_code: Iterable[str]) -> None:
+        self._code = [*map(_text_of, {*SHARED_CODE, *_code_of_families(settings)}), *own_code]
+
+    def is_like_none(self, name: str, settings: Mapping[str, object]) -> bool:
+        """Whether the model computes alike without one of its settings, which go by their dotted names."""
+        value, own = settings[name], name.rpartition(".")[2]
+        # The first is worked out from other sizes, and shows in the tensors.
+        if own == "head_dim" or value is None:
+            return True
+        found = [it for code in self._code if own in code for it in _look_ups(code).get(own, ())]
+        if own == "partial_rotary_factor":
+            found.append(ast.Constant(1.0))
+        return not found or any(_gives(it, value, settings, name.removesuffix(own)) for it in found)
+
+
+@functools.cache
+def _look_ups(code: str) -> dict[str, list[ast.expr | None]]:
+    """By a setting's name, what stands in for it. None is for code that takes another way without it."""
+    try:
+        nodes = list(ast.walk(ast.parse(code)))
+    except SyntaxError:
+        # No model runs this file.
+        return {}
+    otherwise = dict(_if_false(it) for it in nodes if isinstance(it, ast.IfExp))
+    found: dict[str, list[ast.expr | None]] = {}
+    for node in nodes:
+        match node:
+            case ast.Call(ast.Name("getattr"), [owner, ast.Constant(str(name)), other]) if _is_config(owner):
+                found.setdefault(name, []).append(other)
+            case ast.Call(ast.Name("hasattr"), [owner, ast.Constant(str(name))]) if _is_config(owner):
+                found.setdefault(name, []).append(otherwise.get(node))
     return found
+
+
+def _if_false(choice: ast.IfExp) -> tuple[ast.expr, ast.expr]:
+    """A condition, and the value where it doesn't hold."""
+    match choice.test:
+        case ast.UnaryOp(ast.Not(), condition):
+            return condition, choice.body
+    return choice.test, choice.orelse
+
+
+def _is_config(node: ast.expr) -> bool:
+    return ast.unparse(node).endswith("config")
+
+
+def _gives(fallback: ast.expr | None, value: object, settings: Mapping[str, object], prefix: str) -> bool:
+    """A fallback that takes more than arithmetic on other settings isn't known to give any value."""
+
+    def worked_out(node: ast.expr) -> object:
+        match node:
+            case ast.Attribute(owner, name) if _is_config(owner):
+                return settings[prefix + name]
+            case ast.BinOp(left, sign, right):
+                return ARITHMETIC[type(sign)](worked_out(left), worked_out(right))
+        return json.loads(json.dumps(ast.literal_eval(node)))
+
+    try:
+        return fallback is not None and worked_out(fallback) == value
+    except (ArithmeticError, KeyError, TypeError, ValueError):
+        return False
 
 
 def _code_of_families(settings: Mapping[str, Any]) -> Iterator[Path]:

@@ -20,7 +20,7 @@ from reshard._info import file_size
 from reshard.torch._adapters import BASE_CONFIG
 from reshard.torch._pretrained import CONFIG
 
-from .fallbacks import MODELS_CODE, fallbacks
+from .fallbacks import MODELS_CODE, Fallbacks
 from .fingerprint import fingerprint_of
 from .forms import folder_of
 
@@ -129,8 +129,8 @@ class Settings:
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
         theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
         others = _flat(live.to_dict()), _after_a_trainer(saved, type(live))
-        either, unset = first | theirs, fallbacks(given, self._own_code)
-        lone = {name for name in theirs.keys() ^ first.keys() if _counts_alone(name, either[name], unset)}
+        either, code = first | theirs, Fallbacks(given, self._own_code)
+        lone = {name for name in theirs.keys() ^ first.keys() if _counts_alone(name, either, code)}
         for name in sorted(theirs.keys() & first.keys() | lone):
             if theirs.get(name) not in (first.get(name), *(it[name] for it in others if name in it)):
                 yield name, theirs.get(name), first.get(name)
@@ -156,9 +156,9 @@ def _kind(settings: Mapping[str, Any]) -> object:
     return settings.get("model_type")
 
 
-def _counts_alone(name: str, value: object, unset: Mapping[str, list[object]]) -> bool:
+def _counts_alone(name: str, settings: Mapping[str, object], code: Fallbacks) -> bool:
     """Whether a model computes otherwise with this setting than without. Its class has no default for it."""
-    return bool(OPTIONAL_FOR_ROPE.search(name)) or value not in unset.get(name.rpartition(".")[2], [value])
+    return bool(OPTIONAL_FOR_ROPE.search(name)) or not code.is_like_none(name, settings)
 
 
 def _is_unused(name: object, settings: Mapping[Any, Any]) -> bool:

@@ -6,6 +6,7 @@ import json
 import pytest
 import transformers
 from every_family import CLASSES
+from known import known_bug
 from vllm.transformers_utils.config import get_config
 
 import reshard
@@ -68,6 +69,31 @@ def test_one_side_may_lack_a_label_or_a_setting_that_is_at_its_fallback(tmp_path
     (tmp_path / "modeling_own.py").write_text("getattr(self.config, 'trained_by', 'them')")
     with pytest.raises(reshard.InvalidArgument, match="trained_by"):
         compare_llamas(tmp_path, {}, lone)
+
+
+@pytest.mark.parametrize(
+    ("code", "like_none"),
+    [
+        ("getattr(config, 'gain', (config.hidden_size // 256) ** -0.5)", 0.25),
+        ("getattr(self.config, 'gain', (1, 2))", [1, 2]),
+        ("config.gain if hasattr(config, 'gain') else config.num_hidden_layers", 32),
+        ("True if not hasattr(config, 'gain') else config.gain", True),
+        ("getattr(config, 'gain', usual_gain(config))", None),
+        ("if hasattr(config, 'gain'):\n    logits *= config.gain", None),
+    ],
+)
+def test_a_setting_whose_fallback_is_computed_differs_unless_it_is_known_not_to(tmp_path, code, like_none):
+    (tmp_path / "modeling_own.py").write_text(code)
+    compare_llamas(tmp_path, {}, {"gain": like_none})
+    for sides in [({}, {"gain": 3}), ({"gain": 3}, {})]:
+        with pytest.raises(reshard.InvalidArgument, match=r"of another model.*gain"):
+            compare_llamas(tmp_path, *sides)
+
+
+@known_bug("engine-serves-a-config-that-only-the-version-has", certain=True)
+def test_so_does_one_that_only_the_trainers_code_looks_for(tmp_path):
+    with pytest.raises(reshard.InvalidArgument, match="gain"):
+        compare_llamas(tmp_path, {}, {"gain": 3})
 
 
 def test_the_longest_context_is_compared_only_if_rope_computes_with_it(tmp_path):
