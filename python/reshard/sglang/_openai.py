@@ -1,6 +1,6 @@
-"""Has an answer or chunk on OpenAI's routes name the versions of all its choices.
+"""Has an answer or chunk on any route name the versions of all its choices.
 
-SGLang labels an answer as its first choice, and streams and embeddings not at all.
+SGLang labels a completion or a chat as its first choice, and streams and most other routes not at all.
 """
 
 from __future__ import annotations
@@ -8,10 +8,14 @@ from __future__ import annotations
 import contextlib
 import json
 from collections.abc import AsyncGenerator, Callable, Mapping
+from contextvars import ContextVar
 from typing import Any, TypeAlias
 
 from sglang.srt.entrypoints.openai.protocol import EmbeddingResponse
 from sglang.srt.utils.weight_versions import build_endpoint_weight_version_metadata
+
+from reshard._engines.answers import Labelling
+from reshard._engines.asgi import Scope, Send, route_of
 
 from ._labels import LABEL
 
@@ -21,10 +25,26 @@ Choices: TypeAlias = dict[int, Mapping[str, Any]]
 
 #: By the `id` of each open stream's request.
 _streams: dict[int, Choices] = {}
+#: These routes' answers have their labels in `meta_info` or in `metadata`.
+HAVE_A_PLACE = frozenset(
+    {"/generate", "/encode", "/classify", "/v1/completions", "/v1/chat/completions", "/v1/embeddings"}
+)
+#: On any other route, the latest `meta_info` of each sequence that the HTTP request has run, by its id.
+_RESULTS: ContextVar[dict[str, Mapping[str, Any]] | None] = ContextVar("reshard_results", default=None)
 
 
 class _LabelledEmbeddings(EmbeddingResponse):
     metadata: dict[str, Any]
+
+
+def labelling(scope: Scope, send: Send) -> Send:
+    """Begin a request, and give its `send`."""
+    if scope["type"] != "http" or route_of(scope) in HAVE_A_PLACE:
+        # A connection's next request may start with this one's context.
+        _RESULTS.set(None)
+        return send
+    _RESULTS.set(results := dict[str, Mapping[str, Any]]())
+    return Labelling(send, lambda: _of_all(dict(enumerate(results.values()))) if results else {})
 
 
 def label_answer(answer: Any, _: Any, __: Any, results: list[Any], *___: Any, **____: Any) -> None:
@@ -49,7 +69,20 @@ async def label_stream(
 
 def watch(results: AsyncGenerator[Any], _: Any, obj: Any, *__: Any, **___: Any) -> AsyncGenerator[Any]:
     """After a request has gone to the HTTP process's manager. SGLang calls it `obj`."""
+    if (collected := _RESULTS.get()) is not None:
+        results = _collected(results, collected)
     return _noted(results, _streams[id(obj)]) if id(obj) in _streams else results
+
+
+async def _collected(
+    results: AsyncGenerator[Any], infos: dict[str, Mapping[str, Any]]
+) -> AsyncGenerator[Any]:
+    async with contextlib.aclosing(results):
+        async for result in results:
+            for it in result if isinstance(result, list) else [result]:
+                if LABEL in (info := it["meta_info"]):
+                    infos[info["id"]] = info
+            yield result
 
 
 async def _noted(results: AsyncGenerator[Any], choices: Choices) -> AsyncGenerator[Any]:

@@ -16,10 +16,12 @@ from sglang.srt.utils.common import TypeBasedDispatcher
 
 import reshard
 from reshard import serving
+from reshard._engines.asgi import Receive, Send
 from reshard._engines.polling import pause_after
 from reshard._engines.shared import SharedQuestion
 
 from ._calls import Report, ReshardCall, ReshardReports
+from ._openai import labelling
 
 
 def attach(_: None, manager: Any) -> None:
@@ -37,6 +39,9 @@ def attach(_: None, manager: Any) -> None:
 
 class Followed(serving.Followed):
     health_paths = serving.Followed.health_paths | {"/ready"}
+
+    async def __call__(self, scope: serving.Scope, receive: Receive, send: Send) -> None:
+        await super().__call__(scope, receive, labelling(scope, send))
 
     def engine(self, scope: serving.Scope) -> Replica:
         replica: Replica = scope["app"].state.reshard

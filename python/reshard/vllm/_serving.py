@@ -10,6 +10,7 @@ import reshard
 from reshard import serving
 
 from ._guard import Guard
+from ._labels import Labels
 from ._patch import names_reshard, uses_reshard
 
 #: What a framework that embeds the server wants called before each load.
@@ -90,5 +91,6 @@ def extend_server() -> None:
 
         setattr(serve, name, ours)
 
+    add_after("register_vllm_serve_api_routers", Labels)
     add_after("register_vllm_serve_api_routers", Guard)
     add_after("register_vllm_dev_api_routers", Followed, optional=True)

@@ -11,6 +11,7 @@ import pytest
 import requests
 import torch
 from conftest import COMMAND
+from known import known_bug
 from test_following import until
 
 import reshard
@@ -78,7 +79,7 @@ def server(cluster, tmp_path_factory):
     save(llama(0), folder := tmp_path_factory.mktemp("llama"))
     (folder / "model.safetensors").unlink()
     (folder / "chat_template.jinja").write_text("{% for it in messages %}{{ it.content }} {% endfor %}")
-    with serving(folder, "--load-format=dummy", "--tp-size=2") as server:
+    with serving(folder, "--load-format=dummy", "--tp-size=2", "--enable-response-store") as server:
         yield server
 
 
@@ -193,6 +194,36 @@ def test_openais_routes_label_every_choice_and_chunk(server, store, model, publi
     assert {it["metadata"]["weight_version"] for it in chunks} == {"1"}
     last = {it["choices"][0]["index"]: it["metadata"]["weight_versions"] for it in chunks}
     assert [{"index": index, **span} for index, (span,) in sorted(last.items())] == spans
+
+
+@pytest.mark.parametrize(
+    ("route", "asked"),
+    [
+        ("v1/responses", {"input": "5 17", "max_output_tokens": 8, "metadata": {"team": "ours"}}),
+        ("v1/messages", {"messages": [{"role": "user", "content": "5 17"}], "max_tokens": 3}),
+        ("api/generate", {"prompt": "5 17", "options": {"num_predict": 3}}),
+        ("v1/score", {"query": [5, 17], "items": [[3], [4]], "label_token_ids": [7, 8]}),
+    ],
+)
+def test_every_other_route_names_the_version_too(server, store, model, publish, route, asked):
+    store.follow(model, server.url).wait(publish())
+    body = {"model": requests.get(f"{server.url}/v1/models").json()["data"][0]["id"], **asked}
+    answers = [server.post(route, **body, stream=False)]
+    assert answers[0].get("metadata") == asked.get("metadata")
+    if route != "v1/score":
+        lines = requests.post(f"{server.url}/{route}", json=body | {"stream": True}).text.splitlines()
+        answers.append([json.loads(it.removeprefix("data: ")) for it in lines if it.endswith("}")][-1])
+    for answer in answers:
+        assert answer["weight_version"] == "1"
+        assert [it["version"] for it in answer["weight_versions"]] == ["1"] * len(asked.get("items", [0]))
+
+
+@known_bug("sglang-openai-answer-names-only-its-first-choices-version", certain=True)
+def test_so_does_a_stored_response(server, store, model, publish):
+    store.follow(model, server.url).wait(publish())
+    answer = server.post("v1/responses", input="5 17", max_output_tokens=8, store=True)
+    stored = requests.get(f"{server.url}/v1/responses/{answer['id']}").json()
+    assert (stored["id"], stored.get("weight_version")) == (answer["id"], "1")
 
 
 def test_an_answer_has_the_label_of_the_choice_that_ended_last():

@@ -43,6 +43,7 @@ TRAINER_RECIPE, OFFLINE_RECIPE = re.findall(
 def checkpoint(tmp_path_factory):
     folder = tmp_path_factory.mktemp("llama")
     save(llama(0), folder)
+    (folder / "chat_template.jinja").write_text("{% for it in messages %}{{ it.content }} {% endfor %}")
     return folder
 
 
@@ -118,6 +119,17 @@ def test_the_server_answers_from_one_version_at_a_time_while_it_stages_and_loads
             done.set()
         asking.result()
     assert {expected.index(answer) for answer in answers} == {0, 1}
+
+
+def test_a_route_that_vllm_doesnt_label_names_its_versions_if_it_is_asked(server, engine):
+    version = str(engine.send_weights())
+    asked = {"input": "5 17", "max_output_tokens": 3, "ignore_eos": True}
+    assert "weight_versions" not in server.post("v1/responses", **asked)
+    asked["return_weight_versions"] = True
+    lines = requests.post(f"{server.url}/v1/responses", json=asked | {"stream": True}).text.splitlines()
+    *_, last = (json.loads(it.removeprefix("data: ")) for it in lines if it.startswith("data: {"))
+    for answer in (server.post("v1/responses", **asked), last):
+        assert answer["weight_versions"] == [{"index": 0, "version": version, "start": 0, "end": 3}]
 
 
 def test_a_missing_version_leaves_the_server_as_it_was(server, trainer, engine):

@@ -1,0 +1,63 @@
+"""Adds the versions that made an answer to its JSON, whatever its route."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Callable
+from typing import Any
+
+from .asgi import Scope, Send
+
+WHOLE, EVENTS, LINES = b"application/json", b"text/event-stream", b"application/x-ndjson"
+
+
+class Labelling:
+    """Stands in for one request's `send`. `labels` gives the fields to add, or none before the model ran."""
+
+    def __init__(self, send: Send, labels: Callable[[], dict[str, Any]]) -> None:
+        self._send, self._labels = send, labels
+        #: The headers of a whole answer, which wait for its length.
+        self._start: Scope | None = None
+        self._is_stream = False
+        self._unsent = b""
+
+    async def __call__(self, message: Scope) -> None:
+        if message["type"] == "http.response.start":
+            headers = dict(message.get("headers", ()))
+            kind = b"" if b"content-encoding" in headers else headers.get(b"content-type", b"")
+            self._is_stream = kind.startswith((EVENTS, LINES))
+            if kind.startswith(WHOLE) and self._labels():
+                self._start = message
+                return
+        elif message["type"] == "http.response.body" and (self._start or self._is_stream):
+            self._unsent += message.get("body", b"")
+            is_last = not message.get("more_body")
+            if self._start is None:
+                message = {**message, "body": self._whole_lines(is_last)}
+            elif is_last:
+                message = {**message, "body": _labelled(self._unsent, self._labels())}
+                await self._send(_with_length(self._start, len(message["body"])))
+            else:
+                return
+        await self._send(message)
+
+    def _whole_lines(self, is_last: bool) -> bytes:
+        lines, labels = self._unsent.split(b"\n"), self._labels()
+        if not is_last:
+            self._unsent, lines[-1] = lines[-1], b""
+        return b"\n".join(_labelled(it, labels) if it.startswith((b"{", b"data: {")) else it for it in lines)
+
+
+def _labelled(text: bytes, labels: dict[str, Any]) -> bytes:
+    """An object gets the fields at its end, so a large one isn't parsed. In a list, each object gets them."""
+    if text.startswith(b"["):
+        return json.dumps([it | labels if isinstance(it, dict) else it for it in json.loads(text)]).encode()
+    fields, brace, rest = text.rpartition(b"}")
+    if not (labels and brace) or rest.strip() or fields.rstrip().endswith(b"{"):
+        return text
+    return fields + b"," + json.dumps(labels, separators=(",", ":")).encode()[1:] + rest
+
+
+def _with_length(start: Scope, length: int) -> Scope:
+    headers = [it for it in start["headers"] if it[0] != b"content-length"]
+    return {**start, "headers": [*headers, (b"content-length", b"%d" % length)]}
