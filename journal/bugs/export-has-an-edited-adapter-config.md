@@ -14,14 +14,14 @@ PEFT reads a config only when it makes the layers, and a loader of the export ha
 
 ## Fix
 
-A `Publisher` of such an adapter has PEFT make it anew, on stand-ins without memory, and compares the values that the layers keep.
+A `Publisher` of such an adapter has PEFT make it anew, on stand-ins without memory, and compares the values that the layers keep. That includes the settings that they hand on to the adapter's own modules, as OFT's do, which the first fix missed.
 Comparing those with the config's settings by name doesn't work: of PEFT 0.22's kinds, HRA and DEFT rename them, and BOFT and OFT derive them.
 
-Of 128 sound adapters, of every kind and on three models, none was refused. A kind whose initialisation reads the weights or the model, such as FRoD, can't be made on stand-ins. It is published unchecked, with a warning. Nor is a setting checked that no layer keeps as a plain value. BOFT and UniLoRA are checked on [one layer of each name and shape](publisher-of-a-fourierft-adapter-makes-it-again.md).
+Of 128 sound adapters, of every kind and on three models, none was refused. A kind whose initialisation reads the weights or the model, such as FRoD, can't be made on stand-ins. It is published unchecked, with a warning. BOFT and UniLoRA are checked on [one layer of each name and shape](publisher-of-a-fourierft-adapter-makes-it-again.md).
 
 ## Test
 
-`test_an_adapters_export_computes_alike_and_an_edited_config_is_refused`, in `python/tests/torch_sync/test_adapter_bases.py`. Its case with a setting that no layer shows is expected to fail.
+`test_an_adapters_export_computes_alike_and_an_edited_config_is_refused`, in `python/tests/torch_sync/test_adapter_bases.py`. Its case with FRoD is expected to fail.
 
 ## Cost
 

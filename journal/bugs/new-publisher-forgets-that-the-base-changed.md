@@ -26,6 +26,10 @@ A worker misses a change of under 0.8%, or of a few elements. Quantised weights,
 
 **Still open:** PEFT's loader of an export knows nothing of the samples, and vLLM's base changes by design. Both take an adapter whose base had changed before any `Publisher` saw it.
 
+Putting the changed buffers into the adapter's file was tried. PEFT loads them, and then computes as the trainer. But they overwrite the base, so `disable_adapter()` and every other adapter on it then answer wrongly.
+Nor can a `Publisher` tell which tensors to add, or when to refuse: a base that has changed is in the same state as one that was loaded so, and only the loader knows which base it will use.
+vLLM could compare the samples with its checkpoint's files until its first update. That was not built.
+
 ## Test
 
 `python/tests/torch_sync/test_base_models.py`. `test_an_export_computes_as_a_trainer_whose_base_had_changed` there is an expected failure.

@@ -233,11 +233,25 @@ class Adapters:
         for _, key, layer, configs in self._layers():
             for name, config in () if _is_lora(layer) else configs.items():
                 values = {kind: it.get(name) for kind, it in vars(layer).items() if isinstance(it, dict)}
+                values |= _inner_settings(layer, name, config)
                 plain = {kind: it for kind, it in values.items() if isinstance(it, int | float | str)}
                 settings = {kind: it for kind, it in plain.items() if "dropout" not in kind}
                 if settings and (active is None or config is active):
                     found[f"{key}.{name}" if active is None else key] = settings
         return found
+
+
+def _inner_settings(layer: Module, name: str, config: Any) -> dict[str, Any]:
+    """The settings that a layer has handed on to the adapter's own modules, as OFT's does to its rotation."""
+    return {
+        f"{path}.{setting}": value
+        for kind, modules in layer.named_children()
+        if isinstance(modules, ModuleDict) and isinstance(own := modules._modules.get(name), Module)
+        for inner, module in own.named_modules(prefix=kind)
+        if (path := ".".join(it for it in inner.split(".") if it not in _names.WRAPPED_CHILDREN))
+        for setting, value in vars(module).items()
+        if setting in vars(config) and setting not in OF_TRAINING
+    }
 
 
 def _overlap(one: str, other: str) -> bool:

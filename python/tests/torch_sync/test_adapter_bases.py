@@ -169,9 +169,10 @@ def test_a_kind_that_needs_real_tensors_is_made_once_for_alike_layers(store, mod
         (peft.BOFTConfig, {"boft_block_size": 8}),
         (peft.HRAConfig, {"apply_GS": True}),
         (peft.VeraConfig, {"target_modules": {"q_proj"}}),
+        (peft.OFTConfig, {"use_cayley_neumann": False}),
         pytest.param(
-            peft.OFTConfig,
-            {"use_cayley_neumann": False},
+            peft.FrodConfig,
+            {"target_modules": {"q_proj"}},
             marks=known_bug("export-has-an-edited-adapter-config", certain=True),
         ),
     ],
