@@ -34,6 +34,7 @@ An imported checkpoint has no such note, so its export is what was imported. A s
 ## Test
 
 `test_a_checkpoints_list_decides_about_stacks_whose_inputs_are_last` and the two after it, in `python/tests/torch_sync/test_quantised_families.py`.
+`test_an_engine_takes_fp8_stacks_as_a_cold_start_does`, in `python/tests/stacks/test_fleet_loading.py`, runs vLLM's loaders.
 
 ## Cost
 

@@ -7,7 +7,7 @@ import pytest
 import torch
 import transformers
 from conftest import COMMAND
-from safetensors.torch import save_file
+from safetensors.torch import load_file, save_file
 
 import reshard
 from reshard.torch import Publisher, iter_weights
@@ -174,3 +174,17 @@ def test_replicas_must_share_a_config_but_need_not_all_have_its_checkpoint(ranks
         assert "unlisted" in _questions.served_format(None, None)["quantize"]["modules_to_not_convert"]
         with pytest.raises(reshard.InvalidArgument, match="quantised in different ways"):
             _questions.served_format(None, None)
+
+
+def test_an_engine_takes_fp8_stacks_as_a_cold_start_does(ranks, model, publish, tmp_path):
+    config = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
+    config |= {"modules_to_not_convert": ["visual", "self_attn"]}
+    version = publish(qwen3_vl_moe(0, 512), quantize=config)
+    for folder, option in (("bare", "--no-weights"), ("cold", "--as-stored")):
+        subprocess.run([*COMMAND, "export", model, tmp_path / folder, option], check=True)
+    # vLLM starts from this family's files only if they have its makers' layout.
+    tensors = load_file(file := tmp_path / "cold/model.safetensors")
+    save_file({name: (it.mT if it.ndim == 3 else it).contiguous() for name, it in tensors.items()}, file)
+    ranks.run(rank.boot, tmp_path / "bare", {"model": model}, load_format="dummy")
+    ranks.run(rank.update, version)
+    assert ranks.run(rank.weights) == ranks.run(rank.weights_of, tmp_path / "cold")

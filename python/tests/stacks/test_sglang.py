@@ -221,7 +221,8 @@ def test_every_other_route_names_the_version_too(server, store, model, publish, 
 @known_bug("sglang-openai-answer-names-only-its-first-choices-version", certain=True)
 def test_so_does_a_stored_response(server, store, model, publish):
     store.follow(model, server.url).wait(publish())
-    answer = server.post("v1/responses", input="5 17", max_output_tokens=8, store=True)
+    served = requests.get(f"{server.url}/v1/models").json()["data"][0]["id"]
+    answer = server.post("v1/responses", model=served, input="5 17", max_output_tokens=8, store=True)
     stored = requests.get(f"{server.url}/v1/responses/{answer['id']}").json()
     assert (stored["id"], stored.get("weight_version")) == (answer["id"], "1")
 
