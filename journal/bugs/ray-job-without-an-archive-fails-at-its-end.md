@@ -14,12 +14,12 @@ All of the workers' nodes were killed. Ray's block raised `Unavailable` after it
 
 ## Fix
 
-Open, and not tried. That branch should cover the connection and `Unavailable` too. Ray's block can't simply ignore the error, since it would also hide the failure of an archive that the job has set itself.
+With no model named, that branch covers the connection and `Unavailable` too. The job keeps its command's status, and the folders stay. Ray's block can't simply ignore the error, since it would also hide the failure of an archive that the job has set itself.
 
 ## Test
 
-None yet.
+`no_job_is_finished_without_its_catalog_and_one_with_an_archive_fails` in `crates/cli/tests/scenarios/resuming.rs`. The change that caused the bug had dropped its case with no voter and no archive.
 
 ## Cost
 
-The job fails though its work is done. No folder is deleted.
+If the command has set an archive itself and no voter answers, only the job's output says that the folders may have versions to save.

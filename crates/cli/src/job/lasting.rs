@@ -168,12 +168,12 @@ pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: Finis
     }
     let (start, timeout) = (Instant::now(), client.bulk_timeout());
     let left = || timeout.saturating_sub(start.elapsed());
-    let store = client.connect().await?;
+    let store = client.connect().await;
     if models.is_empty() {
-        match finish_if_nothing_lasts(&store, keep_open, client.timeout()).await {
+        match async { finish_if_nothing_lasts(&store.clone()?, keep_open, client.timeout()).await }.await {
             Ok(true) => return Ok(0),
             Ok(false) => {}
-            Err(error) if error.kind == ErrorKind::Timeout => {
+            Err(error @ Error { kind: ErrorKind::Timeout | ErrorKind::Unavailable, .. }) => {
                 output::complain(format_args!(
                     "no voter that answers knows of an archive, but only a majority can rule one out: {error}"
                 ));
@@ -182,6 +182,7 @@ pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: Finis
             Err(error) => return Err(error),
         }
     }
+    let store = store?;
     let archives = store.status(left()).await?.archives;
     let set_again = async |model: &String| match archives
         .iter()

@@ -37,9 +37,11 @@ async fn a_job_that_only_reads_adds_nothing_and_two_that_train_are_a_conflict() 
     let Some(_s3) = S3Server::for_this_test() else { return };
     let first = resumed(&[]).await;
     archive(&first, 1).await;
-    let second = resumed(&[]).await;
+    let (second, reader) = tokio::join!(resumed(&[]), resumed(&[]));
     archive(&first, 2).await;
     let id = listed(&first, "id")[1].as_str().unwrap().to_owned();
+    job(&reader, "finish", &[]).ok();
+    drop(reader);
     job(&second, "finish", &["--keep-open"]).ok();
     assert_newest(&first, 2).await;
     restore(&first, &["--version", "1", "--as", "copy"]).ok();
@@ -81,6 +83,13 @@ async fn a_job_hands_on_its_newest_version_that_exists_with_its_pins() {
     second.publish(&weights(5)).await.unwrap();
     run(&second, &["job", "finish"]).ok();
     assert_newest(&second, 5).await;
+    drop(second);
+
+    let third = resumed(&[]).await;
+    run(&third, &["configure", MODEL, "--no-archive"]).ok();
+    third.publish(&weights(6)).await.unwrap();
+    job(&third, "finish", &[]).ok();
+    assert_newest(&third, 6).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -94,19 +103,17 @@ async fn no_job_is_finished_without_its_catalog_and_one_with_an_archive_fails() 
         let leader = rig.leader().await;
         (0..3).filter(|host| *host != leader).for_each(|host| rig.kill(host));
         let (home, finish) = (Home::new(), ["job", "finish", "--timeout=5"]);
-        let ran = Ran::of(home.command(&finish).env("RESHARD_URL", rig.url().unwrap().reveal()));
+        let with = |args: &[&str]| {
+            Ran::of(home.command(&finish).args(args).env("RESHARD_URL", rig.url().unwrap().reveal()))
+        };
+        let ran = with(&[]);
         match has_archive {
             true => _ = ran.fails(Timeout, &["catalog"]),
             false => assert_eq!(ran.code, Some(10)),
         }
         rig.kill(leader);
-        let mut finish = home.command(&finish);
-        Ran::of(
-            finish
-                .args(["--archive", URL, "--models", MODEL])
-                .env("RESHARD_URL", rig.url().unwrap().reveal()),
-        )
-        .fails(Unavailable, &["no voter"]);
+        assert_eq!(with(&[]).code, Some(10));
+        with(&["--archive", URL, "--models", MODEL]).fails(Unavailable, &["no voter"]);
     }
 }
 
@@ -200,6 +207,10 @@ async fn jobs_that_change_pins_at_once_are_merged_unless_they_disagree() {
     let last = resumed(&["--newest-only"]).await;
     pin(&sixth, 2, "best").await;
     job(&last, "resume", &[]).fails(Conflict, &["\"best\"", "--id"]);
+    for rig in [fourth, sixth] {
+        job(&rig, "finish", &[]).ok();
+        job(&last, "resume", &[]).fails(Conflict, &["\"best\"", "--id"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
