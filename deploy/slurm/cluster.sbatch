@@ -11,15 +11,17 @@
 set -euo pipefail
 (($#)) || { echo "usage: sbatch --nodes=N cluster.sbatch COMMAND..." >&2 && exit 2; }
 
-mapfile -t hosts < <(scontrol show hostnames)
-RESHARD_JOB_SECRET=$(head -c 32 /dev/urandom | base64)
-RESHARD_JOB_HOSTS=$(printf "%s:${RESHARD_JOB_PORT:-7400}\n" "${hosts[@]}" | paste -sd,)
-# After `sbatch --export=LIST`, steps would get only that list, and none of this script's variables.
-export RESHARD_JOB_SECRET RESHARD_JOB_HOSTS SLURM_OVERLAP=1 SLURM_EXPORT_ENV=ALL
-# The submitting shell's would be another cluster's.
-unset RESHARD_SOCKET RESHARD_URL
-# Each host has a pipe here, from which its node hears `delete` or `keep`. Nothing else ends a node.
-pipes=$(mktemp -d)
+warnings=(HUP INT QUIT USR1 USR2 ALRM TERM XCPU)
+
+on_host() {
+    srun --nodes=1 --ntasks=1 --nodelist="$1" --job-name=reshard --gres=none --whole --cpu-bind=none "${@:2}"
+}
+
+# Prints a field of this job. The id of an array's last task also names its siblings.
+ask_slurm() {
+    squeue --noheader --jobs="$SLURM_JOB_ID" --states=RUNNING,SUSPENDED,COMPLETING --Format="JobID: ,$1: " |
+        awk -v id="$SLURM_JOB_ID" '$1 == id { print $2 }'
+}
 
 finish() {
     local code
@@ -31,26 +33,127 @@ finish() {
 # Each host has a step of its own, since srun ends a whole step when one of its hosts reboots.
 run_host() {
     local flags=(--index "$1" --until-input-ends --keep) pause=1
-    trap : "${warnings[@]}"
-    until srun --nodes=1 --ntasks=1 --nodelist="${hosts[$1]}" --job-name=reshard --gres=none --whole --cpu-bind=none \
-        reshard job node "${flags[@]}"; do
+    until on_host "${hosts[$1]}" reshard job node "${flags[@]}"; do
         # The node has refused its settings, its folder or its port.
         case $? in 2 | 3 | 4) break ;; esac
         flags=(--index "$1" --until-input-ends --again)
         [[ ! -e $pipes/ended ]] && ! read -rt "$pause" && kill -0 $$ || break
         pause=$((pause < 300 ? 2 * pause : pause))
     done
-    rm -f "$pipes/$1.pipe"
+}
+
+# Slurm lets a job run on without this script's host. So another host listens for the script, and cancels the job if
+# the script is silent and Slurm has given up its host too. It archives what it can, but deletes nothing.
+stand_by() {
+    local scripts_host=$1 hosts=("${@:2}") line left newest has_tried=''
+    while true; do
+        if read -rt 10 line; then
+            [[ $line != end ]] || return
+            export RESHARD_URL=$line
+            has_tried=''
+            continue
+        fi
+        (($? > 128)) || sleep 10
+        left=$(ask_slurm NodeList | xargs -r scontrol show hostnames)
+        ! is_over || return
+        # If only this step has died, the script has started another.
+        newest=$(squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' |
+            sed -n "s/^$job_id\.\([0-9]*\) reshard-standby$/\1/p" | sort -n | tail -n 1) || continue
+        ((newest <= SLURM_STEP_ID)) || return
+        if [[ -n $left ]] && ! grep -qFx "$scripts_host" <<<"$left"; then
+            give_up "$scripts_host"
+        elif [[ -n ${RESHARD_URL-} && -z $has_tried ]]; then
+            # If that host is rebooting, Slurm will end the job by itself.
+            reshard job finish --keep-open &
+            has_tried=yes
+        fi
+    done
+}
+
+# A controller that doesn't answer proves nothing. A requeued job has the same id.
+is_over() {
+    local state run
+    state=$(ask_slurm State 2>&1) && run=$(ask_slurm RestartCnt) || { [[ $state == *'Invalid job id'* ]]; return; }
+    [[ $state == *COMPLETING || $run != "$job_run" ]]
+}
+
+give_up() {
+    local index log
+    # The job's output went through the lost host.
+    log=$(scontrol show job "$job_id" | sed -n 's/^ *StdErr=//p')
+    [[ ! -w $log ]] || exec &>>"$log"
+    echo "The job has lost its script's host, $1, and will be cancelled. Its folders stay in ${RESHARD_JOB_DIR:-/var/tmp}."
+    if [[ -n ${RESHARD_URL-} ]]; then
+        # A shutdown of that host kills all nodes. One that still runs keeps this one out.
+        for index in "${!hosts[@]}"; do
+            on_host "${hosts[index]}" reshard job node --index "$index" --again </dev/null &>/dev/null &
+        done
+        # The hosts that are left may be too few to elect a leader.
+        reshard status --timeout 60 >/dev/null && reshard job finish --keep-open
+    fi
+    is_over || scancel "$job_id"
+}
+
+# Prints a line every 2 s, which is the URL once the command has started.
+beat() {
+    until [[ -e $pipes/ended ]]; do
+        kill -0 $$ && echo "$(<"$pipes/url")" || return
+        read -rt 2
+    done 2>/dev/null
+    echo end
+}
+
+# The last host is the least likely to share this one's rack. If its step dies, the one before it is next.
+run_standby() {
+    local index=0
+    export -f on_host ask_slurm is_over stand_by give_up
+    # Slurm's variables for these may be those of the job that has submitted this one.
+    until job_id=$(ask_slurm JobArrayID) && job_run=$(ask_slurm RestartCnt); do
+        [[ ! -e $pipes/ended ]] && kill -0 $$ && sleep 1 || return
+    done
+    export job_id job_run
+    # The listener is an orphan, since a shutdown of this host kills every step. It must hold none of the step's own
+    # streams, or Slurm would drain its host for a step that can't be killed.
+    # shellcheck disable=SC2016
+    local step='trap "" $0 PIPE {34..64}
+        cat | setsid --fork bash -o pipefail -c "stand_by $*; kill -KILL 0" &>/dev/null'
+    while [[ ! -e $pipes/ended ]] && kill -0 $$; do
+        index=$(((index ? index : ${#hosts[@]}) - 1))
+        [[ ${hosts[index]} == "$SLURMD_NODENAME" ]] ||
+            beat | on_host "${hosts[index]}" --job-name=reshard-standby \
+                bash -c "$step" "${warnings[*]}" "$SLURMD_NODENAME" "${hosts[@]}"
+        [[ -e $pipes/ended ]] || read -rt "$((index ? 1 : 5))"
+    done
+}
+
+# Runs a function that reads the pipe of this name, from the pipe's first line on. It is an orphan, since Slurm may
+# signal all of this script's descendants, and srun would answer SIGTERM by killing its step.
+start_apart() {
+    local pipe=$pipes/$1.pipe
+    mkfifo "$pipe"
+    (
+        set -m +e
+        {
+            trap : "${warnings[@]}"
+            until read -rt 1; do kill -0 $$ || { rm -rf "$pipes" && exit; }; done
+            "${@:2}"
+            rm -f "$pipe"
+        } &
+    ) <>"$pipe"
+}
+
+tell_hosts() {
+    local pipe
+    for pipe in "$pipes"/*.pipe; do
+        [[ ! -p $pipe ]] || echo "$1" 1<>"$pipe"
+    done
 }
 
 end_nodes() {
-    local pipe
     trap '' "${warnings[@]}"
     [[ -z $watchdog ]] || kill -KILL -- "-$watchdog" 2>/dev/null
     touch "$pipes/ended"
-    for pipe in "$pipes"/*.pipe; do
-        [[ ! -p $pipe ]] || echo "$verdict" 1<>"$pipe"
-    done
+    tell_hosts "$verdict"
     # A host that is lost never answers.
     SECONDS=0
     while [[ -n $(find "$pipes" -type p) ]] && ((SECONDS < 60)); do sleep 0.2; done
@@ -58,7 +161,7 @@ end_nodes() {
 }
 
 is_cancelled() {
-    [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --format=' %A %T') == *" $SLURM_JOB_ID COMPLETING"* ]]
+    [[ $(ask_slurm State) == COMPLETING ]]
 }
 
 # Slurm kills everything once a cancelled job's grace is over. So each version is archived as it comes, and the command
@@ -90,44 +193,64 @@ heed_warnings_until_gone() {
     done
 }
 
-# From here on, each background job has a process group of its own, and no failure may skip the end.
-set -m +e
-warnings=(HUP INT QUIT USR1 USR2 ALRM TERM XCPU) warned=() heeded=0 watchdog='' verdict=delete
-trap end_nodes EXIT
-# A trap only takes note, since bash can lose track of its children if one runs commands during a wait.
-# shellcheck disable=SC2064 # Each trap has its own signal's name.
-for signal in "${warnings[@]}"; do trap "warned+=($signal)" "$signal"; done
-for index in "${!hosts[@]}"; do
-    mkfifo "$pipes/$index.pipe" || exit
-    # Slurm may signal all of this script's descendants, and srun would answer SIGTERM by killing its node.
-    (set -m && { run_host "$index" <>"$pipes/$index.pipe" & })
-done
+main() {
+    # From here on, each background job has a process group of its own, and no failure may skip the end.
+    set -m +e
+    warned=() heeded=0 watchdog='' verdict=delete
+    trap end_nodes EXIT
+    # A trap only takes note, since bash can lose track of its children if one runs commands during a wait.
+    # shellcheck disable=SC2064 # Each trap has its own signal's name.
+    for signal in "${warnings[@]}"; do trap "warned+=($signal)" "$signal"; done
+    tell_hosts start
 
-RESHARD_URL=$(reshard job url) || exit
-export RESHARD_URL
-unset RESHARD_JOB_SECRET
-[[ -z ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]] || reshard job resume || exit
+    RESHARD_URL=$(reshard job url) || exit
+    export RESHARD_URL
+    unset RESHARD_JOB_SECRET
+    [[ -z ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]] || reshard job resume || exit
 
-((${#warned[@]} == 0)) || exit $((128 + $(kill -l "${warned[0]}")))
-verdict=keep
-"$@" &
-command=$!
-set +m
-heed_warnings_until_gone "$command"
-wait "$command"
-status=$?
-# A wrapper dies at SIGTERM, but the trainer that it has started gets the grace too.
-if kill -0 -- "-$command" 2>/dev/null && is_cancelled; then
-    warned+=(TERM)
-    heed_warnings_until_gone "-$command"
+    ((${#warned[@]} == 0)) || exit $((128 + $(kill -l "${warned[0]}")))
+    verdict=keep
+    echo "$RESHARD_URL" >>"$pipes/url"
+    echo 1<>"$pipes/standby.pipe"
+    "$@" &
+    command=$!
+    set +m
+    heed_warnings_until_gone "$command"
+    wait "$command"
+    status=$?
+    # A wrapper dies at SIGTERM, but the trainer that it has started gets the grace too.
+    if kill -0 -- "-$command" 2>/dev/null && is_cancelled; then
+        warned+=(TERM)
+        heed_warnings_until_gone "-$command"
+    fi
+
+    # The last versions of a command that has failed are archived too.
+    finish
+    case $? in
+    0) verdict=delete ;;
+    # No archive is known, so the job hasn't failed. None is ruled out either.
+    10) ;;
+    *) exit ;;
+    esac
+    exit "$status"
+}
+
+if [[ $1 == --pipes ]]; then
+    pipes=$2
+    main "${@:3}"
 fi
 
-# The last versions of a command that has failed are archived too.
-finish
-case $? in
-0) verdict=delete ;;
-# No archive is known, so the job hasn't failed. None is ruled out either.
-10) ;;
-*) exit ;;
-esac
-exit "$status"
+mapfile -t hosts < <(scontrol show hostnames)
+RESHARD_JOB_SECRET=$(head -c 32 /dev/urandom | base64)
+RESHARD_JOB_HOSTS=$(printf "%s:${RESHARD_JOB_PORT:-7400}\n" "${hosts[@]}" | paste -sd,)
+# After `sbatch --export=LIST`, steps would get only that list, and none of this script's variables.
+export RESHARD_JOB_SECRET RESHARD_JOB_HOSTS SLURM_OVERLAP=1 SLURM_EXPORT_ENV=ALL
+# The submitting shell's would be another cluster's.
+unset RESHARD_SOCKET RESHARD_URL
+# Each host has a pipe here, from which its node hears `delete` or `keep`. Nothing else ends a node.
+pipes=$(mktemp -d)
+touch "$pipes/url"
+for index in "${!hosts[@]}"; do start_apart "$index" run_host "$index"; done
+start_apart standby run_standby
+# `main` adopts what the command leaves in the background, which Slurm might otherwise never signal.
+exec reshard job adopt "$BASH" -- "${BASH_SOURCE[0]}" --pipes "$pipes" "$@"

@@ -18,7 +18,7 @@ A trainer outlived the job's command: as a step of a cancelled job, behind a she
 
 ## Test
 
-`test_a_trainer_that_outlives_its_job_saves_nothing_more` and `test_a_job_that_loses_its_first_host_is_archived_and_requeued_and_a_wrapped_trainer_gets_the_grace` in `python/tests/schedulers/test_finishing.py`.
+`test_a_trainer_that_outlives_its_job_saves_nothing_more` and `test_a_wrapped_trainer_gets_the_grace_and_a_stray_helper_is_told_too` in `python/tests/schedulers/test_finishing.py`.
 
 ## Cost
 

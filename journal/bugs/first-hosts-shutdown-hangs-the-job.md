@@ -14,12 +14,16 @@ Each `srun` answers SIGTERM by killing its step, and `--no-kill` keeps the job. 
 
 ## Fix
 
-Open, as is [any loss of the first host](slurm-job-hangs-after-losing-its-first-host.md).
+The listener that [ends a job without its script](slurm-job-hangs-after-losing-its-first-host.md) is an orphan, and so outlives its step under `proctrack/linuxproc`. It starts the nodes again on their folders, archives, and cancels the job. At first it kept its step's output open, and Slurm drained the host with "Kill task failed".
+
+Two voters of three that start again elect no leader without the third. So a job of fewer than five hosts is cancelled after 60 s, with its last versions in its folders.
+
+**What stays open.** `proctrack/cgroup` should kill the listener with its step, and the job would then hang as before. That hasn't been run.
 
 ## Test
 
-None of its own. That bug's expected failure shows the hang after a power cut.
+`test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_only_slurm_says_so` in `python/tests/schedulers/test_finishing.py`.
 
 ## Cost
 
-The job keeps its hosts until it is cancelled or its time is up.
+The listener may outlive the job by about 10 s, or by the rest of its wait for an upload.

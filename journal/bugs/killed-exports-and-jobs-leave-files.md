@@ -33,6 +33,8 @@ as it can when the lock is deleted by hand.
 `the_next_export_removes_a_killed_ones_parts_and_lock` in `crates/cli/tests/remote/bucket.rs`.
 `an_export_on_another_machine_removes_a_killed_ones_parts_and_lock` there is expected to fail.
 
+`test_the_next_job_removes_a_killed_ones_empty_folders` in `python/tests/schedulers/test_finishing.py` is expected to fail.
+
 ## Cost
 
 One small local file for each running export.

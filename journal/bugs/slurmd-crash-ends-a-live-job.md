@@ -18,8 +18,8 @@ No host takes over, since none can tell a dead command from one that it can't re
 
 ## Test
 
-`test_a_command_keeps_its_cluster_though_slurm_calls_its_host_down` in `python/tests/schedulers/test_finishing.py`.
+`test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_only_slurm_says_so` in `python/tests/schedulers/test_finishing.py`.
 
 ## Cost
 
-[A job that loses its first host hangs](slurm-job-hangs-after-losing-its-first-host.md) again.
+[A job that loses its first host](slurm-job-hangs-after-losing-its-first-host.md) leaves its folders.

@@ -125,11 +125,20 @@ class Host:
 
     def lose_power(self):
         self.cut_off()
-        own = os.readlink(f"/proc/{self._keeper.pid}/ns/net")
-        for path in Path("/proc").glob("[0-9]*"):
+        self.send(signal.SIGKILL)
+
+    def send(self, number, *words):
+        for process in self.processes(*words):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process, number)
+
+    def processes(self, *words):
+        """The ids of this host's processes that have all these arguments."""
+        own, found = os.readlink(f"/proc/{self._keeper.pid}/ns/net"), []
+        for process in processes(*words):
             with contextlib.suppress(OSError):
-                if os.readlink(path / "ns/net") == own:
-                    os.kill(int(path.name), signal.SIGKILL)
+                found += [process] * (os.readlink(f"/proc/{process}/ns/net") == own)
+        return found
 
 
 def processes(*words):

@@ -28,6 +28,6 @@ def make_bucket():
     until("the bucket is there", lambda: subprocess.run(command).returncode == 0)
 
 
-def versions(model):
-    listed = json.loads(run("reshard", "archive", "ls", ARCHIVE, model, "--json"))
+def versions(model, archive=ARCHIVE):
+    listed = json.loads(run("reshard", "archive", "ls", archive, model, "--json"))
     return sorted(it["version"] for it in listed)

@@ -1,9 +1,9 @@
 """A job deletes its folders only if all that it has saved is archived."""
 
 import os
+import secrets
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -54,53 +54,83 @@ def test_a_trainer_that_outlives_its_job_saves_nothing_more():
         assert s3.versions(MODEL) == store.versions(MODEL) == [1]
 
 
+def stands_by(host):
+    """Whether a job's URL has reached its listener on this host. The lines before it are empty."""
+    counts = [Path(f"/proc/{it}/io").read_text().split() for it in host.processes("cat")]
+    return any(int(it[it.index("wchar:") + 1]) > 100 for it in counts)
+
+
+def running_jobs():
+    return set(run("squeue", "--noheader", "--states=RUNNING", "--format=%i").split())
+
+
+def call_down(hosts):
+    run("scontrol", "update", f"nodename={hosts}", "state=down", "reason=silent")
+
+
 @needs_slurm
 @isolated
-def test_a_command_keeps_its_cluster_though_slurm_calls_its_host_down():
-    slurm = Slurm()
-    script = f"""{CLIENT} publish 1; touch published; until [[ -e go ]]; do sleep 0.1; done
-        {CLIENT} check 1; touch checked"""
-    slurm.submit("cluster.sbatch", script)
-    until("the job has published", Path("published").exists)
-    network = run(*slurm.hosts[0].enter, "readlink", "/proc/self/ns/net").strip()
-    (slurmd,) = (it for it in processes("slurmd", "-D") if os.readlink(f"/proc/{it}/ns/net") == network)
-    os.kill(slurmd, signal.SIGKILL)
-    run("scontrol", "update", "nodename=host0", "state=down", "reason=silent")
-    # Nothing must happen, so there is no condition to wait for.
-    time.sleep(15)
-    assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
+def test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_only_slurm_says_so():
+    slurm = Slurm(12)
+    hosts, archives = slurm.hosts, [f"{s3.ARCHIVE}{it}" for it in range(3)]
+    archive_only_the_last(GATEWAY)
+    script = f"""{CLIENT} publish 1; touch published$SLURM_JOB_ID; until [[ -e go ]]; do sleep 0.1; done
+        {CLIENT} check 1; {CLIENT} publish 2"""
+    live, *_ = [
+        slurm.submit("cluster.sbatch", script, *it.split(), RESHARD_JOB_ARCHIVE=url, RESHARD_JOB_STORES="3")
+        for it, url in zip(["-whost[0-2]", "-whost[3-6] -N4", "-whost[7-11] -N5"], archives, strict=True)
+    ]
+    until("the jobs have published", lambda: len(list(Path().glob("published?"))) == 3)
+    until("their last hosts stand by", lambda: all(stands_by(hosts[it]) for it in (2, 6, 11)))
+    hosts[0].send(signal.SIGKILL, "slurmd", "-D")
+    hosts[6].lose_power()
+    call_down("host[0,6]")
+
+    # This shutdown gives the script no time to answer.
+    hosts[7].send(signal.SIGSTOP, script)
+    hosts[7].send(signal.SIGTERM, "srun")
+    until("that has killed the nodes", lambda: not any(host.processes("--advertise") for host in hosts[7:]))
+    hosts[7].lose_power()
+    until("another host stands by for the lost one", lambda: stands_by(hosts[5]))
+    hosts[3].lose_power()
+    call_down("host[3,7]")
+
+    until("the jobs without a script have ended", lambda: running_jobs() <= {live})
+    assert running_jobs() == {live}
+    assert [s3.versions(MODEL, it) for it in archives[1:]] == [[1], [1]]
+    assert all(list(hosts[it].root.glob("var/tmp/*/job.env")) for it in {*range(12)} - {3, 6, 7})
     Path("go").touch()
-    until("the command has read its version", Path("checked").exists)
+    until("the last job has ended", lambda: not running_jobs())
+    assert s3.versions(MODEL, archives[0])[-1] == 2
 
 
 @known_bug("slurm-job-hangs-after-losing-its-first-host")
 @needs_slurm
 @isolated
-def test_a_job_that_loses_its_first_host_ends():
+def test_something_ends_a_job_that_loses_its_first_and_last_hosts_at_once():
     slurm = Slurm()
-    slurm.submit("cluster.sbatch", "touch started; sleep infinity")
-    until("the command runs", Path("started").exists)
-    slurm.hosts.pop(0).lose_power()
-    run("scontrol", "update", "nodename=host0", "state=down", "reason=silent")
-    deadline = time.monotonic() + 15
-    while run("squeue", "--noheader", "--states=RUNNING"):
-        assert time.monotonic() < deadline, "the job keeps its other hosts"
-        time.sleep(0.2)
+    first, second, last = slurm.hosts
+    slurm.submit("cluster.sbatch", "sleep infinity")
+    until("the last host stands by", lambda: stands_by(last))
+    first.lose_power()
+    last.lose_power()
+    call_down("host[0,2]")
+    assert not running_jobs() or stands_by(second), "the job keeps its other host"
 
 
 @needs_slurm
 @isolated
-def test_a_wrapped_trainer_gets_the_grace():
+def test_a_wrapped_trainer_gets_the_grace_and_a_stray_helper_is_told_too():
     slurm = Slurm()
     archive_only_the_last(GATEWAY)
     Path("trainer").write_text(f"""trap 'touch told' TERM; touch training
         until [[ -e save ]]; do sleep 0.1; done; {CLIENT} publish 3""")
-    job = slurm.submit(
-        "cluster.sbatch", f"{CLIENT} publish 1; {CLIENT} publish 2; bash trainer; echo trained"
-    )
+    script = f"sh -c 'sleep 1234 &'; {CLIENT} publish 1; {CLIENT} publish 2; bash trainer; echo trained"
+    job = slurm.submit("cluster.sbatch", script)
     until("the job trains", Path("training").exists)
     run("scancel", job)
     until("the job archives", lambda: Path("told").exists() and 2 in s3.versions(MODEL))
+    until("the helper has ended", lambda: not processes("sleep", "1234"))
     Path("save").touch()
     slurm.finish(job)
     assert s3.versions(MODEL)[-1] == 3
@@ -121,3 +151,19 @@ def test_a_job_whose_cluster_is_silent_keeps_its_folders():
     subprocess.run(["kill", "-CONT", str(node)])
     assert slurm.finish(job)[0] == 3
     assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
+
+
+@known_bug("killed-exports-and-jobs-leave-files", certain=True)
+@needs()
+@isolated
+def test_the_next_job_removes_a_killed_ones_empty_folders():
+    os.environ.update(RESHARD_JOB_HOSTS="127.0.0.1:7400,127.0.0.1:7401", RESHARD_JOB_DIR=os.getcwd())
+    for number in signal.SIGKILL, signal.SIGTERM:
+        os.environ["RESHARD_JOB_SECRET"] = secrets.token_hex()
+        commands = [["reshard", "job", "node", f"--index={index}"] for index in range(2)]
+        nodes = [subprocess.Popen(command, process_group=0) for command in commands]
+        run("reshard", "job", "url")
+        for node in nodes:
+            os.killpg(node.pid, number)
+            node.wait()
+    assert not list(Path().glob("reshard-job-*")), "folders stay"

@@ -130,8 +130,8 @@ def test_only_the_jobs_script_ends_its_nodes():
     until("the command has been warned", Path("warned").exists)
 
     # srun ends a step like this when its host reboots.
-    steps = dict(it.split() for it in run("squeue", "--steps", "--noheader", "--format=%N %i").splitlines())
-    run("scancel", "--signal=KILL", steps["host2"])
+    steps = dict(it.split() for it in run("squeue", "--steps", "-h", "--format=%j@%N %i").splitlines())
+    run("scancel", "--signal=KILL", steps["reshard@host2"])
     until("the node is back", lambda: set(processes("node", "host2:7400")) - set(nodes[2]))
     assert [processes("node", f"{host}:7400") for host in HOSTS[:2]] == nodes[:2]
     assert len(list(slurm.hosts[2].root.glob("var/tmp/*/extents"))) == 1

@@ -3,6 +3,7 @@
 //! The cluster's key follows from the job's secret. So `job node` can't be pointed at a lasting cluster, whose disks
 //! only an operator may format.
 
+mod adopt;
 mod ending;
 mod folder;
 mod lasting;
@@ -38,6 +39,8 @@ pub enum JobCommand {
     Resume(lasting::ResumeArgs),
     /// End all changes to the models that have an archive, archive their last versions, and wait for all that are due
     Finish(lasting::FinishArgs),
+    /// Become a program that adopts its descendants' orphans, so that a scheduler still finds and signals them
+    Adopt(adopt::AdoptArgs),
 }
 
 #[derive(clap::Args)]
@@ -81,6 +84,7 @@ pub fn job(command: JobCommand, program: &[OsString]) -> Result<u8> {
         JobCommand::Url { job, timeout } => runtime::run(print_url(&job, timeout)),
         JobCommand::Resume(args) => runtime::run(lasting::resume(args)),
         JobCommand::Finish(args) => runtime::run_for_code(lasting::finish(args)),
+        JobCommand::Adopt(args) => adopt::adopt(args),
     }
 }
 
