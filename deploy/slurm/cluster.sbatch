@@ -105,7 +105,7 @@ beat() {
 
 # The last host is the least likely to share this one's rack. If its step dies, the one before it is next.
 run_standby() {
-    local index=0
+    local index=0 pause=1
     export -f on_host ask_slurm is_over stand_by give_up
     # Slurm's variables for these may be those of the job that has submitted this one.
     until job_id=$(ask_slurm JobArrayID) && job_run=$(ask_slurm RestartCnt); do
@@ -122,7 +122,9 @@ run_standby() {
         [[ ${hosts[index]} == "$SLURMD_NODENAME" ]] ||
             beat | on_host "${hosts[index]}" --job-name=reshard-standby \
                 bash -c "$step" "${warnings[*]}" "$SLURMD_NODENAME" "${hosts[@]}"
-        [[ -e $pipes/ended ]] || read -rt "$((index ? 1 : 5))"
+        [[ -e $pipes/ended ]] || read -rt "$pause"
+        # A job may have only so many steps.
+        pause=$((pause < 60 ? 2 * pause : pause))
     done
 }
 

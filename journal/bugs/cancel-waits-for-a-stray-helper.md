@@ -30,4 +30,4 @@ The first try handed on the script's functions with `declare -f`. Bash 5.2 print
 
 ## Cost
 
-A daemon that the command has started gets SIGTERM together with the trainer. A helper that ignores SIGTERM still gets the whole grace. If `reshard` is the Python package's command, the job's command inherits Python's ignoring of SIGXFSZ.
+A daemon that the command has started gets SIGTERM together with the trainer. So does an orphaned `srun`, which then kills its step as the command's own does. A helper that ignores SIGTERM still gets the whole grace. If `reshard` is the Python package's command, the job's command inherits Python's ignoring of SIGXFSZ.
