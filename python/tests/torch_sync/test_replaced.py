@@ -1,5 +1,7 @@
 """A trainer whose model a later launch has taken."""
 
+import multiprocessing
+import pickle
 from contextlib import suppress
 
 import pytest
@@ -152,6 +154,56 @@ def test_a_trainer_may_start_from_weights_that_were_published_after_its_first_lo
     load(store, model, None)
     save(store, model, 8)
     assert store.get(model, "w", "last")[0] == 8
+
+
+def test_a_revert_neither_hides_a_trainer_nor_passes_for_one(cluster, store, model):
+    for step in (1, 2):
+        with reshard.connect(cluster.url) as dead:
+            save(dead, model, step)
+            dead.pin(model, step, f"step-{step}")
+    with reshard.connect(cluster.url) as woken:
+        load(woken, model)
+        load(store, model)
+        store.revert(model, 1)
+        save(store, model, 1000)
+        store.revert(model, 2)
+        with pytest.raises(reshard.Conflict, match="a later launch"):
+            save(woken, model, 3)
+    assert store.get(model, "w", "last")[0] == 1000
+
+
+REPLACED = 7
+
+
+def _save_or_exit(writer, step):
+    try:
+        dcp.save({"w": torch.tensor([step])}, checkpoint_id="last", storage_writer=writer)
+    except (reshard.Conflict, dcp.CheckpointException) as error:
+        raise SystemExit(REPLACED if "a later launch" in str(error) else 1) from error
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@pytest.mark.parametrize("start", ["fork", "spawn"])
+def test_a_save_in_a_child_is_its_parents(cluster, store, model, start):
+    def in_a_child(parent, step):
+        arguments = CheckpointWriter(parent, model), step
+        (child := multiprocessing.get_context(start).Process(target=_save_or_exit, args=arguments)).start()
+        child.join()
+        return child.exitcode
+
+    with reshard.connect(cluster.url) as woken:
+        assert not any(CheckpointReader(it, model, "last").exists() for it in (woken, store))
+        assert in_a_child(store, 1000) == 0
+        assert in_a_child(woken, 1) == REPLACED
+    save(store, model, 1001)
+    assert store.get(model, "w", "last")[0] == 1001
+
+
+def test_each_plain_pickle_of_a_trainers_writer_may_save(store, model):
+    assert not CheckpointReader(store, model, "last").exists()
+    for step in (1, 2):
+        _save_or_exit(pickle.loads(pickle.dumps(CheckpointWriter(store, model))), step)
+    assert store.get(model, "w", "last")[0] == 2
 
 
 @known_bug("first-save-of-a-woken-trainer", certain=True)

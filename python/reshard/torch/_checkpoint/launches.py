@@ -20,7 +20,7 @@ MAX_TRIES = 256
 
 
 class SharedLaunch:
-    """Memory in which torch's saving process, which has other stores, tells this one of a first launch."""
+    """Memory in which a process and its children, such as torch's saving process, share a first launch."""
 
     def __init__(self) -> None:
         self._text = torch.zeros(len(draw_launch()), dtype=torch.uint8, device="cpu")
@@ -60,11 +60,15 @@ class Sight(NamedTuple):
 _sights: weakref.WeakKeyDictionary[Store, dict[str, Sight]] = weakref.WeakKeyDictionary()
 
 
+def sights_of(store: Store) -> dict[str, Sight]:
+    return _sights.setdefault(store, {})
+
+
 def note_look(store: Store, model: str, timeout: float | None) -> frozenset[str]:
     """Before a store chooses a checkpoint. It returns the trainer that has the model, if that matters."""
     if model in first_launches(store):
         return frozenset()
-    owner, sights = owner_of(store, model, timeout), _sights.setdefault(store, {})
+    owner, sights = owner_of(store, model, timeout), sights_of(store)
     if (sight := sights.get(model, Sight())).others is None:
         sights[model] = sight._replace(others=owner)
     return owner
@@ -72,7 +76,7 @@ def note_look(store: Store, model: str, timeout: float | None) -> frozenset[str]
 
 def note_load(store: Store, model: str, loaded: Info, owner: frozenset[str], timeout: float | None) -> None:
     """`owner` is from the look that chose the version. If that is the latest, the owner has none later."""
-    sights = _sights.setdefault(store, {})
+    sights = sights_of(store)
     if (others := sights.get(model, Sight()).others) is None:
         return
     if saver := SAVERS_RUN.fullmatch(loaded.run):
@@ -86,7 +90,7 @@ def note_save(store: Store, model: str, launch: str) -> Sight:
     """It returns what the store knew before this save."""
     if model in first_launches(store):
         return Sight()
-    sights = _sights.setdefault(store, {})
+    sights = sights_of(store)
     sight = sights.get(model, Sight())
     sights[model] = sight._replace(own=(*sight.own, launch)[-MAX_TRIES:])
     return sight

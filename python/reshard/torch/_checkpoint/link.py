@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import os
+from contextlib import suppress
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
@@ -11,7 +12,7 @@ from reshard import InvalidArgument, Store, connect
 from reshard._arguments import refuse
 from reshard._store import FirstLaunch
 
-from .launches import first_launches
+from .launches import SharedLaunch, Sight, first_launches, shared_launch, sights_of
 
 #: The URLs that this process has been given, by their hashes. A pickle has only the hash.
 _urls: dict[bytes, str] = {}
@@ -30,6 +31,14 @@ class Link:
         self._stores = {os.getpid(): store}
         #: Those of the caller's store, when this was pickled.
         self._inherited: dict[str, FirstLaunch] = {}
+        self._sights: dict[str, Sight] = {}
+        #: A child that has this is the same trainer as its parent. A plain pickle can't take it along.
+        self.shared_launch: SharedLaunch | None = None
+
+    def share_launch(self, model: str) -> None:
+        """Nothing announces a fork, so a writer does this at once. Its own saves need no shared memory."""
+        with suppress(OSError, RuntimeError):
+            self.shared_launch = shared_launch(self.store(), model)
 
     def store(self) -> Store:
         """It connects on first use, since an error while unpickling would end torch's saving process."""
@@ -42,6 +51,7 @@ class Link:
                     f"a URL of {self.cluster}"
                 )
             store._first_launches = self.first_launches()
+            sights_of(store).update(self.inherited_sights())
             self._stores = {os.getpid(): store}
         return self._stores[os.getpid()]
 
@@ -53,12 +63,23 @@ class Link:
         """By model, the launch that the next save continues. It doesn't connect."""
         return next(map(first_launches, self._stores.values()), self._inherited)
 
+    def inherited_sights(self) -> dict[str, Sight]:
+        """What a child knows by its parent. If it couldn't report its launch, the next would be refused."""
+        return next(map(sights_of, self._stores.values()), self._sights) if self.shared_launch else {}
+
     def __deepcopy__(self, _: object) -> Link:
         """A copy of a writer keeps the caller's store, whose `close` waits for its saves."""
         return self
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_stores": {}, "_inherited": self.first_launches()}
+        return {**vars(self), "_stores": {}, "_inherited": self.first_launches(), "shared_launch": None}
+
+    def _for_a_child(self) -> tuple[Any, ...]:
+        state = self.__getstate__() | {
+            "shared_launch": self.shared_launch,
+            "_sights": self.inherited_sights(),
+        }
+        return _receive, (state, _urls.get(self._url_hash))
 
 
 def _remember(url: str) -> bytes:
@@ -75,4 +96,4 @@ def _receive(state: dict[str, Any], url: str | None) -> Link:
 
 
 # Only `multiprocessing`, by which torch reaches its saving process, passes the credential on.
-ForkingPickler.register(Link, lambda link: (_receive, (link.__getstate__(), _urls.get(link._url_hash))))
+ForkingPickler.register(Link, Link._for_a_child)

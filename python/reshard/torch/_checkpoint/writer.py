@@ -84,6 +84,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         self.version: int | None = None
         self._link, self._name, self._meta, self._timeout = Link(store, timeout), name, meta, timeout
         self._model, self._here = (self._link.cluster, name), _OfThisThread()
+        self._link.share_launch(name)
 
     def __bool__(self) -> bool:
         """A save is called when torch first tests for its writer."""
@@ -176,7 +177,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             save = self._new_save(entrance.team, entrance.checkpoint_id)
             if not entrance.is_in_a_process:
                 save.note_saves_on_the_group(entrance.team)
-            else:
+            elif save.shared_launch is None:
                 save.shared_launch = shared_launch(self._link.store(), self._name)
             stager = self if given is None else given
             is_foreign = not isinstance(stager, CheckpointWriter)
@@ -201,6 +202,9 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, self._timeout)
         if (store := self._link.opened()) is not None:
             save.sight = note_save(store, self._name, save.launch)
+        else:
+            save.sight = self._link.inherited_sights().get(self._name, save.sight)
+        save.shared_launch = self._link.shared_launch
         try:
             save.meta = json.loads(encode_meta(self._meta) or "null")
         except InvalidArgument:
@@ -215,7 +219,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         return save
 
     def _past(self, save: Save) -> pairing.Past:
-        if first := self._link.first_launches().get(self._name):
+        shared = save.shared_launch.get() if save.shared_launch else None
+        if first := self._link.first_launches().get(self._name, shared):
             return pairing.Past(save.launch, first)
         try:
             owner = owner_of(self._link.store(), self._name, self._timeout)
