@@ -17,7 +17,7 @@ Our first guesses, a `finish` that didn't wait and a late feature level, were wr
 
 A store notes the manifest's tag before it writes anything, and replaces only that. On a conflict the leader orders it again. An order that stalls before that first look could still come late.
 
-[A record of pins](../archived-pins.md) has since replaced this code.
+[A record of pins](../archived-pins.md) has since closed that gap.
 
 ## Test
 
@@ -25,4 +25,4 @@ A store notes the manifest's tag before it writes anything, and replaces only th
 
 ## Cost
 
-One or two more requests for each manifest. The bucket must allow conditional writes, as for exports.
+One or two more requests for each manifest.

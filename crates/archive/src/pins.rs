@@ -8,7 +8,7 @@ use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_proto::message::ArchiveDescent;
 
 use crate::{
-    Entry, Listing, Origin,
+    Entry, Listing, Origin, Pins,
     manifest::by_series,
     names::RecordKey,
     newest::SERIES_AT_ONCE,
@@ -60,7 +60,7 @@ impl<'a> Witnesses<'a> {
         // A manifest has the pins of its own moment. No record follows it in release 0.5, or if the job is killed just then.
         let number = key.map_or(0, |key| key.changes);
         if number <= manifest.pin_changes.unwrap_or(0) {
-            for (pin, to) in self.entry.pins() {
+            for (pin, to) in listed_pins(listing, self.entry).await? {
                 if then.pins.get(&pin).is_none_or(|it| it.to != Some(to)) {
                     then.pins.insert(pin, Change { to: Some(to), series, number });
                 }
@@ -155,6 +155,24 @@ impl<'a> Witnesses<'a> {
         let inherited = whole.flat_map(|(_, record)| by_series(&record.seen));
         highest_by_series(read.map(|key| (key.series, key.changes)).chain(inherited))
     }
+}
+
+/// The model's pins by a version's manifest. One of release 0.5 has only its own, so the earlier ones of its series count too.
+async fn listed_pins(listing: &Listing, entry: &Entry) -> Result<Pins> {
+    let (key, mut pins) = (&entry.version.key, Pins::new());
+    if entry.manifest.model_pins.is_none() {
+        let earlier =
+            listing.versions.iter().filter(|it| it.key.series == key.series && it.key.number < key.number);
+        let mut read = stream::iter(earlier).map(Entry::read).buffered(SERIES_AT_ONCE);
+        while let Some(older) = read.next().await {
+            match older {
+                Err(error) if error.kind == ErrorKind::Lost => {}
+                older => pins.extend(older?.pins()),
+            }
+        }
+    }
+    pins.extend(entry.pins());
+    Ok(pins)
 }
 
 /// If the series are too many, the first ones stay.

@@ -85,3 +85,27 @@ def test_a_damaged_record_is_named_and_a_version_without_one_has_the_pins_of_its
     assert record.rpartition("/")[2] in resume.stderr
     at_rest("DELETE", record)
     check_next_pins({"good": 1})
+
+
+@isolated
+def test_a_job_from_an_older_id_hands_on_its_pins():
+    start_archive()
+    with job() as store:
+        train(store, 1, 2, 3, then=lambda _: pin(1, "prod"))
+    with job(RESHARD_JOB_IDS=id_of(2)):
+        pin(2, "prod")
+        pin(2, "best")
+    check_next_pins({"prod": 2, "best": 2})
+
+
+@isolated
+def test_a_manifest_from_before_a_change_brings_no_old_pins_back():
+    start_archive()
+    with job() as store:
+        train(store, 1, 2, then=lambda step: pin(step, "prod"))
+        store.archive(MODEL)
+        old = {it: at_rest("GET", it) for it in files(f"{FOLDER}/versions")}
+        pin(1, "prod")
+    for path, data in old.items():
+        at_rest("PUT", path, data)
+    check_next_pins({"prod": 1})

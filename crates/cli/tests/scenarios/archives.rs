@@ -324,3 +324,38 @@ async fn format_1_is_restored_and_no_damaged_object_gives_a_version() {
     let fields = ["step", "meta", "run", "files", "world_size"].map(|field| &shown[field]);
     assert_eq!(json!(fields), json!([30, { "loss": 1.5 }, "golden", ["config.json"], 2]));
 }
+
+/// A job's cluster, and the pins that it has resumed with.
+async fn next_job() -> (Rig, String) {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    run(&rig, &["job", "resume", "--archive", URL, "--models", MODEL]).ok();
+    let versions = rig.store.models(WAIT).await.unwrap().into_iter().flat_map(|it| it.versions);
+    let pins = versions.flat_map(|it| it.pins.into_iter().map(move |pin| format!("{pin}={}", it.number)));
+    (rig, Vec::from_iter(pins).join(" "))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_without_conditional_writes_takes_versions_and_pins() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    s3.set_faults(|it| match it.header("if-match").or(it.header("if-none-match")) {
+        Some(_) => Fault::Status(501),
+        None => Fault::None,
+    });
+    let (rig, _) = next_job().await;
+    wait(&rig, rig.publish(&weights(1)).await.unwrap()).await;
+    run(&rig, &["pin", MODEL, "1", "best"]).ok();
+    run(&rig, &["job", "finish"]).ok();
+    assert_eq!(next_job().await.1, "best=1");
+}
+
+/// A job of release 0.5 wrote the fixture. It pinned version 1 as "best", moved "last" from 2 to 3, and published 4.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_job_after_release_0_5_gets_the_pins_of_older_versions() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    put_fixture("pins-of-0.5").await;
+    let (rig, pins) = next_job().await;
+    assert_eq!(pins, "best=1 last=3");
+    run(&rig, &["unpin", MODEL, "best"]).ok();
+    run(&rig, &["job", "finish"]).ok();
+    assert_eq!(next_job().await.1, "last=3");
+}

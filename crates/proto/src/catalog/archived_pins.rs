@@ -86,8 +86,16 @@ impl Model {
         self.pins.by_name().keys().filter_map(place).collect()
     }
 
+    /// Records a pin that was set or removed. If the version that it came `from` is on its way up, its manifest may list
+    /// the pin, so a record must follow that.
+    pub(super) fn record_move(&mut self, pin: &str, from: Option<u64>) {
+        let may_be_listed = from.is_some_and(|number| !self.is_in_bucket(number));
+        self.forebears.iter_mut().for_each(|it| it.pins.changes += u64::from(may_be_listed));
+        self.record_pin(pin);
+    }
+
     /// Brings one pin up to date in the record.
-    pub(super) fn record_pin(&mut self, pin: &str) {
+    fn record_pin(&mut self, pin: &str) {
         let place = self.archived_place(pin, |number| self.is_in_bucket(number));
         if let Some(forebears) = &mut self.forebears
             && (place.is_some() || self.pins.get(pin).is_none())

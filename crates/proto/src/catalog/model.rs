@@ -290,7 +290,11 @@ impl Model {
         let heir = self.saving.heir_of(pin);
         self.saving.cancel_pin(pin, ..);
         self.past.iter_mut().for_each(|past| past.forget_pin(pin));
-        self.pins.remove(pin).inspect(|_| self.record_pin(pin)).or(heir).ok_or_else(|| self.no_pin(pin))
+        self.pins
+            .remove(pin)
+            .inspect(|from| self.record_move(pin, Some(*from)))
+            .or(heir)
+            .ok_or_else(|| self.no_pin(pin))
     }
 
     pub(super) fn configure(

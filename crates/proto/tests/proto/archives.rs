@@ -459,3 +459,17 @@ fn an_unpin_reaches_the_bucket_right_after_an_upgrade_and_across_a_change_of_ser
         assert_eq!(record.pins.get("old").map(|it| (it.version, it.series)), removal);
     }
 }
+
+#[test]
+fn a_record_overrules_a_manifest_whose_pin_was_removed_while_it_went_up() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, pinned("last"));
+    rig.end_upload(Ok(()));
+    rig.make(Change::Unpin { model: MODEL.into(), name: "last".into() }).unwrap();
+    let parts = Vec::from_iter(rig.upload_all().into_iter().map(|order| order.part));
+    let [ArchivePart::Manifest { pin_changes, .. }, ArchivePart::Pins { record, changes, .. }] = &parts[..]
+    else {
+        panic!("no record follows the manifest")
+    };
+    assert!(Some(*changes) > *pin_changes && record.pins.is_empty());
+}
