@@ -70,6 +70,31 @@ def test_with_a_rack_away_versions_commit_and_are_freed_but_none_is_acknowledged
     assert np.array_equal(store.get("m", "w", 21, timeout=PATIENCE), array)
 
 
+def test_a_version_that_waits_for_a_rack_is_lost_with_the_other_racks_disks(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    *wiped, away = cluster.of("store")
+    for host, rack in zip(cluster.of("store"), "aab", strict=True):
+        host.flags = ["--rack", rack]
+    store, array = cluster.up().connect(), noise(1 << 16)
+    first = array.copy()
+    writer = store.writer("m", [reshard.Shard("w", array)], timeout=PATIENCE)
+    writer.publish().wait(PATIENCE)
+    away.stop()
+    array[:] = noise(array.size)
+    commit = writer.publish(pin="best")
+    commit.wait(PATIENCE, saved=False)
+    until(lambda: not until(cluster.status, "a status")["unsaved"], "the read-back")
+    for host in wiped:
+        host.stop()
+        shutil.rmtree(host.folder)
+    for host in cluster.of("store"):
+        host.start()
+    with pytest.raises(reshard.Lost, match="every copy"):
+        commit.wait(PATIENCE)
+    assert store.versions("m") == [1]
+    assert np.array_equal(store.get("m", "w", 1, timeout=PATIENCE), first)
+
+
 def test_a_staged_version_has_a_hold_of_its_own_that_ends_when_it_is_closed(make_cluster):
     cluster = make_cluster(["voter", "store", "stager"]).up()
     store, worker = cluster.connect(), Remote(cluster.hosts[2])

@@ -36,7 +36,7 @@ pub enum Command {
     Commit(Commit),
     /// Saves committed versions, whose copies have been read back, and gives them their pins.
     Save(Vec<PublishId>),
-    /// Gives up on a committed version that can't be read back. A saved one stays as it is.
+    /// Gives up on a committed version that can't be read back, or that waits for a rack. An acknowledged one stays as it is.
     Lose { publish: PublishId, reason: String },
     /// Resolves a version and holds it, or raises the tenure of a hold that exists. Revoking `credential` ends the hold.
     Hold {

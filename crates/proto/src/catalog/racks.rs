@@ -23,6 +23,11 @@ impl Model {
         }
     }
 
+    /// The crowded versions that are still there.
+    pub fn crowded(&self) -> impl Iterator<Item = &Version> {
+        self.saving.crowded.iter().map(|number| &self.versions[number])
+    }
+
     /// The saved versions that aren't crowded, oldest first.
     pub(super) fn acknowledged(&self) -> impl DoubleEndedIterator<Item = &Version> {
         self.visible().filter(|it| {

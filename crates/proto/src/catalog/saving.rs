@@ -343,11 +343,14 @@ impl Catalog {
 
     pub(super) fn lose(&mut self, publish: PublishId, reason: &str) {
         self.edit_unsaved(publish, |model, number| {
-            if model.check_saved(number).is_err() {
+            // Reverts share their original's publish.
+            let crowded = model.crowded().filter(|it| it.info.publish == publish).map(|it| it.info.number);
+            let lost = Vec::from_iter(crowded.chain(model.check_saved(number).is_err().then_some(number)));
+            for number in &lost {
                 model.saving.failures += 1;
-                model.lose(number, reason);
+                model.lose(*number, reason);
             }
-            Vec::new()
+            lost
         });
     }
 
@@ -372,7 +375,7 @@ impl Catalog {
         }
     }
 
-    /// `edit` returns the versions that it has unpinned.
+    /// `edit` returns the versions that it has unpinned or lost.
     fn edit_unsaved(&mut self, publish: PublishId, edit: impl FnOnce(&mut Model, u64) -> Vec<u64>) {
         let Some((name, number)) = self.name_of(publish).cloned() else { return };
         let model = self.models.get_mut(&name).expect("models stay");

@@ -13,6 +13,7 @@ mod archiving;
 mod arrivals;
 mod census;
 mod confirming;
+mod crowded;
 mod draining;
 mod fleet;
 mod holds;

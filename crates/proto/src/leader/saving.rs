@@ -18,6 +18,7 @@ use reshard_base::{NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
 use super::{
     Action, Call, Pending, Step, Ticket,
     absences::Urge,
+    crowded::{Crowded, no_copy_of},
     metered::{Metered, note_scan},
     nodes::Nodes,
     repair::Repair,
@@ -186,8 +187,7 @@ impl Saver {
             if let Some((index, _)) = (0..).zip(version.extents.iter()).find(is_hopeless)
                 && self.decided.insert(publish)
             {
-                let reason = format!("every copy of its extent {index} is gone, or damaged beyond repair");
-                step.propose(Pending::Nothing, Command::Lose { publish, reason });
+                step.propose(Pending::Nothing, Command::Lose { publish, reason: no_copy_of(index) });
             }
         }
     }
@@ -203,6 +203,7 @@ impl Saver {
 pub(super) struct Saves {
     savers: Metered<String, Saver>,
     waiting: Metered<SaveQuery, Vec<Call>>,
+    crowded: Crowded,
 }
 
 impl Saves {
@@ -244,6 +245,7 @@ impl Saves {
         for saver in self.savers.values_mut().filter(|saver| saver.round.awaited.is_empty()) {
             saver.lose_hopeless(step, nodes, repair);
         }
+        self.crowded.tick(step, nodes, repair);
         self.advance(step, nodes);
     }
 

@@ -136,6 +136,7 @@ pub(super) fn applied(before: &Catalog, command: &Command, outcome: &Result<Outc
                 _ => {}
             }
         }
+        (Command::Lose { publish, .. }, _) => super::racks::lost(before, *publish),
         (Command::Yield(leases), _) => note("leases yield", leases),
         _ => {}
     }

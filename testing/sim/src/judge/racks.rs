@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshard_base::FeatureLevel;
-use reshard_proto::{Copies, ExtentId, Placed, Time, VersionState, catalog::Catalog};
+use reshard_proto::{Copies, ExtentId, Placed, PublishId, Time, VersionState, catalog::Catalog};
 
 use super::saving;
 use crate::world::{note, now, world};
@@ -107,6 +107,24 @@ pub(super) fn removed(before: &Catalog, name: &str, only: Option<u64>) {
     for &number in removed.chain(deleted.map(|(_, number)| number)) {
         let mut history = world.judge.history.borrow_mut();
         history.entry((name.into(), number)).and_modify(|it| it.info.state = VersionState::Lost);
+    }
+}
+
+/// So is one that the leader gives up on, which it may do only if the stores' files can't give it.
+pub(super) fn lost(before: &Catalog, publish: PublishId) {
+    for (model, version) in super::versions(before).filter(|(_, it)| it.info.publish == publish) {
+        let number = version.info.number;
+        if is_waiting(model, number) {
+            let mut extents = (0..).zip(version.extents.iter());
+            let is_gone = extents.any(|(index, it)| !saving::is_recoverable(ExtentId { publish, index }, it));
+            require!(
+                Saving,
+                is_gone,
+                "version {number} of {model:?} was called lost with all its files there"
+            );
+            removed(before, model, Some(number));
+            super::hide(model, Some(number));
+        }
     }
 }
 

@@ -142,3 +142,19 @@ fn a_revert_that_outwaits_the_list_of_deletions_never_passes_for_saved_and_delet
     subject.remove(Some(300)).unwrap();
     assert_refused(subject.catalog.is_saved(MODEL, 2, None), Conflict, "too old to tell");
 }
+
+#[test]
+fn a_loss_takes_the_versions_that_wait_for_a_rack_and_no_acknowledged_one() {
+    let mut subject = with_racks();
+    subject.publish(pinned()).unwrap();
+    let revert = Command::Revert { request: 99.into(), model: MODEL.into(), version: 1, time_ms: 1 };
+    assert_eq!(subject.catalog.apply(revert), Ok(Outcome::Version(3)));
+    for sequence in [1, 0] {
+        let publish = PublishId { group: 1, sequence };
+        subject.catalog.apply(Command::Lose { publish, reason: "it is gone".into() }).unwrap();
+    }
+    for number in [2, 3] {
+        assert_refused(subject.catalog.is_saved(MODEL, number, None), Lost, "it is gone");
+    }
+    assert_eq!((subject.stored(), subject.best(), subject.is_saved(1)), (vec![1], None, Ok(true)));
+}
