@@ -28,7 +28,7 @@ They were compared by reasoning, and only the rule above was built.
 | A single rank always continues | Two programs that publish to one model in turn would stop working. |
 
 Where the catalog knows no launch, after an upgrade or a forced majority, a launch that only opens again doesn't become the newest. It might be the woken one, and would
-then lock the live one out. So those fence each other as before, until the next new launch.
+then lock the live one out. The leader then [goes by the remembered groups](bugs/woken-trainer-from-before-finish-takes-the-model-back.md), which show most replacements.
 
 ## Cost
 

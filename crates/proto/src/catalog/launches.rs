@@ -1,8 +1,8 @@
 //! Each model's newest launch, which no earlier one may fence.
 
-use reshard_base::Result;
+use reshard_base::{FeatureLevel, Result};
 
-use super::{Catalog, NewGroup};
+use super::{Catalog, Group, NewGroup};
 use crate::launch::{Footing, LaunchId, replaced};
 
 impl Catalog {
@@ -12,10 +12,28 @@ impl Catalog {
     }
 
     /// Refuses a launch that has had a group, if another has begun since.
-    pub(crate) fn check_not_replaced(&self, model: &str, launch: LaunchId) -> Result<()> {
+    fn check_not_replaced(&self, model: &str, launch: LaunchId) -> Result<()> {
         match self.newest_launches.get(model) {
             Some(newest) if *newest != launch => Err(replaced(model)),
             _ => Ok(()),
+        }
+    }
+
+    /// Refuses a launch that opens again after it has been replaced.
+    ///
+    /// Where no launch is known, as after an upgrade, a later launch's group shows that if it has committed several
+    /// versions, which no import or restore does.
+    pub fn check_may_reopen(&self, model: &str, launch: LaunchId) -> Result<()> {
+        if self.newest_launches.contains_key(model) || self.feature_level() < FeatureLevel::SECOND {
+            return self.check_not_replaced(model, launch);
+        }
+        let Some((last, _)) = self.groups_of(model, launch).next() else { return Ok(()) };
+        let is_a_successors = |Group { sealed, committed, .. }: &Group| {
+            sealed.model == model && sealed.footing == Footing::Together && *committed > 1
+        };
+        match self.groups.range(last + 1..).any(|(_, group)| is_a_successors(group)) {
+            true => Err(replaced(model)),
+            false => Ok(()),
         }
     }
 

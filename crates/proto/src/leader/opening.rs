@@ -212,7 +212,7 @@ impl Openings {
             self.ended.get(&id).map_or(Ok(()), |reason| Err(reason.clone()))?;
         }
         if opening.has_opened && !opening.is_standby {
-            catalog.check_not_replaced(&opening.model, opening.launch)?;
+            catalog.check_may_reopen(&opening.model, opening.launch)?;
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Retention, pins, holds, removal and retries, on the replicated state alone.
 
+mod launches;
 mod quotas;
 mod racks;
 mod saving;
