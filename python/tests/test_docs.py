@@ -38,3 +38,9 @@ def test_every_decision_has_a_row_in_the_journals_index():
     entries = {entry.name for entry in INDEX.parent.glob("*.md")} - {INDEX.name}
     missing = sorted(entries - set(listed))
     assert not missing, f"add a row to journal/README.md for {', '.join(missing)}"
+
+
+def test_every_loop_of_restarts_waits_only_for_what_a_restart_could_worsen():
+    loop = r"do\n.*systemctl restart reshard\n *until reshard status (\S+)"
+    checks = [check for page in PAGES for check in re.findall(loop, page.read_text())]
+    assert len(checks) >= 2 and set(checks) == {"--check-restart"}

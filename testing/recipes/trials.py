@@ -141,7 +141,7 @@ def move_a_folder_then_a_disk(site, load):
 
 @trial()
 def restart_in_turn_then_a_disk(site, load):
-    site.shell(guide("Restarting and upgrading")[0])
+    site.shell(guide("Restarting")[0])
     replace_disk(site, "trainer-4")
 
 
@@ -484,6 +484,7 @@ def a_restored_voter_is_made_a_store_then_the_leader(site, load):
     site.shell(guide("Restoring every node")[0])
     starts = site.log("trainer-1").count("the node has started")
     site.shell("enroll voter trainer-1; ssh root@trainer-1 systemctl restart reshard")
+    site.shell("reshard format trainer-1:7400")
 
     def has_started():
         assert "Permission denied" not in site.log("trainer-1")

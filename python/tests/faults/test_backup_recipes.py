@@ -7,20 +7,24 @@ import subprocess
 from known import ROOT
 from safetensors.numpy import load_file
 
-from .rig import COMMAND, publish
+from .rig import COMMAND, publish, until
 
 
-def run_recipe(cluster, heading):
-    """Each host's /var/lib is a folder of its own, in which `reshard` leads to its node's."""
+def run_recipe(cluster, heading, ends_before="until"):
+    """Each host's /var/lib and /etc/reshard are a folder of its own, in which `reshard` leads to its node's."""
     page = (ROOT / "docs/operations/backups.md").read_text()
     script = page.split(f"## {heading}\n")[1].split("```")[1].removeprefix("sh")
     script = re.sub(r"\{0\.\.\d+\}", "{0..2}", script).replace("MODEL", "m")
     if "systemctl" in script:
-        script = script.rpartition("until")[0]
+        script = script.rpartition(ends_before)[0].removeprefix("\n(")
     stand_ins = f"""
         reshard() {{ if [ $1 = node ]; then exec {" ".join(COMMAND)} "$@"; fi; {" ".join(COMMAND)} "$@"; }}
         systemctl() {{ :; }}
-        ssh() ( lib=$HOME/${{1#root@}}; shift; words=$*; eval "${{words//\\/var\\/lib/$lib}}" )
+        ssh() (
+            lib=$HOME/${{1#root@}}; shift; words=$*; words=${{words//\\/etc\\/reshard/$lib}}
+            eval "${{words//\\/var\\/lib/$lib}}"
+        )
+        chown() {{ :; }}
     """
     for host in cluster.hosts:
         lib = cluster.folder / f"trainer-{host.index}"
@@ -56,3 +60,30 @@ def test_an_absent_disk_replaces_no_backup(make_cluster):
         (host.folder / part).mkdir()
     assert run_recipe(cluster, "Taking a backup").count("NO BACKUP") == len(backups) == 3
     assert all(path.read_bytes() == before for path, before in backups.items())
+
+
+def test_a_voter_without_a_store_has_a_backup(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+    (cluster.folder / "trainer-0").mkdir()
+    (cluster.folder / "trainer-0/reshard").symlink_to(cluster.hosts[0].folder)
+    (cluster.folder / "trainer-0/node.toml").write_text("voter = true\nstore = false\n")
+    assert run_recipe(cluster, "Taking a backup") == ""
+    assert len(list(cluster.folder.glob("trainer-*/backup.tar"))) == 3
+
+
+def test_a_backup_from_before_an_upgrade_is_unpacked_without_the_later_level(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    levels = [host.folder / "level" for host in cluster.hosts]
+    until(lambda: all(it.exists() for it in levels), "the level's files")
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+    later = levels[0].read_bytes()
+    for it in levels:
+        it.unlink()
+    assert run_recipe(cluster, "Taking a backup") == ""
+    for it in levels:
+        it.write_bytes(later)
+    run_recipe(cluster, "Restoring every node", ends_before="run='runuser")
+    assert not any(it.exists() for it in levels)
