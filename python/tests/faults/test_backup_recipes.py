@@ -1,6 +1,7 @@
 """The manual's commands for backups, as they are written, on three hosts."""
 
 import re
+import shutil
 import signal
 import subprocess
 
@@ -11,7 +12,7 @@ from .rig import COMMAND, publish, until
 
 
 def run_recipe(cluster, heading, ends_before="until"):
-    """Each host's /var/lib and /etc/reshard are a folder of its own, in which `reshard` leads to its node's."""
+    """Each host has one folder for /var/lib and /etc/reshard, in which `reshard` leads to its node's."""
     page = (ROOT / "docs/operations/backups.md").read_text()
     script = page.split(f"## {heading}\n")[1].split("```")[1].removeprefix("sh")
     script = re.sub(r"\{0\.\.\d+\}", "{0..2}", script).replace("MODEL", "m")
@@ -66,6 +67,7 @@ def test_a_voter_without_a_store_has_a_backup(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"]).up()
     for host in cluster.hosts:
         host.stop(signal.SIGTERM)
+    shutil.rmtree(cluster.hosts[0].folder / "extents")
     (cluster.folder / "trainer-0").mkdir()
     (cluster.folder / "trainer-0/reshard").symlink_to(cluster.hosts[0].folder)
     (cluster.folder / "trainer-0/node.toml").write_text("voter = true\nstore = false\n")
