@@ -14,12 +14,14 @@ A host [leaves such a keeper](two-cut-off-keepers-stall-their-sites-healthy-host
 
 ## Fix
 
-**Open**, and not yet tried. Leaving a keeper should also leave its host's other roles.
+A host that finds a keeper cut off leaves it as a relay too, and cancels its requests to that relay.
+
+The script of the earlier bug, whose hosts read different regions, was reported to fail again. In seven runs before this fix its healthy hosts took 8.2 to 8.4 s, so that report is unexplained.
 
 ## Test
 
-`test_healthy_hosts_go_round_two_keepers_that_reach_no_store[0]` is expected to fail.
+`test_healthy_hosts_go_round_two_keepers_that_reach_no_store[0]`, which was an expected failure, and the scheduler's `a_keeper_that_is_cut_off_is_left_as_a_relay_too`.
 
 ## Cost
 
-None.
+None. Each sync still takes about 8 s to find such keepers out.

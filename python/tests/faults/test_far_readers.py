@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from known import known_bug
 
 import reshard
 
@@ -80,9 +79,7 @@ def test_a_waiting_reader_goes_back_to_its_restarted_node(make_cluster):
     assert reader._store.traffic().received < job.weights.nbytes / 4
 
 
-@pytest.mark.parametrize(
-    "shift", [256, pytest.param(0, marks=known_bug("two-cut-off-keepers-still-stall-their-neighbours"))]
-)
+@pytest.mark.parametrize("shift", [256, 0])
 def test_healthy_hosts_go_round_two_keepers_that_reach_no_store(make_cluster, shift):
     job = Job(make_cluster, far=4, tensors=32)
     readers = [job.reader(it, np.s_[0:, shift * at : shift * at + 256]) for at, it in enumerate(job.hosts)]

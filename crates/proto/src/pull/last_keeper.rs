@@ -80,16 +80,8 @@ impl Scheduler {
         let Some(last) = self.last_keeper() else { return };
         if circumstances.has_room && self.is_overdue(now, began, last, circumstances.takes_patches) {
             self.keeper_pace.left.push((last, now));
-            self.leave_keeper(now, last);
+            self.turn_from(now, last);
         }
-    }
-
-    /// Has every parcel turn to its other sources.
-    pub(super) fn leave_keeper(&mut self, now: Time, keeper: SourceId) {
-        self.parcels.values_mut().for_each(|parcel| parcel.tried.push(keeper));
-        let own = self.requests.iter().filter(|(_, request)| request.source == keeper);
-        Vec::from_iter(own.map(|(id, _)| *id)).into_iter().for_each(|request| self.cancel(request));
-        self.shun(now, keeper, Duration::ZERO);
     }
 
     /// The keeper of all that is missing, if there is one and each parcel has a second to turn to.

@@ -84,7 +84,7 @@ pub enum Ending {
     Cancelled,
     /// The source was silent while its [rival](Scheduler::rival) answered. It is asked again if the others fail.
     Quiet,
-    /// The source is a keeper that has failed to reach stores which this host reaches. It is asked again if the others fail.
+    /// The source is a host that has failed to reach stores which this one reaches. It is asked again if the others fail.
     CutOff,
 }
 
@@ -312,7 +312,7 @@ impl Scheduler {
             self.shun(now, id, SHUN_FAILED_FOR);
         }
         if ending == Ending::CutOff {
-            self.leave_keeper(now, id);
+            self.leave_host(now, id);
         }
         if ending == Ending::Declined {
             self.sources[id].declines_until = now + DECLINED_FOR;
@@ -480,6 +480,24 @@ impl Scheduler {
     pub(super) fn cancel(&mut self, request: RequestId) {
         if !std::mem::replace(&mut self.requests.get_mut(&request).expect("it is out").is_cancelled, true) {
             self.actions.push(Action::Cancel(request));
+        }
+    }
+
+    /// Has every parcel turn from a source to its others.
+    pub(super) fn turn_from(&mut self, now: Time, source: SourceId) {
+        self.parcels.values_mut().for_each(|parcel| parcel.tried.push(source));
+        let own = self.requests.iter().filter(|(_, request)| request.source == source);
+        Vec::from_iter(own.map(|(id, _)| *id)).into_iter().for_each(|request| self.cancel(request));
+        self.shun(now, source, Duration::ZERO);
+    }
+
+    /// A host that reaches no store is as slow a relay as it is a keeper.
+    fn leave_host(&mut self, now: Time, source: SourceId) {
+        let address = self.sources[source].address.clone();
+        for tier in [Tier::Keeper, Tier::Relay] {
+            if let Some(&role) = self.source_ids[tier as usize].get(&address) {
+                self.turn_from(now, role);
+            }
         }
     }
 

@@ -406,3 +406,17 @@ fn an_extent_is_lost_only_if_its_holders_keep_lacking_it_and_repair_moves_nothin
         |manifest: &Manifest, lacking| (0..10).take_while(|_| !check.next_round(manifest, lacking)).count();
     assert_eq!([tries(&before, false), tries(&before, true), tries(&moved, true)], [10, 3, 4]);
 }
+
+#[test]
+fn a_keeper_that_is_cut_off_is_left_as_a_relay_too() {
+    let mut host = Host::new(0, 1);
+    host.windows.tiers = [1; 4];
+    for (parcel, tier) in [(0, Tier::Keeper), (1, Tier::Relay), (2, Tier::Relay)] {
+        host.scheduler.route(ms(0), parcel, WEIGHT.into(), [(tier, "h1"), (Tier::Store, "s0")].into_iter());
+    }
+    assert!(matches!(host.poll(0)[0], Action::Ask { request: 0, tier: Tier::Keeper, .. }));
+    host.scheduler.ended(ms(0), 0, Ending::CutOff);
+    let outcome = host.run(|_, _| 1);
+    assert_eq!((outcome.parcels["s0"], outcome.cancels), (3, 1));
+    assert!(outcome.ms < 10);
+}
