@@ -23,7 +23,14 @@ None of the rejected ones was built or timed.
 - A poll by number at first began again after a removal. The catalog's refusal then needed confirming, which a call of 0 s did only by luck. It now raises at once.
 - A caller may cancel calls that have no timeout. After a call was cancelled in its question, the next one goes by what the background knows.
 
-## What is left
+## Polls too short for an answer
 
-A poll too short for an answer goes by the last one, if that is under 5 s old, and so can miss a removal of that time. A call of 0 s can ask nobody.
-To be exact it must either get nothing, or every `rm` must wait out those 5 s before anybody sees its effect. That wasn't built.
+A call of 0 s can ask nobody, so it goes by the last answer while that is fresh. To be exact, either it gets nothing or the removal waits until no answer is fresh. The removal waits: the leader acknowledges it once the version has no hold,
+or after 2 s. It takes effect at once, and its log entry is unchanged. A poll can therefore return the version only if it began before the removal returned. This trusts the rate of the reader's clock, and not its time.
+
+| Question | Choice |
+|---|---|
+| Does the client wait, or the leader? | The leader. It knows the holds, and a client would need a whole `status` for them. |
+| For how long is an answer fresh? | It was 5 s. Callers give a removal as little as 3 s, so it is now 2 s, which is twice the period of the questions. |
+
+A version that is lost, not removed, has no call that could wait. A short poll learns of that within 2 s.

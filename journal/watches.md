@@ -8,7 +8,7 @@ answer, or by two stagings. Each of those was a guess, and each had bugs: [polls
 
 ## The rule
 
-No call overruns. Calls with the same `after=` count as one call, so the one that finds the work done returns it and asks nobody. Every other selector keeps a fresh answer, and gives up progress.
+No call overruns, but for [the last step of a lasting `stage`](bugs/short-stage-poll-holds-for-good.md). Calls with the same `after=` count as one call, so the one that finds the work done returns it and asks nobody. Every other selector keeps a fresh answer, and gives up progress.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -21,7 +21,7 @@ Each part checks what it reads. A write that has waited for a vote checks its mi
 | Sum the pieces that it takes of | A piece of 32 MiB would be read once for every tensor in it. |
 | **Checksum a piece's pages when its first part sums it, and check those for later parts** | Chosen, as for a staging buffer |
 
-The host buffers from which a PyTorch subscriber uploads count as the caller's arrays, and aren't checked again between `stage` and `apply`.
+The host buffers from which a PyTorch subscriber uploads were [another gap](flip-in-a-preloaded-host-buffer.md).
 
 ## Test
 

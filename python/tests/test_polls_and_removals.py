@@ -68,17 +68,10 @@ with reshard.connect() as store:
         print("removed")
 """
 #: For how long a reader trusts the catalog's word that a version exists.
-TRUSTS_S = 5
+TRUSTS_S = 2
 
 
-@pytest.mark.parametrize(
-    ("away_s", "removes"),
-    [
-        (TRUSTS_S, True),
-        (TRUSTS_S, False),
-        pytest.param(0, True, marks=known_bug("poll-returns-a-removed-version")),
-    ],
-)
+@pytest.mark.parametrize(("away_s", "removes"), [(TRUSTS_S, True), (TRUSTS_S, False), (0, True)])
 def test_a_reader_that_cannot_hear_of_a_removal_waits_for_the_catalog(own_cluster, model, away_s, removes):
     def tell(line: str) -> str:
         print(line, file=poller.stdin, flush=True)
@@ -133,7 +126,6 @@ def test_work_that_no_call_waits_for_has_only_a_lease(cluster, store, model):
             assert holds() == [(1, 0)]
 
 
-@known_bug("short-stage-poll-holds-for-good")
 def test_a_poll_that_times_out_over_the_last_step_leaves_only_a_lease(cluster, store, model):
     def lasting():
         return [it["holds"] - it["leases"] for it in cluster.status()["holds"] if it["model"] == model]
@@ -149,3 +141,28 @@ def test_a_poll_that_times_out_over_the_last_step_leaves_only_a_lease(cluster, s
                 assert not any(lasting())
 
         until(poll, "the version").close()
+
+
+@pytest.mark.parametrize("has_node", [False, True])
+def test_a_poll_whose_last_step_gets_no_answer_gives_up_its_hold(own_cluster, model, has_node):
+    with reshard.connect(node=has_node) as store:
+        publish(store, model, 1)
+        reader = store.reader(model, [reshard.Shard("w", np.zeros(1024, np.int32))])
+
+        def times_out_in_the_last_step():
+            with own_cluster.paused(), pytest.raises(reshard.Timeout) as raised:
+                reader.stage(1, timeout=0)
+            return "until it is closed" in str(raised.value)
+
+        until(times_out_in_the_last_step, "the version to be staged")
+        until(lambda: not own_cluster.status()["holds"], "the hold to go")
+        assert reader.stage(1, timeout=PATIENCE).version == 1
+
+
+@known_bug("short-stage-poll-holds-for-good", certain=True)
+def test_work_that_is_set_aside_has_only_a_lease(cluster, store, model):
+    publish(store, model, 1)
+    with store.reader(model, [reshard.Shard("w", np.zeros(1024, np.int32))]) as reader:
+        with reader.stage(after=0) as staged:
+            staged._native.set_aside()
+        assert all(it["holds"] == it["leases"] for it in cluster.status()["holds"] if it["model"] == model)

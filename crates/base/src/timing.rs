@@ -139,6 +139,8 @@ pub const HOLD_RENEWAL: Duration = Duration::from_secs(3);
 pub const RENEWAL_ROUND: Duration = Duration::from_secs(10);
 /// A node whose renewals haven't reached the catalog for this long has its reader renew the hold too.
 pub const HOLD_OVERDUE_AFTER: Duration = Duration::from_secs(15);
+/// How long the catalog's word that a held version exists is good for a poll. The version's removal waits that out.
+pub const PRESENCE_TRUSTED_FOR: Duration = Duration::from_secs(2);
 
 const _: () = {
     // One slow round of renewals isn't overdue, and a reader that takes over from its node is in time.

@@ -35,6 +35,7 @@ mod _native {
         arrays::Arrays,
         follower::{Follower, engine_admit, engine_proof, engine_token},
         listing::Listing,
+        listing::RollCalls,
         marks::Marks,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},

@@ -14,6 +14,7 @@ use crate::{
     arrays::Arrays,
     error::without_panics,
     handle::Handle,
+    listing::RollCalls,
     store::{Which, selector},
     wait::seconds,
 };
@@ -73,6 +74,11 @@ impl Reader {
         self.listing().map(|listing| listing.iter().for_each(|listing| listing.set(arrays.readers_version())))
     }
 
+    /// It is `None` if the reader isn't listed.
+    fn roll_calls(&self) -> PyResult<Option<RollCalls>> {
+        self.listing.as_ref().map(RollCalls::of).transpose()
+    }
+
     /// The version whose tensors the shards didn't fit, if that is how the last staging failed.
     fn misfit(&self) -> PyResult<Option<Version>> {
         self.handle
@@ -102,9 +108,8 @@ impl Reader {
         if let Ok(reader) = self.handle.get()
             && reader.shares_arrays()
             && let Ok((locked, _owners)) = arrays.lock(py)
-            && let Some(destinations) = locked.idle_destinations()
         {
-            return py.detach(|| reader.finds_overwritten(&*destinations));
+            return py.detach(|| locked.sum_if_idle(|memory| reader.finds_overwritten(memory))) == Some(true);
         }
         false
     }
@@ -218,6 +223,14 @@ impl Staged {
     /// Has `own` take the patches ahead, if they are on a device. It touches none of their elements.
     fn preload(&self, py: Python<'_>, own: &Arrays, timeout: f64) -> PyResult<()> {
         self.0.call(py, async |staging| own.preload(staging.staged().await?, timeout).await)
+    }
+
+    /// Whether `own` hold this version, or `None` if no sum can tell.
+    fn is_in(&self, py: Python<'_>, own: &Arrays) -> PyResult<Option<bool>> {
+        let (locked, _owners) = own.lock(py)?;
+        self.0.call(py, async |staging| {
+            staging.staged().await?.is_in(&*locked.destinations(f64::INFINITY).await?.0)
+        })
     }
 
     /// Undoes `preload`. It does nothing once this is closed.

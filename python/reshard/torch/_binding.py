@@ -81,6 +81,8 @@ class Binding:
         self._read_back = {position: buffers[position] for position in foreign}
         #: Whether some shards are the caller's own memory.
         self.borrows = len(buffers) < len(used)
+        #: Whether some are its own, from which `upload` fills tensors.
+        self.has_buffers = bool(self._mirrored or self._indirect)
         self._sampled = sample(scan.tensors)
 
         self.shards, self._files = Views(files, self.workspace), {(it.name, it.array.nbytes) for it in files}

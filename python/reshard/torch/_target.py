@@ -251,6 +251,13 @@ class Target:
             staged.apply(timeout)
             self._preloaded, self._preload_s = staged, time.monotonic() - began
 
+    def _check_preloaded(self, staged: Staged, timeout: float | None) -> None:
+        """Fill host buffers that have waited with this version again, unless their sums are right."""
+        if self._preloaded is staged and not staged._native.is_in(self._opened()[0]._arrays):
+            self._preloaded = None
+            staged.apply(timeout)
+            self._preloaded = staged
+
     def check(self, staged: Staged, timeout: float | None) -> Look:
         """Do every check that applying `staged` could fail."""
         reader, _ = self._opened()
@@ -268,7 +275,9 @@ class Target:
         self.check_version(look, staged, timeout)
         return look
 
-    def check_tensors(self, look: Look, staged: Staged, timeout: float | None) -> _native.Checked | None:
+    def check_tensors(
+        self, look: Look, staged: Staged, timeout: float | None, has_waited: bool = False
+    ) -> _native.Checked | None:
         """Pull whatever the tensors lack, so that `apply` needs no network. It is None if none is written."""
         began = time.monotonic()
         self._adapters.check_layers()
@@ -278,16 +287,24 @@ class Target:
         make_ready(look.written() if look.loader else binding.samples(look.scan))
         self._check_base(look, staged, timeout)
         binding.reserve(look.scan)
+        if has_waited:
+            self._check_preloaded(staged, timeout)
         checked = None if self._preloaded is staged else staged._check(timeout)
         self._check_s = time.monotonic() - began
         return checked
 
-    def apply(self, look: Look, staged: Staged, checked: _native.Checked | None) -> None:
+    def apply(self, look: Look, staged: Staged, checked: _native.Checked | None, has_voted: bool) -> None:
+        """Fill the target. A bit may have flipped in the host buffers while the ranks voted."""
         (reader, binding), began = self._opened(), time.monotonic()
+        if has_voted:
+            self._check_preloaded(staged, TRANSFER_TIMEOUT)
         try:
             if checked is not None:
                 self._preloaded = None
                 checked.write(TRANSFER_TIMEOUT)
+                # Buffers that have no sums have just been copied whole.
+                if has_voted and binding.has_buffers and staged._native.is_in(reader._arrays) is False:
+                    staged.apply(TRANSFER_TIMEOUT)
             binding.upload(look.scan)
             if look.loader is None:
                 # Autograd, and caches of derived weights, go by this count to notice a change.
@@ -311,6 +328,11 @@ class Target:
             # The module may have kept the filled tensors, and otherwise their memory can go.
             look.fit(self._matched)
             self._bind(look, self._matched)
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether other processes may reach what the last apply has written."""
+        return self._left is not None and (self._left.lent is not None or bool(self._left.summed))
 
     def is_overwritten(self, *, has_turn: bool) -> bool:
         """Whether the tensors are shared memory that something has written since."""

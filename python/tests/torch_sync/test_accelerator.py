@@ -299,3 +299,30 @@ def test_fsdp2_over_nccl(store, model, tmp_path):
         assert same_bits(worker.weight.full_tensor().cpu(), trainer.weight.full_tensor().cpu())
     finally:
         dist.destroy_process_group()
+
+
+@pytest.mark.parametrize("way", ["staged", "cast", "voted", "voted with a host tensor"])
+def test_a_bit_that_flips_in_a_waiting_host_buffer_reaches_no_tensor(store, model, to_device, way):
+    source = {name: torch.rand(1 << 16) for name in ("w", "other")}
+    target = {name: to_device(it.bfloat16() if way == "cast" else it) for name, it in source.items()}
+    if "host" in way:
+        target["other"] = source["other"].clone()
+    with Publisher(store, model, source) as publisher, Subscriber(store, model, target, cast=True) as ours:
+
+        def flip() -> None:
+            ours._target._open[1]._mirrors.buffers[0].view(torch.uint8)[1001] ^= 4
+
+        # The second version comes as patches. After four dense ones, the reader keeps no sums.
+        for stride in (1, 100, 1, 1, 1, 1):
+            for weights in source.values():
+                weights[::stride] = torch.rand(weights[::stride].shape)
+            with ours.stage(publisher.publish().wait()) as staged:
+                if "voted" in way:
+                    look = ours._target.check(staged._staged, None)
+                    checked = ours._target.check_tensors(look, staged._staged, None)
+                    flip()
+                    ours._target.apply(look, staged._staged, checked, has_voted=True)
+                else:
+                    flip()
+                    staged.apply()
+            assert all(same_bits(it.cpu(), source[name].to(it.dtype)) for name, it in target.items())

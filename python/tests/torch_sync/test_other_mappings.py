@@ -28,7 +28,10 @@ def test_a_subscriber_names_no_version_for_tensors_that_another_has_half_written
     subscriber = Subscriber(store, model, worker, cast=way == "cast", mirror=way == "mirror")
     for _ in range(2):
         assert subscriber.fetch() == subscriber.version == 1
+        store.wait_applied(model, 1, count=1)
         theirs[:32] += 1
+        with pytest.raises(reshard.Timeout):
+            store.wait_applied(model, 1, count=1, timeout=0.1)
         assert subscriber.version is None
 
 

@@ -58,7 +58,7 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, 
 impl Reports {
     /// Looks at the target. It must be called after `roll` was heard, since the leader relies on that order.
     fn refresh(&mut self, roll: Roll, has_changed_ways: bool) -> ReaderReport {
-        let version = self.target.version();
+        let (version, roll) = self.target.report(roll);
         if has_changed_ways || (version, roll) != (self.last.version, self.last.roll) {
             (self.last.sequence, self.last.version, self.last.roll) = (self.last.sequence + 1, version, roll);
         }
@@ -78,7 +78,8 @@ impl Reports {
                 continue;
             }
             let mut period = pin!(sleep(READER_REPORTS_EVERY));
-            while roll == self.last.roll {
+            let reported_at = roll;
+            while roll == reported_at {
                 tokio::select! {
                     biased;
                     () = connection.has_news() => (roll, _) = self.hear(&mut connection).await?,

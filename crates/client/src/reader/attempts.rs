@@ -9,11 +9,12 @@ use std::{
     future::ready,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
+use futures::FutureExt;
 use parking_lot::{Mutex, Once};
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_proto::{Relapse, Selector, Tenure};
@@ -37,6 +38,11 @@ use crate::{
 const MOSTLY_CHANGED: f64 = 0.5;
 /// How many selectors a reader remembers whose attempts have given way.
 const SELECTORS_SPARED: usize = 4;
+/// By how much a call may outlast its timeout, to hear that the catalog has raised its hold's tenure.
+const RAISED_WITHIN: Duration = Duration::from_secs(1);
+/// That doubles after each miss, so that a slow catalog starves no poll, but at most this often.
+const MAX_RAISE_DOUBLINGS: u32 = 3;
+const RAISING: &str = ", while asking the catalog to hold the staged version until it is closed";
 const UNCONFIRMED: &str = ", while checking that an earlier call's work is still the answer; if that keeps happening, give \
                            a longer timeout, use stage(wait=False), or poll with after=";
 const IN_DOUBT: &str = ", while asking the catalog whether the version that is staged still exists";
@@ -130,6 +136,8 @@ pub(super) struct Attempts {
     errands: Errands<Selector, Finished>,
     /// How many calls have begun.
     calls: AtomicU64,
+    /// How many calls in a row have given up on raising a tenure.
+    missed_raises: AtomicU32,
     /// An attempt gives way to a call that asks for something else, but only once: these may be polled in turn.
     gave_way: Mutex<Vec<Selector>>,
     /// Each staged version has a clone.
@@ -158,8 +166,8 @@ impl Attempts {
             stages: Arc::downgrade(&stages),
             has_warned_of_cast: Once::new(),
         });
-        let (errands, calls, gave_way) = Default::default();
-        Self { source, standing, stager, errands, calls, gave_way, _stages: stages }
+        let (errands, calls, missed_raises, gave_way) = Default::default();
+        Self { source, standing, stager, errands, calls, missed_raises, gave_way, _stages: stages }
     }
 
     pub fn moving_on(&self) -> &MovingOn {
@@ -167,8 +175,38 @@ impl Attempts {
     }
 
     /// Gives the staged version, with the hold that has confirmed it if that was needed. It may be dropped at any time.
-    /// If it can't give an earlier call's work as it is, it sets `setback` to the reason, for a timeout's message.
+    ///
+    /// A call that times out leaves only a lease. So one that has asked for more outlasts its timeout for the answer, and
+    /// drops the work if none comes. See `journal/bugs/short-stage-poll-holds-for-good.md`.
     pub async fn stage(
+        &self,
+        selector: &Selector,
+        wish: (Option<u64>, Tenure),
+        timeout: Duration,
+        what: impl FnOnce() -> String,
+    ) -> Result<(Arc<Stage>, Option<Held>)> {
+        let setback = Mutex::new("");
+        let is_raising = || *setback.lock() == RAISING;
+        let mut call = self.resume_or_begin(selector, wish, timeout, &setback).boxed();
+        let mut answer = tokio::time::timeout(timeout, &mut call).await;
+        if answer.is_err() && is_raising() {
+            let doublings = self.missed_raises.load(Relaxed).min(MAX_RAISE_DOUBLINGS);
+            answer = tokio::time::timeout(RAISED_WITHIN * (1 << doublings), &mut call).await;
+        }
+        drop(call);
+        if let Ok(answer) = answer {
+            self.missed_raises.store(0, Relaxed);
+            return answer;
+        }
+        if is_raising() {
+            self.missed_raises.fetch_add(1, Relaxed);
+            self.errands.forget(selector);
+        }
+        Err(self.source.session().timed_out(timeout, &(what() + *setback.lock())))
+    }
+
+    /// If it can't give an earlier call's work as it is, it sets `setback` to the reason.
+    async fn resume_or_begin(
         &self,
         selector: &Selector,
         (preferred, tenure): (Option<u64>, Tenure),
@@ -234,7 +272,12 @@ impl Attempts {
                         outcome
                     })
                 }
-                outcome if outcome.has_less_than(tenure) => self.errand(call, selector, outcome.kept(tenure)),
+                outcome if outcome.has_less_than(tenure) => {
+                    let earlier = std::mem::replace(&mut *setback.lock(), RAISING);
+                    let (_, outcome) = self.errand(call, selector, outcome.kept(tenure)).await;
+                    *setback.lock() = earlier;
+                    self.errand(call, selector, ready(outcome))
+                }
                 Outcome::Staged { stage, confirmation, .. } => {
                     stage.presence.set_parked(false);
                     break Ok((stage, confirmation.map(|held| *held)));

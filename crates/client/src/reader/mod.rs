@@ -35,7 +35,6 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{Selector, Tenure, VersionInfo, limits::check_name};
@@ -46,7 +45,7 @@ pub use self::{
     last_read::LastRead,
     staged::{Staged, Writing},
 };
-use crate::{Listing, Store, local::NodeError, memory::ViewMemory};
+use crate::{Listing, RollCalls, Store, local::NodeError, memory::ViewMemory};
 
 /// One worker's view of a model. Dropping it takes the view out of its host's demand.
 pub struct Reader {
@@ -91,6 +90,11 @@ impl Reader {
     /// has written them, or has died while it did. That takes a pass over them.
     pub fn finds_overwritten(&self, arrays: &dyn ViewMemory) -> bool {
         self.attempts.standing.finds_overwritten(arrays)
+    }
+
+    /// [`Listing::roll_calls`], if the reader is listed. It has no arrays between calls, so it can't check them itself.
+    pub fn roll_calls(&self) -> Option<RollCalls> {
+        self.listing.as_deref().map(Listing::roll_calls)
     }
 
     /// Whether [`Self::finds_overwritten`] has anything to compare.
@@ -148,7 +152,8 @@ impl Reader {
     /// needs the catalog's answer within its timeout.
     ///
     /// Unless the selector is a number, it leaves a version that can't be read for the one that the selector means by then.
-    /// The version that it returns stays held until that is dropped, as by [`Store::hold`].
+    /// The version that it returns stays held until that is dropped, as by [`Store::hold`]. A call that finds the version
+    /// staged outlasts a short timeout by the catalog's answer to that.
     pub async fn stage(&self, selector: Selector, timeout: Duration) -> Result<Staged> {
         self.stage_preferring(selector, None, Tenure::UntilClosed, timeout).await
     }
@@ -169,10 +174,8 @@ impl Reader {
     ) -> Result<Staged> {
         let (session, model) = (self.attempts.source.session(), &self.attempts.source.wanted.model);
         session.environment.check_running()?;
-        let setback = Mutex::new("");
-        let stage = self.attempts.stage(&selector, (preferred, tenure), timeout, &setback);
-        let what = || self.describe(&selector) + *setback.lock();
-        let staged = Staged::new(&self.attempts, session.within(timeout, what, stage).await?, timeout);
+        let stage = self.attempts.stage(&selector, (preferred, tenure), timeout, || self.describe(&selector));
+        let staged = Staged::new(&self.attempts, stage.await?, timeout);
         session.marks.lock().note_returned(model, staged.version().number);
         Ok(staged)
     }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use reshard_base::timing::PRESENCE_TRUSTED_FOR;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
@@ -16,9 +17,6 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Store, moving_on::LOOK_FOR_REMOVAL_EVERY};
-
-/// How long the catalog's word that a version exists is good for a call that can't wait for another.
-const TRUSTED_FOR: Duration = Duration::from_secs(5);
 
 /// Whether the version of some finished work still exists.
 pub(super) struct Presence {
@@ -98,7 +96,7 @@ impl Presence {
     /// Whether a call that `began` then has neither its own answer from the catalog, nor a recent one.
     pub fn is_in_doubt(&self, began: Instant) -> bool {
         let existed_at = *self.version.existed_at.lock();
-        !self.is_removed() && existed_at < began && existed_at.elapsed() >= TRUSTED_FOR
+        !self.is_removed() && existed_at < began && existed_at.elapsed() >= PRESENCE_TRUSTED_FOR
     }
 
     pub async fn outwait_doubt(&self, began: Instant) {

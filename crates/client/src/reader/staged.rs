@@ -159,6 +159,17 @@ impl Staged {
         }
     }
 
+    /// Whether the destinations hold this version, which takes a pass over them. It is `None` if the reader doesn't know
+    /// what they should sum to: they cast or overlap, or its base isn't this version.
+    pub fn is_in(&self, destinations: &dyn ViewMemory) -> Result<Option<bool>> {
+        let hold = &self.stage.hold;
+        let state = self.standing.base().filter(|it| it.contents.basis.publish == hold.version.publish);
+        let (Some(state), Some(pieces)) = (state, hold.bound.array_pieces()) else { return Ok(None) };
+        destinations.fits(&hold.bound.view)?;
+        let _turn = self.standing.turns.to_read(destinations);
+        Ok(Some(*destinations.sum(pieces, None)? == *state.sums))
+    }
+
     /// The pieces, if the reader patches its arrays and no mirror.
     fn in_place(&self) -> Option<Pieces<'_>> {
         self.stage.hold.bound.array_pieces().filter(|_| !self.standing.has_mirror())

@@ -14,6 +14,7 @@ mod fencing;
 mod health;
 mod lead;
 mod passing;
+mod removals;
 mod revocations;
 mod upgrade;
 mod witness;
@@ -462,6 +463,14 @@ impl CatalogServer {
             }
             CatalogRequest::Vet { scope, subject } => {
                 return self.check_scope(&scope, &[subject]).await.map(|()| CatalogResponse::Done);
+            }
+            CatalogRequest::Change { change: Change::Remove { ref model, version }, .. } => {
+                let removal = removals::Removal { model: model.clone(), version };
+                let response = self.tell_leader(call, Event::Request(call, request, scope)).await?;
+                if !matches!(response, CatalogResponse::Elsewhere(_)) {
+                    removals::outwait_polls(|| self.voter.read(|catalog| removal.is_held(catalog))).await;
+                }
+                return Ok(response);
             }
             CatalogRequest::Change { change: Change::RemoveNode(id), .. } => Some(id),
             _ => None,
