@@ -7,17 +7,20 @@ A rank that was about to get `Full` made every silent lease and every version th
 
 ## Options
 
-Only the last was built.
+The last two were built.
 
 | Option | Verdict |
 |---|---|
 | Only the publisher's own models yield | Another team's dead bucket or vanished reader would stop a trainer. |
 | Compare the version's size with the room | A sparse publish needs a small part of that, and would be refused though it fits. |
 | Compare only the refused extent with the room | A publish that is far too large would take one model after another. |
-| **Each rank says what it has yet to store, and the leader adds that up** | Both all of it and the refused extent must fit. |
+| Each rank says how much it has yet to store, and the leader estimates what versions free | The catalog has no extent's length, and doesn't know where stores have compacted. [Three estimates](bugs/hopeless-publish-still-deletes-due-versions.md) deleted versions in vain. |
+| **Each rank lists its extents, and each store says what room it would have** | Every copy must find a place in a trial. |
 
-The need is a lower bound and the room an upper one, so a publish that could fit is not refused. The catalog has no extent's length: a store frees at most 32 MiB for each extent, or the version's size, and twice that if there are deltas. Consecutive versions [share that](bugs/hopeless-publish-deletes-sparse-due-versions.md).
-So a publish that misses narrowly can still make versions yield in vain.
+The leader orders the models: the publisher's, the others of its credential, and the rest from the largest down. It sends each store the publishes that would end with each of them.
+The store applies its own rules for freeing and compaction to a copy of its index, and answers with its room after each model. It reads and deletes no file.
 
-The first rank to ask knows only its own part. The leader therefore waits until each rank has asked or closed, for 4 s at most. It then takes the publisher's model, the others of its credential, and the rest from the largest down,
-until they could be enough. Nothing more yields for 5 s, since the stores report the freed room late.
+The first rank to ask knows only its own part, so nothing yields until each rank has asked or closed, for a minute at most. The leader then places all lacking copies on trial, each extent's on different hosts.
+The fewest models that make this succeed yield. Nothing more does for 5 s, while the stores free the room.
+
+A store that doesn't answer the leader has no room in the trial, but the publish goes on waiting if that store could make the difference.

@@ -15,15 +15,19 @@ The leader counted the room of the store that the writer couldn't reach. It [saw
 
 ## Fix
 
-A rank names the hosts that don't answer it, and their room doesn't count. A model's versions of one layout share a base whatever lies between them.
+A rank names the hosts that don't answer it, and their room doesn't count. A third estimate of what versions free still counted a base on which a retained version rested, so the estimate is gone.
+[The stores now say what room they would have](../yielding-room.md), and the leader places every lacking copy on trial. Nothing yields unless all have a place.
 
-**Open:** the first version of each model still counts with its base, though a retained version may rest on that. So a publish that misses by less than twice the yielding models' size can make them yield in vain.
-Only the stores know where they have compacted. Leaving the base out would refuse publishes that could fit, so the leader must ask them. That isn't built.
+**Open:** versions must be deleted before the publish can use their room, so it can still fail afterwards:
+
+- A rank is over a minute late, and its part doesn't fit. Waiting longer would let a dead bucket fail the ranks that are on time.
+- Another publish takes the room, or the ranks spread their copies over uneven stores worse than the trial did.
+- Repair's extent is longer than its version's mean, or a store or rank still runs release 0.5.
 
 ## Test
 
-`the_room_of_a_store_that_the_rank_cannot_reach_does_not_count` and `versions_that_share_a_base_free_it_only_once`, in `crates/proto/tests/proto/room.rs`. `a_base_that_a_retained_version_rests_on_counts_as_no_room` is expected to fail.
+`python/tests/faults/test_yielding.py` runs real nodes, and `crates/proto/tests/proto/room.rs` has the leader's rules. There, `nor_if_one_of_its_ranks_is_a_minute_late` is expected to fail.
 
 ## Cost
 
-If a deleted dense version lies between two sparse ones that would yield, the leader counts too little, and may refuse a publish that could fit.
+A publish that finds the stores full has each asked one question. Its ranks wait for each other for up to a minute, where it was 4 s. The trial allows 4% and 20 KiB for each file, a little more than it takes, so a publish that would fill the last 1% may be refused.

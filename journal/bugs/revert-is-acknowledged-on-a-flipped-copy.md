@@ -16,12 +16,20 @@ Reading back and the scrub skipped copies that have no file. Only a read found t
 
 A copy with no file is checked in memory wherever a file would be read back: for a revert, for saving, and by the scrub. `--trust-disk` doesn't excuse it from a revert's check. A damaged whole copy keeps its bytes in quarantine, and repair takes the right chunks from each holder.
 
-`pin` and `status --check` read no copies, on disk or in memory. For them, damage counts as a copy until the scrub finds it. Two copies in memory that are damaged in the same chunk or the same delta aren't pieced together.
+`pin` has the stores make a revert's check, and returns once repair has mended what that found. It differs from a revert in three ways:
+
+- The pin is logged first. Checking first would let retention delete the version after a `Timeout`.
+- It doesn't wait for a store that is down or has disk trouble. `status` shows that fault already, and a cluster of two stores could otherwise pin nothing.
+- A new version isn't read again for 1 s for each 50 MB of it, and 30 s at most. Otherwise a pin that follows each step would have the whole model read once more in each. Such a pin, like a publish's `pin=`, is as safe as `commit.wait()`. The first rule counted fractions of a second too, and so missed damage to small models in some runs of the tests.
+
+[`status --check` still reads no copies](check-passes-on-unread-damage.md). Two copies in memory that are damaged in the same chunk or the same delta aren't pieced together.
 
 ## Test
 
-`test_a_revert_mends_flipped_copies_that_have_no_file` in `python/tests/faults/test_flipped_bits.py`, and `crates/store/src/chain_tests/flips.rs`.
+`test_a_revert_mends_flipped_copies_that_have_no_file` in `python/tests/faults/test_flipped_bits.py`, and `crates/store/src/chain_tests/flips.rs`. The tests of pins are beside the first, and in `test_lost_versions.py`.
 
 ## Cost
 
 With memory durability, a revert and the saving of a sparse version make one more pass over the chain, and the scrub reads memory at its usual pace. A damaged copy takes memory beyond the budget until it is replaced.
+
+A pin of an older version takes as long as reading that version from the stores' disks, though its name moves at once.

@@ -62,7 +62,7 @@ pub struct PinArgs {
 
 pub async fn pin(PinArgs { model, version, name, moving, client }: PinArgs) -> Result<()> {
     let store = client.connect().await?;
-    let version = store.pin_selected(&model, version, &name, moving, client.timeout()).await?;
+    let version = store.pin_selected(&model, version, &name, moving, client.bulk_timeout()).await?;
     let json = json!({ "model": model, "version": version, "pin": name });
     client.format.announce(json, || format!("Pinned version {version} of {model:?} as {name:?}."))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use reshard_base::{Error, ErrorCode, ErrorKind, FeatureLevel, Result};
 use reshard_net::Role;
-use reshard_proto::{Selector, catalog::Change};
+use reshard_proto::{Selector, catalog::Change, message::CatalogRequest};
 use reshard_session::Lease;
 
 use crate::{FOREVER, Store};
@@ -13,6 +13,8 @@ use crate::{FOREVER, Store};
 impl Store {
     /// Keeps a version from now until [`Self::unpin`], and names it once it is saved. A name that is on another version is
     /// a conflict. After a `Timeout` the version may still get the name.
+    ///
+    /// It returns once the stores that are up have read the version back, and repair has mended what they found.
     pub async fn pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
         self.pin_selected(model, Selector::Number(version), name, false, timeout).await.map(drop)
     }
@@ -34,6 +36,9 @@ impl Store {
         self.check_role(Role::Writer)?;
         // Before the second level, the catalog takes no pin for an unsaved version.
         let is_logged_at_once = || *self.session().feature_level().borrow() >= FeatureLevel::SECOND;
+        let mut awaited = format!(
+            "a version of model {model:?} to be saved and pinned; the catalog may still make the change"
+        );
         let work = async {
             let (version, lease) = match selector {
                 Selector::Number(number) if is_logged_at_once() => (number, None),
@@ -48,14 +53,18 @@ impl Store {
             };
             self.change(change, FOREVER).await.map_err(as_loss)?;
             OptionFuture::from(lease.map(Lease::release)).await;
-            self.wait_saved_or_replaced(model, version).await.map(|()| version)
+            self.wait_saved_or_replaced(model, version).await?;
+            if is_logged_at_once() {
+                awaited =
+                    format!("the stores to read version {version} of model {model:?} back; the pin is set");
+                let verify = |_| CatalogRequest::Verify { model: model.to_owned(), version };
+                self.session().call_once(verify, |what| awaited = format!("{what}; the pin is set")).await?;
+            }
+            Ok(version)
         };
-        let what = || {
-            format!(
-                "waiting for a version of model {model:?} to be saved and pinned; the catalog may still make the change"
-            )
-        };
-        self.session().within(timeout, what, Box::pin(work)).await
+        let answer = tokio::time::timeout(timeout, Box::pin(work)).await;
+        let what = format!("waiting for {awaited}");
+        answer.map_err(|_| self.session().timed_out(timeout, &what))?
     }
 
     /// Removes a pin.

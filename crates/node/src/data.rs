@@ -94,6 +94,10 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
                 working(connection, Box::pin(store(node, Some(id))?.verifier.read_back_all(&parts))).await?;
             reply(connection, DataResponse::Unsound(failed), &[]).await
         }
+        Forecast { store: id, deletions } => {
+            let room = working(connection, Box::pin(store(node, Some(id))?.forecast(deletions))).await?;
+            reply(connection, DataResponse::Room(room), &[]).await
+        }
         Witness => {
             working(connection, Box::pin(node.session.call(&CatalogRequest::Ping))).await?;
             reply(connection, DataResponse::Done, &[]).await
@@ -195,6 +199,7 @@ fn meant_store(request: &DataRequest) -> Option<NodeId> {
         | CatchUp { store, .. }
         | Confirm { store, .. }
         | ReadBack { store, .. }
+        | Forecast { store, .. }
         | Repair { store, .. }
         | Archive { store, .. } => Some(*store),
         _ => None,

@@ -64,7 +64,9 @@ impl Needs {
             }
             Align { publish, .. } => needs(Writer, [Subject::Group(publish.group)]),
             Receipt(receipt) => needs(Writer, [Subject::Group(receipt.publish.group)]),
-            Awaited { model, .. } | Revert { model, .. } => needs(Writer, [named(model)]),
+            Awaited { model, .. } | Revert { model, .. } | Verify { model, .. } => {
+                needs(Writer, [named(model)])
+            }
             ReleaseSilent { model } | Promote { model, .. } => needs(Admin, [named(model)]),
             Change { change, .. } => Self::of_change(change, access),
             Heartbeat(beat) => Self::of_heartbeat(beat, from_store),
@@ -170,6 +172,7 @@ impl Needs {
                 needs(Node, [Subject::Cluster])
             }
             ReadExtent { .. }
+            | Forecast { .. }
             | Archive { .. }
             | ReadChunk { .. }
             | ReadChunkScraps { .. }

@@ -198,20 +198,26 @@ impl Files {
 
     /// How much more could be written beside the headroom, if the spares and the freed files made way.
     pub fn free_bytes(&self) -> Result<u64> {
+        self.free_bytes_after(0, self.headroom.bytes())
+    }
+
+    /// The same once files of so many bytes have gone, with this headroom.
+    pub fn free_bytes_after(&self, gone_bytes: u64, headroom_bytes: u64) -> Result<u64> {
         let space = self.disk.space()?;
         let bytes = |slots: &Mutex<Vec<Slot>>| slots.lock().iter().map(Slot::bytes).sum::<u64>();
-        let idle = bytes(&self.spares) + bytes(&self.condemned);
+        let idle = bytes(&self.spares) + bytes(&self.condemned) + gone_bytes;
         let in_budget = self.budget.limit().saturating_sub(self.used().saturating_sub(idle));
-        let in_budget = in_budget.saturating_sub(self.headroom.bytes());
-        Ok(in_budget.min((space.free_bytes + idle).saturating_sub(self.bytes_to_leave(&space, 0))))
+        let on_disk =
+            (space.free_bytes + idle).saturating_sub(Self::bytes_to_leave(&space, 0, headroom_bytes));
+        Ok(in_budget.saturating_sub(headroom_bytes).min(on_disk))
     }
 
     /// What a write must leave free on the file system. One with credit may take half of the reserve, and any other
     /// leaves as much more as a base needs beside that half.
-    fn bytes_to_leave(&self, space: &Space, credit_bytes: u64) -> u64 {
+    fn bytes_to_leave(space: &Space, credit_bytes: u64, headroom_bytes: u64) -> u64 {
         let reserve = reserve_bytes(space);
         match credit_bytes {
-            0 => reserve + self.headroom.bytes().saturating_sub(reserve / 2),
+            0 => reserve + headroom_bytes.saturating_sub(reserve / 2),
             _ => reserve - credit_bytes.min(reserve / 2),
         }
     }
@@ -338,7 +344,8 @@ impl Files {
         let files_to_leave = if credit_bytes == 0 { RESERVE_FILES } else { RESERVE_FILES / 2 };
         loop {
             let space = self.disk.space()?;
-            let usable_bytes = space.free_bytes.saturating_sub(self.bytes_to_leave(&space, credit_bytes));
+            let bytes_to_leave = Self::bytes_to_leave(&space, credit_bytes, self.headroom.bytes());
+            let usable_bytes = space.free_bytes.saturating_sub(bytes_to_leave);
             let usable_files =
                 space.free_files.map_or(u64::MAX, |free| free.get().saturating_sub(files_to_leave));
             if usable_bytes < bytes {

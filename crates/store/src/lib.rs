@@ -145,6 +145,11 @@ impl Store {
         self.compactor.standing()
     }
 
+    /// The room that it would have after each round of deletions.
+    pub async fn forecast(&self, deletions: reshard_proto::message::Deletions) -> Result<Vec<u64>> {
+        self.compactor.blocking(move |compactor| compactor.forecast(&deletions)).await
+    }
+
     /// What operators and the leader are told of a disk that is slow, hangs or fails.
     pub fn disk_trouble(&self) -> Option<DiskTrouble> {
         self.chains.disk_trouble()

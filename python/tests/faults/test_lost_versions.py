@@ -29,9 +29,9 @@ class Job:
         self.weights[::101] += 1
         return self.writer.publish()
 
-    def spoil_bases(self) -> None:
+    def spoil_bases(self, copies: int = 2) -> None:
         """Overwrite the same half MiB of each, and leave no sign of that in the file's times."""
-        for host in self.stores:
+        for host in self.stores[:copies]:
             host.node.send_signal(signal.SIGSTOP)
             os.waitpid(host.node.pid, os.WUNTRACED)
             files = [(it, it.stat()) for it in host.folder.glob("extents/*.extent")]
@@ -72,14 +72,38 @@ def test_all_versions_on_a_lost_base_are_lost_without_an_attempt_for_each(make_c
     assert 0 < log.count("no store that answers has") < log.count("can't be repaired")
 
 
-@known_bug("version-that-readers-have-is-lost", certain=True)
-def test_a_version_that_a_reader_has_is_saved(make_cluster):
+def test_a_pin_mends_a_damaged_file(make_cluster):
+    job = Job(make_cluster)
+    job.spoil_bases(1)
+    job.store.pin("m", 5, "best", timeout=PATIENCE)
+    job.stores[1].stop()
+    assert (job.store.get("m", "w", "best", timeout=PATIENCE) == job.weights).all()
+
+
+def test_two_damaged_copies_lose_even_a_saved_version_and_a_pin_says_so(make_cluster):
+    job = Job(make_cluster)
+    job.spoil_bases()
+    with pytest.raises(reshard.Lost, match="beyond repair"):
+        job.store.pin("m", 5, "best", timeout=PATIENCE)
+
+
+@known_bug("check-passes-on-unread-damage")
+def test_the_check_fails_while_copies_are_damaged(make_cluster):
+    job = Job(make_cluster)
+    job.spoil_bases()
+    assert not job.cluster.is_healthy()
+
+
+@pytest.mark.parametrize(
+    "copies", [1, pytest.param(2, marks=known_bug("version-that-readers-have-is-lost", certain=True))]
+)
+def test_a_version_that_a_reader_has_is_saved(make_cluster, copies):
     job = Job(make_cluster)
     reader = job.reader()
     reader.fetch(timeout=PATIENCE)
     (commit,) = job.commit_unsaved(1)
     reader.fetch(6, timeout=PATIENCE)
-    job.spoil_bases()
+    job.spoil_bases(copies)
     job.restart_stores()
     assert commit.wait(PATIENCE) == 6
 

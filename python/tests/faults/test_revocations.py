@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from known import known_bug
 
 import reshard
 
@@ -338,3 +339,14 @@ def test_a_revocation_does_not_count_on_a_voter_that_was_just_killed(make_cluste
     (second if leader is first else first).stop()
     ran = cluster.cli("credential", "revoke", third.url_file, timeout=10)
     assert ran.returncode != 0, ran
+
+
+@known_bug("credential-outlives-its-use")
+def test_a_store_that_is_cut_off_from_the_catalog_serves_no_revoked_credential(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "bare"]).up()
+    url, worker = issue(cluster, "reader", "team"), Remote(cluster.hosts[-1])
+    publish(cluster.connect(), "m", 7)
+    worker(f"held = reshard.connect({url.read_text()!r}).hold('m')\nheld.get('w')")
+    cluster.cut(cluster.hosts[:1], cluster.hosts[1:])
+    revoke(cluster, url)
+    assert worker("int(held.get('w', timeout=5)[0])") != "7"

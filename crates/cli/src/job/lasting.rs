@@ -111,7 +111,7 @@ async fn restore_all(
         }
         let version = outcome?;
         for pin in pins {
-            store.move_pin(model, version, &pin, client.timeout()).await?;
+            store.move_pin(model, version, &pin, client.bulk_timeout()).await?;
         }
         Result::Ok(())
     };

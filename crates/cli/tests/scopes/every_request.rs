@@ -75,6 +75,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         | AwaitSaved(_)
         | Archiving { .. }
         | MakeRoom { .. }
+        | Verify { .. }
         | Resolve { .. }
         | Release(_)
         | ReleaseSilent { .. }
@@ -106,6 +107,7 @@ fn from_node(request: &DataRequest) -> Gets {
         | ReadScraps { .. } => Gets::Refusal,
         Witness
         | ReadBack { .. }
+        | Forecast { .. }
         | Archive { .. }
         | Survey { .. }
         | ReadChunk { .. }
@@ -200,6 +202,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Fleets,
         Quotas,
         ArchivedModels,
+        Verify { model: model(), version: 1 },
         WaitApplied { model: model(), version: 1, among: reshard_proto::Among::count(1), within_ms: 0 },
         Follow(message::FollowerReport {
             site: None,
@@ -315,6 +318,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         put(Seal::of(ExtentId { publish: own, index: 0 }, b"x"), Some(descent)),
         CatchUp { store, state, holders: vec![] },
         ReadBack { store, parts: vec![] },
+        Forecast { store, deletions: Default::default() },
         Confirm { store, publish, extents: vec![], durability, occasion: message::Occasion::Revert },
         Witness,
         Repair { store, order },

@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::{
-    Result,
+    FeatureLevel, Result,
     timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
 };
 use reshard_proto::{
     Copies, Durability, ExtentId, Footprint, Place, Placed, PublishId,
-    message::{Base, Lack},
+    message::{Base, Lack, Unstored},
     placement::{StoreEntry, Wish},
 };
 use reshard_session::Effort;
@@ -117,10 +117,11 @@ impl Extent {
                 break;
             };
             let error = shortfall.error();
-            let (elapsed, lack) = (began.elapsed(), self.lack(&shortfall, durability));
+            self.note_copies(shortfall.holders.clone());
+            let elapsed = began.elapsed();
+            let make_room = async || self.rank().make_room(self.lack(&shortfall, durability)).await;
             if !waiting.goes_on(&shortfall, elapsed)
-                && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, self.rank().make_room(lack)))
-                    .await
+                && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, make_room())).await
             {
                 return Err(error);
             }
@@ -128,30 +129,28 @@ impl Extent {
             sleep(ROUND_PAUSE).await;
         }
         self.rank().session.note_success(Effort::Put(self.index()));
-        self.rank().outlook.lock().unstored_bytes.remove(&self.index());
+        self.rank().outlook.lock().unstored.remove(&self.index());
         self.whole.release();
         Ok(takers)
     }
 
-    /// The least that a copy takes.
-    fn copy_bytes(&self) -> u64 {
-        self.offer.delta().map_or(self.offer.seal.len.into(), |delta| delta.len() as u64)
-    }
-
-    /// Notes that so many hosts have it, and returns how many more a commit needs at least.
-    pub fn note_copies(&self, stored: usize) -> u32 {
+    /// Notes that these hosts have it, and so how many more a commit needs at least.
+    pub fn note_copies(&self, holders: Vec<String>) {
+        let chain = self.offer.link.iter().flat_map(|link| &link.parent.holders).map(|holder| holder.id);
+        let delta = self.offer.delta().map(|delta| (delta.len() as u32, chain.collect()));
         let mut outlook = self.rank().outlook.lock();
-        let lacking =
-            if self.is_whole() { outlook.copies } else { Copies::TWO }.count().saturating_sub(stored);
-        outlook.unstored_bytes.insert(self.index(), lacking as u64 * self.copy_bytes());
-        lacking as u32
+        let needed = if self.is_whole() { outlook.copies } else { Copies::TWO };
+        let copies = needed.count().saturating_sub(holders.len()) as u8;
+        outlook.unstored.insert(self.index(), Unstored { len: self.offer.seal.len, delta, holders, copies });
     }
 
     fn lack(&self, shortfall: &Shortfall, durability: Durability) -> Lack {
-        let (rank, copies) = (self.rank().rank, self.note_copies(shortfall.holders.len()));
-        let bytes = self.rank().outlook.lock().unstored_bytes.values().sum();
-        let (holders, silent) = (shortfall.holders.clone(), shortfall.silent_hosts());
-        Lack { rank, durability, bytes, extent_bytes: self.copy_bytes(), holders, copies, silent }
+        // A leader of release 0.5 takes no long request.
+        let lists_all = *self.rank().session.feature_level().borrow() >= FeatureLevel::SECOND;
+        let outlook = self.rank().outlook.lock();
+        let listed = outlook.unstored.iter().filter(|(index, _)| lists_all || **index == self.index());
+        let extents = listed.map(|(_, extent)| extent.clone()).collect();
+        Lack { rank: self.rank().rank, durability, extents, silent: shortfall.silent_hosts() }
     }
 
     /// How long it should take, to judge by the last whole extents.

@@ -130,7 +130,7 @@ impl Upload {
                     let packed = packed.ok_or_else(|| rank.ended())?;
                     to_arrive -= 1;
                     let extent = Extent::new(rank.clone(), publish, packed);
-                    extent.note_copies(0);
+                    extent.note_copies(Vec::new());
                     queue.waiting.push_back((extent, Takers::default()));
                 }
                 Some(()) = OptionFuture::from(reporting.as_mut()) => reporting = None,

@@ -104,10 +104,11 @@ fn check_lifeline(request: &CatalogRequest, from: &str) -> Result<()> {
 fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
     use CatalogRequest::*;
     let has_long_part = match request {
+        MakeRoom { .. } => true,
         Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => true,
         WaitApplied { .. } | Revocations { .. } | Clients(_) => true,
         Attend { .. } | Align { .. } | AwaitSaved(_) | Archiving { .. } | Awaited { .. } => false,
-        Resolve { .. } | Keep { .. } | MakeRoom { .. } | Lifeline(_) | ReleaseSilent { .. } => false,
+        Resolve { .. } | Keep { .. } | Verify { .. } | Lifeline(_) | ReleaseSilent { .. } => false,
         SilentHolds | Ping | Release(_) | Watch { .. } | WatchPin { .. } | Upcoming { .. } => false,
         Layout(_)
         | Latest { .. }

@@ -27,6 +27,8 @@ use super::{
 /// The longest that a store may take to confirm a publish's extents. It may have to read all of its share of the model,
 /// and one that is dead or whose disk is stuck fails much sooner.
 const CONFIRM_DEADLINE: Duration = Duration::from_secs(30 * 60);
+/// The longest that it may take to tell its room, which it reads no file for.
+const FORECAST_DEADLINE: Duration = Duration::from_secs(5);
 /// The longest that it may take to archive an extent, beside others and on a thin link. It gives up on a silent bucket itself.
 const UPLOAD_DEADLINE: Duration = Duration::from_secs(30 * 60);
 
@@ -118,6 +120,13 @@ impl<'a> Term<'a> {
                 let failed = |response| expect!(response, DataResponse::Unsound(extents) => extents);
                 self.ask(store, request, CONFIRM_DEADLINE, move |it| {
                     Event::ReadBack(ticket, it.and_then(failed))
+                })
+            }
+            Action::Forecast { ticket, store, deletions } => {
+                let request = DataRequest::Forecast { store: store.id, deletions };
+                let room = |response| expect!(response, DataResponse::Room(bytes) => bytes);
+                self.ask(store, request, FORECAST_DEADLINE, move |it| {
+                    Event::Forecast(ticket, it.and_then(room))
                 })
             }
             Action::Archive { ticket, store, order } => {

@@ -144,6 +144,7 @@ impl CatalogServer {
                 | DataRequest::Witness
                 | DataRequest::Confirm { .. }
                 | DataRequest::ReadBack { .. }
+                | DataRequest::Forecast { .. }
                 | DataRequest::Repair { .. }
         ) {
             return Err(Error::invalid("a voter passes on only the leader's questions"));

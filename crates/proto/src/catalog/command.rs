@@ -220,7 +220,7 @@ pub struct Commit {
     pub publish: PublishId,
     /// What its ranks gave, merged.
     pub options: PublishOptions,
-    /// The leader's wall clock. It is only shown, never compared.
+    /// The leader's wall clock. No entry's effect depends on it.
     pub time_ms: u64,
     /// How every extent is stored, at least.
     pub durability: Durability,

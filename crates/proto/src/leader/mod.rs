@@ -15,6 +15,7 @@ mod census;
 mod confirming;
 mod crowded;
 mod draining;
+mod fitting;
 mod fleet;
 mod holds;
 mod keepers;
@@ -38,6 +39,7 @@ mod status;
 mod surplus;
 mod thinning;
 mod timeline;
+mod verifying;
 mod watchers;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -54,7 +56,7 @@ use crate::{
     Durability, ExtentId, HoldId, Holders, Peer, PublishId, Time,
     catalog::{self, Catalog, Command, NewGroup, Outcome},
     limits::{check_name, check_pin},
-    message::{ArchiveOrder, CatalogRequest, CatalogResponse, Occasion, UnsavedPart, Uploaded},
+    message::{ArchiveOrder, CatalogRequest, CatalogResponse, Deletions, Occasion, UnsavedPart, Uploaded},
     placement::Racks,
     salvage::RepairOrder,
 };
@@ -97,6 +99,8 @@ pub enum Event {
     Unproven(Ticket),
     /// A store has read extents back, and these have failed.
     ReadBack(Ticket, Result<Vec<ExtentId>>),
+    /// A store has said how much room each round of deletions would leave it.
+    Forecast(Ticket, Result<Vec<u64>>),
     /// A store has uploaded a part of a version, or hasn't.
     Uploaded(Ticket, Result<Uploaded>),
 }
@@ -124,6 +128,8 @@ pub enum Action {
     },
     /// Have exactly this store read its parts of unsaved versions back, then send [`Event::ReadBack`].
     ReadBack { ticket: Ticket, store: Peer, parts: Vec<UnsavedPart> },
+    /// Ask exactly this store what room the deletions would leave it, then send [`Event::Forecast`].
+    Forecast { ticket: Ticket, store: Peer, deletions: Deletions },
     /// Have exactly this store upload a part of a version, then send [`Event::Uploaded`].
     Archive { ticket: Ticket, store: Peer, order: Box<ArchiveOrder> },
     /// Have exactly this store check or make its copy of the extent, then send [`Event::Answered`].
@@ -135,7 +141,7 @@ pub enum Action {
 pub struct Clock {
     /// For leases and timeouts.
     pub now: Time,
-    /// The wall clock, only to stamp commits.
+    /// The wall clock, to stamp commits and to tell their age.
     pub unix_ms: u64,
 }
 
@@ -161,6 +167,8 @@ enum Pending {
     Archive(String, NodeId),
     Archived(String),
     Revert(Call, NodeId),
+    Verify(Call, NodeId),
+    Forecast(room::Claimant, NodeId),
     Repair(ExtentId),
     Move(ExtentId),
     Check(ExtentId),
@@ -234,6 +242,7 @@ struct State {
     saves: saving::Saves,
     archiving: archiving::Archiving,
     reverts: reverting::Reverts,
+    verifications: verifying::Verifications,
     drains: draining::Drains,
     watchers: watchers::Watchers,
     holds: holds::Holds,
@@ -262,6 +271,7 @@ impl Leader {
             saves: Default::default(),
             archiving: Default::default(),
             reverts: Default::default(),
+            verifications: Default::default(),
             drains: Default::default(),
             watchers: watchers::Watchers::new(term),
             holds: Default::default(),
@@ -307,6 +317,7 @@ impl Leader {
             | Event::Sealed(ticket, _)
             | Event::Unproven(ticket)
             | Event::ReadBack(ticket, _)
+            | Event::Forecast(ticket, _)
             | Event::Uploaded(ticket, _)
             | Event::Answered(ticket, _) => {
                 if let Some(pending) = step.outbox.pending.remove(&ticket) {
@@ -368,10 +379,9 @@ impl State {
             | ReleaseSilent { .. }
             | Release(_) => self.holds.request(step, call, request, scope)?,
             MakeRoom { group, lack } => {
-                let may_come =
-                    self.room.make(step, (&self.nodes, &self.holds, &self.publishes), (group, &scope), lack);
-                step.reply(call, Ok(CatalogResponse::RoomMayCome(may_come)));
+                self.room.make(step, (&self.nodes, &self.holds, &self.publishes), (call, group, &scope), lack)
             }
+            Verify { model, version } => self.verifications.begin(step, &self.nodes, call, (model, version)),
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
             Census => self.censuses.begin(step, call),
             Clients(list) => {
@@ -624,6 +634,12 @@ impl State {
             (Pending::Revert(call, store), Event::Answered(ticket, result)) => {
                 self.reverts.confirmed(step, &self.nodes, &self.repair, call, (ticket, store, result))
             }
+            (Pending::Verify(call, store), Event::Answered(ticket, result)) => {
+                self.verifications.answered(step, &self.nodes, &self.repair, call, (ticket, store, result))
+            }
+            (Pending::Forecast(claimant, store), Event::Forecast(_, room)) => {
+                self.room.answered(step, &self.holds, claimant, store, room)
+            }
             (Pending::Repair(extent), Event::Answered(_, result)) => {
                 if let Some(store) = self.repair.last_resort(extent)
                     && result.as_ref().is_err_and(|error| error.kind == ErrorKind::Full)
@@ -677,6 +693,8 @@ impl State {
         self.publishes.hangup(call);
         self.saves.hangup(call);
         self.reverts.hangup(call);
+        self.verifications.hangup(call);
+        self.room.hangup(call);
         self.drains.hangup(call);
         self.watchers.hangup(call);
     }
@@ -705,6 +723,7 @@ impl State {
         self.rollouts.tick(step);
         self.archiving.advance(step, &self.nodes, &self.repair);
         self.reverts.settle(step, &self.nodes, &self.repair);
+        self.verifications.settle(step, &self.nodes, ..);
         self.drains.settle(step, &self.nodes);
         self.surplus.tick(step, &self.nodes, &self.publishes);
     }

@@ -381,6 +381,11 @@ impl Nodes {
         })
     }
 
+    /// Whether the node is known to run a release that doesn't reach this level.
+    pub fn is_below(&self, id: NodeId, level: crate::FeatureLevel) -> bool {
+        self.heard.get(&id).is_some_and(|node| node.feature_levels.highest < level)
+    }
+
     /// How a store that runs is doing.
     pub fn standing(&self, step: &Step, id: NodeId) -> Option<&Standing> {
         self.heard.get(&id).filter(|_| self.is_storing(step, id)).map(|node| &node.standing)

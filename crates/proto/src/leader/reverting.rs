@@ -193,7 +193,7 @@ impl Reverts {
     }
 }
 
-fn is_lost(step: &Step, nodes: &Nodes, repair: &Repair, version: &Version) -> bool {
+pub(super) fn is_lost(step: &Step, nodes: &Nodes, repair: &Repair, version: &Version) -> bool {
     (0..).zip(&*version.extents).any(|(index, placed)| {
         let extent = ExtentId { publish: version.info.publish, index };
         // The first question is much the cheaper, and settles nearly every extent.
@@ -215,6 +215,6 @@ fn sharing_a_host(step: &Step, extents: &[Placed]) -> Option<String> {
     Some(format!("{first} and {second} are on one host"))
 }
 
-fn name(step: &Step, store: NodeId) -> String {
+pub(super) fn name(step: &Step, store: NodeId) -> String {
     format!("store {store} at {}", step.catalog.address(store))
 }

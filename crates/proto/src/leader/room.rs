@@ -1,7 +1,7 @@
 //! Having silent leases, and versions that only an archive keeps, yield their room to a publish or to repair.
 //!
-//! Yielding deletes versions. So nothing yields unless the publish could then fit, by an upper bound on the room and a
-//! lower bound on its need, and the publisher's own models go first. `journal/yielding-room.md` has the reasons.
+//! Yielding deletes versions. So the stores first say what room that would leave them, and nothing yields unless every copy
+//! then has a place. The publisher's own models go first. `journal/yielding-room.md` has the reasons.
 
 use std::{
     cmp::Reverse,
@@ -9,36 +9,40 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{FeatureLevel, NodeId, Scope};
-use reshard_plan::MAX_EXTENT_BYTES;
+use reshard_base::{FeatureLevel, NodeId, Result, Scope, timing::STORES_UNREACHABLE_FOR};
 
-use super::{Pending, Step, holds::Holds, nodes::Nodes, predecessor, publishing::Publishes};
+use super::{
+    Action, Call, Pending, Step, fitting::fits, holds::Holds, nodes::Nodes, predecessor,
+    publishing::Publishes,
+};
 use crate::{
-    Durability, ExtentId, HoldId, Tenure, Time,
+    Durability, ExtentId, HoldId, Peer, PublishId, Tenure, Time,
     catalog::{Command, Version},
-    message::Lack,
-    sizing::max_file_bytes,
+    message::{CatalogResponse, Deletions, Lack, Unstored},
 };
 
 /// How long the stores may take to free a version that has yielded, and to say so.
 const FREED_WITHIN: Duration = Duration::from_secs(5);
-/// How long the first rank that lacks room waits for the others to say what they lack.
-const RANKS_ASK_WITHIN: Duration = Duration::from_secs(4);
-/// What a rank has said counts for this long. It asks again sooner.
+/// How long the first rank that lacks room waits for the others to say what they lack: half of what it waits in all.
+const RANKS_ASK_WITHIN: Duration = Duration::from_secs(STORES_UNREACHABLE_FOR.as_secs() / 2);
+/// A rank that still lacks room asks again sooner than this.
 const LACK_LASTS: Duration = Duration::from_secs(8);
-
-/// A store compacts a chain of short deltas less often than this.
-const DELTAS_PER_BASE: u64 = 16;
+/// So many models are tried one by one. Each further try doubles their number, which bounds the stores' work.
+const MODELS_TRIED_SINGLY: usize = 8;
+/// More stores than have, or are to get, any one extent.
+const MAX_STORES_NAMED: usize = 8;
 
 /// What could go of one model.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Surplus {
     leases: Vec<HoldId>,
     has_archived: bool,
-    /// The most that each store frees if those yield.
-    bytes_now: BTreeMap<NodeId, u64>,
-    /// The same for the versions that go once reads have ended or fallen silent, and later versions are saved.
-    bytes_later: BTreeMap<NodeId, u64>,
+    /// The publishes that end if those yield.
+    now: BTreeSet<PublishId>,
+    /// What they have stored, which only orders the models.
+    bytes: u64,
+    /// Those that end once reads have ended or fallen silent, and later versions are saved.
+    later: BTreeSet<PublishId>,
 }
 
 /// What the ranks of one publish lack.
@@ -46,54 +50,152 @@ struct Surplus {
 struct Need {
     sequence: u64,
     since: Time,
-    by_rank: BTreeMap<u32, (Time, u64)>,
+    by_rank: BTreeMap<u32, (Time, Vec<Unstored>)>,
+    /// Whether no rank is waited for any more.
+    is_known: bool,
+}
+
+/// Who wants room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claimant {
+    Group(u64),
+    Repair,
+}
+
+/// One question to the stores.
+#[derive(Debug, Default)]
+struct Inquiry {
+    calls: Vec<Call>,
+    /// What the one who began it lacks.
+    lack: Lack,
+    /// In the order in which they would yield.
+    models: Vec<(String, Surplus)>,
+    /// How many of them have yielded after each round, from none on. One more round has all that goes later.
+    counts: Vec<usize>,
+    awaited: BTreeSet<NodeId>,
+    /// Each store's room after each round.
+    room: BTreeMap<NodeId, Vec<u64>>,
+    /// The stores that have failed to answer.
+    unknown: BTreeSet<NodeId>,
+}
+
+impl Inquiry {
+    fn new(step: &Step, holds: &Holds, (own, scope): (Option<&str>, &Scope), lack: Lack) -> Self {
+        let mut models =
+            Vec::from_iter(surplus(step, holds).into_iter().map(|(name, it)| (name.to_owned(), it)));
+        models.sort_by_cached_key(|(name, it)| {
+            (it.now.is_empty(), Some(name.as_str()) != own, !scope.has(name), Reverse(it.bytes))
+        });
+        let all = models.partition_point(|(_, it)| !it.now.is_empty());
+        let counts = (0..=all).filter(|it| *it <= MODELS_TRIED_SINGLY || it.is_power_of_two() || *it == all);
+        Self { lack, models, counts: counts.collect(), ..Self::default() }
+    }
+
+    fn ask(&mut self, step: &mut Step, nodes: &Nodes, claimant: Claimant, id: NodeId) {
+        // Release 0.5 can't tell, and may have any amount.
+        if nodes.is_below(id, FeatureLevel::SECOND) {
+            self.room.insert(id, vec![u64::MAX; self.counts.len() + 1]);
+            return;
+        }
+        let spans = [0].iter().chain(&self.counts).zip(&self.counts);
+        let now = spans
+            .map(|(from, to)| self.models[*from..*to].iter().flat_map(|(_, it)| &it.now).copied().collect());
+        let later = self.models.iter().flat_map(|(_, it)| &it.later).copied().collect();
+        let continued = self.lack.extents.iter().filter(|it| it.delta.iter().any(|(_, on)| on.contains(&id)));
+        let transfers = self.lack.extents.iter().map(|it| it.delta.as_ref().map_or(it.len, |(len, _)| *len));
+        let deletions = Deletions {
+            rounds: now.chain([later]).collect(),
+            durability: self.lack.durability,
+            base_len: continued.map(|it| it.len).max().unwrap_or(0),
+            transfer_len: transfers.max().unwrap_or(0),
+        };
+        let store = Peer { id, address: step.catalog.address(id) };
+        step.start(Pending::Forecast(claimant, id), |ticket| Action::Forecast { ticket, store, deletions });
+        self.awaited.insert(id);
+    }
+
+    fn room_after(&self, round: usize) -> BTreeMap<NodeId, u64> {
+        self.room.iter().map(|(id, room)| (*id, room[round])).collect()
+    }
+
+    /// Has as few models yield as make room for these extents, and tells whether any did.
+    fn yield_to(&self, step: &mut Step, holds: &Holds, extents: &[&Unstored]) -> bool {
+        // A rank of release 0.5 lists no extents.
+        let is_enough = |round: &usize| {
+            let gains = |room: &Vec<u64>| room[*round] > room[0] || room[0] == u64::MAX;
+            (extents.is_empty() || self.room.values().any(gains))
+                && fits(step.catalog, self.room_after(*round), extents.iter().copied(), self.lack.durability)
+        };
+        let Some(round) = (1..self.counts.len()).find(is_enough) else { return false };
+        // A version may have been pinned or held while the stores were asked.
+        let mut present = surplus(step, holds);
+        let models = self.models[..self.counts[round]].iter().map(|(name, asked)| {
+            present.remove_entry(name.as_str()).filter(|(_, it)| {
+                asked.now.difference(&it.now).all(|publish| step.catalog.version_of(*publish).is_none())
+            })
+        });
+        models.collect::<Option<Vec<_>>>().map(|models| give_up(step, &models)).is_some()
+    }
+
+    /// Whether they could fit once all has gone that may, and all stores have answered.
+    fn has_hope_for(&self, step: &Step, extents: Vec<&Unstored>) -> bool {
+        let mut room = self.room_after(self.counts.len());
+        room.extend(self.unknown.iter().map(|id| (*id, u64::MAX)));
+        fits(step.catalog, room, extents, self.lack.durability)
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Room {
     /// By group.
     needs: BTreeMap<u64, Need>,
+    inquiries: BTreeMap<Claimant, Inquiry>,
     /// Until then the room of what yielded last is on its way.
     freeing_until: Time,
 }
 
 impl Room {
-    /// Has as few models yield as may be enough. It tells whether the publish should go on waiting.
+    /// Has as few models yield as are enough, and tells the caller whether its publish should go on waiting.
     pub fn make(
         &mut self,
         step: &mut Step,
         (nodes, holds, publishes): (&Nodes, &Holds, &Publishes),
-        (group, scope): (u64, &Scope),
+        (call, group, scope): (Call, u64, &Scope),
         lack: Lack,
-    ) -> bool {
-        if step.catalog.groups.get(&group).is_some_and(|it| it.ended.is_some()) {
-            return false;
+    ) {
+        let (catalog, claimant) = (step.catalog, Claimant::Group(group));
+        let most_extents = catalog.groups.get(&group).map_or(0, |it| it.sealed.extent_count() as usize);
+        if catalog.groups.get(&group).is_some_and(|it| it.ended.is_some())
+            || !is_possible(&lack, most_extents)
+        {
+            return reply(step, call, false);
         }
-        let own = step.catalog.groups.get(&group).map(|it| it.sealed.model.as_str());
-        let (bytes, have_all_asked) = self.note_lack(step, publishes, group, &lack);
+        self.note_lack(step, publishes, group, &lack);
         if step.now < self.freeing_until {
-            return true;
+            return reply(step, call, true);
         }
-        let (lack, mut models) = (Lack { bytes, ..lack }, Vec::from_iter(surplus(step, holds)));
-        let all = models.iter().flat_map(|(_, it)| [&it.bytes_now, &it.bytes_later]);
-        if models.is_empty() || !may_fit(step, nodes, &lack, all) {
-            return false;
+        if let Some(inquiry) = self.inquiries.get_mut(&claimant) {
+            return inquiry.calls.push(call);
         }
-        models.retain(|(_, it)| have_all_asked && !it.bytes_now.is_empty());
-        models.sort_by_cached_key(|(name, it)| {
-            (Some(*name) != own, !scope.has(name), Reverse(it.bytes_now.values().sum::<u64>()))
-        });
-        let is_enough =
-            |count: &usize| may_fit(step, nodes, &lack, models[..*count].iter().map(|(_, it)| &it.bytes_now));
-        if let Some(count) = (1..=models.len()).find(is_enough) {
-            self.freeing_until = step.now + FREED_WITHIN;
-            give_up(step, &models[..count]);
+        let own = catalog.groups.get(&group).map(|it| it.sealed.model.as_str());
+        let mut inquiry = Inquiry { calls: vec![call], ..Inquiry::new(step, holds, (own, scope), lack) };
+        if inquiry.models.is_empty() {
+            return reply(step, call, false);
         }
-        true
+        for (id, store) in &catalog.stores {
+            let Lack { extents, silent, .. } = &inquiry.lack;
+            if !(extents.is_empty()
+                || store.draining
+                || nodes.is_lost(step, *id)
+                || silent.contains(&store.host))
+            {
+                inquiry.ask(step, nodes, claimant, *id);
+            }
+        }
+        self.decide_if_answered(step, holds, claimant, inquiry);
     }
 
-    /// The same for a copy that repair can place nowhere. What yields must free as much on the store as the extent has added,
-    /// and a store without the chain must then have room for its base.
+    /// The same for a copy that repair can place nowhere. The catalog has no extent's length, so it goes by the mean.
     pub fn make_for_copy(
         &mut self,
         step: &mut Step,
@@ -102,48 +204,97 @@ impl Room {
         store: NodeId,
     ) {
         let (catalog, publish) = (step.catalog, extent.publish);
-        let Some(Version { info, extents, .. }) =
-            catalog.version_of(publish).filter(|_| step.now >= self.freeing_until)
-        else {
+        let is_idle = step.now >= self.freeing_until && !self.inquiries.contains_key(&Claimant::Repair);
+        let Some(Version { info, extents, .. }) = catalog.version_of(publish).filter(|_| is_idle) else {
             return;
         };
-        let [added, whole] =
-            [info.stored_bytes().unwrap_or(info.bytes), info.bytes].map(|it| it / extents.len() as u64);
         let has_chain = nodes.inventory(step, store).is_some_and(|has| {
             predecessor::ancestors(catalog, extent).iter().any(|it| has.sound.contains(*it))
         });
-        let base =
-            if has_chain { 0 } else { whole.saturating_sub(room_of(step, nodes, store, info.durability)) };
-        let needed = added.max(base);
-        let freed = |(_, it): &(_, Surplus)| it.bytes_now.get(&store).copied().unwrap_or(0);
-        let mut models = Vec::from_iter(surplus(step, holds).into_iter().filter(|it| freed(it) > 0));
-        models.sort_by_key(|it| (Some(it.0) != catalog.model_of(publish), Reverse(freed(it))));
-        if let Some(count) =
-            (1..=models.len()).find(|count| models[..*count].iter().map(freed).sum::<u64>() >= needed)
-        {
-            self.freeing_until = step.now + FREED_WITHIN;
-            give_up(step, &models[..count]);
+        let bytes = info.stored_bytes().filter(|_| has_chain).map_or(info.bytes, |it| it.min(info.bytes));
+        let copy = Unstored { len: (bytes / extents.len() as u64) as u32, copies: 1, ..Unstored::default() };
+        let lack = Lack { durability: info.durability, extents: vec![copy], ..Lack::default() };
+        let mut inquiry = Inquiry::new(step, holds, (catalog.model_of(publish), &Scope::ALL), lack);
+        if inquiry.counts.len() > 1 {
+            inquiry.ask(step, nodes, Claimant::Repair, store);
+            self.decide_if_answered(step, holds, Claimant::Repair, inquiry);
         }
     }
 
-    /// Gives what all ranks lack together, and whether any that hasn't said so is no longer waited for.
-    fn note_lack(&mut self, step: &Step, publishes: &Publishes, id: u64, lack: &Lack) -> (u64, bool) {
+    /// Takes a store's word for its room after each round.
+    pub fn answered(
+        &mut self,
+        step: &mut Step,
+        holds: &Holds,
+        claimant: Claimant,
+        store: NodeId,
+        room: Result<Vec<u64>>,
+    ) {
+        let Some(mut inquiry) = self.inquiries.remove(&claimant) else { return };
+        inquiry.awaited.remove(&store);
+        match room {
+            Ok(room) if room.len() == inquiry.counts.len() + 1 => _ = inquiry.room.insert(store, room),
+            _ => _ = inquiry.unknown.insert(store),
+        }
+        self.decide_if_answered(step, holds, claimant, inquiry);
+    }
+
+    pub fn hangup(&mut self, call: Call) {
+        self.inquiries.values_mut().for_each(|inquiry| inquiry.calls.retain(|it| *it != call));
+    }
+
+    fn decide_if_answered(&mut self, step: &mut Step, holds: &Holds, claimant: Claimant, inquiry: Inquiry) {
+        if !inquiry.awaited.is_empty() {
+            self.inquiries.insert(claimant, inquiry);
+            return;
+        }
+        let need = if let Claimant::Group(id) = claimant { self.needs.get(&id) } else { None };
+        let lacked_since = |since: Time| match need {
+            Some(need) => need.by_rank.values().filter(|it| it.0 >= since).flat_map(|it| &it.1).collect(),
+            None => Vec::from_iter(&inquiry.lack.extents),
+        };
+        let is_wanted = claimant == Claimant::Repair || !inquiry.calls.is_empty();
+        if is_wanted
+            && step.now >= self.freeing_until
+            && need.is_none_or(|it| it.is_known)
+            && inquiry.yield_to(step, holds, &lacked_since(Time::ZERO))
+        {
+            self.freeing_until = step.now + FREED_WITHIN;
+        }
+        // A rank that hasn't asked again may have found room since.
+        let may_come = step.now < self.freeing_until
+            || inquiry.has_hope_for(step, lacked_since(step.now.saturating_sub(LACK_LASTS)));
+        inquiry.calls.iter().for_each(|call| reply(step, *call, may_come));
+    }
+
+    fn note_lack(&mut self, step: &Step, publishes: &Publishes, id: u64, lack: &Lack) {
         let groups = &step.catalog.groups;
         self.needs.retain(|id, need| {
             groups.get(id).is_some_and(|it| it.ended.is_none() && it.committed == need.sequence)
         });
-        let Some(group) = groups.get(&id) else { return (lack.bytes, true) };
+        let Some(group) = groups.get(&id) else { return };
         let (sequence, ranks) = (group.committed, 0..group.sealed.tokens.len() as u32);
-        let need =
-            self.needs.entry(id).or_insert(Need { sequence, since: step.now, by_rank: BTreeMap::new() });
-        need.by_rank.insert(lack.rank, (step.now, lack.bytes));
+        let new = Need { sequence, since: step.now, by_rank: BTreeMap::new(), is_known: false };
+        let need = self.needs.entry(id).or_insert(new);
+        need.by_rank.insert(lack.rank, (step.now, lack.extents.clone()));
         let open = publishes.open_in(step.catalog, id);
         let is_storing = |rank: &u32| ranks.contains(rank) && open.is_none_or(|it| !it.has_closed(*rank));
-        need.by_rank.retain(|rank, (asked, _)| is_storing(rank) && step.now <= *asked + LACK_LASTS);
-        let have_all_asked = ranks.clone().filter(is_storing).all(|rank| need.by_rank.contains_key(&rank));
-        let bytes = need.by_rank.values().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
-        (bytes, have_all_asked || step.now >= need.since + RANKS_ASK_WITHIN)
+        need.by_rank.retain(|rank, _| is_storing(rank));
+        need.is_known = step.now >= need.since + RANKS_ASK_WITHIN
+            || ranks.clone().filter(is_storing).all(|rank| need.by_rank.contains_key(&rank));
     }
+}
+
+/// Whether a rank could lack this. That bounds the work of placing it on trial.
+fn is_possible(lack: &Lack, most_extents: usize) -> bool {
+    let stores = |it: &Unstored| {
+        (it.holders.len() + usize::from(it.copies)).max(it.delta.as_ref().map_or(0, |(_, on)| on.len()))
+    };
+    lack.extents.len() <= most_extents && lack.extents.iter().all(|it| stores(it) <= MAX_STORES_NAMED)
+}
+
+fn reply(step: &mut Step, call: Call, may_come: bool) {
+    step.reply(call, Ok(CatalogResponse::RoomMayCome(may_come)));
 }
 
 /// By model, the versions that only leases, the archive or saving keep.
@@ -161,72 +312,28 @@ fn surplus<'a>(step: &Step<'a>, holds: &Holds) -> BTreeMap<&'a str, Surplus> {
     }
     versions.retain(|_, ids| ids.iter().all(|id| catalog.holds[id].tenure == Tenure::Lease));
     let mut models = BTreeMap::<_, Surplus>::new();
-    let mut last = None;
-    for ((name, number), leases) in versions {
+    for (&(name, number), leases) in &versions {
         let (model, surplus) = (&catalog.models[name], models.entry(name).or_default());
         let may_yield = !model.keeps(number) && leases.iter().all(|id| holds.is_silent(step, *id));
+        let info = &model.versions[&number].info;
         if may_yield {
             surplus.leases.extend(leases);
             surplus.has_archived |= model.kept_only_for_archive().any(|kept| kept == number);
+            surplus.now.insert(info.publish);
+            surplus.bytes += info.stored_bytes().unwrap_or(info.bytes);
+        } else {
+            surplus.later.insert(info.publish);
         }
-        let version = &model.versions[&number];
-        let chain = (name, may_yield, version.info.layout);
-        let steps =
-            last.replace((chain, number)).filter(|(it, _)| *it == chain).map(|(_, last)| number - last);
-        add_bytes(if may_yield { &mut surplus.bytes_now } else { &mut surplus.bytes_later }, version, steps);
+    }
+    // A revert shares its original's publish, which ends only with the last of them.
+    for (name, Surplus { now, later, .. }) in &mut models {
+        let kept =
+            catalog.models[*name].versions.iter().filter(|(it, _)| !versions.contains_key(&(name, **it)));
+        let kept = BTreeSet::from_iter(kept.map(|(_, it)| it.info.publish));
+        now.retain(|it| !kept.contains(it) && !later.contains(it));
+        later.retain(|it| !kept.contains(it));
     }
     models
-}
-
-/// Adds the most that deleting a version frees on each store. A delta may take its base with it.
-///
-/// If it is so many `steps` after one that has been counted, that base has been too. Each step then adds a delta, and its share of
-/// later bases: a store writes one for every so many deltas, or once they are as long.
-fn add_bytes(by_store: &mut BTreeMap<NodeId, u64>, version: &Version, steps: Option<u64>) {
-    let mut counts = BTreeMap::<NodeId, u64>::new();
-    version
-        .extents
-        .iter()
-        .flat_map(|placed| placed.stores())
-        .for_each(|id| *counts.entry(id).or_default() += 1);
-    let files = 1 + u64::from(version.extents.iter().any(|placed| placed.is_delta));
-    for (store, count) in counts {
-        let bytes = version.info.bytes.min(count * MAX_EXTENT_BYTES as u64);
-        let whole = max_file_bytes(bytes, count);
-        let step = version.info.stored_bytes().map(|it| 2 * it + whole / DELTAS_PER_BASE);
-        let own = step.zip(steps).map_or(u64::MAX, |(bytes, steps)| bytes.saturating_mul(steps));
-        *by_store.entry(store).or_default() += own.min(files * whole);
-    }
-}
-
-/// Whether the stores would have room for all that is lacking, and enough hosts for the refused extent. A store that is
-/// silent, or doesn't say how much it has, may have any amount.
-fn may_fit<'a>(
-    step: &Step,
-    nodes: &Nodes,
-    lack: &Lack,
-    freed: impl Iterator<Item = &'a BTreeMap<NodeId, u64>> + Clone,
-) -> bool {
-    let (mut total, mut hosts) = (0, BTreeSet::new());
-    for (id, store) in step
-        .catalog
-        .stores
-        .iter()
-        .filter(|(id, it)| !it.draining && !nodes.is_lost(step, **id) && !lack.silent.contains(&it.host))
-    {
-        let room = freed
-            .clone()
-            .filter_map(|it| it.get(id).copied())
-            .fold(room_of(step, nodes, *id, lack.durability), u64::saturating_add);
-        let capacity = nodes.standing(step, *id).map(|it| it.capacity_bytes);
-        let room = room
-            .min(capacity.filter(|it| *it > 0 && lack.durability == Durability::Disk).unwrap_or(u64::MAX));
-        total = room.saturating_add(total);
-        hosts.extend(
-            (room >= lack.extent_bytes && !lack.holders.contains(&store.host)).then_some(&store.host),
-        );
-    }
-    total >= lack.bytes && hosts.len() >= lack.copies as usize
 }
 
 pub(super) fn room_of(step: &Step, nodes: &Nodes, store: NodeId, durability: Durability) -> u64 {

@@ -172,6 +172,9 @@ pub enum CatalogRequest {
     ArchivedModels,
     /// Answered with `Launch`: the first launch of the trainer that has the model. It needs the second feature level.
     NewestLaunch { model: String },
+    /// Has the stores that are up read a version back. Answered with `Done`, also if it is gone, or with `Unconfirmed`.
+    /// It needs the second feature level.
+    Verify { model: String, version: u64 },
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
@@ -379,24 +382,32 @@ pub struct Closing {
     pub stand_ins_rest_on: BTreeSet<PublishId>,
 }
 
-/// What a rank has found no room for. Each size is the least that it can be.
+/// What a rank has found no room for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lack {
     /// The rank.
     pub rank: u32,
     /// Whether the room is on the disks or in memory.
     pub durability: Durability,
-    /// All the copies that the rank has yet to store.
-    pub bytes: u64,
-    /// One copy of the extent that was refused.
-    pub extent_bytes: u64,
-    /// The hosts that have that extent.
-    pub holders: Vec<String>,
-    /// How many more it needs.
-    pub copies: u32,
+    /// All that the rank has yet to store.
+    #[serde(default)]
+    pub extents: Vec<Unstored>,
     /// The hosts whose stores don't answer the rank, so that their room is of no use to it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub silent: Vec<String>,
+}
+
+/// An extent that lacks copies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unstored {
+    /// Its length.
+    pub len: u32,
+    /// The length of its delta, and the stores that have what that rests on.
+    pub delta: Option<(u32, Vec<NodeId>)>,
+    /// The hosts that have it.
+    pub holders: Vec<String>,
+    /// How many more it needs.
+    pub copies: u8,
 }
 
 /// A version and where its bytes are.

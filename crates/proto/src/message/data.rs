@@ -137,6 +137,21 @@ pub enum DataRequest {
     Report(ReaderReport),
     /// Has the node ask the catalog whether a version exists. Answered with `HasVersion`.
     HasVersion { model: String, number: u64 },
+    /// Answered with `Room`: the bytes that this store could take after each round of deletions. It deletes nothing.
+    Forecast { store: NodeId, deletions: Deletions },
+}
+
+/// Publishes that may be deleted to make room.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Deletions {
+    /// Each round comes on top of those before it.
+    pub rounds: Vec<Vec<PublishId>>,
+    /// Whether the room is wanted on the disk or in memory.
+    pub durability: Durability,
+    /// The longest extent whose delta is to come. Room to compact that must stay free.
+    pub base_len: u32,
+    /// The longest extent or delta that is to come. It passes through memory on its way to the disk.
+    pub transfer_len: u32,
 }
 
 /// A node's answer. See [`DataRequest`] for which goes with which.
@@ -226,6 +241,7 @@ pub enum DataResponse {
         listed: u64,
         host: String,
     },
+    Room(Vec<u64>),
 }
 
 /// A reader that will stage the version that it waits for.

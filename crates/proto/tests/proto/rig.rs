@@ -120,6 +120,8 @@ pub struct Rig {
     /// The uploads that they haven't answered.
     pub uploads: Vec<(u64, Ticket, ArchiveOrder)>,
     pub last_occasion: Option<Occasion>,
+    /// What a store says of its room without these publishes.
+    pub room_without: fn(u64, &[PublishId]) -> Result<u64>,
     pub leader: Leader,
     now: Time,
     calls: u64,
@@ -141,6 +143,7 @@ impl Rig {
             passes,
             uploads: Vec::new(),
             last_repair: None,
+            room_without: |_, _| Ok(0),
             last_occasion,
             leader,
             now,
@@ -183,6 +186,10 @@ impl Rig {
                 Action::Seal(ticket, job) => self.handle(Event::Sealed(ticket, job.run())),
                 Action::ReadBack { ticket, store, parts } => {
                     self.passes.push((store.id.0, ticket, parts.len()))
+                }
+                Action::Forecast { ticket, store, deletions } => {
+                    let after = |round| (self.room_without)(store.id.0, &deletions.rounds[..=round].concat());
+                    self.handle(Event::Forecast(ticket, (0..deletions.rounds.len()).map(after).collect()))
                 }
                 Action::Archive { ticket, store, order } => self.uploads.push((store.id.0, ticket, *order)),
                 Action::Repair { ticket, store, order } => {

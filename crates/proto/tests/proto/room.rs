@@ -2,9 +2,9 @@
 
 use reshard_base::{Error, ErrorKind, NodeId};
 use reshard_proto::{
-    ExtentId, FeatureLevel, FeatureLevels, Footprint, Inventory, Placed, PublishId, Standing,
+    ExtentId, FeatureLevel, FeatureLevels, Inventory, Placed, PublishId, Standing,
     catalog::{ArchiveChange, Change, Command, Commit, NewGroup},
-    message::{CatalogRequest, CatalogResponse, Keeping, Lack},
+    message::{CatalogRequest, CatalogResponse, Keeping, Lack, Unstored},
 };
 
 use crate::{
@@ -48,75 +48,115 @@ fn with_two_archives() -> Rig {
         (0..2).for_each(|sequence| _ = apply(Command::Commit(commit(id, sequence))));
     }
     rig.pass(1, &beats(0));
+    rig.room_without = |store, dead| Ok(if store < 3 { dead.len() as u64 * MIB * 9 / 8 } else { 0 });
     rig
 }
 
-/// A rank of model "b" lacks so many MiB, in extents of that many. Gives the answer, and how many versions each model has then.
-fn ask(rig: &mut Rig, rank: u32, all: u64, extent: u64) -> (bool, [usize; 2]) {
-    let lack = Lack { rank, bytes: all * MIB, extent_bytes: extent * MIB, copies: 2, ..Default::default() };
+/// A rank of model "b" lacks two copies of extents of so many MiB.
+fn lack(rank: u32, extents: &[u32]) -> Lack {
+    let extents = extents.iter().map(|mib| Unstored { len: mib << 20, copies: 2, ..Default::default() });
+    Lack { rank, extents: extents.collect(), ..Default::default() }
+}
+
+/// Gives the answer, and how many versions each model has then.
+fn ask(rig: &mut Rig, lack: Lack) -> (bool, [usize; 2]) {
     let may_come =
         rig.ask(CatalogRequest::MakeRoom { group: 2, lack }) == Ok(CatalogResponse::RoomMayCome(true));
     (may_come, ["a", "b"].map(|model| rig.catalog.models[model].versions.len()))
 }
 
+/// The same while the other rank lacks next to nothing.
+fn ask_alone(rig: &mut Rig, own: Lack) -> (bool, [usize; 2]) {
+    ask(rig, own);
+    ask(rig, lack(1, &[0]))
+}
+
 #[test]
 fn nothing_yields_to_a_publish_that_would_not_fit_even_then() {
-    assert_eq!(ask(&mut with_two_archives(), 0, 4, 3), (false, [2, 2]), "no store could take the extent");
+    assert_eq!(
+        ask(&mut with_two_archives(), lack(0, &[3])),
+        (false, [2, 2]),
+        "no store could take the extent"
+    );
     let rig = &mut with_two_archives();
-    assert_eq!(ask(rig, 0, 4, 1), (true, [2, 2]), "one rank alone would fit");
-    assert_eq!(ask(rig, 1, 4, 1), (false, [2, 2]));
-}
-
-/// Model "a" has eight small deltas more, of which every second one has been removed.
-fn with_sparse_versions() -> Rig {
-    let mut rig = with_two_archives();
-    for sequence in 2..10 {
-        let extents = vec![Placed { is_delta: true, ..placed([1, 2]) }];
-        let footprint = Some(Footprint { stored_bytes: 1 << 14, ..Default::default() });
-        rig.catalog.apply(Command::Commit(Commit { extents, footprint, ..commit(1, sequence) })).unwrap();
+    for _ in 0..6 {
+        rig.pass(5, &beats(0));
+        assert_eq!(ask(rig, lack(0, &[2])), (true, [2, 2]), "one rank alone would fit");
     }
-    for version in [4, 6, 8] {
-        let change = Change::Remove { model: "a".into(), version: Some(version) };
-        rig.catalog.apply(Command::Change { request: version.into(), change }).unwrap();
-    }
-    rig
-}
-
-#[test]
-fn versions_that_share_a_base_free_it_only_once() {
-    let rig = &mut with_sparse_versions();
-    let kept = rig.catalog.models["a"].versions.len();
-    assert_eq!([0, 1].map(|rank| ask(rig, rank, 12, 1)), [(false, [kept, 2]); 2]);
+    assert_eq!(ask(rig, lack(1, &[2])), (false, [2, 2]));
 }
 
 /// It is expected to fail: see `journal/bugs/hopeless-publish-still-deletes-due-versions.md`.
 #[test]
-#[should_panic(expected = "would yield in vain")]
-fn a_base_that_a_retained_version_rests_on_counts_as_no_room() {
-    assert!(!ask(&mut with_sparse_versions(), 0, 4, 1).0, "they would yield in vain");
+#[should_panic(expected = "have yielded in vain")]
+fn nor_if_one_of_its_ranks_is_a_minute_late() {
+    let rig = &mut with_two_archives();
+    for _ in 0..14 {
+        rig.pass(5, &beats(0));
+        ask(rig, lack(0, &[2]));
+    }
+    assert_eq!(ask(rig, lack(1, &[2])).1, [2, 2], "they have yielded in vain");
+}
+
+#[test]
+fn versions_stay_if_the_stores_would_gain_nothing_by_them() {
+    let rig = &mut with_two_archives();
+    rig.room_without = |_, _| Ok(MIB / 2);
+    assert_eq!(ask_alone(rig, lack(0, &[1])), (false, [2, 2]));
+    assert_eq!(ask_alone(rig, lack(0, &[0])), (true, [2, 2]));
+}
+
+#[test]
+fn room_on_one_host_does_not_do_for_two_copies() {
+    let rig = &mut with_two_archives();
+    rig.room_without = |store, dead| Ok(dead.len() as u64 * [100 * MIB, MIB, 0][store as usize - 1]);
+    assert_eq!(ask_alone(rig, lack(0, &[2])), (false, [2, 2]));
+}
+
+#[test]
+fn a_delta_is_short_only_on_the_stores_that_have_its_chain() {
+    for (chain, outcome) in [([1, 3], (false, [2, 2])), ([1, 2], (true, [2, 1]))] {
+        let mut own = lack(0, &[8]);
+        own.extents[0].delta = Some((1 << 20, chain.map(NodeId).into()));
+        assert_eq!(ask_alone(&mut with_two_archives(), own), outcome);
+    }
+}
+
+#[test]
+fn a_version_that_a_revert_shares_frees_nothing() {
+    let rig = &mut with_two_archives();
+    let revert = Command::Revert { request: 9.into(), model: "a".into(), version: 1, time_ms: 0 };
+    rig.catalog.apply(revert).unwrap();
+    assert_eq!(ask_alone(rig, lack(0, &[3])), (false, [3, 2]));
 }
 
 #[test]
 fn the_room_of_a_store_that_the_rank_cannot_reach_does_not_count() {
     let rig = &mut with_two_archives();
-    rig.pass(1, &beats(16)[2..]);
-    let host = rig.catalog.stores[&NodeId(3)].host.clone();
+    let host = rig.catalog.stores[&NodeId(2)].host.clone();
     for (silent, may_come) in [(vec![host], false), (vec![], true)] {
-        let lack = Lack { bytes: 12 * MIB, extent_bytes: MIB, copies: 1, silent, ..Default::default() };
-        assert_eq!(
-            rig.ask(CatalogRequest::MakeRoom { group: 2, lack }),
-            Ok(CatalogResponse::RoomMayCome(may_come))
-        );
+        assert_eq!(ask(rig, Lack { silent, ..lack(0, &[1]) }).0, may_come);
     }
+}
+
+#[test]
+fn a_store_that_does_not_answer_the_leader_is_waited_for_only_if_its_room_is_needed() {
+    let rig = &mut with_two_archives();
+    rig.room_without = |store, dead| {
+        if store < 3 { Ok(dead.len() as u64 * MIB) } else { Err(Error::unavailable("it restarts")) }
+    };
+    assert_eq!(ask_alone(rig, lack(0, &[1])), (true, [1, 1]));
+    let (other, mut own) = (&mut with_two_archives(), lack(0, &[8]));
+    (other.room_without, own.extents[0].copies) = (rig.room_without, 1);
+    assert_eq!(ask_alone(other, own), (true, [2, 2]));
 }
 
 #[test]
 fn the_publishers_own_model_yields_first_and_another_only_if_that_is_too_little() {
     let rig = &mut with_two_archives();
-    ask(rig, 0, 1, 1);
-    assert_eq!([1, 0].map(|rank| ask(rig, rank, 1, 1)), [(true, [2, 1]); 2]);
+    assert_eq!([0, 1].map(|_| ask_alone(rig, lack(0, &[1]))), [(true, [2, 1]); 2]);
     rig.pass(6, &beats(1));
-    assert_eq!(ask(rig, 0, 3, 1), (true, [1, 1]));
+    assert_eq!(ask(rig, lack(0, &[1])), (true, [1, 1]));
 }
 
 #[test]

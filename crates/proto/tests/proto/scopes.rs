@@ -103,3 +103,27 @@ fn the_status_names_lost_and_refused_versions_only_to_their_own_scope() {
         assert_eq!([status.extents as usize, status.unreadable.len(), refused], [count; 3]);
     }
 }
+
+/// It is expected to fail: see `journal/bugs/one-team-has-no-limit-on-holds.md`.
+#[test]
+#[should_panic(expected = "has no limit")]
+fn one_team_gets_only_so_many_holds() {
+    let mut rig = Rig::with_version();
+    rig.scope = own();
+    let is_refused = |holder| {
+        let (model, hold) = (MODEL.into(), HoldId::new(HolderId(holder), 1));
+        rig.ask(CatalogRequest::Resolve { model, selector: Selector::Latest, hold, by_node: false }).is_err()
+    };
+    assert!((0..20_000).any(is_refused), "it has no limit");
+}
+
+/// It is expected to fail: see `journal/bugs/node-can-forge-weights.md`.
+#[test]
+#[should_panic(expected = "pass for the sealed ones")]
+fn a_node_cannot_make_other_bytes_with_the_same_seal() {
+    // All bytes that end in their own CRC have one CRC.
+    let [sealed, other] =
+        [[1; 64], [2; 64]].map(|it| [&it[..], &reshard_base::checksum(&it).to_le_bytes()].concat());
+    let seal = reshard_proto::Seal::of(reshard_proto::ExtentId { publish: FIRST, index: 0 }, &sealed);
+    assert!(!seal.matches(0, &other), "they pass for the sealed ones");
+}

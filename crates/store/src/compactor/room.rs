@@ -11,10 +11,10 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{Durability, PublishId, Standing, chain::Link, salvage::RepairOrder};
+use reshard_proto::{Durability, PublishId, Standing, chain::Link, message::Deletions, salvage::RepairOrder};
 
 use super::{Compactor, fold::Fold};
-use crate::{arrival::Offer, chains::Part, copy::ExtentCopy, fault::Fault, index::Index};
+use crate::{arrival::Offer, chains::Part, copy::ExtentCopy, fault::Fault, index::Index, parity::file_bytes};
 
 /// A store is short of room with less than one part in this many of its disk, or of its memory, left.
 const SHORT_BELOW_ONE_IN: u64 = 8;
@@ -89,6 +89,37 @@ impl Compactor {
             refusals,
             ..Default::default()
         }
+    }
+
+    /// The room that it would have after each round of deletions, and the compaction that those allow.
+    pub(crate) fn forecast(
+        &self,
+        Deletions { rounds, durability, base_len, transfer_len }: &Deletions,
+    ) -> Result<Vec<u64>> {
+        let (on_disk, mut dead) = (self.chains.at_least(*durability) == Durability::Disk, Vec::new());
+        let room_after = |round: &Vec<PublishId>| {
+            dead.extend(round);
+            let index = self.chains.index.lock();
+            let (before_bytes, mut rest) = (index.bytes_on_disk(), index.without(&dead));
+            drop(index);
+            let folds = Fold::for_room(&rest).filter(|fold| fold.is_on_disk() == on_disk);
+            let chains = folds.map(|fold| fold.chain).collect();
+            rest.suppose_folded(chains);
+            let in_memory = copies(&rest, false).map(|copy| copy.bytes()).sum();
+            let memory_bytes = self.cache.memory.limit().saturating_sub(in_memory);
+            let with_deltas = copies(&rest, on_disk).filter(|copy| copy.link.is_some());
+            let base_len = with_deltas.map(|copy| copy.seal.len).fold(*base_len, u32::max);
+            if !on_disk {
+                return Ok(memory_bytes.saturating_sub(base_len.into()));
+            } else if memory_bytes < u64::from(*transfer_len) {
+                return Ok(0);
+            }
+            let headroom_bytes = if base_len > 0 { file_bytes(base_len as usize) } else { 0 };
+            self.chains
+                .files
+                .free_bytes_after(before_bytes.saturating_sub(rest.bytes_on_disk()), headroom_bytes)
+        };
+        rounds.iter().map(room_after).collect()
     }
 
     /// After each heartbeat, folds chains until the next publishes fit.

@@ -168,10 +168,7 @@ impl Index {
         let replaced: Vec<_> = replaced.into_iter().map(|copy| copy.state()).collect();
         replaced.into_iter().for_each(|state| self.free_replaced(state));
 
-        let (mut needed, mut useful_deltas) = (self.needed(), self.recent_deltas());
-        let gaps = Vec::from_iter(needed.iter().copied().filter(|id| self.is_a_gap(*id)));
-        needed.extend(self.heirlooms.below(gaps));
-        useful_deltas.extend(needed.iter().filter(|id| !self.has_base(**id)));
+        let (needed, useful_deltas) = self.in_use();
         let wholes = self.wholes.extract_if(.., |id, _| !needed.contains(id));
         let deltas = self.deltas.extract_if(.., |id, _| !useful_deltas.contains(id));
         wholes.chain(deltas).for_each(|(_, copy)| copy.free());
@@ -180,6 +177,47 @@ impl Index {
         self.unlisted.retain(|id| needed.contains(id));
         self.heirlooms.retain(|id| needed.contains(id));
         self.may_have_garbage = false;
+    }
+
+    /// The extents whose whole copies stay, and those whose deltas do.
+    fn in_use(&self) -> (BTreeSet<ExtentId>, BTreeSet<ExtentId>) {
+        let (mut needed, mut useful_deltas) = (self.needed(), self.recent_deltas());
+        let gaps = Vec::from_iter(needed.iter().copied().filter(|id| self.is_a_gap(*id)));
+        needed.extend(self.heirlooms.below(gaps));
+        useful_deltas.extend(needed.iter().filter(|id| !self.has_base(**id)));
+        (needed, useful_deltas)
+    }
+
+    /// The index of a tight store, once these publishes were freed, and all work in progress had ended. It is only to look
+    /// at, since it shares its files with this one.
+    pub fn without(&self, dead: &[PublishId]) -> Self {
+        let dead = BTreeSet::from_iter(dead);
+        let mut rest = Self {
+            wholes: self.wholes.clone(),
+            deltas: self.deltas.clone(),
+            damaged: self.damaged.clone(),
+            nameless: self.nameless.clone(),
+            listed: self.listed().filter(|id| !dead.contains(&id.publish)).collect(),
+            heirlooms: self.heirlooms.clone(),
+            open_groups: self.open_groups.clone(),
+            is_tight: true,
+            ..Self::new(Vec::new(), false, 0)
+        };
+        rest.forget_unused();
+        rest
+    }
+
+    /// Has an index from [`Self::without`] take these chains for compacted. Each old base stands for the new one.
+    pub fn suppose_folded(&mut self, chains: Vec<Chain>) {
+        self.wholes.extend(chains.into_iter().map(|chain| (chain.head().seal.id, chain.base)));
+        self.forget_unused();
+    }
+
+    fn forget_unused(&mut self) {
+        let (needed, useful_deltas) = self.in_use();
+        self.wholes.retain(|id, _| needed.contains(id));
+        self.deltas.retain(|id, _| useful_deltas.contains(id));
+        self.damaged.retain(|id, _| needed.contains(id));
     }
 
     fn sweep_anchors(&mut self) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_proto::{ExtentId, PublishId};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Heirlooms {
     found: BTreeSet<ExtentId>,
     /// What the manifests expect of this store and it lacks. `None` until the leader has said.
