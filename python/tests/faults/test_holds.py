@@ -6,6 +6,8 @@ import sys
 import time
 from types import SimpleNamespace
 
+from known import known_bug
+
 from .clock import Clock
 from .rig import HERE, PATIENCE, Remote, publish, shell, until
 
@@ -130,3 +132,20 @@ def test_400_holds_fit_in_1024_descriptors(make_cluster):
     )
     assert taken == "400"
     assert int(holder("len(os.listdir('/proc/self/fd'))")) < 900
+
+
+@known_bug("stagers-upgrade-strands-a-dead-workers-hold")
+def test_a_hold_ends_if_its_reader_dies_while_its_node_gets_a_new_id(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager"]).up()
+    holders, host = Holders(cluster), cluster.hosts[2]
+    dead, _lives = holders.add("dead", Remote(host)), holders.add("lives", Remote(host))
+    host.stop()
+    dead.process.kill()
+    dead.process.wait()
+    (token,) = host.socket.with_name(f"{host.socket.name}.holds").glob("token.*")
+    token.unlink()
+    cluster.up([host])
+    # This hold ends after the first would.
+    holders.add("dies later", Remote(host)).process.kill()
+    until(lambda: "dies later" not in holders.silent(), "the later hold to end")
+    assert list(holders.silent()) == ["lives"]

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 
 import numpy as np
@@ -10,7 +11,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE
+from .rig import PATIENCE, publish, until
 
 
 class Job:
@@ -121,3 +122,23 @@ def test_a_version_in_memory_outlives_both_its_stores(make_cluster):
     job = Job(make_cluster, durability="memory")
     job.restart_stores()
     assert job.reader().fetch(timeout=3) == 5
+
+
+def test_a_version_isnt_lost_while_a_store_that_repair_has_replaced_is_away(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    away, *wiped = cluster.of("store")
+    store = cluster.up(cluster.hosts[:3]).connect()
+    publish(store, "m", 7)
+    cluster.up(wiped[1:])
+    away.stop()
+    until(lambda: cluster.status()["extents_with_one_copy"], "the leader to miss the store")
+    until(lambda: not cluster.status()["extents_with_one_copy"], "repair")
+    for host in wiped:
+        host.stop()
+        shutil.rmtree(host.folder)
+        host.start()
+    until(lambda: cluster.status()["extents_with_no_copy"], "the leader to miss the copies")
+    with pytest.raises(reshard.Timeout):
+        store.get("m", "w", 1, timeout=10)
+    away.start()
+    assert (store.get("m", "w", 1, timeout=PATIENCE) == 7).all()

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     DiskTrouble, Durability, ExtentId, FeatureLevels, Holders, Inventory, Peer, Place, PublishId, Standing,
-    Time, Usage, WholeRead,
+    Time, Usage, VersionState, WholeRead,
     catalog::{Change, Command},
     message::{Guidance, Heartbeat, Reading, Roster, RosterKey},
     placement::{StoreEntry, Stores},
@@ -455,10 +455,14 @@ impl Nodes {
 
     /// Whether this leader knows all that is left of an extent with these holders. A holder that is silent here may
     /// still be running with a damaged copy, so only its successor's word settles that. The same goes for a stand-in, and for
-    /// the stores that have what its delta rests on.
+    /// the stores that have what its delta rests on. Repair may have moved a saved version away from any silent store, so
+    /// each of those counts too, until it is drained.
     pub fn have_all_reported(&self, step: &Step, extent: ExtentId, holders: Holders) -> bool {
         let mut named = predecessor::stores_with_parts(step.catalog, extent);
         named.extend(holders);
+        if step.catalog.version_of(extent.publish).is_some_and(|it| it.info.state == VersionState::Saved) {
+            named.extend(step.catalog.stores.iter().filter(|(_, store)| !store.draining).map(|(id, _)| *id));
+        }
         let is_gone =
             |id| if named.contains(&id) { self.is_replaced(step, id) } else { self.is_lost(step, id) };
         let has_told_all = |id| self.inventory(step, id).is_some_and(|inventory| !inventory.is_partial);
