@@ -66,3 +66,28 @@ def test_no_poll_waits_for_a_slow_catalog(make_cluster, has_node):
     publish(store, "m", 2)
     with pytest.raises(reshard.Timeout, match="a store of its own"):
         reader.fetch(after=0, timeout=0.1)
+
+
+def test_a_stage_that_was_closed_after_a_timeout_is_not_the_next_calls_answer(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    store, weights = cluster.connect(), np.random.default_rng(0).integers(0, 255, 1 << 17, np.uint8)
+    array = np.zeros_like(weights)
+    writer = store.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
+    reader = store.reader("m", [reshard.Shard("w", array)])
+
+    def step() -> int:
+        weights[::97] += 1
+        return writer.publish().wait(PATIENCE)
+
+    assert reader.fetch(after=step() - 1, timeout=PATIENCE) == 1
+    with reader.stage(after=step() - 1, timeout=PATIENCE) as staged:
+        array[:] = 0
+        for host in cluster.of("store"):
+            host.stop()
+        with pytest.raises(reshard.Timeout):
+            staged.apply(timeout=1)
+    cluster.up(cluster.of("store"))
+    elsewhere = cluster.connect().writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
+    assert elsewhere.publish().wait(PATIENCE) == 3
+    with reader.stage(after=1, timeout=PATIENCE) as staged:
+        assert staged.version == 3
