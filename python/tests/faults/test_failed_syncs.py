@@ -1,16 +1,20 @@
 """What a voter has acknowledged is on its disk, and not only in the kernel's cache."""
 
 import itertools
+import mmap
 import os
 import re
 import signal
 from pathlib import Path
 
 import pytest
+from known import known_bug
 
 import reshard
 
 from .rig import PATIENCE, publish, shell, until
+
+MAP_LOCKED = 0x2000
 
 needs_loop = pytest.mark.skipif(
     not os.access("/dev/loop-control", os.W_OK), reason="mounting an ext4 image needs root"
@@ -43,6 +47,15 @@ def fail_a_sync(cluster, data="ordered"):
     return client, confirmed
 
 
+def lock_in_the_cache(voter) -> list[mmap.mmap]:
+    """A machine that is short of memory would evict the stranded pages, which is a second fault."""
+    maps = []
+    for name in "log.redb", "log.tail":
+        with (voter.folder / "catalog" / name).open("rb") as file:
+            maps.append(mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | MAP_LOCKED, mmap.PROT_READ))
+    return maps
+
+
 def restart(host):
     host.stop()
     starts = host.log.read_text().count("has started")
@@ -56,6 +69,7 @@ def test_a_node_starts_while_its_voters_thin_disk_is_full(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"])
     client, confirmed = fail_a_sync(cluster)
     voter = cluster.hosts[0]
+    _locked = lock_in_the_cache(voter)
     restart(voter)
 
     (cluster.folder / "pool/filler").unlink()
@@ -69,6 +83,7 @@ def test_a_voter_that_is_killed_as_it_writes_stranded_pages_again_returns(make_c
     cluster = make_cluster(["catalog", "store", "store"])
     client, _ = fail_a_sync(cluster)
     voter = cluster.hosts[0]
+    _locked = lock_in_the_cache(voter)
     voter.stop()
     enter, log, trace = voter.enter, voter.folder / "catalog/log.redb", cluster.folder / "trace"
     voter.enter = [*enter, "strace", "-f", "-P", log, "-o", trace, "--inject=pwrite64:error=EIO:signal=KILL"]
@@ -126,6 +141,19 @@ def test_a_voter_whose_stranded_pages_were_evicted_returns_without_a_remount(mak
 
 
 @needs_loop
+@known_bug("only-voters-evicted-log-needs-a-remount")
+def test_the_only_voter_returns_though_its_stranded_pages_were_evicted(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"])
+    client, confirmed = fail_a_sync(cluster)
+    voter = cluster.hosts[0]
+    restart(voter)
+    with (voter.folder / "catalog/log.redb").open("rb") as log:
+        os.posix_fadvise(log.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    (cluster.folder / "pool/filler").unlink()
+    assert set(confirmed) <= set(client.info("m", 1, timeout=15).pins)
+
+
+@needs_loop
 def test_a_node_that_restarts_for_its_voter_has_nothing_only_in_memory(make_cluster):
     cluster = make_cluster(["voter", "catalog", "catalog", "store"])
     voter, partner, disk = cluster.hosts[0], cluster.hosts[3], cluster.folder / "disk"
@@ -155,6 +183,8 @@ def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_clu
     client, confirmed = fail_a_sync(cluster, data)
     voter, pool = cluster.hosts[0], cluster.folder / "pool"
     image, log = pool / "disk.img", voter.folder / "catalog/log.redb"
+    # With data=journal the voter itself must drop the pages, to read past them.
+    locked = lock_in_the_cache(voter) if data == "ordered" else []
     if is_restarted:
         voter.stop()
     (pool / "filler").unlink()
@@ -164,6 +194,7 @@ def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_clu
 
     voter.stop(signal.SIGTERM)
     cached = log.read_bytes()
+    locked.clear()
     shell(f"umount {voter.folder}; mount -o loop {image} {voter.folder}")
     only_cached = sum(one != other for one, other in zip(cached, log.read_bytes(), strict=True))
     assert only_cached == 0
