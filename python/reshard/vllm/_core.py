@@ -11,7 +11,7 @@ import threading
 import time
 import uuid
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
@@ -22,6 +22,7 @@ import reshard
 from reshard._engines.polling import pause_after
 
 from ._caches import clear_caches
+from ._front_ends import when_all_have_ended
 from ._patch import arguments_of, replace
 
 #: The workers' calls that may wait for the cluster.
@@ -56,6 +57,8 @@ def _updates(core: Any) -> Updates:
     # A core loads its plugins within its constructor, which is too late to change that.
     if "_reshard_updates" not in vars(core):
         core._reshard_updates = Updates(core)
+        if isinstance(core, EngineCoreProc):
+            when_all_have_ended(core.addresses.outputs, core._reshard_updates.leave)
     updates: Updates = core._reshard_updates
     return updates
 
@@ -91,8 +94,12 @@ async def _ask_all(client: Any, *question: Any) -> list[Any]:
     return [worker for workers in engines for worker in workers]
 
 
+class _Chore(functools.partial[None]):
+    """An input of the core that comes from no front end."""
+
+
 class Updates:
-    """One core's part in its workers' updates. Only the core's own thread uses it."""
+    """One core's part in its workers' updates. But for `leave`, only the core's own thread uses it."""
 
     def __init__(self, core: Any) -> None:
         self._core = core
@@ -114,7 +121,17 @@ class Updates:
         self._has_loop = isinstance(core, EngineCoreProc)
         if self._has_loop:
             handle = core._handle_client_request
-            core._handle_client_request = lambda kind, it: self._go_on() if it is self else handle(kind, it)
+            core._handle_client_request = lambda kind, it: it() if type(it) is _Chore else handle(kind, it)
+
+    def leave(self) -> None:
+        """Have the workers disconnect from the cluster, after any call that could connect them again."""
+
+        def disconnecting() -> Iterator[float]:
+            self._loaded = self._named = None
+            self._ask("reshard_leave")
+            yield from ()
+
+        self._between_steps(lambda: self._queue(disconnecting(), Future()))
 
     def collective_rpc(self, call: functools.partial[Any]) -> Any:
         given = arguments_of(call)
@@ -141,9 +158,7 @@ class Updates:
             return self._make(method, call)
         future: Future[Any] = Future()
         arguments = *given["args"], *(given["kwargs"] or {}).values()
-        self._calls.append((self._in_turn(method, arguments, call, future), future))
-        if len(self._calls) == 1:
-            self._go_on()
+        self._queue(self._in_turn(method, arguments, call, future), future)
         return future
 
     def pause(self, call: functools.partial[Any]) -> Any:
@@ -161,6 +176,15 @@ class Updates:
             self._relabel()
         return asleep
 
+    def _between_steps(self, chore: Callable[[], None]) -> None:
+        # The core handles this type of input between steps, and some others within one.
+        self._core.input_queue.put((EngineCoreRequestType.UTILITY, _Chore(chore)))
+
+    def _queue(self, pauses: Iterator[float], future: Future[Any]) -> None:
+        self._calls.append((pauses, future))
+        if len(self._calls) == 1:
+            self._go_on()
+
     def _go_on(self) -> None:
         """Make the calls that are ready, and have the core's loop come back for the rest."""
         while self._calls:
@@ -171,10 +195,7 @@ class Updates:
                 pause = None
                 future.set_exception(error)
             if pause is not None:
-                # The core handles this type of input between steps, and some others within one.
-                wake = threading.Timer(
-                    pause, self._core.input_queue.put, [(EngineCoreRequestType.UTILITY, self)]
-                )
+                wake = threading.Timer(pause, self._between_steps, [self._go_on])
                 wake.daemon = True
                 wake.start()
                 return

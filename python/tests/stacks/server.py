@@ -41,6 +41,11 @@ class Server:
             os.killpg(self._group, signal.SIGKILL)
         self._process.wait()
 
+    def kill_its_first_process(self) -> None:
+        """As the OOM killer would. `kill` still ends whatever that leaves."""
+        self._process.kill()
+        self._process.wait()
+
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:
         """Stops its processes for the block, or for a minute if that waits for them."""

@@ -5,6 +5,7 @@ import io
 
 import pytest
 import requests
+from conftest import listed
 from PIL import Image
 
 from reshard.vllm import _questions
@@ -51,3 +52,12 @@ def test_every_engine_takes_a_version_and_forgets_the_images_it_has_seen(server,
     server.post("reset_prefix_cache")
     server.post("reset_encoder_cache")
     assert before[0] != after[0] == after[1] and answers(server) == after
+
+
+def test_workers_that_outlive_their_server_leave_the_list_of_readers(server, store, model, tmp_path):
+    """It ends the server, so it must stay the last."""
+    engine = trainers.engine(0, server.url, model, llava(1, tmp_path))
+    assert store.wait_applied(model, engine.send_weights(), count=1)
+    engine.shutdown()
+    server.kill_its_first_process()
+    listed(store, model, {})
