@@ -19,5 +19,5 @@ and so catches up. Process 0 deletes a call's keys once all have come to a later
 
 ## Limits
 
-The store is in process 0. If that is paused just as the last notes arrive, another process times out without the verdict, and raises though the call may pass for the rest.
-That is the [lost outcome](bugs/rank-dies-in-the-vote.md) of any vote. Each look reads all processes' notes, and only two processes were tested.
+The store is in process 0. If that is paused just as the last notes arrive, the others [wait past their timeout](bugs/paused-jax-process-splits-a-fetch.md) for the verdict.
+Each look reads all processes' notes, and only two processes were tested.

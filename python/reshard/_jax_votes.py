@@ -107,9 +107,12 @@ class Call:
     def _vote(self, note: dict[str, Any], end: float, final: bool) -> list[Any]:
         vote, began = next(self._votes), time.monotonic()
         keys = [f"{vote}.{process}" for process in range(jax.process_count())]
-        _ask(functools.partial(_write, self._prefix + keys[jax.process_index()], note), end)
+        # With this note the others may pass the call, so only the store can say how it has ended.
+        # JAX ends a job whose coordinator stays silent.
+        answer_by = math.inf if final and "result" in note else end
+        _ask(functools.partial(_write, self._prefix + keys[jax.process_index()], note), answer_by)
         while True:
-            found = _ask(functools.partial(_read, self._prefix), end)
+            found = _ask(functools.partial(_read, self._prefix), answer_by)
             self._follow(found.get(VERDICT))
             if all(key in found for key in keys):
                 break
@@ -119,14 +122,14 @@ class Call:
                     f"processes {late} didn't make this call in time; call again in every process"
                 )
                 # The call may have passed just now. The next look then finds all notes.
-                self._settle(_note_of(error), end)
+                self._settle(_note_of(error), answer_by)
             _native.check_cancelled()
             time.sleep(min(max((time.monotonic() - began) * POLL_SHARE, MIN_POLL_S), MAX_POLL_S))
         self.has_met = True
         notes = [found[key] for key in keys]
         self._follow(next((it for it in notes if "result" not in it), None))
         if final:
-            self._settle(PASSED, end)
+            self._settle(PASSED, answer_by)
         return [it["result"] for it in notes]
 
     def _settle(self, verdict: object, end: float) -> None:

@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 from unittest import mock
 
 import jax
@@ -11,6 +12,7 @@ import pytest
 from jax.experimental.multihost_utils import process_allgather
 
 import reshard
+from reshard import _jax_votes
 from reshard.jax import Subscriber
 
 url, model, port, process = sys.argv[1:]
@@ -61,6 +63,26 @@ meet()
 if process == "0":
     with pytest.raises(reshard.Timeout, match="process 1 failed"):
         subscriber.fetch()
+
+# The first is paused once it has passed the call, for longer than the timeout by the second's clock.
+write, pauses_s = _jax_votes._write, []
+
+
+def write_and_pause(key, note, client):
+    write(key, note, client)
+    if key.endswith("/1.1"):
+        client.blocking_key_value_get(key.removesuffix("1.1") + _jax_votes.VERDICT, 200_000)
+        os.kill(first_pid, signal.SIGSTOP)
+        pauses_s.append(1000)
+        time.sleep(1)
+        os.kill(first_pid, signal.SIGCONT)
+
+
+clock = mock.Mock(monotonic=lambda: time.monotonic() + sum(pauses_s), sleep=time.sleep)
+with mock.patch.multiple(_jax_votes, _write=write_and_pause, time=clock):
+    assert subscriber.fetch(timeout=200)[0] == 1
+assert len(pauses_s) == int(process)
+
 assert subscriber.fetch()[0] == subscriber.fetch()[0] == 1
 keys = jax._src.distributed.global_state.client.key_value_dir_get("reshard/")
 assert 0 < len({key.rpartition("/")[0] for key, _ in keys}) <= 2, keys
