@@ -22,7 +22,7 @@ The version has eight values from rank 0's part of each of the base's tensors, a
 | Send a checksum of each tensor | A worker with another dtype or sharding couldn't compare it. |
 | Send values with their coordinates, and allow for rounding to 16 bits | Chosen. A batch norm's count of steps is compared exactly. |
 
-A worker misses a change of under 0.8%, or of a few elements. Quantised weights, and those that the adapter would be merged into, aren't compared.
+A worker misses a change of under 0.8%, or of a few elements. Quantised weights aren't compared, and those that the adapter would be merged into [only roughly](adapter-of-another-base-is-still-fetched.md).
 
 **Still open:** PEFT's loader of an export knows nothing of the samples, and vLLM's base changes by design. Both take an adapter whose base had changed before any `Publisher` saw it.
 
@@ -36,4 +36,4 @@ vLLM could compare the samples with its checkpoint's files until its first updat
 
 ## Cost
 
-A version has about 250 bytes more for each tensor of the base. A worker compares them once, and again if they change. One that means to use another base needs `strict=False`.
+A version has about 250 bytes more for each tensor of the base. A worker compares them once, and again if they or its own base change. One that means to use another base needs `strict=False`.

@@ -76,7 +76,7 @@ class BaseWatch:
             self._samples = {} if self._starts_anew else refused
         for at in base_positions(scan, published):
             key, tensor = scan.fingerprint[at][0], scan.tensors[at]
-            sample = _sample(tensor)
+            sample = spread_sample(tensor)
             if self._samples.setdefault((key, tensor.shape, tensor.dtype), sample) != sample:
                 _refused[scan.live] = self._samples
                 raise InvalidArgument(
@@ -85,7 +85,7 @@ class BaseWatch:
                 )
 
 
-def _sample(tensor: torch.Tensor) -> bytes:
+def spread_sample(tensor: torch.Tensor) -> bytes:
     along_axis = round(SAMPLED_ELEMENTS ** (1 / max(tensor.ndim, 1)))
     spread = tensor.detach()[tuple(slice(None, None, it // along_axis or 1) for it in tensor.shape)]
     copy = spread.clone(memory_format=torch.contiguous_format).cpu()

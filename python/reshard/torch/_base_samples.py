@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import json
 import math
+import re
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 
 import torch
@@ -11,7 +13,7 @@ import torch
 from reshard import InvalidArgument
 
 from . import _names
-from ._base_model import base_positions
+from ._base_model import base_positions, spread_sample
 from ._boxes import Box
 from ._devices import refuse_unmapped
 from ._dtypes import CASTABLE
@@ -24,13 +26,19 @@ POINTS_PER_TENSOR = 8
 RELATIVE_ERROR, ABSOLUTE_ERROR = 2**-7, 2**-23
 #: Quantised weights are codes, which say nothing by themselves. A batch norm counts its steps in an int64.
 COMPARABLE = (*CASTABLE, torch.float64, torch.int64)
+#: In the key of each weight that an adapter would be merged into.
+ADAPTED = ".base_layer."
+#: So few of those weights' points may differ by chance.
+MAX_STRAY_POINTS = 3
 
 
 def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | str]:
     """For each tensor, its shape, and points and values along the diagonal of this rank's first box."""
     base, samples = set(base_positions(scan, published)), {}
-    for name, (at, cut) in _comparable(scan):
-        if at in base:
+    assert scan.live is not None
+    is_merged = any(vars(it).get("merged_adapters") for it in scan.live.modules())
+    for name, (at, cut), is_adapted in _comparable(scan):
+        if at in base or (is_adapted and not is_merged and at not in published):
             box = cut.boxes[0]
             shares = ((it + 0.5) / POINTS_PER_TENSOR for it in range(POINTS_PER_TENSOR))
             axes = list(zip(box.offset, box.size, strict=True))
@@ -40,8 +48,28 @@ def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | st
     return {BASE_SAMPLES: json.dumps(samples, separators=(",", ":"))} if samples else {}
 
 
-def compare_samples(scan: Scan, contents: bytes, version: str) -> None:
-    """Refuse a version whose trainer had other values than this rank has at the same points."""
+class BaseCheck:
+    """A comparison is slow, so it is repeated only once the trainer's file or this rank's base differs."""
+
+    def __init__(self) -> None:
+        self._passed = b""
+        self._ours: dict[str, bytes] = {}
+
+    def check(self, scan: Scan, contents: bytes, version: str) -> None:
+        """Refuse a version whose trainer had other values than this rank has at the same points."""
+
+        def ours(keys: Collection[str]) -> dict[str, bytes]:
+            pairs = zip(scan.fingerprint, scan.tensors, strict=True)
+            tensors = {it[0]: tensor for it, tensor in pairs if it[0] in keys and is_direct(tensor)}
+            refuse_unmapped(tensors.values())
+            return {key: spread_sample(it) for key, it in tensors.items()}
+
+        if contents != self._passed or ours(self._ours) != self._ours:
+            self._passed, self._ours = contents, ours(_compare(scan, contents, version))
+
+
+def _compare(scan: Scan, contents: bytes, version: str) -> set[str]:
+    """It returns the keys of the tensors that it has compared."""
     try:
         samples = {
             (name, tuple(shape)): {tuple(map(int, point)): float(value) for point, value in values}
@@ -49,29 +77,53 @@ def compare_samples(scan: Scan, contents: bytes, version: str) -> None:
         }
     except (TypeError, ValueError) as error:
         raise InvalidArgument(f"{BASE_SAMPLES} of {version} has no samples of a base: {error}") from error
-    for name, (at, cut) in _comparable(scan):
+    if difference := next(_differences(scan, samples), None):
+        raise InvalidArgument(
+            f"the adapter of {version} was trained on another base model, whose {difference}; load that "
+            "base first, list what training changes in modules_to_save, or give strict=False if the "
+            "bases are meant to differ"
+        )
+    compared = (at for name, (at, cut), _ in _comparable(scan) if (name, cut.shape) in samples)
+    return {scan.fingerprint[at][0] for at in compared}
+
+
+def _differences(
+    scan: Scan, samples: dict[tuple[str, tuple[int, ...]], dict[tuple[int, ...], float]]
+) -> Iterator[str]:
+    """Merging an adapter and taking it out again moves a few elements far. Another base moves most of them.
+
+    So the adapted weights of one name, in all layers together, differ only if most of their points do.
+    """
+    compared: Counter[str] = Counter()
+    moved: defaultdict[str, list[str]] = defaultdict(list)
+    for name, (at, cut), is_adapted in _comparable(scan):
         theirs, tensor = samples.get((name, cut.shape), {}), scan.tensors[at]
-        error_allowed = RELATIVE_ERROR if tensor.is_floating_point() else 0
+        relative, absolute = RELATIVE_ERROR if tensor.is_floating_point() else 0, ABSOLUTE_ERROR
+        if is_adapted:
+            absolute += relative * max(map(abs, theirs.values()), default=0)
+        kind = re.sub(r"\.\d+\.", ".", name)
         for point, ours in (it for box in cut.boxes for it in _values_at(tensor, box, list(theirs)).items()):
-            is_close = math.isclose(ours, theirs[point], rel_tol=error_allowed, abs_tol=ABSOLUTE_ERROR)
-            if not is_close and not (math.isinf(ours) and abs(theirs[point]) > torch.finfo(tensor.dtype).max):
-                raise InvalidArgument(
-                    f"the adapter of {version} was trained on another base model, whose {name!r} has "
-                    f"{theirs[point]:.5g} at {list(point)}, where the target's has {ours:.5g}; load that "
-                    "base first, list what training changes in modules_to_save, or give strict=False if the "
-                    "bases are meant to differ"
-                )
+            compared[kind] += is_adapted
+            is_close = math.isclose(ours, theirs[point], rel_tol=relative, abs_tol=absolute)
+            if is_close or (math.isinf(ours) and abs(theirs[point]) > torch.finfo(tensor.dtype).max):
+                continue
+            text = f"{name!r} has {theirs[point]:.5g} at {list(point)}, where the target's has {ours:.5g}"
+            if is_adapted:
+                moved[kind].append(text)
+            else:
+                yield text
+    yield from (it[0] for kind, it in moved.items() if len(it) > max(compared[kind] / 2, MAX_STRAY_POINTS))
 
 
-def _comparable(scan: Scan) -> Iterator[tuple[str, Local]]:
-    """This rank's tensors, by the names that they have without PEFT."""
+def _comparable(scan: Scan) -> Iterator[tuple[str, Local, bool]]:
+    """This rank's tensors, by the names that they have without PEFT, and whether each is adapted."""
     entries = Scan.entries(scan)
     for key, name in _names.unwrapped(entries, scan.live).items():
         # An adapter replaces such a module, which may be a head that each process has drawn at random.
         for local in () if ".original_module." in key else entries[key].locals:
             tensor = scan.tensors[local.position]
             if local.cut.boxes and tensor.dtype in COMPARABLE and is_direct(tensor):
-                yield name.removeprefix("base_model.model.").replace(".base_layer.", "."), local
+                yield name.removeprefix("base_model.model.").replace(ADAPTED, "."), local, ADAPTED in key
 
 
 def _values_at(

@@ -18,7 +18,7 @@ from reshard._info import file_size
 
 from . import _fsdp, _names
 from ._adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
-from ._base_samples import BASE_SAMPLES, compare_samples
+from ._base_samples import BASE_SAMPLES, BaseCheck
 from ._binding import Binding, shards_of
 from ._devices import make_ready, refuse_unmapped
 from ._keys import Keys, match
@@ -121,7 +121,7 @@ class Target:
         self._preloaded: Staged | None = None
         #: The version and the ties that `_check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
-        self._passed_samples = b""
+        self._base = BaseCheck()
         self._left: Left | None = None
         self._ownership = Ownership(state)
         look = Look(self._ownership.lasting(resolve(state)), strict, scanner, None)
@@ -213,9 +213,7 @@ class Target:
     def _check_base(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """The base may be loaded after its adapter was staged, so it is compared only before applying."""
         for config in (it for it in self._configs if it.name == FILE_PREFIX + BASE_SAMPLES):
-            if (contents := _read(staged, config, timeout)) != self._passed_samples:
-                compare_samples(look.with_values(), contents, f"version {staged.version}")
-                self._passed_samples = contents
+            self._base.check(look.with_values(), _read(staged, config, timeout), f"version {staged.version}")
 
     def _check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""

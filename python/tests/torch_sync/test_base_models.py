@@ -70,9 +70,42 @@ def test_a_new_publisher_refuses_what_the_last_did_unless_it_relaunches(store, m
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
 def test_a_workers_base_may_be_rounded_or_merged_into(store, model, dtype):
     publish(store, model, normed())
-    worker = normed().to(dtype)
-    worker.get_base_model()[0].base_layer.weight.data *= 1.1
-    assert fetch(store, model, worker, cast=True) == 1
+    assert fetch(store, model, normed().to(dtype), cast=True) == 1
+    trainer, worker = (on_every_matrix(build("llama", 1)).to(dtype) for _ in range(2))
+    for it in (trainer, worker) * 50:
+        for parameter in it.parameters():
+            parameter.data += torch.randn_like(parameter) * 1e-3 * parameter.requires_grad
+        it.merge_adapter()
+        it.unmerge_adapter()
+    assert publish(store, model, trainer) == fetch(store, model, worker)
+    trainer.merge_adapter()
+    assert publish(store, model, trainer) == fetch(store, model, worker)
+
+
+def on_every_matrix(base, alpha=1):
+    config = peft.LoraConfig(target_modules="all-linear", init_lora_weights=False, lora_alpha=alpha)
+    return peft.get_peft_model(base, config).eval()
+
+
+@pytest.mark.parametrize(
+    "alpha",
+    [8, 1, pytest.param(0.2, marks=known_bug("adapter-of-another-base-is-still-fetched", certain=True))],
+)
+def test_a_worker_refuses_a_base_that_has_an_earlier_adapter_merged_in(store, model, alpha):
+    publish(store, model, on_every_matrix(on_every_matrix(build("llama", 1), alpha).merge_and_unload()))
+    with pytest.raises(InvalidArgument, match="another base model"):
+        fetch(store, model, on_every_matrix(build("llama", 1)))
+
+
+def test_a_worker_that_loads_another_base_between_two_fetches_is_refused(store, model):
+    publisher = Publisher(store, model, normed(), names="checkpoint")
+    subscriber = Subscriber(store, model, worker := normed(), names="checkpoint")
+    subscriber.fetch(publisher.publish().wait())
+    decay_weight(worker)
+    with pytest.raises(InvalidArgument, match="another base model"):
+        subscriber.fetch(publisher.publish().wait())
+    worker.load_state_dict(normed().state_dict())
+    assert subscriber.fetch() == 2
 
 
 def _compare_shards(store, model):

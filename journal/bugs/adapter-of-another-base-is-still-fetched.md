@@ -1,0 +1,40 @@
+# An adapter of another base was still fetched
+
+## Found by
+
+An independent tester of the clients and connectors (a model).
+
+## How it showed
+
+A trainer merged one LoRA and made a new one on the same layers. A strict worker with the original base fetched it, and its logits were off by 3.6. A worker that loaded another base between two fetches was off by 4.5.
+
+## Cause
+
+[The samples](new-publisher-forgets-that-the-base-changed.md) left out the adapted weights, which with `all-linear` are all the blocks' matrices. A worker compared again only if the trainer's file had changed.
+
+## Fix
+
+Each fetch samples the worker's base, and compares again if that has changed.
+
+The adapted weights are sampled too. Merging and unmerging, as for generating, rounds them, so no bound on one element or one tensor will do: in a simulation in bf16, 1,000 rounds moved single elements by 12% of their tensor's largest sample.
+So the weights of one name, such as `q_proj`, are judged over all layers. They differ if most of their points, and more than three, are off by over 1/128 of their tensor's largest sample.
+
+| The adapter's size against the weights' | Points off once it is merged (mean) | After 1,000 merges and unmerges (worst of 100) | After 10,000 |
+|---|---|---|---|
+| 1% | 20% | 2% | 8% |
+| 2% | 49% | 5% | 15% |
+| 3% | 64% | 7% | 17% |
+| 10% | 89% | 19% | 44% |
+| 30% | 96% | 39% | 78% |
+
+These are from normally distributed weights in 24 layers, and an adapter that changes slowly.
+
+**Still open:** a worker misses a merged adapter of under about 2%, or in at most half of the layers. The adapted weights aren't sampled if the adapter is merged when its `Publisher` is made.
+
+## Test
+
+`test_a_worker_refuses_a_base_that_has_an_earlier_adapter_merged_in` and the one after it, in `python/tests/torch_sync/test_base_models.py`. Its case of a change of 0.8% is an expected failure.
+
+## Cost
+
+Each strict fetch of an adapter reads about 1,000 elements of each tensor of the base. A base that merging has worn as far as in the table's last cell is refused, and needs loading anew or `strict=False`.
