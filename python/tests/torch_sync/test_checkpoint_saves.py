@@ -395,3 +395,30 @@ def test_a_pickle_has_no_credential(cluster, store, model, monkeypatch):
     monkeypatch.setattr("reshard.torch._checkpoint.link._urls", {})
     monkeypatch.setenv("RESHARD_URL", cluster.url)
     assert not pickle.loads(saved)[1].exists()
+
+
+def test_a_writer_that_connects_anew_waits_for_a_restart_until_its_timeout(own_cluster, model, monkeypatch):
+    """torch's saving process gets such a copy for each save."""
+    with reshard.connect(own_cluster.url) as store:
+        hasty, patient = pickle.loads(
+            pickle.dumps([CheckpointWriter(store, model, timeout=it) for it in (0.2, 120)])
+        )
+    down = list(range(len(own_cluster.nodes)))
+    for index in down:
+        own_cluster.kill(index)
+    with pytest.raises(dcp.CheckpointException, match=r"Unavailable|Timeout"):
+        dcp.save(at(1), storage_writer=hasty)
+    refusals = []
+
+    def connect(*arguments, **options):
+        try:
+            return reshard.connect(*arguments, **options)
+        except reshard.Unavailable as error:
+            refusals.append(error)
+            while len(refusals) > 2 and down:
+                own_cluster.restart(down.pop())
+            raise
+
+    monkeypatch.setattr("reshard.torch._checkpoint.link.connect", connect)
+    dcp.save(at(2), storage_writer=patient)
+    assert patient.version == 1

@@ -4,16 +4,18 @@ from __future__ import annotations
 
 import hashlib
 import os
+import time
 from contextlib import suppress
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
-from reshard import InvalidArgument, Store, connect
-from reshard._arguments import refuse
+from reshard import InvalidArgument, Store, Unavailable, connect
+from reshard._arguments import ASK_TIMEOUT, Deadline, refuse
 from reshard._store import FirstLaunch
 
 from .launches import SharedLaunch, Sight, first_launches, shared_launch, sights_of
 
+RECONNECT_PAUSE_S = 0.2
 #: The URLs that this process has been given, by their hashes. A pickle has only the hash.
 _urls: dict[bytes, str] = {}
 
@@ -26,7 +28,8 @@ class Link:
             raise refuse("store", "the result of reshard.connect()", store)
         #: Names the cluster, without the credential.
         self.cluster = repr(store)
-        self._arguments = {**store._connect_arguments(), "timeout": timeout}
+        self._arguments = {**store._connect_arguments()}
+        self._timeout = timeout
         self._url_hash = _remember(self._arguments.pop("url"))
         self._stores = {os.getpid(): store}
         #: Those of the caller's store, when this was pickled.
@@ -43,7 +46,7 @@ class Link:
     def store(self) -> Store:
         """It connects on first use, since an error while unpickling would end torch's saving process."""
         if os.getpid() not in self._stores:
-            store = connect(_urls.get(self._url_hash), **self._arguments)
+            store = self._connect()
             if self._url_hash not in _urls and (found := repr(store)) != self.cluster:
                 store.close()
                 raise InvalidArgument(
@@ -54,6 +57,17 @@ class Link:
             sights_of(store).update(self.inherited_sights())
             self._stores = {os.getpid(): store}
         return self._stores[os.getpid()]
+
+    def _connect(self) -> Store:
+        """Wait for a cluster that is restarting, as the caller's own store would."""
+        deadline = Deadline(self._timeout, ASK_TIMEOUT)
+        while True:
+            try:
+                return connect(_urls.get(self._url_hash), **self._arguments, timeout=deadline.left())
+            except Unavailable:
+                if deadline.left() <= 2 * RECONNECT_PAUSE_S:
+                    raise
+            time.sleep(RECONNECT_PAUSE_S)
 
     def opened(self) -> Store | None:
         """This process's store, if it has one already."""
