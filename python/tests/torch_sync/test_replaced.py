@@ -206,6 +206,23 @@ def test_each_plain_pickle_of_a_trainers_writer_may_save(store, model):
     assert store.get(model, "w", "last")[0] == 2
 
 
+@known_bug("save-in-a-child-process-counts-as-another-trainer", certain=True)
+def test_a_trainer_saves_on_after_a_plain_pickle_has_made_its_first_save(store, model):
+    assert not CheckpointReader(store, model, "last").exists()
+    _save_or_exit(pickle.loads(pickle.dumps(CheckpointWriter(store, model))), 1)
+    save(store, model, 2)
+
+
+@known_bug("save-in-a-child-process-counts-as-another-trainer", certain=True)
+def test_a_plain_pickle_of_a_replaced_trainers_writer_saves_over_nobody(cluster, store, model):
+    with reshard.connect(cluster.url) as woken:
+        assert not CheckpointReader(woken, model, "last").exists()
+        save(store, model, 1000)
+        with suppress(SystemExit):
+            _save_or_exit(pickle.loads(pickle.dumps(CheckpointWriter(woken, model))), 1)
+    assert store.get(model, "w", "last")[0] == 1000
+
+
 @known_bug("first-save-of-a-woken-trainer", certain=True)
 @pytest.mark.parametrize("resumes", [False, True])
 def test_a_trainer_that_was_paused_before_it_named_its_model_saves_over_nobody(cluster, model, resumes):
