@@ -71,14 +71,16 @@ def test_with_a_rack_away_versions_commit_and_are_freed_but_none_is_acknowledged
 
 
 def test_a_version_that_waits_for_a_rack_is_lost_with_the_other_racks_disks(make_cluster):
-    cluster = make_cluster(["catalog", "store", "store", "store"])
-    *wiped, away = cluster.of("store")
-    for host, rack in zip(cluster.of("store"), "aab", strict=True):
+    cluster = make_cluster(["catalog"] + ["store"] * 4)
+    *wiped, away, dead = cluster.of("store")
+    for host, rack in zip(cluster.of("store"), "aabb", strict=True):
         host.flags = ["--rack", rack]
-    store, array = cluster.up().connect(), noise(1 << 16)
+    store, array = cluster.up(cluster.hosts[:-1]).connect(), noise(1 << 16)
     first = array.copy()
     writer = store.writer("m", [reshard.Shard("w", array)], timeout=PATIENCE)
     writer.publish().wait(PATIENCE)
+    cluster.up([dead])
+    dead.stop()
     away.stop()
     array[:] = noise(array.size)
     commit = writer.publish(pin="best")
@@ -87,7 +89,7 @@ def test_a_version_that_waits_for_a_rack_is_lost_with_the_other_racks_disks(make
     for host in wiped:
         host.stop()
         shutil.rmtree(host.folder)
-    for host in cluster.of("store"):
+    for host in *wiped, away:
         host.start()
     with pytest.raises(reshard.Lost, match="every copy"):
         commit.wait(PATIENCE)

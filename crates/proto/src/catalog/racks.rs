@@ -7,7 +7,7 @@ use reshard_base::NodeId;
 
 use super::{Catalog, Model, Version};
 use crate::{
-    FeatureLevel, Holders, Peer, Placed, VersionState,
+    FeatureLevel, Holders, Peer, Placed, PublishId, VersionState,
     placement::{Fit, Racks, StoreEntry, Stores},
 };
 
@@ -51,6 +51,12 @@ impl Model {
 }
 
 impl Catalog {
+    /// Whether this publish's version is saved, and isn't crowded.
+    pub(crate) fn is_acknowledged(&self, publish: PublishId) -> bool {
+        self.version_of(publish).is_some_and(|it| it.info.state == VersionState::Saved)
+            && self.name_of(publish).is_none_or(|(model, number)| !self.models[model].awaits_racks(*number))
+    }
+
     /// Whether all copies of an extent share a rack, although their site has another. Silent and full stores count too.
     pub(super) fn is_crowded(&self, extents: &[Placed]) -> bool {
         if self.feature_level() < FeatureLevel::SECOND

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     DiskTrouble, Durability, ExtentId, FeatureLevels, Holders, Inventory, Peer, Place, PublishId, Standing,
-    Time, Usage, VersionState, WholeRead,
+    Time, Usage, WholeRead,
     catalog::{Change, Command},
     message::{Guidance, Heartbeat, Reading, Roster, RosterKey},
     placement::{StoreEntry, Stores},
@@ -460,7 +460,7 @@ impl Nodes {
     pub fn have_all_reported(&self, step: &Step, extent: ExtentId, holders: Holders) -> bool {
         let mut named = predecessor::stores_with_parts(step.catalog, extent);
         named.extend(holders);
-        if step.catalog.version_of(extent.publish).is_some_and(|it| it.info.state == VersionState::Saved) {
+        if step.catalog.is_acknowledged(extent.publish) {
             named.extend(step.catalog.stores.iter().filter(|(_, store)| !store.draining).map(|(id, _)| *id));
         }
         let is_gone =
