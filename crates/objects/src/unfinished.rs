@@ -40,6 +40,7 @@ struct Begun {
 #[serde(rename_all = "PascalCase")]
 struct Part {
     last_modified: String,
+    size: u64,
 }
 
 impl Bucket {
@@ -50,8 +51,7 @@ impl Bucket {
             return Ok(false);
         };
         let path = self.location().join(&object.key).path()?;
-        let uploads = self.page(&Path::default(), [("uploads", ""), ("prefix", path.as_ref())]).await?.upload;
-        for upload in uploads.into_iter().filter(|it| it.key == path.as_ref()) {
+        for upload in self.uploads_to(&path).await? {
             if self.began_at(&path, upload).await? >= Some(written_at + TICK) {
                 return Ok(true);
             }
@@ -59,12 +59,33 @@ impl Bucket {
         Ok(false)
     }
 
+    /// The id of each unfinished upload to a key that the server tells of, with the size of its first part.
+    pub async fn unfinished_uploads(&self, key: &str) -> Result<Vec<(String, Option<u64>)>> {
+        let (path, mut found) = (self.location().join(key).path()?, Vec::new());
+        for upload in self.uploads_to(&path).await? {
+            let size = self.first_part(&path, &upload).await?.map(|it| it.size);
+            found.push((upload.upload_id, size));
+        }
+        Ok(found)
+    }
+
+    async fn uploads_to(&self, path: &Path) -> Result<Vec<Begun>> {
+        let mut uploads =
+            self.page(&Path::default(), [("uploads", ""), ("prefix", path.as_ref())]).await?.upload;
+        uploads.retain(|it| it.key == path.as_ref());
+        Ok(uploads)
+    }
+
+    async fn first_part(&self, path: &Path, upload: &Begun) -> Result<Option<Part>> {
+        let page = self.page(path, [("uploadId", &upload.upload_id), ("max-parts", "1")]).await?;
+        Ok(page.part.into_iter().next())
+    }
+
     /// Some servers give only the parts a time.
     async fn began_at(&self, path: &Path, upload: Begun) -> Result<Option<SystemTime>> {
-        let mut time = upload.initiated;
+        let mut time = upload.initiated.clone();
         if time.is_none() {
-            let parts = self.page(path, [("uploadId", &upload.upload_id), ("max-parts", "1")]).await?.part;
-            time = parts.into_iter().next().map(|it| it.last_modified);
+            time = self.first_part(path, &upload).await?.map(|it| it.last_modified);
         }
         Ok(time.and_then(|text| humantime::parse_rfc3339_weak(&text).ok()))
     }

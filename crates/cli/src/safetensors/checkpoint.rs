@@ -236,8 +236,10 @@ impl Checkpoint {
 
 /// How long a save or a copy that may be under way gets for its next shard.
 fn time_to_settle(parts: &[Part], index: Option<&OpenFile>) -> Duration {
-    // No other checkpoint has the names that an export has drawn.
-    if parts.len() < 2 || parts.iter().all(|part| is_drawn(&part.path)) {
+    // An export draws its shards' names, and writes its index last.
+    let is_as_exported =
+        |part: &Part| is_drawn(&part.path) && part.file.arrived_at() <= index.and_then(OpenFile::arrived_at);
+    if parts.len() < 2 || parts.iter().all(is_as_exported) {
         return Duration::ZERO;
     }
     let times =

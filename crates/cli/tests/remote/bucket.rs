@@ -298,6 +298,27 @@ fn a_killed_exports_late_deletion_harms_no_export_of_the_same_weights() {
     assert_eq!((s3.deliver_late_requests(), version_in_bucket(&cluster)), (1, Some(1)));
 }
 
+#[test]
+fn a_killed_exports_late_write_harms_no_export_on_another_machine() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    (1..=2).for_each(|version| add_source(&cluster, version, 9));
+    Ran::of(&mut export(&cluster, 1, &[])).ok();
+    let moments: [fn(&Request) -> bool; 2] = [
+        |it| it.method == "POST" && it.target.contains("/model.safetensors?uploadId"),
+        |it| it.method == "POST" && it.target.contains("/config.json?uploadId"),
+    ];
+    for moment in moments {
+        kill_at(&s3, export(&cluster, 2, &SHARDED), moment, Fault::Late);
+        on_bucket(async |bucket| bucket.delete(LOCK).await);
+        Ran::of(export(&cluster, 1, &[]).env("RESHARD_RUNTIME_DIR", cluster.home.path("elsewhere"))).ok();
+        let objects = || on_bucket(async |bucket| bucket.list("").await);
+        let before = objects();
+        assert_eq!((s3.deliver_late_requests(), objects()), (1, before));
+        assert_eq!(version_in_bucket(&cluster), Some(1));
+    }
+}
+
 fn kill_at(s3: &S3Server, command: Command, moment: fn(&Request) -> bool, fault: Fault) {
     let (mut killed, fate) = start_until(s3, command, moment);
     killed.stop(Signal::KILL);
@@ -413,6 +434,22 @@ fn an_import_gives_a_running_upload_time_for_its_next_shard() {
         assert!(began.elapsed().as_secs() >= 5, "{last} came last");
         put_index();
     }
+}
+
+#[test]
+fn an_import_waits_for_an_upload_over_an_exports_shards() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_source(&cluster, 1, 9);
+    (0..2).for_each(|_| _ = Ran::of(&mut export(&cluster, 1, &SHARDED)).ok());
+    wait_for_the_next_second();
+    on_bucket(async |bucket| {
+        let shard = bucket.list("").await?.into_iter().find(|it| it.key.ends_with(".safetensors")).unwrap();
+        bucket.put(&shard.key, bucket.get(&shard.key).await?).await
+    });
+    let began = std::time::Instant::now();
+    cluster.json(&["import", "m", OUT]);
+    assert!(began.elapsed().as_secs() >= 5);
 }
 
 #[test]

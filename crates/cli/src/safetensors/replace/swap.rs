@@ -56,6 +56,8 @@ impl Replacement<'_> {
         match self.volume {
             Volume::Local => self.swap_locally(weights, extras, headers).await?,
             Volume::Remote(remote) => {
+                let reused = Vec::from_iter(self.paths().into_iter().filter(|path| !is_drawn(path)));
+                remote.void_earlier_writes(reused, mark().len() as u64)?;
                 remote.check_watched()?;
                 self.swap_in_bucket(weights, extras, headers)?;
             }
@@ -180,7 +182,7 @@ impl Replacement<'_> {
             self.volume.refresh();
             let paths = names.iter().map(|name| self.folder.join(name));
             let present = Vec::from_iter(paths.filter(|path| !is_drawn(path) && self.volume.has_file(path)));
-            let mark = index::encode_unfinished(&BTreeSet::new()).into_bytes();
+            let mark = mark();
             self.volume.place(present.into_iter().map(|path| Staged::Small(path, mark.clone())))?;
         }
         self.volume.remove(names.iter().map(|name| self.folder.join(name)))?;
@@ -191,4 +193,9 @@ impl Replacement<'_> {
         let draft = || self.volume.stage(&self.folder.join(INDEX_FILE), text.as_bytes());
         self.has_index().then(draft).transpose()
     }
+}
+
+/// Bytes that no file has had, always of one length.
+fn mark() -> Vec<u8> {
+    index::encode_unfinished(&BTreeSet::new()).into_bytes()
 }

@@ -233,6 +233,20 @@ impl Remote {
         Ok(Lock { remote: self, key })
     }
 
+    /// Keeps a killed export's last writes of these files from taking effect. It needs the lock, under which alone exports
+    /// send small files and marks. Any other upload of weights may be a live export's.
+    pub fn void_earlier_writes(&self, paths: Vec<PathBuf>, mark_bytes: u64) -> Result<()> {
+        self.for_each(paths, async |path| {
+            let key = self.key(&path);
+            for (id, bytes) in self.bucket().unfinished_uploads(&key).await? {
+                if !key.ends_with(FILE_SUFFIX) || bytes == Some(mark_bytes) {
+                    self.bucket().abort_upload(&key, &id).await?;
+                }
+            }
+            Ok(())
+        })
+    }
+
     pub fn upload(&self, path: &Path, bytes: u64) -> Upload {
         let (key, note) = (self.key(path), self.note.get().cloned());
         self.bucket().announced_upload(&self.key(path), bytes, move |id| {
