@@ -120,7 +120,9 @@ fn carry_out(action: Action, catalog: &mut Catalog) -> Option<Event> {
         Action::Barrier(ticket) => Event::Passed(ticket),
         Action::Seal(ticket, job) => Event::Sealed(ticket, job.run()),
         Action::ReadBack { ticket, .. } => Event::ReadBack(ticket, Ok(Vec::new())),
-        Action::Forecast { ticket, deletions, .. } => Event::Forecast(ticket, Ok(vec![u64::MAX; deletions.rounds.len()])),
+        Action::Forecast { ticket, deletions, .. } => {
+            Event::Forecast(ticket, Ok(vec![u64::MAX; deletions.rounds.len()]))
+        }
         Action::Confirm { ticket, .. } | Action::Repair { ticket, .. } => Event::Answered(ticket, Ok(())),
         Action::Archive { ticket, .. } => Event::Uploaded(ticket, Ok(Default::default())),
     })
