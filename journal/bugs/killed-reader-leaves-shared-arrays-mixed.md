@@ -20,16 +20,29 @@ A shared lock and dirty mark would be cheaper to read, but [processes that share
 Shards that cast or overlap have no sums. They get a checksum, from a private copy, since a peer may write the arrays at any time. `Subscriber.version` does the same through weak references.
 Where the target's own code fills it, the checksum can only come from its tensors, just after the load.
 
-The mix is detected, not prevented. The list of readers at first still gave the last write. Now a Python reader or subscriber whose memory is shared has a thread, which sums the arrays before each roll call is answered.
-It is a Python thread, since only the holder of the GIL can tell that the arrays are still mapped. A read waits such a sum out, whatever its timeout.
-The leader began a wait anew every 2 s, which a longer sum would have starved, so it now waits up to 60 s for the answers.
+The mix is detected, not prevented. **The list of readers still gives the last write.** It could know better only if every report summed the arrays.
 
-A Rust `Reader` has no arrays between calls, so its caller must answer `Reader::roll_calls`. A roll call that comes while a read is checking the same arrays is answered without a sum.
+### An attempt that was undone
+
+Commit 0d7a9270 gave each Python reader of shared memory a thread, which summed the arrays before each roll call was answered. The leader waited up to 60 s for the answers. That passed the test of the list, but a tester found five bugs in it:
+
+| Bug | Why |
+|---|---|
+| [A crash when the memory is freed after `close`](roll-call-sums-memory-after-close.md) | `close` didn't wait for the sum. |
+| [Offloading a tensor fails](offload-fails-after-fetch.md) | The sum borrowed every tensor between calls. |
+| [A polling subscriber is still counted](polling-subscriber-confirms-a-mix.md) | A sum that couldn't be made counted as a match. |
+| [Healthy readers aren't confirmed](timeout-confirms-no-reader-of-large-shared-memory.md) | A large sum outlasts a wait's last roll call. |
+| [A wait takes a minute](wait-takes-a-minute-after-shared-arrays-are-mended.md) | Nobody asked again within the leader's 60 s. |
+
+The first two took only plain use, whereas this bug takes a foreign write, and `version` shows it. So the whole attempt was undone.
+
+Its flaw was to touch the caller's memory between calls, when the caller may free or resize it. Holding the GIL doesn't help, since a tensor from `torch.frombuffer` doesn't keep its mapping open.
+Another attempt must sum only within the caller's own calls, or learn of a write without reading the arrays. It must pass `python/tests/torch_sync/test_between_calls.py`.
 
 ## Test
 
-`python/tests/test_shared_arrays.py`, and `test_a_subscriber_names_no_version_for_tensors_that_another_has_half_written` in `python/tests/torch_sync/test_other_mappings.py`.
+`python/tests/test_shared_arrays.py`, whose test of the list is an expected failure, and `test_a_subscriber_names_no_version_for_tensors_that_another_has_half_written` in `python/tests/torch_sync/test_other_mappings.py`.
 
 ## Cost
 
-Each use of `version`, and each roll call, passes over arrays that map a file or shared memory, and a whole version is always summed for them. If they cast, each apply also makes a temporary copy. None of it was timed. Private arrays pay nothing.
+Each use of `version` passes over arrays that map a file or shared memory, and a whole version is always summed for them. If they cast, each apply also makes a temporary copy. None of it was timed. Private arrays pay nothing.

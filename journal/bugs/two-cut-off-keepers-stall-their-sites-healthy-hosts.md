@@ -17,4 +17,4 @@ The healthy hosts now take 8.4 s.
 
 **Test.** `test_healthy_hosts_go_round_two_keepers_that_reach_no_store`, in `python/tests/faults/test_far_readers.py`.
 
-**Cost.** A far host whose sync takes over 2 s asks one extent's stores a question every 2 s. Each sync pays the 8 s again.
+**Cost.** A far host whose sync takes over 2 s asks one extent's stores a question every 2 s. Each sync pays the 8 s again, and [a sparse one 16 s](two-cut-off-keepers-still-stall-their-neighbours.md).

@@ -24,4 +24,4 @@ The script of the earlier bug, whose hosts read different regions, was reported 
 
 ## Cost
 
-None. Each sync still takes about 8 s to find such keepers out.
+None. Each sync still has to find such keepers out. A later tester (a model) measured 16.1 s in six of six sparse syncs, and 8.2 s in five of six dense ones.

@@ -12,7 +12,6 @@ from ._errors import Full, InvalidArgument, NotFound
 from ._files import FILE_PREFIX
 from ._index import select
 from ._info import Info, _Tensors, describe
-from ._roll_calls import Checker
 from ._shard import Shard, examine
 
 if TYPE_CHECKING:
@@ -51,7 +50,6 @@ class Reader(Closing):
         self._store = store  # Dropping the store would close this reader.
         self._native = native
         self._arrays = arrays
-        self._checker = Checker(self._is_overwritten)
 
     @property
     def version(self) -> int | None:
@@ -122,8 +120,7 @@ class Reader(Closing):
         It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
 
         The version stays held until it is closed, as by `Store.hold`. A caller that can stage again gives
-        `lease=True`, so that it yields after 30 s to a publish that needs its room. Otherwise the call that
-        finds the version staged outlasts a short `timeout` by the catalog's answer.
+        `lease=True`, so that it yields after 30 s to a publish that needs its room.
         """
         which = selector(version, after, changed_from)
         limit = read_timeout(timeout, which)
@@ -146,9 +143,6 @@ class Reader(Closing):
     def close(self) -> None:
         """Release the reader's staged versions, and end its waits in other threads."""
         self._native.close()
-
-    def _is_overwritten(self) -> bool:
-        return self._native.finds_overwritten(self._arrays)
 
     def _stage(self, which: Selector, timeout: float, lease: bool, preferred: int | None = None) -> "Staged":
         """Stage and wait. A rank that catches up with another gives that one's version as `preferred`."""
@@ -192,8 +186,6 @@ class Staged(Closing):
         """
         left = self._wait_and_leave(timeout)
         self._native.copy(self._reader._arrays, None, left)
-        if self._reader._native.shares_arrays():
-            self._reader._checker.start(self._reader._native)
         return self.version
 
     def copy(self, shards: Iterable[Shard], timeout: float | None = None) -> None:

@@ -45,7 +45,7 @@ mod upgrade;
 mod writer;
 
 pub use archive::ArchiveOptions;
-pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied, RollCalls};
+pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
 pub use memory::{Device, DeviceMemory, PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
 pub use reader::{Checked, LastRead, Reader, Staged, Writing};

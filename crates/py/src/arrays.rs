@@ -53,8 +53,6 @@ pub struct Arrays {
     /// The tensors that the caller lends. It fills the list for each call.
     lent: Py<PyList>,
     pointers: Pointers,
-    /// Locked while idle destinations are summed. A call waits that out, whatever its timeout.
-    summing: Mutex<()>,
     /// The number of the version that they hold, or 0. It is set here, with the copy, because Ctrl-C can be raised
     /// between a native call and the next line of Python.
     version: AtomicU64,
@@ -114,7 +112,6 @@ impl Arrays {
             watched,
             lent: lent.unbind(),
             pointers,
-            summing: Mutex::default(),
             version: AtomicU64::new(0),
             successor: OnceLock::new(),
             spans: OnceLock::new(),
@@ -212,17 +209,17 @@ impl Arrays {
         };
         let lenders =
             without_gc(py, || self.shards.iter().zip(&self.watched).map(check).collect::<PyResult<_>>())?;
-        Ok((Locked(self), lenders))
+        Ok((Locked(&self.pointers), lenders))
     }
 
     /// A snapshot for a writer's arrays. Making it reads no element, so the arrays aren't checked.
     pub async fn snapshot(&self, rank: reshard_client::RankLayout) -> reshard_client::Result<Snapshot> {
-        Snapshot::new(rank, Locked(self).sources()?).await
+        Snapshot::new(rank, Locked(&self.pointers).sources()?).await
     }
 
     /// Has a reader's memory take a version's patches ahead. That touches no element, so the arrays aren't checked.
     pub async fn preload(&self, staged: &reshard_client::Staged, timeout: f64) -> reshard_client::Result<()> {
-        staged.preload(&*Locked(self).destinations(timeout).await?.0)
+        staged.preload(&*Locked(&self.pointers).destinations(timeout).await?.0)
     }
 
     /// Has a reader's memory free what it has preloaded of a version, unless another call is using it.
@@ -262,21 +259,20 @@ fn without_gc<T>(_: Python<'_>, work: impl FnOnce() -> T) -> T {
 }
 
 /// Pointers that are valid while the lenders that came with them live.
-pub struct Locked<'a>(&'a Arrays);
+pub struct Locked<'a>(&'a Pointers);
 
 impl<'a> Locked<'a> {
     pub fn sources(&self) -> reshard_client::Result<&'a Source> {
-        match &self.0.pointers {
+        match self.0 {
             Pointers::Sources(sources) => Ok(sources),
             Pointers::Destinations(_) => Err(reshard_client::Error::invalid("these arrays are a reader's")),
         }
     }
 
-    /// It is `None` during another thread's call on these arrays. It blocks during another thread's sum.
-    pub fn sum_if_idle<T>(&self, sum: impl FnOnce(&dyn ViewMemory) -> T) -> Option<T> {
-        let Pointers::Destinations(destinations) = &self.0.pointers else { return None };
-        let _summing = self.0.summing.blocking_lock();
-        destinations.try_lock().ok().map(|destinations| sum(&*destinations))
+    /// It is `None` during another thread's call on these arrays.
+    pub fn idle_destinations(&self) -> Option<MutexGuard<'a, dyn ViewMemory + 'static>> {
+        let Pointers::Destinations(destinations) = self.0 else { return None };
+        destinations.try_lock().ok()
     }
 
     /// Waits for another thread's call on these arrays, and gives what is left of `timeout` too.
@@ -284,15 +280,8 @@ impl<'a> Locked<'a> {
         &self,
         timeout: f64,
     ) -> reshard_client::Result<(MutexGuard<'a, dyn ViewMemory + 'static>, Duration)> {
-        match &self.0.pointers {
-            Pointers::Destinations(destinations) => {
-                let no_sum = self.0.summing.lock().await;
-                if let Ok(idle) = destinations.try_lock() {
-                    return Ok((idle, seconds(timeout)));
-                }
-                drop(no_sum);
-                take_turn(destinations, seconds(timeout)).await
-            }
+        match self.0 {
+            Pointers::Destinations(destinations) => take_turn(destinations, seconds(timeout)).await,
             Pointers::Sources(_) => Err(reshard_client::Error::invalid("these arrays are a writer's")),
         }
     }

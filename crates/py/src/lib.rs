@@ -35,7 +35,6 @@ mod _native {
         arrays::Arrays,
         follower::{Follower, engine_admit, engine_proof, engine_token},
         listing::Listing,
-        listing::RollCalls,
         marks::Marks,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},

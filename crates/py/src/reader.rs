@@ -14,7 +14,6 @@ use crate::{
     arrays::Arrays,
     error::without_panics,
     handle::Handle,
-    listing::RollCalls,
     store::{Which, selector},
     wait::seconds,
 };
@@ -74,11 +73,6 @@ impl Reader {
         self.listing().map(|listing| listing.iter().for_each(|listing| listing.set(arrays.readers_version())))
     }
 
-    /// It is `None` if the reader isn't listed.
-    fn roll_calls(&self) -> PyResult<Option<RollCalls>> {
-        self.listing.as_ref().map(RollCalls::of).transpose()
-    }
-
     /// The version whose tensors the shards didn't fit, if that is how the last staging failed.
     fn misfit(&self) -> PyResult<Option<Version>> {
         self.handle
@@ -108,8 +102,9 @@ impl Reader {
         if let Ok(reader) = self.handle.get()
             && reader.shares_arrays()
             && let Ok((locked, _owners)) = arrays.lock(py)
+            && let Some(destinations) = locked.idle_destinations()
         {
-            return py.detach(|| locked.sum_if_idle(|memory| reader.finds_overwritten(memory))) == Some(true);
+            return py.detach(|| reader.finds_overwritten(&*destinations));
         }
         false
     }

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import secrets
-import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
@@ -24,7 +23,6 @@ from reshard._arguments import (
 )
 from reshard._closing import Closing
 from reshard._fleet import group_name
-from reshard._roll_calls import Checker
 from reshard._threads import Turns
 
 from . import _keys
@@ -114,11 +112,6 @@ class Subscriber(Closing):
         self._compared_keys: int | None = None
         self._reads = False
         self._turns = Turns()
-        #: Held by whoever lends the reader the tensors. A call waits out a sum, whatever its timeout.
-        self._lending = threading.RLock()
-        #: Held during a sum, so that another doesn't take it for a call.
-        self._summing = threading.RLock()
-        self._checker = Checker(self._is_overwritten)
         may_cast = cast if callable(cast) else lambda _: cast
         scan = scanner(names, publishes=False)
         self._target = Target(store, model, target, may_cast, strict, scan, flag("mirror", mirror))
@@ -148,7 +141,12 @@ class Subscriber(Closing):
         It is None at first, after a load that failed halfway, and after a vote whose outcome was lost.
         Tensors that map a file or shared memory are summed. It is None if something else has written them.
         """
-        return None if self._is_overwritten() else self._target.version
+        try:
+            with self._turns.take(0):
+                is_overwritten = self._target.is_overwritten(has_turn=True)
+        except Timeout:
+            is_overwritten = self._target.is_overwritten(has_turn=False)
+        return None if is_overwritten else self._target.version
 
     @property
     def last_read(self) -> LastRead | None:
@@ -200,15 +198,6 @@ class Subscriber(Closing):
         self._listing.close()
         self._target.close()
 
-    def _is_overwritten(self) -> bool:
-        with self._summing:
-            has_turn = self._lending.acquire(blocking=False)
-            try:
-                return self._target.is_overwritten(has_turn=has_turn)
-            finally:
-                if has_turn:
-                    self._lending.release()
-
     @contextmanager
     def _call(
         self, operation: str, version: object, timeout: float | None
@@ -216,8 +205,7 @@ class Subscriber(Closing):
         """One call's turn at the target. It gives the call's votes, and what is left of `timeout`."""
         name = f"{operation} of model {self._model!r} by {self.name!r}"
         # A rank that a signal took out of the call after its vote would stay behind the others.
-        signals = deferred() if self._team.size > 1 else nullcontext()
-        with self._turns.take(timeout) as left, self._lending, signals:
+        with self._turns.take(timeout) as left, deferred() if self._team.size > 1 else nullcontext():
             call = self._team.call(name, left, str(version))
             try:
                 yield call, call.timeout
@@ -316,8 +304,6 @@ class Subscriber(Closing):
             self._listing.set(None)
             try:
                 self._target.apply(*attempt, self._team.size > 1)
-                if self._target.is_shared:
-                    self._checker.start(self._listing)
             finally:
                 self._listing.set(self._target.version)
 

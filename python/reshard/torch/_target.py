@@ -327,11 +327,6 @@ class Target:
             look.fit(self._matched)
             self._bind(look, self._matched)
 
-    @property
-    def is_shared(self) -> bool:
-        """Whether other processes may reach what the last apply has written."""
-        return self._left is not None and (self._left.lent is not None or bool(self._left.summed))
-
     def is_overwritten(self, *, has_turn: bool) -> bool:
         """Whether the tensors are shared memory that something has written since."""
         opened, left = self._open, self._left

@@ -1,5 +1,7 @@
 """Targets whose memory has other addresses too, in this process or another."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
@@ -28,10 +30,7 @@ def test_a_subscriber_names_no_version_for_tensors_that_another_has_half_written
     subscriber = Subscriber(store, model, worker, cast=way == "cast", mirror=way == "mirror")
     for _ in range(2):
         assert subscriber.fetch() == subscriber.version == 1
-        store.wait_applied(model, 1, count=1)
         theirs[:32] += 1
-        with pytest.raises(reshard.Timeout):
-            store.wait_applied(model, 1, count=1, timeout=0.1)
         assert subscriber.version is None
 
 
@@ -48,6 +47,16 @@ def test_nor_does_one_that_has_staged_a_version_with_other_tensors(store, model,
         theirs["a"] += 1
     assert subscriber.version is None
     assert subscriber.fetch() == subscriber.version == 2
+
+
+@known_bug("polling-subscriber-confirms-a-mix", certain=True)
+def test_nor_does_one_whose_call_has_just_begun_in_another_thread(store, model, tmp_path):
+    ours, theirs = mapped(tmp_path / "w"), mapped(tmp_path / "w")
+    subscriber = Subscriber(store, model, {"w": ours})
+    subscriber.fetch(publish(store, model, {"w": torch.ones(64)}))
+    theirs[:32] += 1
+    with subscriber._call("fetch", None, None), ThreadPoolExecutor() as pool:
+        assert pool.submit(lambda: subscriber.version).result() is None
 
 
 @pytest.mark.parametrize(

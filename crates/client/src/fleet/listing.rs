@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_base::{Result, timing::READER_LISTED_WITHIN};
-use reshard_proto::message::{ReaderReport, Roll, Subject};
+use reshard_proto::message::{ReaderReport, Subject};
 use reshard_session::Session;
 use tokio::{
     sync::{Notify, SetOnce},
@@ -12,10 +12,7 @@ use tokio::{
 };
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::{
-    reports,
-    roll_calls::{Checks, RollCalls},
-};
+use super::reports;
 use crate::Store;
 
 /// How long an exit waits for the leader to hear that a reader has closed. That covers most elections.
@@ -46,41 +43,17 @@ impl Default for ListingOptions {
 /// What the owner of a target and the task that reports on it share.
 #[derive(Default)]
 pub(super) struct Target {
-    state: Mutex<State>,
+    /// Its version, and how many writes to it are under way.
+    state: Mutex<(Option<u64>, u32)>,
     pub changed: Notify,
-    /// Present while it has [`RollCalls`]. It is locked before the state.
-    pub checks: Mutex<Option<Checks>>,
-    pub check_may_be_due: Notify,
     /// Set once the leader has heard of it.
     pub is_listed: SetOnce<()>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct State {
-    version: Option<u64>,
-    times_set: u64,
-    /// How many are under way.
-    writes: u32,
-}
-
 impl Target {
-    /// The version to report once `roll` has been heard, and the last roll call that this answers.
-    pub fn report(&self, roll: Roll) -> (Option<u64>, Roll) {
-        let mut checks = self.checks.lock();
-        let State { version, times_set, writes } = *self.state.lock();
-        let version = version.filter(|_| writes == 0);
-        let Some(checks) = &mut *checks else { return (version, roll) };
-        self.check_may_be_due.notify_one();
-        checks.vouch(version, (roll, times_set))
-    }
-
-    pub fn last_set(&self) -> Option<u64> {
-        self.state.lock().version
-    }
-
-    fn set(&self, version: Option<u64>) {
-        let mut state = self.state.lock();
-        (state.version, state.times_set) = (version, state.times_set + 1);
+    pub fn version(&self) -> Option<u64> {
+        let (version, writes) = *self.state.lock();
+        version.filter(|_| writes == 0)
     }
 }
 
@@ -123,19 +96,14 @@ impl Listing {
 
     /// Says which version all of the target holds, or that it holds none.
     pub fn set(&self, version: Option<u64>) {
-        self.target.set(version);
+        self.target.state.lock().0 = version;
         self.target.changed.notify_one();
-    }
-
-    /// Has the caller check the target for each roll call, because other processes can write it. Call it only once.
-    pub fn roll_calls(&self) -> RollCalls {
-        RollCalls::new(self.target.clone())
     }
 
     /// Lists the target as holding no version until the result is dropped.
     pub fn begin_write(&self) -> BeingWritten {
         // Nobody is woken, which would cost the reader's pause: a roll call finds the write if that matters.
-        self.target.state.lock().writes += 1;
+        self.target.state.lock().1 += 1;
         BeingWritten(self.target.clone())
     }
 }
@@ -146,13 +114,13 @@ pub struct BeingWritten(Arc<Target>);
 impl BeingWritten {
     /// Says which version the target holds once this is dropped. The default is the one that it had.
     pub fn leaves(&self, version: Option<u64>) {
-        self.0.set(version);
+        self.0.state.lock().0 = version;
     }
 }
 
 impl Drop for BeingWritten {
     fn drop(&mut self) {
-        self.0.state.lock().writes -= 1;
+        self.0.state.lock().1 -= 1;
         self.0.changed.notify_one();
     }
 }

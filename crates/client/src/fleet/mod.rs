@@ -3,7 +3,6 @@
 mod following;
 mod listing;
 mod reports;
-mod roll_calls;
 
 use std::{collections::BTreeSet, fmt, time::Duration};
 
@@ -14,7 +13,6 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, Shortfall},
 };
 use reshard_session::{expect, unexpected_answer};
-pub use roll_calls::RollCalls;
 use tokio::time::Instant;
 
 use crate::Store;

@@ -58,7 +58,7 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, 
 impl Reports {
     /// Looks at the target. It must be called after `roll` was heard, since the leader relies on that order.
     fn refresh(&mut self, roll: Roll, has_changed_ways: bool) -> ReaderReport {
-        let (version, roll) = self.target.report(roll);
+        let version = self.target.version();
         if has_changed_ways || (version, roll) != (self.last.version, self.last.roll) {
             (self.last.sequence, self.last.version, self.last.roll) = (self.last.sequence + 1, version, roll);
         }
@@ -78,8 +78,7 @@ impl Reports {
                 continue;
             }
             let mut period = pin!(sleep(READER_REPORTS_EVERY));
-            let reported_at = roll;
-            while roll == reported_at {
+            while roll == self.last.roll {
                 tokio::select! {
                     biased;
                     () = connection.has_news() => (roll, _) = self.hear(&mut connection).await?,

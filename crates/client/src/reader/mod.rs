@@ -45,7 +45,7 @@ pub use self::{
     last_read::LastRead,
     staged::{Staged, Writing},
 };
-use crate::{Listing, RollCalls, Store, local::NodeError, memory::ViewMemory};
+use crate::{Listing, Store, local::NodeError, memory::ViewMemory};
 
 /// One worker's view of a model. Dropping it takes the view out of its host's demand.
 pub struct Reader {
@@ -90,11 +90,6 @@ impl Reader {
     /// has written them, or has died while it did. That takes a pass over them.
     pub fn finds_overwritten(&self, arrays: &dyn ViewMemory) -> bool {
         self.attempts.standing.finds_overwritten(arrays)
-    }
-
-    /// [`Listing::roll_calls`], if the reader is listed. It has no arrays between calls, so it can't check them itself.
-    pub fn roll_calls(&self) -> Option<RollCalls> {
-        self.listing.as_deref().map(Listing::roll_calls)
     }
 
     /// Whether [`Self::finds_overwritten`] has anything to compare.

@@ -32,8 +32,6 @@ use crate::{
 const SCAN_EVERY: Duration = Duration::from_millis(250);
 /// The longest that one call waits. The caller then asks again, so no confirmation is much older than this.
 const MAX_WAIT: Duration = Duration::from_secs(2);
-/// The same once it lacks only the answers to its roll call. Readers of shared memory sum that before they answer.
-const MAX_WAIT_FOR_ANSWERS: Duration = Duration::from_secs(60);
 /// How many readers a shortfall, or a model's summary, names.
 const MAX_NAMED: usize = 32;
 
@@ -48,8 +46,6 @@ pub(super) struct Question {
     /// Whether that roll call began when the time was up, only to find out who has the version.
     is_last_roll: bool,
     until: Time,
-    /// How long a wait that seems met may last.
-    answers_until: Time,
 }
 
 #[derive(Debug)]
@@ -148,8 +144,7 @@ impl Fleets {
             question.roll.take_if(|_| !seems_met && !question.is_last_roll);
             if question.roll.is_none() && (seems_met || is_late) {
                 (question.roll, question.is_last_roll) = (Some(self.register.next_roll()), is_late);
-                let until = if is_late { question.until } else { question.answers_until };
-                question.until = until.max(step.now + ROLL_CALL_LASTS);
+                question.until = question.until.max(step.now + ROLL_CALL_LASTS);
                 to_call.insert(question.model.clone());
             }
             let response = match tally {
@@ -172,8 +167,8 @@ fn confirm_lead(
     within: Duration,
 ) -> Result<()> {
     check_name("model", &model)?;
-    let [until, answers_until] = [MAX_WAIT, MAX_WAIT_FOR_ANSWERS].map(|most| step.now + within.min(most));
-    let question = Question { model, goal, roll: None, is_last_roll: false, until, answers_until };
+    let question =
+        Question { model, goal, roll: None, is_last_roll: false, until: step.now + within.min(MAX_WAIT) };
     step.start(Pending::Question(call, question), Action::Barrier);
     Ok(())
 }
