@@ -50,6 +50,7 @@ def test_enrolling_again_changes_the_roles_and_keeps_the_operators_settings(tmp_
         command=${{@: -1}}
         case $command in
             systemd-detect-virt*) echo none ;;
+            *is-active*) test ! -e {tmp_path}/stopped ;;
             install*) install -D /dev/stdin "{tmp_path}${{command##* }}" ;;
             cat*) bash -c "${{command//\\/etc/{tmp_path}/etc}}" ;;
         esac""")
@@ -77,6 +78,36 @@ def test_enrolling_again_changes_the_roles_and_keeps_the_operators_settings(tmp_
     assert enroll("store") == settings
     assert "# Ours" in path.read_text()
     assert (tmp_path / "calls").read_text() == "format vm-1:7400\n"
+    # The cluster takes a removed voter back only as a store, whether the script starts it or it runs already.
+    (tmp_path / "stopped").touch()
+    for _ in range(2):
+        with pytest.raises(subprocess.CalledProcessError):
+            enroll("voter")
+        (tmp_path / "stopped").unlink(missing_ok=True)
+    for seat in "learner", "voter", "leader":
+        (tmp_path / "nodes").write_text(f"01  vm-1:7400  vm-1  store, {seat}  up  0")
+        enroll("voter")
     (tmp_path / "nodes").write_text("02  vm-2:7400  vm-2  store  up  0")
     with pytest.raises(subprocess.CalledProcessError):
         enroll("voter")
+
+
+def test_a_new_wheel_is_the_only_one_of_reshard_in_dist(tmp_path):
+    (tmp_path / "maturin").write_text(
+        "#!/bin/sh\nuntil [ $1 = --out ]; do shift; done; mkdir -p $2; touch $2/reshard-$RELEASE.whl"
+    )
+    (tmp_path / "maturin").chmod(0o755)
+
+    def build(release, *folder):
+        environment = dict(os.environ, PATH=f"{tmp_path}:{os.environ['PATH']}", RELEASE=release)
+        subprocess.run([ROOT / "scripts/wheel", *folder], cwd=tmp_path, env=environment, check=True)
+
+    for release in "1", "2":
+        build(release)
+        build(release, "mine")
+    assert sorted(str(it.relative_to(tmp_path)) for it in tmp_path.rglob("*.whl")) == [
+        "dist/old/reshard-1.whl",
+        "dist/reshard-2.whl",
+        "mine/reshard-1.whl",
+        "mine/reshard-2.whl",
+    ]
