@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
+from known import known_bug
 from safetensors.numpy import save_file
 
 import reshard
@@ -95,6 +96,56 @@ def test_a_version_that_waits_for_a_rack_is_lost_with_the_other_racks_disks(make
         commit.wait(PATIENCE)
     assert store.versions("m") == [1]
     assert np.array_equal(store.get("m", "w", 1, timeout=PATIENCE), first)
+
+
+def test_a_dead_racks_stores_drain_in_turn_and_only_the_last_drain_acknowledges_versions(make_cluster):
+    cluster = make_cluster(["catalog", *["store"] * 4])
+    for host, rack in zip(cluster.of("store"), "aabb", strict=True):
+        host.flags = ["--rack", rack]
+    store, dead = cluster.up().connect(), cluster.hosts[3:]
+    for host in dead:
+        host.stop()
+    commit = store.writer("m", [reshard.Shard("w", noise(1 << 16))], timeout=PATIENCE).publish()
+    commit.wait(PATIENCE, saved=False)
+    for host in dead:
+        assert not store.info("m", 1).saved
+        assert cluster.cli("drain", host.address, timeout=PATIENCE).returncode == 0
+    assert commit.wait(PATIENCE) == 1
+
+
+@known_bug("lost-pin-cancels-a-publishs-pin", certain=True)
+def test_a_publish_gets_its_pin_if_the_move_to_an_older_version_is_lost(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    *present, away = cluster.of("store")
+    for host, rack in zip(cluster.of("store"), "aab", strict=True):
+        host.flags = ["--rack", rack]
+    store, array = cluster.up().connect(), noise(1 << 16)
+    writer = store.writer("m", [reshard.Shard("w", array)], timeout=PATIENCE)
+    away.stop()
+    writer.publish().wait(PATIENCE, saved=False)
+    first_files = [path for host in present for path in host.folder.glob("extents/*.extent")]
+    array[:] = noise(array.size)
+    commit = writer.publish(pin="best")
+    commit.wait(PATIENCE, saved=False)
+
+    def is_moving():
+        with pytest.raises(reshard.Conflict) as refusal:
+            store.remove_model("m", timeout=PATIENCE)
+        return "version 1 " in str(refusal.value)
+
+    with ThreadPoolExecutor() as pool:
+        moving = pool.submit(store.pin, "m", 1, "best", move=True, timeout=PATIENCE)
+        until(is_moving, "the move to be logged")
+        for host in present:
+            host.stop()
+        for path in first_files:
+            path.unlink()
+        for host in cluster.of("store"):
+            host.start()
+        with pytest.raises(reshard.Lost):
+            moving.result()
+    assert commit.wait(PATIENCE) == 2
+    assert list(store.info("m", 2).pins) == ["best"]
 
 
 def test_a_staged_version_has_a_hold_of_its_own_that_ends_when_it_is_closed(make_cluster):
