@@ -21,11 +21,19 @@ pub(super) struct Chain<'a> {
     model: &'a str,
 }
 
+/// A [`Chain`] that outlives its versions.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ChainKey(u32, Hash, String);
+
 impl<'a> Chain<'a> {
     /// `None` if the extent's version is gone.
     pub fn of(catalog: &'a Catalog, extent: ExtentId) -> Option<Self> {
         let model = catalog.model_of(extent.publish)?;
         Some(Self { index: extent.index, layout: catalog.version_of(extent.publish)?.info.layout, model })
+    }
+
+    pub fn key(&self) -> ChainKey {
+        ChainKey(self.index, self.layout, self.model.to_owned())
     }
 }
 

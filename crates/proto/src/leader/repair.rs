@@ -23,12 +23,12 @@ use super::{
     draining,
     levelling::Levelling,
     nodes::{Has, Nodes, Source},
-    predecessor::{self, Chain},
+    predecessor::{self, Chain, ChainKey},
     thinning,
 };
 use crate::{
-    ExtentId, Holders, Placed, PublishId, Time,
-    catalog::{Change, Command, RequestId},
+    ExtentId, Holders, Placed, PublishId, Time, VersionState,
+    catalog::{Change, Command, RequestId, Version},
     placement::{Fit, Racks, Shift},
 };
 
@@ -84,8 +84,18 @@ enum Need {
     Levelling,
 }
 
+/// Which copies get the stores' room first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    /// The first attempt at an unsaved version, on a chain that has defeated repair. It is short, and callers wait for it.
+    Doomed,
+    Usual,
+    /// Any other on such a chain.
+    Hopeless,
+}
+
 /// An attempt that found a chunk in none of the damaged files.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Loss {
     sources: Vec<Source>,
     /// When the first attempt with these sources ended, and the last.
@@ -93,6 +103,15 @@ struct Loss {
     when: Time,
     /// When the last began.
     began: Time,
+}
+
+impl Loss {
+    /// The versions of a chain name the same holders in any order.
+    fn has_just_tried(&self, now: Time, sources: &[Source]) -> bool {
+        self.sources.len() == sources.len()
+            && sources.iter().all(|it| self.sources.contains(it))
+            && now < self.when + REST_AFTER_LOSS
+    }
 }
 
 #[derive(Debug, Default)]
@@ -116,6 +135,8 @@ pub(super) struct Repair {
     resting_extents: BTreeMap<ExtentId, Time>,
     strikes: Strikes,
     losses: BTreeMap<ExtentId, Loss>,
+    /// The loss that spares each chain's other versions a full attempt. It outlasts its own version, which it may end.
+    defeats: BTreeMap<ChainKey, Loss>,
     /// Extents by store, to pick the emptiest.
     load: BTreeMap<NodeId, usize>,
 }
@@ -330,6 +351,7 @@ impl Repair {
             self.waiting.entry(extent).or_insert((since, need));
         }
         self.losses.retain(|extent, _| self.waiting.contains_key(extent));
+        self.defeats.retain(|_, loss| now < loss.when + REST_AFTER_LOSS);
     }
 
     fn start_copies(&mut self, step: &mut Step, nodes: &Nodes) {
@@ -346,14 +368,22 @@ impl Repair {
         let mut wanted = std::mem::take(&mut self.wanted);
         let hopeless =
             BTreeSet::from_iter(self.losses.keys().filter_map(|extent| Chain::of(catalog, *extent)));
-        let mut stays = |&(need, Reverse(extent), from): &(Need, Reverse<ExtentId>, NodeId), is_last_pass| {
+        let mut stays = |&(need, Reverse(extent), from): &(Need, Reverse<ExtentId>, NodeId), turn| {
             if room.values().all(|free| *free == 0) {
                 return true;
             }
             let Some(chain) = Chain::of(catalog, extent) else { return false };
-            if hopeless.contains(&chain) != is_last_pass
-                || busy_chains.contains(&chain)
-                || self.resting_extents.contains_key(&extent)
+            let is_unsaved = |version: &Version| version.info.state == VersionState::Committed;
+            let own_turn = if !hopeless.contains(&chain) {
+                Turn::Usual
+            } else if !self.losses.contains_key(&extent)
+                && catalog.version_of(extent.publish).is_some_and(is_unsaved)
+            {
+                Turn::Doomed
+            } else {
+                Turn::Hopeless
+            };
+            if own_turn != turn || busy_chains.contains(&chain) || self.resting_extents.contains_key(&extent)
             {
                 return true;
             }
@@ -375,9 +405,9 @@ impl Repair {
             self.running.insert(extent, job);
             false
         };
-        // A chain that has defeated repair gets only the turns that no other wants.
-        wanted.retain(|copy| stays(copy, false));
-        wanted.retain(|copy| hopeless.is_empty() || stays(copy, true));
+        wanted.retain(|copy| hopeless.is_empty() || stays(copy, Turn::Doomed));
+        wanted.retain(|copy| stays(copy, Turn::Usual));
+        wanted.retain(|copy| hopeless.is_empty() || stays(copy, Turn::Hopeless));
         self.wanted = wanted;
     }
 
@@ -452,12 +482,10 @@ impl Repair {
             || need == Need::Levelling && self.levelling.returns_since(catalog, extent).is_some();
         let min_room_bytes =
             if need == Need::Draining { draining::min_room_bytes(catalog, extent) } else { 0 };
-        let versions =
-            catalog.model_of(extent.publish).into_iter().flat_map(|it| catalog.models[it].versions.values());
-        let of_chain =
-            versions.filter_map(|it| self.losses.get(&ExtentId { publish: it.info.publish, ..extent }));
-        let alike = of_chain.filter(|loss| just_failed(loss)).map(|loss| step.now.saturating_sub(loss.began));
-        let hopeless_for = if self.losses.is_empty() { None } else { alike.max() };
+        let defeat = Chain::of(catalog, extent).and_then(|chain| self.defeats.get(&chain.key()));
+        let hopeless_for = defeat
+            .filter(|loss| loss.has_just_tried(step.now, &sources))
+            .map(|loss| step.now.saturating_sub(loss.began));
         Some(Job {
             from,
             to,
@@ -479,6 +507,7 @@ impl Repair {
                 // The chain's other versions may rest on this one.
                 let chain = Chain::of(step.catalog, extent);
                 self.losses.retain(|other, _| Chain::of(step.catalog, *other) != chain);
+                chain.and_then(|chain| self.defeats.remove(&chain.key()));
                 let placed = placement(step, extent);
                 let was_absent = placed.is_some_and(|placed| placed.is_absent(from));
                 let newest = predecessor::newest_holders(step.catalog, extent).unwrap_or_default();
@@ -509,7 +538,16 @@ impl Repair {
             Err(ErrorKind::NotFound) if sources.iter().all(|source| source.has != Has::Sound) => {
                 let same = self.losses.get(&extent).filter(|loss| loss.sources == *sources);
                 let since = same.map_or(step.now, |loss| loss.since);
-                self.losses.insert(extent, Loss { sources: sources.clone(), since, when: step.now, began });
+                let loss = Loss { sources: sources.clone(), since, when: step.now, began };
+                if let Some(chain) = Chain::of(step.catalog, extent)
+                    && !self
+                        .defeats
+                        .get(&chain.key())
+                        .is_some_and(|first| first.has_just_tried(step.now, sources))
+                {
+                    self.defeats.insert(chain.key(), loss.clone());
+                }
+                self.losses.insert(extent, loss);
             }
             Err(ErrorKind::Conflict) if need == Need::Levelling && self.strikes.rank(to, sources) > 0 => {
                 self.levelling.rest(step, nodes, to)

@@ -148,6 +148,40 @@ fn a_version_is_lost_only_on_the_word_of_both_holders_and_its_writer_hears_of_it
     assert_eq!((trail.unsaved, trail.lost[0].number), (vec![2], 1));
 }
 
+/// Three unsaved versions on so many damaged chains. The first attempt at the last chain has just failed.
+fn after_a_defeat(chains: u32) -> (Rig, [CatalogRequest; 2]) {
+    let mut rig = Rig::with_group(chains);
+    let all = (0..3).flat_map(|it| (0..chains).map(move |index| ExtentId::from((FIRST.group, it, index))));
+    for ExtentId { publish, index } in all.clone() {
+        let holders = if publish.sequence == 1 { [2, 1] } else { [1, 2] };
+        rig.send(closing(publish, index, holders, Default::default()));
+        std::mem::take(&mut rig.asked).into_iter().for_each(|(_, it)| rig.handle(Event::Unproven(it)));
+    }
+    let damaged = || Some(Inventory { damaged: all.clone().collect(), ..Default::default() });
+    let beats = [1, 2].map(|store| heartbeat(store, store, damaged()));
+    rig.pass(10, &beats);
+    rig.answer(1, Err(Error::not_found("a chunk is in neither file")));
+    (rig, beats)
+}
+
+#[test]
+fn the_unsaved_versions_of_a_defeated_chain_are_tried_before_other_chains() {
+    // The two stores have room for four attempts.
+    let order = after_a_defeat(5).0.last_repair.unwrap();
+    assert_eq!((order.id, order.hopeless_for.is_some()), (ExtentId::from((FIRST.group, 1, 4)), true));
+}
+
+#[test]
+fn a_chains_defeat_outlasts_the_version_that_it_has_ended() {
+    let (mut rig, beats) = after_a_defeat(1);
+    let at_first = rig.last_repair.take().unwrap().hopeless_for.unwrap();
+    let publish = PublishId { sequence: 2, ..FIRST };
+    rig.catalog.apply(reshard_proto::catalog::Command::Lose { publish, reason: "rot".into() }).unwrap();
+    rig.pass(2, &beats);
+    rig.answer(1, Err(Error::not_found("the same files have just failed")));
+    assert_eq!(rig.last_repair.unwrap().hopeless_for, Some(at_first + std::time::Duration::from_secs(2)));
+}
+
 #[test]
 fn a_version_whose_holders_are_both_away_is_not_lost() {
     let mut rig = Rig::with_unsaved();
