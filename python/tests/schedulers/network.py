@@ -58,7 +58,9 @@ def isolated(test):
             key: value for key, value in environment.items() if not key.startswith(("RESHARD_", "AWS_"))
         }
         with tempfile.TemporaryDirectory(prefix="reshard-") as folder:
-            environment |= {"HOME": folder, "PYTHONPATH": str(ROOT / "python/tests")}
+            # The caller's path may name the package under test.
+            paths = [str(ROOT / "python/tests"), *filter(None, os.environ.get("PYTHONPATH", "").split(":"))]
+            environment |= {"HOME": folder, "PYTHONPATH": ":".join(map(os.path.abspath, paths))}
             environment |= {"RESHARD_RUNTIME_DIR": "/run/sockets", "RESHARD_THREADS": "2", "GOMAXPROCS": "2"}
             environment["PATH"] = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
             ran = subprocess.run([*unshare, *shell, sys.executable, "-uc", call], cwd=folder, env=environment)
