@@ -4,6 +4,7 @@ use reshard_client::Selector;
 
 use super::{History, Judge, forced::has_leapt, history::Publish};
 use crate::{
+    load::Manner,
     models::{Edition, Model},
     record::{Call, Found, Time},
     report::Rule,
@@ -103,6 +104,8 @@ fn flaw(history: &History, number: u64, edition: Edition, previous: Option<Editi
     let last_number = |before: &Publish| before.numbers.iter().copied().rfind(|it| !has_leapt(number, *it));
     if !history.is_whole(edition) {
         Some(format!("which only ranks {:?} began", publish.ranks))
+    } else if history.model == Model::Adapter && Manner::of(edition.launch) == Manner::Plain {
+        Some("whose ranks gave no step".into())
     } else if let Some(error) = publish.refusals.values().next().filter(|_| !may_be_lost) {
         Some(format!("and a rank was told that this failed: {:?}", error.message))
     } else if !is_renumbered_rightly || !may_have_number(publish, number) {

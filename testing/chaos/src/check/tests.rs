@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     extents::{Chains, Extent, Loose},
+    load::Manner,
     models::{Edition, Model, tally},
     record::{Call, Entry, Event, Found, Origin, Time, Way},
     report::Rule,
@@ -177,6 +178,17 @@ fn bytes_of_another_step_or_launch_are_rejected() {
     assert_eq!(Record::good().read(300, 2, edition(1, 0)).broken(), [Rule::Bytes]);
     assert_eq!(Record::good().read(300, 2, edition(2, 1)).broken(), [Rule::Bytes]);
     assert_eq!(Record::good().call(300, Call::Scribbled).broken(), [Rule::Bytes]);
+}
+
+#[test]
+fn ranks_that_give_no_step_commit_nothing_even_if_they_are_in_step() {
+    let broken = |launch| {
+        let committed = Record::default().open(10, launch).commit(100, edition(launch, 0), 1);
+        committed.read(120, 1, edition(launch, 0)).of(Model::Adapter).broken()
+    };
+    for launch in 0..Manner::ALL.len() as u64 {
+        assert_eq!(broken(launch).contains(&Rule::Commits), Manner::of(launch) == Manner::Plain);
+    }
 }
 
 #[test]
