@@ -96,6 +96,13 @@ impl Disk {
         Self { files: files.collect(), ..Self::new(self.id) }
     }
 
+    /// The synced files that aren't deltas.
+    pub fn whole_part(&self) -> Self {
+        let mut disk = self.synced_part();
+        disk.files.retain(|_, file| !file.is(Kind::Deltas));
+        disk
+    }
+
     /// The synced files of several disks together.
     pub fn pooled(disks: impl Iterator<Item = Self>) -> Self {
         Self { files: disks.flat_map(|disk| disk.synced_part().files).collect(), ..Self::default() }
@@ -182,6 +189,16 @@ impl Disk {
     pub fn hand_over(&mut self, kind: Kind, other: &mut Self) {
         other.files.extend(self.files.extract_if(.., |_, file| file.is(kind)));
         (self.changes, other.changes) = (self.changes + 1, other.changes + 1);
+    }
+
+    /// Gives each file of one kind a twin, like a freed file that has yet to be deleted.
+    #[cfg(test)]
+    pub fn duplicate(&mut self, kind: Kind) {
+        for (path, file) in self.files.clone().into_iter().filter(|(_, file)| file.is(kind)) {
+            let name = format!("twin-{}", path.file_name().unwrap().display());
+            self.files.insert(path.with_file_name(name), file);
+        }
+        self.changes += 1;
     }
 
     fn pick(&mut self, kind: Kind, share: f64) -> impl Iterator<Item = &mut File> {

@@ -91,6 +91,11 @@ fn a_rack_that_returns_after_repair_gets_its_own_chains_back() {
 }
 
 #[test]
+fn a_version_that_loses_its_copies_while_it_waits_for_a_rack_is_called_lost() {
+    play_in_racks(RackStory::OnlyRackLosesItsFiles);
+}
+
+#[test]
 fn copies_from_before_the_racks_were_named_are_moved_apart() {
     play_in_racks(RackStory::NamedUnderATrainer);
 }

@@ -72,8 +72,17 @@ pub fn intact(machine: usize) -> BTreeSet<ExtentId> {
 
 /// How many synced files of each extent are right in themselves.
 pub fn sound_files(machine: usize) -> BTreeMap<ExtentId, usize> {
+    count_sound(&audit(machine))
+}
+
+/// The same for whole files alone.
+pub fn sound_wholes(machine: usize) -> BTreeMap<ExtentId, usize> {
+    count_sound(&audit_of(world().machines[machine].disk.borrow().whole_part()))
+}
+
+fn count_sound(audit: &Audit) -> BTreeMap<ExtentId, usize> {
     let mut counts = BTreeMap::new();
-    audit(machine).sound_files.iter().for_each(|id| *counts.entry(*id).or_default() += 1);
+    audit.sound_files.iter().for_each(|id| *counts.entry(*id).or_default() += 1);
     counts
 }
 

@@ -89,7 +89,12 @@ pub(super) fn settle(before: &Catalog, after: &Catalog) {
     }
 }
 
-pub(super) fn is_waiting(model: &str, number: u64) -> bool {
+#[cfg(test)]
+pub(super) fn make_wait(model: &str, number: u64) {
+    world().judge.racks.borrow_mut().waiting.insert((model.into(), number));
+}
+
+pub fn is_waiting(model: &str, number: u64) -> bool {
     world().judge.racks.borrow().waiting.contains(&(model.into(), number))
 }
 
@@ -110,7 +115,8 @@ pub(super) fn removed(before: &Catalog, name: &str, only: Option<u64>) {
     }
 }
 
-/// So is one that the leader gives up on, which it may do only if the stores' files can't give it.
+/// So is one that the leader gives up on, which it may do only if the stores' files can't give it, and only after more
+/// faults than a saved version must survive.
 pub(super) fn lost(before: &Catalog, publish: PublishId) {
     for (model, version) in super::versions(before).filter(|(_, it)| it.info.publish == publish) {
         let number = version.info.number;
@@ -122,6 +128,8 @@ pub(super) fn lost(before: &Catalog, publish: PublishId) {
                 is_gone,
                 "version {number} of {model:?} was called lost with all its files there"
             );
+            require!(Saving, saving::is_excused(publish), "version {number} of {model:?} is lost after one fault at most");
+            note("version lost within one rack", publish);
             removed(before, model, Some(number));
             super::hide(model, Some(number));
         }

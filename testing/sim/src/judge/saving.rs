@@ -85,11 +85,12 @@ fn count(machine: usize, is_silent: bool, fault: impl FnOnce()) {
     let (disk, host) = (&world.machines[machine].disk, &world.machines[machine].host);
     let (store, before) = (disk.borrow().id, copies::replicas(machine));
     let (files_before, parts) = (copies::sound_files(machine), copies::parts(machine));
+    let wholes = copies::sound_wholes(machine);
     fault();
     window::count(machine, store, parts, is_silent);
     let files_after = copies::sound_files(machine);
     let spoiled = files_before.iter().filter(|(id, count)| files_after.get(id) < Some(count));
-    window::note_masked(machine, spoiled.clone().map(|(id, _)| *id));
+    window::note_masked(machine, wholes);
     world.judge.saving.borrow_mut().spoiled.extend(spoiled.map(|(id, _)| ((*id, store), now())));
     let after = copies::replicas(machine);
     let lost = before.iter().filter(|(id, replica)| after.get(id) != Some(replica));

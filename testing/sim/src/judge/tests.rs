@@ -8,7 +8,7 @@ use reshard_proto::{
     catalog::{Catalog, Change, Command, Version},
 };
 
-use super::{Promise, copies, progress::launch_succeeds, refusals, saving, window};
+use super::{Promise, copies, progress::launch_succeeds, racks, refusals, saving, window};
 use crate::{
     disk::Kind,
     drills::MODEL,
@@ -161,6 +161,45 @@ fn one_fault_may_strike_in_the_window_and_must_lose_nothing() {
     expect(None, |scene| {
         scene.holders().into_iter().for_each(|holder| loses(holder, Kind::Any));
         log(&scene.with(Committed), &scene.with(Lost));
+    });
+}
+
+#[test]
+fn damage_that_other_files_hide_counts_only_if_it_is_what_costs_the_copy() {
+    /// One holder loses a spare of each file of a kind, and then its chain to no fault. The other loses all.
+    fn lose(scene: Scene, spoiled: Kind, is_written_again: bool) {
+        let (world, [first, second]) = (world(), scene.holders());
+        let disk = &world.machines[first].disk;
+        let plain = disk.borrow().clone();
+        disk.borrow_mut().duplicate(spoiled);
+        saving::count_losses(first, || { disk.replace(plain); copies::forget(first); });
+        is_written_again.then(|| disk.borrow_mut().duplicate(spoiled));
+        window::heal();
+        lacks(first, Kind::Any);
+        loses(second, Kind::Any);
+        log(&scene.with(Committed), &scene.with(Lost));
+    }
+    expect(None, |scene| lose(scene, Kind::Wholes, false));
+    expect(Some((Promise::Saving, "is logged as lost")), |scene| lose(scene, Kind::Wholes, true));
+    expect(Some((Promise::Saving, "is logged as lost")), |scene| lose(scene, Kind::Deltas, false));
+}
+
+#[test]
+fn a_version_that_waits_for_a_rack_is_lost_only_to_two_faults() {
+    fn give_up(scene: &Scene) {
+        racks::make_wait(MODEL, NEWEST);
+        racks::lost(&scene.catalog, scene.unsaved().info.publish);
+    }
+    expect(Some((Promise::Saving, "with all its files there")), |scene| give_up(&scene));
+    expect(Some((Promise::Saving, "after one fault at most")), |scene| {
+        lacks(scene.holders()[0], Kind::Any);
+        loses(scene.holders()[1], Kind::Any);
+        give_up(&scene);
+    });
+    expect(None, |scene| {
+        scene.holders().into_iter().for_each(|holder| loses(holder, Kind::Any));
+        saving::note_split();
+        give_up(&scene);
     });
 }
 

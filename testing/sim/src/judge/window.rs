@@ -29,8 +29,9 @@ pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
     /// The machines that have lost each extent since the cluster was last seen to be whole.
     harmed: BTreeMap<ExtentId, BTreeSet<usize>>,
-    /// The extents of which a fault has spoiled a file, on machines whose other files still give them.
-    masked: BTreeSet<(ExtentId, usize)>,
+    /// The extents of which a fault has spoiled a whole file, on machines whose other files still give them. Each has the
+    /// number of sound whole files that were left. Nobody can see such damage yet, so it outlasts [`heal`].
+    masked: BTreeMap<(ExtentId, usize), usize>,
     /// The extent on which each delta rests, among those that a store had at some unsaved commit.
     links: BTreeMap<ExtentId, ExtentId>,
     /// The publishes on which each one's deltas rest, until it is saved.
@@ -67,16 +68,21 @@ pub(super) fn harm(machine: usize, id: ExtentId) {
 }
 
 /// A spoiled base that compaction has made shows only once the freed files that it has replaced are deleted.
-pub(super) fn note_masked(machine: usize, spoiled: impl Iterator<Item = ExtentId>) {
-    let intact = copies::intact(machine);
-    let masked = spoiled.filter(|id| intact.contains(id)).map(|id| (id, machine));
-    world().judge.window.borrow_mut().masked.extend(masked);
+pub(super) fn note_masked(machine: usize, wholes_before: BTreeMap<ExtentId, usize>) {
+    let (intact, wholes) = (copies::intact(machine), copies::sound_wholes(machine));
+    for (id, before) in wholes_before {
+        let left = wholes.get(&id).copied().unwrap_or(0);
+        if left < before && intact.contains(&id) {
+            world().judge.window.borrow_mut().masked.insert((id, machine), left);
+        }
+    }
 }
 
-/// Such a fault counts from when it has cost the machine a state that it needs. Damage to a freed file never does.
+/// Such a fault counts from when it has cost the machine a state that it needs. Damage to a freed file never does, nor
+/// damage to a base that has been written again.
 fn unmask() {
     let masked = world().judge.window.borrow().masked.clone();
-    for (id, machine) in masked {
+    for ((id, machine), left) in masked {
         let intact = copies::intact(machine);
         let is_listed = |id| copies::inventory(machine).is_none_or(|has| copies::lists(&has, id));
         let is_orphan = |&(child, _): &(ExtentId, ExtentId)| {
@@ -85,6 +91,8 @@ fn unmask() {
         if !intact.contains(&id) {
             world().judge.window.borrow_mut().masked.remove(&(id, machine));
             (is_listed(id) || copies::parents(machine).iter().any(is_orphan)).then(|| harm(machine, id));
+        } else if copies::sound_wholes(machine).get(&id) > Some(&left) {
+            world().judge.window.borrow_mut().masked.remove(&(id, machine));
         }
     }
 }

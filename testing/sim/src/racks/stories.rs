@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshard_base::timing::{HOLDER_LATE_AT_LEAST, STORE_LOST_AFTER};
+use reshard_base::{ErrorKind, timing::{HOLDER_LATE_AT_LEAST, STORE_LOST_AFTER}};
 use reshard_proto::VersionState;
 use tokio::time::sleep;
 
@@ -10,9 +10,10 @@ use super::{name_rack, store_hosts, stores_in};
 use crate::{
     Promise,
     absences::{Job, UNDISTURBED, chains, check, check_time, cut_off, newest},
+    disk::Kind,
     drills::MODEL,
     faults,
-    judge::{progress::eventually, racks::misplaced, saving::machine_of},
+    judge::{progress::eventually, racks::{is_waiting, misplaced}, saving::{self, machine_of}},
     node,
     world::{DEADLINE, VOTERS, note, world},
 };
@@ -23,6 +24,7 @@ use crate::{
 pub enum RackStory {
     RackIsCutOff { copies: u32 },
     RackReturnsLate,
+    OnlyRackLosesItsFiles,
     NamedUnderATrainer,
     ThirdHolderIsAway,
     CopiesChange,
@@ -43,6 +45,7 @@ impl RackStory {
         match self {
             Self::RackIsCutOff { copies } => outlast_a_rack(job, copies).await,
             Self::RackReturnsLate => take_a_rack_back(job).await,
+            Self::OnlyRackLosesItsFiles => lose_the_only_rack(job).await,
             Self::NamedUnderATrainer => name_racks_late(job).await,
             Self::ThirdHolderIsAway => outlast_a_third_holder(job).await,
             Self::CopiesChange => change_copies(job).await,
@@ -100,6 +103,23 @@ async fn take_a_rack_back(job: &mut Job) {
     let before = job.chains.clone();
     settle(job).await;
     check(chains() == before, "chains went to other stores than those that had their bases");
+}
+
+async fn lose_the_only_rack(job: &mut Job) {
+    cut_a_rack_off(job, 2).await;
+    sleep(2 * STORE_LOST_AFTER).await;
+    let commit = job.publish().await;
+    let number = commit.wait_committed(DEADLINE).await.expect("one rack has enough stores");
+    eventually(Promise::Progress, async || (!is_waiting(MODEL, number)).then(|| "it waits for no rack".into())).await;
+    for store in stores_in("a") {
+        faults::crash(store, false);
+        saving::count_losses(store, || world().machines[store].disk.borrow_mut().lose_files(Kind::Any, 1.0));
+    }
+    saving::note_split();
+    stores_in("a").into_iter().for_each(node::start);
+    world().network.edit_cuts(Vec::clear);
+    let outcome = commit.wait(4 * STORE_LOST_AFTER).await;
+    check(outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::Lost), &format!("its writer heard {outcome:?}"));
 }
 
 async fn outlast_a_rack(job: &mut Job, copies: u32) {
