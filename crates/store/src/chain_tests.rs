@@ -104,6 +104,22 @@ fn session() -> Arc<Session> {
     Session::new(Endpoint::new(&url).unwrap(), true, None)
 }
 
+fn repair_of(sequence: u64) -> RepairOrder {
+    let State { id, digest } = state(sequence);
+    RepairOrder {
+        id,
+        digest,
+        durability: Durability::Disk,
+        sources: Vec::new(),
+        wanted_for: Duration::ZERO,
+        insists: false,
+        lacks_only_deltas: false,
+        min_room_bytes: 0,
+        hopeless_for: None,
+        archived: None,
+    }
+}
+
 struct Rig {
     dir: TempDir,
     store: Arc<Store>,
@@ -380,29 +396,37 @@ async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
     let last = 2 * chain::MAX_CHAIN_LENGTH as u64 + 5;
     let rig = Rig::with_chain(last).await;
     assert_eq!(rig.read(last).await, Some(bytes(last)));
-    let State { id, digest } = state(last);
-    let (durability, sources, wanted_for) = (Durability::Disk, Vec::new(), Duration::ZERO);
-    rig.store
-        .repairer
-        .repair(
-            &session(),
-            &RepairOrder {
-                id,
-                digest,
-                durability,
-                sources,
-                wanted_for,
-                insists: false,
-                lacks_only_deltas: false,
-                min_room_bytes: 0,
-                hopeless_for: None,
-                archived: None,
-            },
-        )
-        .await
-        .unwrap();
+    rig.store.repairer.repair(&session(), &repair_of(last)).await.unwrap();
     sleep(Duration::from_secs(10)).await;
     assert_eq!(rig.base_of(last).state(), state(last - chain::RECENT_DELTAS as u64));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_repair_that_lacks_a_base_gives_way_to_a_sync() {
+    let rig = Rig::open(tempfile::tempdir().unwrap(), true);
+    rig.add_chain(1, Durability::Disk).await;
+    for lacks_only_deltas in [true, false] {
+        rig.store.chains.traffic.note();
+        let order = RepairOrder { lacks_only_deltas, ..repair_of(1) };
+        rig.store.repairer.repair(&session(), &order).await.unwrap();
+        assert_eq!(rig.store.chains.traffic.is_idle(), !lacks_only_deltas);
+    }
+}
+
+/// No order and no put names it, and its version may lose its other copies.
+#[tokio::test]
+async fn a_base_that_was_fetched_as_an_ancestor_is_listed_and_outlives_what_rested_on_it() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        let rig = Rig::open(tempfile::tempdir().unwrap(), true);
+        let mut arrival = rig.store.cache.buffer_for(&seal(0)).await.unwrap();
+        arrival.buffer.copy_from_slice(&bytes(0));
+        let copy = ExtentCopy::of_whole(seal(0), arrival.buffer);
+        rig.store.repairer.keep_mended(copy, arrival.counted, durability, Default::default()).await.unwrap();
+        rig.add_with(0, 1, &bytes(1), durability).await;
+        rig.free(1..2);
+        assert_eq!(Vec::from_iter(rig.store.inventory_since(None).unwrap().sound.iter()), [state(0).id]);
+        assert_eq!(rig.read(0).await, Some(bytes(0)));
+    }
 }
 
 #[tokio::test]

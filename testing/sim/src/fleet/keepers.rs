@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use futures::future::join;
-use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS};
+use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_KNOWN_WITHIN, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS};
 
 use super::*;
 use crate::{Site, run_fleet};
@@ -192,6 +192,22 @@ fn hosts_that_start_after_the_commit_take_one_copy() {
     });
 }
 
+/// The first host wants a quarter of each extent, and its keeper must wait to hear of the others.
+#[test]
+fn hosts_that_start_after_the_commit_and_a_second_apart_take_one_copy() {
+    for seed in 0..3 {
+        run_fleet(far_away(4, 4), seed, async |fleet| {
+            fleet.publish(1.0).await;
+            fleet.publish(SPARSE).await;
+            let story = join(fleet.restart_and_read(0..1), async {
+                sleep(KEEPERS_KNOWN_WITHIN / 2).await;
+                fleet.restart_and_read(1..4).await;
+            });
+            assert!(fleet.sent_during(story).await.models < 1.1);
+        });
+    }
+}
+
 #[test]
 fn no_keeper_is_left_because_the_link_is_slow() {
     let mut plan = far_away(12, 4);
@@ -304,6 +320,20 @@ fn folding_bounds_the_memory_and_keeps_the_newest_version_whole() {
     });
 }
 
+/// Otherwise the damage would lie there until a joiner needs the base.
+#[test]
+fn a_fold_that_meets_damage_has_the_base_fetched_again() {
+    run_fleet(at_home(5, 4), 0, async |fleet| {
+        fleet.warm(0..4).await;
+        fleet.damage_keepers(0..4);
+        for _ in 0..20 {
+            fleet.sync(0.1, 0..4).await;
+        }
+        sleep(SETTLES).await;
+        assert_eq!(fleet.sent_during(fleet.restart_and_read(4..5)).await.models, 0.0);
+    });
+}
+
 #[test]
 fn a_small_site_loses_a_keeper_without_another_crossing() {
     for is_killed in [true, false] {
@@ -366,6 +396,25 @@ fn a_piece_that_is_pulled_whole_has_no_damage() {
             worker.lock().await.as_mut().expect("it has joined").array[host * eighth..][..eighth].fill(0);
         }
         fleet.read(0..4, Selector::Latest).await;
+    });
+}
+
+/// After sparse versions no host has a whole buffer to take the pieces from, so they must come from keepers.
+#[test]
+fn a_piece_that_is_pulled_whole_from_a_damaged_keeper_crosses_again() {
+    run_fleet(far_away(4, 1), 0, async |fleet| {
+        fleet.warm(0..4).await;
+        let overwrite_and_read = async || {
+            let eighth = fleet.plan.model_bytes() as usize / 8;
+            for (host, worker) in fleet.workers.iter().enumerate() {
+                worker.lock().await.as_mut().expect("it has joined").array[host * eighth..][..eighth].fill(0);
+            }
+            fleet.read(0..4, Selector::Latest).await;
+        };
+        // The damage must come after the rebuilding, which has its own check.
+        overwrite_and_read().await;
+        fleet.damage_keepers(0..4);
+        assert!(fleet.sent_during(overwrite_and_read()).await.models > 0.0);
     });
 }
 

@@ -7,13 +7,23 @@ use crate::{common::WAIT, rig::*};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_at_another_site_gets_coded_bytes_and_merged_changes() {
+    read_at_another_site(&[]).await;
+}
+
+/// It asks the stores itself, where a keeper would do that for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_at_another_site_needs_no_keeper_for_coded_bytes() {
+    read_at_another_site(&["--no-relay"]).await;
+}
+
+async fn read_at_another_site(node_args: &[&str]) {
     let far = reshard_kit::Site {
         name: "far".into(),
         hosts: [HOST].into(),
         mbit: 0.0,
         round_trip: Default::default(),
     };
-    let spec = reshard_kit::ClusterSpec { sites: vec![far], ..spec(&[BOTH, STORE, STAGER], &[]) };
+    let spec = reshard_kit::ClusterSpec { sites: vec![far], ..spec(&[BOTH, STORE, STAGER], node_args) };
     let mut job = Job::on(Rig::on(reshard_kit::Cluster::launch(spec, WAIT).await.unwrap(), 3).await, 1).await;
     let mut worker = Worker::open(&job, true, columns).await;
     let mut skewed = job.version(1).clone();
