@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use futures::future::join;
-use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_KNOWN_WITHIN, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS};
+use reshard_base::timing::{
+    KEEPER_LINGERS, KEEPERS_KNOWN_WITHIN, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS,
+};
 
 use super::*;
 use crate::{Site, run_fleet};

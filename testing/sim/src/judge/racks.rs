@@ -128,7 +128,11 @@ pub(super) fn lost(before: &Catalog, publish: PublishId) {
                 is_gone,
                 "version {number} of {model:?} was called lost with all its files there"
             );
-            require!(Saving, saving::is_excused(publish), "version {number} of {model:?} is lost after one fault at most");
+            require!(
+                Saving,
+                saving::is_excused(publish),
+                "version {number} of {model:?} is lost after one fault at most"
+            );
             note("version lost within one rack", publish);
             removed(before, model, Some(number));
             super::hide(model, Some(number));

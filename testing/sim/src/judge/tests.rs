@@ -172,7 +172,10 @@ fn damage_that_other_files_hide_counts_only_if_it_is_what_costs_the_copy() {
         let disk = &world.machines[first].disk;
         let plain = disk.borrow().clone();
         disk.borrow_mut().duplicate(spoiled);
-        saving::count_losses(first, || { disk.replace(plain); copies::forget(first); });
+        saving::count_losses(first, || {
+            disk.replace(plain);
+            copies::forget(first);
+        });
         is_written_again.then(|| disk.borrow_mut().duplicate(spoiled));
         window::heal();
         lacks(first, Kind::Any);

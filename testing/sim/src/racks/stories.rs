@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use reshard_base::{ErrorKind, timing::{HOLDER_LATE_AT_LEAST, STORE_LOST_AFTER}};
+use reshard_base::{
+    ErrorKind,
+    timing::{HOLDER_LATE_AT_LEAST, STORE_LOST_AFTER},
+};
 use reshard_proto::VersionState;
 use tokio::time::sleep;
 
@@ -13,7 +16,11 @@ use crate::{
     disk::Kind,
     drills::MODEL,
     faults,
-    judge::{progress::eventually, racks::{is_waiting, misplaced}, saving::{self, machine_of}},
+    judge::{
+        progress::eventually,
+        racks::{is_waiting, misplaced},
+        saving::{self, machine_of},
+    },
     node,
     world::{DEADLINE, VOTERS, note, world},
 };
@@ -110,7 +117,10 @@ async fn lose_the_only_rack(job: &mut Job) {
     sleep(2 * STORE_LOST_AFTER).await;
     let commit = job.publish().await;
     let number = commit.wait_committed(DEADLINE).await.expect("one rack has enough stores");
-    eventually(Promise::Progress, async || (!is_waiting(MODEL, number)).then(|| "it waits for no rack".into())).await;
+    eventually(Promise::Progress, async || {
+        (!is_waiting(MODEL, number)).then(|| "it waits for no rack".into())
+    })
+    .await;
     for store in stores_in("a") {
         faults::crash(store, false);
         saving::count_losses(store, || world().machines[store].disk.borrow_mut().lose_files(Kind::Any, 1.0));
@@ -119,7 +129,10 @@ async fn lose_the_only_rack(job: &mut Job) {
     stores_in("a").into_iter().for_each(node::start);
     world().network.edit_cuts(Vec::clear);
     let outcome = commit.wait(4 * STORE_LOST_AFTER).await;
-    check(outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::Lost), &format!("its writer heard {outcome:?}"));
+    check(
+        outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::Lost),
+        &format!("its writer heard {outcome:?}"),
+    );
 }
 
 async fn outlast_a_rack(job: &mut Job, copies: u32) {
