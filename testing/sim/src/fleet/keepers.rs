@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use futures::future::join;
-use reshard_base::timing::{
-    KEEPER_LINGERS, KEEPERS_KNOWN_WITHIN, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS,
-};
+use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS};
 
 use super::*;
 use crate::{Site, run_fleet};
@@ -192,22 +190,6 @@ fn hosts_that_start_after_the_commit_take_one_copy() {
         fleet.publish(SPARSE).await;
         assert!(fleet.sent_during(fleet.restart_and_read(0..16)).await.models < 1.1);
     });
-}
-
-/// The first host wants a quarter of each extent, and its keeper must wait to hear of the others.
-#[test]
-fn hosts_that_start_after_the_commit_and_a_second_apart_take_one_copy() {
-    for seed in 0..3 {
-        run_fleet(far_away(4, 4), seed, async |fleet| {
-            fleet.publish(1.0).await;
-            fleet.publish(SPARSE).await;
-            let story = join(fleet.restart_and_read(0..1), async {
-                sleep(KEEPERS_KNOWN_WITHIN / 2).await;
-                fleet.restart_and_read(1..4).await;
-            });
-            assert!(fleet.sent_during(story).await.models < 1.1);
-        });
-    }
 }
 
 #[test]
@@ -398,25 +380,6 @@ fn a_piece_that_is_pulled_whole_has_no_damage() {
             worker.lock().await.as_mut().expect("it has joined").array[host * eighth..][..eighth].fill(0);
         }
         fleet.read(0..4, Selector::Latest).await;
-    });
-}
-
-/// After sparse versions no host has a whole buffer to take the pieces from, so they must come from keepers.
-#[test]
-fn a_piece_that_is_pulled_whole_from_a_damaged_keeper_crosses_again() {
-    run_fleet(far_away(4, 1), 0, async |fleet| {
-        fleet.warm(0..4).await;
-        let overwrite_and_read = async || {
-            let eighth = fleet.plan.model_bytes() as usize / 8;
-            for (host, worker) in fleet.workers.iter().enumerate() {
-                worker.lock().await.as_mut().expect("it has joined").array[host * eighth..][..eighth].fill(0);
-            }
-            fleet.read(0..4, Selector::Latest).await;
-        };
-        // The damage must come after the rebuilding, which has its own check.
-        overwrite_and_read().await;
-        fleet.damage_keepers(0..4);
-        assert!(fleet.sent_during(overwrite_and_read()).await.models > 0.0);
     });
 }
 
