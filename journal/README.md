@@ -213,6 +213,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [check-of-racks-keepers-and-archive](check-of-racks-keepers-and-archive.md) | An independent check of where racks, three copies, keepers, sites, upgrades and the archive meet, and of their tests. | |
 | [last-check](last-check.md) | An independent record with followers, finished upgrades, forced majorities and quotas, and a review of the changed tests. | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The fixes of 0.6 leave a sparse sync as quick as it was. | |
+| [full-run-of-mutants](full-run-of-mutants.md) | The mutants that survived a run of all of them, why, and what catches each now. | |
 | [record-check](record-check.md) | One checker, written apart from the product, judges a record of calls. | |
 | [check-of-adapters-and-votes](check-of-adapters-and-votes.md) | What an independent check tried on dicts, votes, launches, adapters and vLLM, and what it found. | |
 | [checking-launches-holds-and-watches](checking-launches-holds-and-watches.md) | An independent check tried to break the rules for launches, holds, waits, watches and imports. | |

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use futures::future::join;
-use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS};
+use reshard_base::timing::{
+    KEEPER_LINGERS, KEEPERS_KNOWN_WITHIN, KEEPERS_LEVEL_EVERY, OWNER_WAITS_FOR_READERS,
+};
 
 use super::*;
 use crate::{Site, run_fleet};
@@ -189,6 +191,20 @@ fn hosts_that_start_after_the_commit_take_one_copy() {
         fleet.publish(1.0).await;
         fleet.publish(SPARSE).await;
         assert!(fleet.sent_during(fleet.restart_and_read(0..16)).await.models < 1.1);
+    });
+}
+
+/// The first hosts want too little of each extent for it to cross uncut, so their keepers must wait for the others.
+#[test]
+fn hosts_that_start_after_the_commit_and_a_second_apart_take_one_copy() {
+    run_fleet(far_away(8, 4), 0, async |fleet| {
+        fleet.publish(1.0).await;
+        fleet.publish(SPARSE).await;
+        let story = join(fleet.restart_and_read(0..3), async {
+            sleep(KEEPERS_KNOWN_WITHIN / 2).await;
+            fleet.restart_and_read(3..8).await;
+        });
+        assert!(fleet.sent_during(story).await.models < 1.1);
     });
 }
 

@@ -1,0 +1,31 @@
+# A full run of the mutants
+
+CI checks only that each patch in `testing/mutants/` applies. A run of `scripts/mutants` over all of them found mutants that their checks no longer caught.
+The run had not ended when this was written: part of the checks on the simulation, on chaos and on the command line were still to come.
+
+## The survivors
+
+Each test in the last column was seen to pass without its mutant and to fail with it. No mutant was deleted.
+
+| Mutant | Why it survived | What catches it now |
+|---|---|---|
+| `chain-hand-over-unlisted` | Its scenario passes whether or not a fetched ancestor is listed. Probably a later repair order lists it. | `a_base_that_was_fetched_as_an_ancestor_is_listed_and_outlives_what_rested_on_it`, on a store alone |
+| `returning-store-waits-for-a-pause` | Its story passes even if the repair gives way to syncs. | `only_a_repair_that_lacks_a_base_gives_way_to_a_sync`, on a paused clock |
+| `far-askers-get-plain-bytes` | A keeper asks the stores for a far reader, so the reader's own request didn't matter. | `a_reader_at_another_site_needs_no_keeper_for_coded_bytes`, with `--no-relay` |
+| `keeper-rebuilds-unchecked` | A keeper checks its bytes again when it serves them. The mutant only leaves damage unnoticed until a joiner needs the base. | `a_fold_that_meets_damage_has_the_base_fetched_again` |
+| `sim-keeper-rebuilds-from-damage` | The same second check. | Its old check. The mutant now also seals the damaged bytes anew, so that they reach a reader. |
+| `founder-formats-at-an-upgrade` | Isolated tests replaced `PYTHONPATH`, and so ran the installed package and not the mutant. | Its old check. Isolated tests keep the caller's path. |
+| `keeper-serves-unchecked-pieces` | Probably the keeper finds the test's damage earlier, when it makes the fingerprints. | Nothing. Three tests passed with the mutant and were dropped: damage between two such reads, during one, and before a laggard's read across a dense version. |
+| `partial-site-judged-at-once` | Its test starts all hosts at once, so few cuts cross before the keepers know of them all. | `hosts_that_start_after_the_commit_and_a_second_apart_take_one_copy`: 0.76 copies cross, and 1.27 with the mutant. One early host of four wasn't enough, so three of eight are early. |
+| `chaos-acknowledge-one-copy` | Probably the second put, which the mutant doesn't wait for, still arrives before a survey. A pause only delays it. | Nothing. |
+
+## Undoing a patch
+
+Two patches, `label-retirement-is-ignored` and `saving-takes-a-pin-back`, reversed into the wrong place, so later mutants ran on a wrong tree.
+The script now undoes a patch from copies of the files. Both patches also have more context.
+
+## Stricter judges
+
+- Chaos rejects any commit of ranks that gave no step, even if they happened to be in step.
+- In the simulation, a version that waits for a rack may be called lost only after more faults than a saved version must survive.
+- Damage that a machine's other files hide excuses a loss only if it hit a whole file that hasn't been written again.
