@@ -17,7 +17,8 @@ Each test in the last column was seen to pass without its mutant and to fail wit
 | `founder-formats-at-an-upgrade` | Isolated tests replaced `PYTHONPATH`, and so ran the installed package and not the mutant. | Its old check. Isolated tests keep the caller's path. |
 | `keeper-serves-unchecked-pieces` | Probably the keeper finds the test's damage earlier, when it makes the fingerprints. | Nothing. Three tests passed with the mutant and were dropped: damage between two such reads, during one, and before a laggard's read across a dense version. |
 | `partial-site-judged-at-once` | Its test starts all hosts at once, so few cuts cross before the keepers know of them all. | `hosts_that_start_after_the_commit_and_a_second_apart_take_one_copy`: 0.76 copies cross, and 1.27 with the mutant. One early host of four wasn't enough, so three of eight are early. |
-| `chaos-acknowledge-one-copy` | Probably the second put, which the mutant doesn't wait for, still arrives before a survey. A pause only delays it. | Nothing. |
+| `chaos-acknowledge-one-copy` | Probably the second put, which the mutant doesn't wait for, still arrives before a survey. A pause only delays it. | Chaos with `--faults slow-disk,power-cut-all`: 21 violations in one run, and none in one without the mutant. The simulation's `every_promise_is_kept` catches it too. |
+| `sim-mirror-trusts-the-origin` | Not known. Probably no default seed gives a mirror other sums than its origin's. | Nothing that is known. The scenarios in `patching::layouts` are the next to try. |
 
 ## Undoing a patch
 
