@@ -20,6 +20,9 @@ Each test in the last column was seen to pass without its mutant and to fail wit
 | `chaos-acknowledge-one-copy` | Probably the second put, which the mutant doesn't wait for, still arrives before a survey. A pause only delays it. | Chaos with `--faults slow-disk,power-cut-all`: 21 violations in one run, and none in one without the mutant. The simulation's `every_promise_is_kept` catches it too. |
 | `sim-mirror-trusts-the-origin` | Not known. Probably no default seed gives a mirror other sums than its origin's. | Nothing that is known. The scenarios in `patching::layouts` are the next to try. |
 
+Four more were reported too late to be looked into: `chaos-publish-without-a-step`, `chaos-retention-keeps-one-more`, `chaos-reuse-mapped-buffer` and `sim-owner-takes-damaged-extent`.
+The disk was full for some minutes around then, so they need another run.
+
 ## Undoing a patch
 
 Two patches, `label-retirement-is-ignored` and `saving-takes-a-pin-back`, reversed into the wrong place, so later mutants ran on a wrong tree.
