@@ -21,7 +21,8 @@ Each test in the last column was seen to pass without its mutant and to fail wit
 | `sim-mirror-trusts-the-origin` | Not known. Probably no default seed gives a mirror other sums than its origin's. | Nothing that is known. The scenarios in `patching::layouts` are the next to try. |
 
 Four more were reported too late to be looked into: `chaos-publish-without-a-step`, `chaos-retention-keeps-one-more`, `chaos-reuse-mapped-buffer` and `sim-owner-takes-damaged-extent`.
-The disk was full for some minutes around then, so they need another run.
+The first passed its check. The new rule of chaos below is meant for it, but was not run against it. The next two met a full disk, and need another run.
+The last one failed its check, but without the expected words.
 
 ## Undoing a patch
 
