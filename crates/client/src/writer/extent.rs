@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::{
-    FeatureLevel, Result,
+    ErrorKind, FeatureLevel, Result,
     timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
 };
 use reshard_proto::{
     Copies, Durability, ExtentId, Footprint, Place, Placed, PublishId,
-    message::{Base, Lack, Unstored},
+    message::{Base, CatalogRequest, CatalogResponse, Lack, Unstored},
     placement::{StoreEntry, Wish},
 };
 use reshard_session::Effort;
@@ -119,7 +119,7 @@ impl Extent {
             let error = shortfall.error();
             self.note_copies(shortfall.holders.clone());
             let elapsed = began.elapsed();
-            let make_room = async || self.rank().make_room(self.lack(&shortfall, durability)).await;
+            let make_room = || self.ask_for_room(&shortfall, durability);
             if !waiting.goes_on(&shortfall, elapsed)
                 && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, make_room())).await
             {
@@ -144,13 +144,20 @@ impl Extent {
         outlook.unstored.insert(self.index(), Unstored { len: self.offer.seal.len, delta, holders, copies });
     }
 
-    fn lack(&self, shortfall: &Shortfall, durability: Durability) -> Lack {
-        // A leader of release 0.5 takes no long request.
-        let lists_all = *self.rank().session.feature_level().borrow() >= FeatureLevel::SECOND;
-        let outlook = self.rank().outlook.lock();
-        let listed = outlook.unstored.iter().filter(|(index, _)| lists_all || **index == self.index());
-        let extents = listed.map(|(_, extent)| extent.clone()).collect();
-        Lack { rank: self.rank().rank, durability, extents, silent: shortfall.silent_hosts() }
+    /// Tells the leader all that the rank lacks, and returns whether room may still come.
+    async fn ask_for_room(&self, shortfall: &Shortfall, durability: Durability) -> bool {
+        let rank = self.rank();
+        let lack = |extents| Lack { rank: rank.rank, durability, extents, silent: shortfall.silent_hosts() };
+        let all = lack(rank.outlook.lock().unstored.values().cloned().collect());
+        let may_be_old = *rank.session.feature_level().borrow() < FeatureLevel::SECOND;
+        match rank.session.call(&CatalogRequest::MakeRoom { group: rank.group, lack: all }).await {
+            // A leader of release 0.5 takes no long request.
+            Err(error) if may_be_old && error.kind == ErrorKind::InvalidArgument => {
+                let own = Vec::from_iter(rank.outlook.lock().unstored.get(&self.index()).cloned());
+                rank.make_room(lack(own)).await
+            }
+            response => response == Ok(CatalogResponse::RoomMayCome(true)),
+        }
     }
 
     /// How long it should take, to judge by the last whole extents.
