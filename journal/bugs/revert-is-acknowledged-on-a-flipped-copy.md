@@ -18,7 +18,7 @@ A copy with no file is checked in memory wherever a file would be read back: for
 
 `pin` has the stores make a revert's check, and returns once repair has mended what that found. It differs from a revert in three ways:
 
-- The pin is logged first. Checking first would let retention delete the version after a `Timeout`.
+- The pin is logged first. Checking first would let retention delete the version after a `Timeout`. For moves, that [turned out wrong](failed-pin-move-deletes-the-sound-version.md).
 - It doesn't wait for a store that is down or has disk trouble. `status` shows that fault already, and a cluster of two stores could otherwise pin nothing.
 - A new version isn't read again for 1 s for each 50 MB of it, and 30 s at most. Otherwise a pin that follows each step would have the whole model read once more in each. Such a pin, like a publish's `pin=`, is as safe as `commit.wait()`. The first rule counted fractions of a second too, and so missed damage to small models in some runs of the tests.
 
@@ -32,4 +32,4 @@ A copy with no file is checked in memory wherever a file would be read back: for
 
 With memory durability, a revert and the saving of a sparse version make one more pass over the chain, and the scrub reads memory at its usual pace. A damaged copy takes memory beyond the budget until it is replaced.
 
-A pin of an older version takes as long as reading that version from the stores' disks, though its name moves at once.
+A pin of an older version takes as long as reading that version from the stores' disks.

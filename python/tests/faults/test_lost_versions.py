@@ -88,6 +88,43 @@ def test_two_damaged_copies_lose_even_a_saved_version_and_a_pin_says_so(make_clu
         job.store.pin("m", 5, "best", timeout=PATIENCE)
 
 
+@pytest.mark.parametrize("fault", ["damage", "new disks"])
+def test_a_pin_doesnt_move_to_a_version_that_is_beyond_repair(make_cluster, fault):
+    job = Job(make_cluster)
+    job.store.pin("m", 4, "best", timeout=PATIENCE)
+    if fault == "damage":
+        job.spoil_bases()
+    else:
+        for host in job.stores:
+            host.stop()
+            shutil.rmtree(host.folder)
+        for host in job.stores:
+            host.start()
+        with pytest.raises(reshard.NotFound, match="is lost"):
+            job.store.get("m", "w", 5, timeout=PATIENCE)
+    with pytest.raises(reshard.Lost, match="beyond repair"):
+        job.store.pin("m", 5, "best", move=True, timeout=PATIENCE)
+    assert list(job.store.info("m", 4, timeout=PATIENCE).pins) == ["best"]
+
+
+@known_bug("pin-ignores-damage-that-a-slow-disk-reports")
+def test_a_pin_waits_for_a_slow_disk_with_a_damaged_file(make_cluster):
+    job = Job(make_cluster)
+    job.spoil_bases(1)
+    job.stores[0].slow_file.with_suffix(".slow.reads").write_text("1000000")
+    with pytest.raises(reshard.Timeout):
+        job.store.pin("m", 5, "best", timeout=40)
+
+
+@known_bug("pin-returns-while-no-store-has-a-copy")
+def test_a_pin_waits_while_no_store_is_up(make_cluster):
+    job = Job(make_cluster)
+    for host in job.stores:
+        host.stop()
+    with pytest.raises(reshard.Timeout):
+        job.store.pin("m", 5, "best", timeout=40)
+
+
 @known_bug("check-passes-on-unread-damage")
 def test_the_check_fails_while_copies_are_damaged(make_cluster):
     job = Job(make_cluster)

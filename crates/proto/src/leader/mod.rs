@@ -381,7 +381,9 @@ impl State {
             MakeRoom { group, lack } => {
                 self.room.make(step, (&self.nodes, &self.holds, &self.publishes), (call, group, &scope), lack)
             }
-            Verify { model, version } => self.verifications.begin(step, &self.nodes, call, (model, version)),
+            Verify { model, version } => {
+                self.verifications.begin(step, &self.nodes, &self.repair, call, (model, version))
+            }
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
             Census => self.censuses.begin(step, call),
             Clients(list) => {

@@ -33,7 +33,10 @@ pub(super) struct Verifications {
 }
 
 impl Verifications {
-    pub fn begin(&mut self, step: &mut Step, nodes: &Nodes, call: Call, named: Named) {
+    pub fn begin(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair, call: Call, named: Named) {
+        if let Err(loss) = check_not_lost(step, nodes, repair, &named) {
+            return step.reply(call, Err(loss));
+        }
         let Some(Version { info, extents, .. }) = version(step, &named).filter(|it| !is_fresh(step, it))
         else {
             return step.reply(call, Ok(CatalogResponse::Done));
@@ -60,16 +63,9 @@ impl Verifications {
             return self.settle(step, nodes, call..=call);
         };
         let what = format!("version {} of model {:?}", named.1, named.0);
-        let response = match version(step, named).is_some_and(|it| is_lost(step, nodes, repair, it)) {
-            true => Err(Error::lost(format!(
-                "{what} has the pin, but every copy of a part is gone or damaged beyond repair; pin another version"
-            ))),
-            false => {
-                let awaited =
-                    format!("the copies of {what}: {} didn't confirm its own: {error}", name(step, store));
-                Ok(CatalogResponse::Unconfirmed(awaited, step.catalog.changes_made()))
-            }
-        };
+        let awaited = format!("the copies of {what}: {} didn't confirm its own: {error}", name(step, store));
+        let response = check_not_lost(step, nodes, repair, named)
+            .map(|()| CatalogResponse::Unconfirmed(awaited, step.catalog.changes_made()));
         self.open.remove(&call);
         step.reply(call, response);
     }
@@ -91,6 +87,20 @@ impl Verifications {
 
 fn version<'a>(step: &Step<'a>, (model, number): &Named) -> Option<&'a Version> {
     step.catalog.models.get(model)?.versions.get(number)
+}
+
+fn check_not_lost(
+    step: &Step,
+    nodes: &Nodes,
+    repair: &Repair,
+    named @ (model, number): &Named,
+) -> Result<()> {
+    match version(step, named).is_some_and(|it| is_lost(step, nodes, repair, it)) {
+        true => Err(Error::lost(format!(
+            "every copy of a part of version {number} of model {model:?} is gone or damaged beyond repair; pin another version"
+        ))),
+        false => Ok(()),
+    }
 }
 
 fn is_fresh(step: &Step, Version { info, .. }: &Version) -> bool {
