@@ -14,14 +14,15 @@ A staged version that is closed in the middle of a pull is kept for the next cal
 
 ## Fix
 
-What a call has returned is used again only once the catalog has said that it is still the answer. A fetch's own steps are kept as before.
+Open. One fix used such work again only once the catalog had said that it was still the answer. That [starved a loop of short applies](short-applies-starve-while-the-trainer-publishes.md), which takes no fault, so it was undone.
+This bug takes an outage, its bytes are exact, and the next call gives the newest version.
 
-Dropping the work would have been simpler, but a loop of `stage` and a short `apply` would then never finish a pull.
+A fresh answer and that loop's progress can both hold only if a newer version can build on the unfinished pull of an older one.
 
 ## Test
 
-`test_a_stage_that_was_closed_after_a_timeout_is_not_the_next_calls_answer` in `python/tests/faults/test_polling.py`.
+`test_a_stage_that_was_closed_after_a_timeout_is_not_the_next_calls_answer` in `python/tests/faults/test_polling.py` is expected to fail.
 
 ## Cost
 
-One more question to the catalog, only after such a timeout.
+None.

@@ -59,8 +59,6 @@ enum Outcome {
         confirmation: Option<Box<Held>>,
         keeps_loan: bool,
     },
-    /// A call has given this, which ended its watch. It was then closed with a pull unfinished.
-    Closed(Arc<Stage>),
     Failed(Error, Tried),
     /// It took this long. The node has the version whole, and may use its room if another read needs it.
     LeftWithNode(Duration),
@@ -80,14 +78,13 @@ impl Outcome {
     fn needs_confirming(&self, selector: &Selector) -> bool {
         match (self, selector) {
             (Self::Failed(_, Tried::First), _) | (Self::Failed(..), Selector::Number(_)) => true,
-            (Self::Closed(_), _) => true,
             _ => !is_watch(selector),
         }
     }
 
     fn presence(&self) -> Option<&Arc<Presence>> {
         match self {
-            Self::Staged { stage, .. } | Self::Closed(stage) => Some(&stage.presence),
+            Self::Staged { stage, .. } => Some(&stage.presence),
             Self::Failed(_, Tried::Again(presence)) => Some(presence),
             _ => None,
         }
@@ -285,7 +282,6 @@ impl Attempts {
                     stage.presence.set_parked(false);
                     break Ok((stage, confirmation.map(|held| *held)));
                 }
-                Outcome::Closed(_) => unreachable!("no call has the number 0, so this was confirmed"),
                 Outcome::Failed(error, _) if self.makes_room_after(&error) => begin(Duration::ZERO),
                 Outcome::Failed(error, _) => break Err(error),
             };
@@ -305,11 +301,6 @@ impl Attempts {
     pub fn set_aside(&self, stage: Arc<Stage>) {
         let (selector, keeps_loan) = (stage.selector.clone(), is_watch(&stage.selector));
         drop(self.errand(0, &selector, ready(Outcome::Staged { stage, confirmation: None, keeps_loan })));
-    }
-
-    /// The same for one that a call has returned. The next call takes it only if it is still the answer.
-    pub fn set_aside_closed(&self, stage: Arc<Stage>) {
-        drop(self.errand(0, &stage.selector.clone(), ready(Outcome::Closed(stage))));
     }
 
     fn errand(
@@ -377,7 +368,7 @@ impl Stager {
         let meant = held.as_ref().map(|held| (held.version().publish, held.version().number));
         let number = meant.map(|(_, number)| number);
         match earlier {
-            Outcome::Staged { stage, .. } | Outcome::Closed(stage)
+            Outcome::Staged { stage, .. }
                 if meant == Some((stage.hold.version.publish, stage.hold.version.number)) =>
             {
                 return Outcome::Staged { stage, confirmation: held.map(Box::new), keeps_loan: false };

@@ -103,12 +103,8 @@ impl Staged {
     /// Has the reader keep this version for its next `stage` or `fetch` with the same selector, as it does when a call
     /// times out. It is for a replica's rank whose vote has failed because another rank was slower.
     pub fn set_aside(&self) {
-        self.hand_back(Attempts::set_aside);
-    }
-
-    fn hand_back(&self, keep: fn(&Attempts, Arc<Stage>)) {
         if let Some(attempts) = self.attempts.upgrade().filter(|_| !self.stage.is_unreadable.load(Relaxed)) {
-            keep(&attempts, self.stage.clone());
+            attempts.set_aside(self.stage.clone());
         }
     }
 
@@ -384,8 +380,7 @@ impl Drop for Staged {
             // What was pulled there can't outlast its runtime.
             self.stage.forget_progress();
         } else if self.stage.is_pulling() {
-            let is_a_fetchs = self.stage.gives_way.load(Relaxed);
-            self.hand_back(if is_a_fetchs { Attempts::set_aside } else { Attempts::set_aside_closed });
+            self.set_aside();
         }
     }
 }
