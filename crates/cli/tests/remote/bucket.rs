@@ -319,6 +319,17 @@ fn a_killed_exports_late_write_harms_no_export_on_another_machine() {
     }
 }
 
+#[test]
+fn weights_as_large_as_a_mark_are_exported() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    let path = cluster.home.path("small/model.safetensors");
+    save(&random_model(1, &[("w", super::U8, &[75])]), &path, None);
+    cluster.json(&["import", "small", path.to_str().unwrap()]);
+    cluster.json(&["export", "small", OUT]);
+    assert_eq!(on_bucket(async |bucket| bucket.get("model.safetensors").await).len(), 171);
+}
+
 fn kill_at(s3: &S3Server, command: Command, moment: fn(&Request) -> bool, fault: Fault) {
     let (mut killed, fate) = start_until(s3, command, moment);
     killed.stop(Signal::KILL);

@@ -51,6 +51,8 @@ pub struct Remote {
     failure: OnceLock<Error>,
     /// An export has one.
     note: OnceLock<Arc<Note>>,
+    /// The ids of the uploads that this process has begun.
+    uploads: Arc<Mutex<Vec<String>>>,
     runtime: Handle,
 }
 
@@ -67,8 +69,18 @@ impl Remote {
 
     fn volume(server: Server, root: impl ToString, named: &str) -> Volume {
         let (root, named, runtime) = (root.to_string().into(), named.to_owned(), Handle::current());
-        let (listings, watched, failure, note) = Default::default();
-        Volume::Remote(Arc::new(Self { server, root, named, listings, watched, failure, note, runtime }))
+        let (listings, watched, failure, note, uploads) = Default::default();
+        Volume::Remote(Arc::new(Self {
+            server,
+            root,
+            named,
+            listings,
+            watched,
+            failure,
+            note,
+            uploads,
+            runtime,
+        }))
     }
 
     /// The Hub's commit that all files come from.
@@ -239,7 +251,8 @@ impl Remote {
         self.for_each(paths, async |path| {
             let key = self.key(&path);
             for (id, bytes) in self.bucket().unfinished_uploads(&key).await? {
-                if !key.ends_with(FILE_SUFFIX) || bytes == Some(mark_bytes) {
+                let is_small = !key.ends_with(FILE_SUFFIX) || bytes == Some(mark_bytes);
+                if is_small && !self.uploads.lock().contains(&id) {
                     self.bucket().abort_upload(&key, &id).await?;
                 }
             }
@@ -248,8 +261,9 @@ impl Remote {
     }
 
     pub fn upload(&self, path: &Path, bytes: u64) -> Upload {
-        let (key, note) = (self.key(path), self.note.get().cloned());
+        let (key, note, uploads) = (self.key(path), self.note.get().cloned(), self.uploads.clone());
         self.bucket().announced_upload(&self.key(path), bytes, move |id| {
+            uploads.lock().push(id.to_owned());
             note.iter().for_each(|note| note.add(&Begun::Upload { key: key.clone(), id: id.to_owned() }))
         })
     }
