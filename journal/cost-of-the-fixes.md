@@ -60,6 +60,28 @@ by the median, and each just beyond the old range.
 
 Sparse syncs take about as long as before, though `real-slice`'s pause is 15% longer. **A dense sync takes 25% longer, and its reader's pause 2.6 times as long.** The scale model's first sync takes 5% longer.
 
+## With the stores' forecasts
+
+4158d6d9 adds forecasts of room, and removals that wait for polls, among other fixes. It was timed against 0.5 in the same way.
+
+| Workload | Figure | 0.5 | 4158d6d9 |
+|---|---|---|---|
+| `real-slice` | Sync | 0.511, 0.559, 0.532 | 0.530, 0.504, 0.552 |
+| | Worst sync | 0.600, 0.595, 0.570 | 0.548, 0.570, 0.606 |
+| | Saved | 5.05, 4.81, 4.94 | 4.98, 5.07, 4.84 |
+| | Reader's pause | 0.163, 0.166, 0.162 | 0.175, 0.171, 0.172 |
+| | First sync | 8.94, 9.04, 8.92 | 9.41, 9.68, 9.81 |
+| | Pause in the first sync | 0.127, 0.111, 0.155 | 0.676, 1.03, 1.71 |
+| `halvard-delta` | Sync | 0.943, 0.919, 0.984 | 0.959, 0.952, 0.977 |
+| | Worst sync | 1.13, 0.948, 1.10 | 1.05, 1.07, 1.05 |
+| | Saved | 0.684, 0.635, 0.752 | 0.657, 0.751, 0.746 |
+| | Reader's pause | 0.472, 0.468, 0.481 | 0.465, 0.447, 0.473 |
+| | First sync | 7.33, 6.87, 7.23 | 7.28, 7.46, 7.27 |
+| | Pause in the first sync | 0.113, 0.326, 0.251 | 0.790, 0.547, 0.851 |
+
+Sparse syncs still take as long as in 0.5. `real-slice`'s first sync takes 8% longer. **A reader's pause in a first sync is three to eight times as long,** a figure that the earlier runs didn't record.
+The checks of memory are the likely cause, which wasn't traced.
+
 ## An engine's pause
 
 Release 0.5 (2ff2d229) and 834d4ae7 ran in turn, three times each, on one VM of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
@@ -150,4 +172,4 @@ How long a later version takes to be archived, and the cost on a slow link, rema
 
 ## Not measured
 
-The PyTorch and JAX connectors, whose merged and quantised publishes now go over gloo. The later checks of mirrors and patches, after a vote and between the parts of a read.
+The PyTorch and JAX connectors, whose merged and quantised publishes now go over gloo. The later checks of mirrors and patches, after a vote and between the parts of a read. A pin's read-back, and the sums of a device's host buffers.

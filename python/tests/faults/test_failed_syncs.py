@@ -89,6 +89,8 @@ def test_a_voter_that_is_killed_as_it_writes_stranded_pages_again_returns(make_c
     voter.enter = [*enter, "strace", "-f", "-P", log, "-o", trace, "--inject=pwrite64:error=EIO:signal=KILL"]
     voter.start()
     assert voter.node.wait(PATIENCE) == -signal.SIGKILL
+    # The lock would hide that the voter itself had dropped the pages.
+    assert "POSIX_FADV_DONTNEED" not in trace.read_text()
     (cluster.folder / "pool/filler").unlink()
     assert log.read_bytes()
     voter.enter = enter

@@ -108,6 +108,15 @@ def test_a_worker_that_loads_another_base_between_two_fetches_is_refused(store, 
     assert subscriber.fetch() == 2
 
 
+@known_bug("publisher-keeps-stale-samples-of-adapted-weights", certain=True)
+def test_a_publisher_describes_the_base_into_which_its_adapter_was_folded(store, model):
+    trainer = on_every_matrix(build("llama", 1), 8)
+    publisher = Publisher(store, model, trainer, names="checkpoint")
+    worker = on_every_matrix(on_every_matrix(build("llama", 1), 8).merge_and_unload(), 8)
+    trainer.load_state_dict(worker.state_dict())
+    assert publisher.publish().wait() == fetch(store, model, worker)
+
+
 def _compare_shards(store, model):
     publish(store, model, fully_shard(decay_weight(normed())))
     for sharded in (fully_shard, lambda it: it):
