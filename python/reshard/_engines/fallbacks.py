@@ -35,7 +35,7 @@ class Fallbacks:
     """What the code of a model with these settings does. `own_code` is what came with the checkpoint."""
 
     def __init__(self, settings: Mapping[str, Any], own_code: Iterable[str]) -> None:
-        self._code = [*map(_text_of, {*SHARED_CODE, *_code_of_families(settings)}), *own_code]
+        self._code = [*map(_text_of, set(_code_of_families(settings))), *own_code]
 
     def is_like_none(self, name: str, settings: Mapping[str, object]) -> bool:
         """Whether the model computes alike without one of its settings, which go by their dotted names."""
@@ -43,10 +43,20 @@ class Fallbacks:
         # The first is worked out from other sizes, and shows in the tensors.
         if own == "head_dim" or value is None:
             return True
-        found = [it for code in self._code if own in code for it in _look_ups(code).get(own, ())]
+        prefix = name.removesuffix(own)
+        is_spelled_out = own == "layer_types" and _are_implied(value, settings, prefix)
+        codes = self._code if is_spelled_out else [*self._code, *map(_text_of, SHARED_CODE)]
+        found = [it for code in codes if own in code for it in _look_ups(code).get(own, ())]
         if own == "partial_rotary_factor":
             found.append(ast.Constant(1.0))
-        return not found or any(_gives(it, value, settings, name.removesuffix(own)) for it in found)
+        return not found or any(_gives(it, value, settings, prefix) for it in found)
+
+
+def _are_implied(layer_types: object, settings: Mapping[str, object], prefix: str) -> bool:
+    """Whether each layer has the attention that the shared code gives a model without `layer_types`."""
+    kinds = {"sliding_window": "sliding_attention", "attention_chunk_size": "chunked_attention"}
+    implied = next((kinds[it] for it in kinds if settings.get(prefix + it) is not None), "full_attention")
+    return isinstance(layer_types, list) and all(it == implied for it in layer_types)
 
 
 @functools.cache

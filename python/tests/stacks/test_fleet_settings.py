@@ -71,6 +71,19 @@ def test_one_side_may_lack_a_label_or_a_setting_that_is_at_its_fallback(tmp_path
         compare_llamas(tmp_path, {}, lone)
 
 
+def test_one_side_may_spell_out_the_attention_that_its_layers_have_anyway(tmp_path):
+    full, sliding = ({"layer_types": [f"{it}_attention"] * 32} for it in ("full", "sliding"))
+    window = {"sliding_window": 8}
+    compare_llamas(tmp_path, {}, full)
+    compare_llamas(tmp_path, full, {})
+    compare_llamas(tmp_path, window, window | sliding)
+    with pytest.raises(reshard.InvalidArgument, match=r"of another model.*layer_types"):
+        compare_llamas(tmp_path, window, window | full)
+    (tmp_path / "modeling_own.py").write_text("getattr(config, 'layer_types', in_turns(config))")
+    with pytest.raises(reshard.InvalidArgument, match=r"of another model.*layer_types"):
+        compare_llamas(tmp_path, {}, full)
+
+
 @pytest.mark.parametrize(
     ("code", "like_none"),
     [
