@@ -16,6 +16,8 @@ LABELLED_BY_VLLM = frozenset({"/v1/completions", "/v1/chat/completions"})
 ASKS = re.compile(rb'"return_weight_versions"\s*:\s*true')
 #: A body comes in parts, and this much of each is searched again with the next.
 OVERLAP_BYTES = 256
+#: In the id of a request that adds one token to a beam. Nothing says which choice gets it, if any does.
+BEAMS_STEP = re.compile(r"-[0-9a-f]{16,}-beam-\d+")
 
 
 class _Spans(list[dict[str, Any]]):
@@ -75,7 +77,7 @@ def _watch_outputs() -> None:
 
     @functools.wraps(add)
     def add_request(self: Any, request: Any, *more: Any, **options: Any) -> Any:
-        if (asker := _REQUEST.get()) is not None and asker.asks:
+        if (asker := _REQUEST.get()) is not None and asker.asks and not BEAMS_STEP.search(request.request_id):
             asker.sequences.append(_asked.setdefault(request.request_id, _Spans()))
         return add(self, request, *more, **options)
 

@@ -132,6 +132,22 @@ def test_a_route_that_vllm_doesnt_label_names_its_versions_if_it_is_asked(server
         assert answer["weight_versions"] == [{"index": 0, "version": version, "start": 0, "end": 3}]
 
 
+BEAMS = {"prompt": "5 17", "max_tokens": 3, "n": 2, "use_beam_search": True, "return_weight_versions": True}
+
+
+def test_the_steps_of_a_beam_search_dont_pass_for_its_choices(server, engine):
+    engine.send_weights()
+    answer = server.post("invocations", **BEAMS)
+    assert len(answer["choices"]) == 2
+    assert {it["index"] for it in answer.get("weight_versions", ())} <= {0, 1}
+
+
+@known_bug("beam-search-has-wrong-spans", certain=True)
+def test_a_beam_search_names_its_versions(server, engine):
+    engine.send_weights()
+    assert all(it.get("weight_versions") for it in server.post("v1/completions", **BEAMS)["choices"])
+
+
 def test_a_missing_version_leaves_the_server_as_it_was(server, trainer, engine):
     version = engine.send_weights()
     before = server.checksums()
