@@ -9,6 +9,7 @@ import torch
 import torch.distributed as dist
 import transformers
 from conftest import COMMAND
+from known import known_bug
 from safetensors.torch import load_file
 
 from reshard.torch import Publisher
@@ -54,6 +55,29 @@ def test_transformers_opens_an_export_whose_config_leaves_stacks_unlisted(store,
     assert max(every_family.errors(trainer, tmp_path).values()) < every_family.MAX_ERROR
 
 
+@pytest.fixture
+def stacked(store, model):
+    trainer = every_family.tiny("qwen3_vl_moe")
+    config = dict(transformers.FineGrainedFP8Config(modules_to_not_convert=["model.visual"]))
+    Publisher(store, model, trainer, names="checkpoint", quantize=config).publish().wait()
+    return trainer
+
+
+def test_it_opens_one_of_stacks_that_were_imported_as_stored(stacked, model, tmp_path):
+    subprocess.run([*COMMAND, "export", model, tmp_path, "--as-stored"], check=True)
+    subprocess.run([*COMMAND, "import", model, tmp_path], check=True)
+    subprocess.run([*COMMAND, "export", model, tmp_path, "--replace-config"], check=True)
+    assert max(every_family.errors(stacked, tmp_path).values()) < every_family.MAX_ERROR
+    assert not list(tmp_path.glob("*stacks*"))
+
+
+@known_bug("reimported-fp8-stacks-export-as-codes", certain=True)
+def test_it_opens_stacks_that_were_exported_to_one_file(stacked, model, tmp_path):
+    subprocess.run([*COMMAND, "export", model, tmp_path, "--no-weights"], check=True)
+    subprocess.run([*COMMAND, "export", model, tmp_path / "model.safetensors"], check=True)
+    assert max(every_family.errors(stacked, tmp_path).values()) < every_family.MAX_ERROR
+
+
 @pytest.mark.parametrize(
     ("preset", "shape", "block"),
     [
@@ -73,7 +97,7 @@ def test_an_export_has_a_stacks_values_unless_it_is_as_stored(store, model, tmp_
 
     def exported(folder, *options):
         subprocess.run([*COMMAND, "export", model, folder, *options], check=True)
-        assert not list(folder.glob("*stacks*"))
+        assert len(list(folder.glob("*stacks*"))) == len(options)
         config = json.loads((folder / "config.json").read_text())["quantization_config"]
         assert ("layers.0.mlp.experts" in config[key]) == (not options)
         return load_file(folder / "model.safetensors")

@@ -96,7 +96,6 @@ async fn write(
     let mut extras = if one_file { Extras::default() } else { Extras::in_version(&held, timeout).await? };
     let stacks =
         if args.as_stored { Stacks::default() } else { Stacks::make_plain(&mut extras, held.layout())? };
-    extras.remove(stacks::FILE);
 
     // PEFT reads no index, so an adapter is one file whatever its size.
     let shard_bytes = args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64();

@@ -10,6 +10,7 @@ use reshard_base::{Error, Result};
 use super::{
     extras::{Extras, is_plain},
     source::{ADAPTER_CONFIG_FILE, CONFIG_FILE},
+    stacks,
     volume::{Staged, Volume},
 };
 
@@ -53,7 +54,7 @@ enum Kind {
 impl Kind {
     fn of(name: &str) -> Self {
         match name {
-            CONFIG_FILE | ADAPTER_CONFIG_FILE | "generation_config.json" => Self::Config,
+            CONFIG_FILE | ADAPTER_CONFIG_FILE | stacks::FILE | "generation_config.json" => Self::Config,
             _ if name.contains("quant") && name.ends_with(".json") => Self::Config,
             _ if name.contains("processor") => Self::Processor,
             _ => Self::Tokenizer,

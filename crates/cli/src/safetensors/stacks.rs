@@ -13,7 +13,8 @@ use serde_json::value::RawValue;
 
 use super::{extras::Extras, source::CONFIG_FILE};
 
-/// The small file in which a `Publisher` names the stacks that it has quantised. No export has it.
+/// The small file in which a `Publisher` names the stacks that it has quantised. An export has it only with the
+/// stacks in FP8, so that an import brings it back.
 pub const FILE: &str = "reshard_fp8_stacks.json";
 
 /// A version's stacks in FP8, by their names.
@@ -37,7 +38,7 @@ struct Note {
 type Fields = BTreeMap<String, Box<RawValue>>;
 
 impl Stacks {
-    /// Reads the version's note, and gives its files the config that goes with plain stacks.
+    /// Takes the version's note, and gives its files the config that goes with plain stacks.
     pub fn make_plain(extras: &mut Extras, layout: &Layout) -> Result<Self> {
         let Some(file) = extras.get(FILE) else { return Ok(Self::default()) };
         let note = serde_json::from_slice::<Note>(file).ok();
@@ -50,6 +51,7 @@ impl Stacks {
         })?;
         config.insert("quantization_config".into(), quantization_config);
         extras.insert(CONFIG_FILE, serde_json::to_vec_pretty(&config).expect("its keys are text").into());
+        extras.remove(FILE);
         tracing::warn!(
             "the stacked experts are written in bf16, since transformers drops their scales; for an engine that is to \
              take this model's versions, add --as-stored"
