@@ -1,5 +1,7 @@
 //! Each model's newest launch, which no earlier one may fence.
 
+use std::collections::BTreeMap;
+
 use reshard_base::{FeatureLevel, Result};
 
 use super::{Catalog, Group, NewGroup};
@@ -21,20 +23,26 @@ impl Catalog {
 
     /// Refuses a launch that opens again after it has been replaced.
     ///
-    /// Where no launch is known, as after an upgrade, a later launch's group shows that if it has committed several
+    /// Where no launch is known, as after an upgrade, a later launch shows that if it has committed several
     /// versions, which no import or restore does.
     pub fn check_may_reopen(&self, model: &str, launch: LaunchId) -> Result<()> {
         if self.newest_launches.contains_key(model) || self.feature_level() < FeatureLevel::SECOND {
             return self.check_not_replaced(model, launch);
         }
         let Some((last, _)) = self.groups_of(model, launch).next() else { return Ok(()) };
-        let is_a_successors = |Group { sealed, committed, .. }: &Group| {
-            sealed.model == model && sealed.footing == Footing::Together && *committed > 1
-        };
-        match self.groups.range(last + 1..).any(|(_, group)| is_a_successors(group)) {
-            true => Err(replaced(model)),
-            false => Ok(()),
+        let later = self.groups.range(last + 1..).map(|(_, group)| group);
+        let mut commits_by_launch = BTreeMap::new();
+        for Group { sealed, committed, .. } in later.filter(|group| group.sealed.model == model) {
+            if sealed.footing == Footing::Together {
+                commits_by_launch.insert(sealed.launch(), 0);
+            }
+            let Some(commits) = commits_by_launch.get_mut(&sealed.launch()) else { continue };
+            *commits += committed;
+            if *commits > 1 {
+                return Err(replaced(model));
+            }
         }
+        Ok(())
     }
 
     /// Gives the model to a trainer's first group, and refuses a later group of a trainer that has lost it.

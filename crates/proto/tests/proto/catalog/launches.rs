@@ -1,6 +1,6 @@
 //! Launches that began before the catalog remembered the newest.
 
-use reshard_proto::launch::{LaunchId, Members};
+use reshard_proto::launch::{Footing, LaunchId, Members};
 
 use super::*;
 
@@ -22,6 +22,30 @@ fn a_launch_that_was_replaced_before_the_upgrade_stays_so_and_an_import_replaces
     let catalog = subject.at_second_level().catalog;
     assert_refused(catalog.check_may_reopen(MODEL, old), Conflict, "launch");
     assert_eq!(catalog.check_may_reopen(MODEL, new), Ok(()));
+}
+
+#[test]
+fn a_launch_stays_replaced_by_one_that_opens_for_each_version() {
+    let mut subject = Subject::with_versions(0);
+    let (old, new) = (launch(&mut subject, 2, 3), launch(&mut subject, 3, 1));
+    let Command::OpenGroup { mut group, layout } = open("a", &[4]) else { unreachable!() };
+    (group.members, group.footing) = (Some(Members { launch: new, processes: vec![3] }), Footing::Reopened);
+    subject.catalog.apply(Command::OpenGroup { group, layout }).unwrap();
+    subject.publish(Default::default()).unwrap();
+    let catalog = subject.at_second_level().catalog;
+    assert_refused(catalog.check_may_reopen(MODEL, old), Conflict, "launch");
+    assert_eq!(catalog.check_may_reopen(MODEL, new), Ok(()));
+}
+
+/// Open: `journal/bugs/replaced-launch-reopens-after-finish.md`.
+#[test]
+#[should_panic(expected = "it may open again")]
+fn a_launch_stays_replaced_once_its_groups_are_forgotten() {
+    let mut subject = Subject::with_versions(0);
+    let old = launch(&mut subject, 2, 3);
+    (3..300).for_each(|number| _ = launch(&mut subject, number, 0));
+    launch(&mut subject, 300, 2);
+    assert!(subject.at_second_level().catalog.check_may_reopen(MODEL, old).is_err(), "it may open again");
 }
 
 /// Open: `journal/bugs/woken-trainer-from-before-finish-takes-the-model-back.md`.
