@@ -21,7 +21,7 @@ A first save takes the model only from a trainer that it knows of. Its opening l
 - Its own earlier tries, since an opening can succeed unheard.
 
 Two earlier fixes had the client search the versions for another trainer's checkpoint. That missed a successor whose checkpoints had been removed, and a pause between the search and the opening.
-The leader checks as it proposes the group, so the log has nothing new. Two groups that are proposed at once still fence each other in their order.
+The leader checks as it proposes the group, so the log has nothing new. It counts [groups that it has only proposed](overlapping-child-saves-lock-their-trainer-out.md) too.
 
 **Still open:** a trainer that is paused before it picks a checkpoint, or that never looks for one and is paused before its first save. A standby that waits for another trainer's checkpoint,
 or a driver that starts a new run on an old connection, sends the same requests in the same order, and must take the model over. Ordering trainers by when they connected would refuse both, after they have trained up
@@ -34,4 +34,4 @@ to their first save, and `connect` would need a leader. That was not built. Only
 ## Cost
 
 Until its first save, each rank asks the catalog one more question in each look and each save. If another trainer's or publisher's first opening comes after a trainer's load, that one is refused and must load again.
-A load leaves no record, so nothing says which of them started later. The catalog knows no launch until an upgrade from 0.5 is finished, nor just after a forced majority, and then refuses nobody.
+A load leaves no record, so nothing says which of them started later. The catalog knows no launch until an upgrade from 0.5 is finished, nor just after a forced majority, and then refuses nobody. Around an upgrade, [the client searches the versions](first-save-is-unfenced-around-an-upgrade.md).

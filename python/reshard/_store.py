@@ -357,7 +357,7 @@ class Store(ClosingAfterCommits):
         return self._native.versions(_model(model), seconds(timeout, ASK_TIMEOUT))
 
     def _newest_launch(self, model: str, timeout: float | None) -> str | None:
-        """The first launch of the trainer that has the model."""
+        """The first launch of the model's trainer, or "" for none. An unfinished upgrade gives None."""
         return self._native.newest_launch(_model(model), seconds(timeout, ASK_TIMEOUT))
 
     def models(self, *, timeout: float | None = None) -> list[str]:

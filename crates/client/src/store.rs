@@ -289,8 +289,9 @@ impl Store {
         expect!(response, CatalogResponse::Launch(launch) => launch)
     }
 
-    /// It may ask about the model, since any answer tells the feature level.
-    pub(crate) async fn has_second_level(&self, model: &str, timeout: Duration) -> Result<bool> {
+    /// Whether the cluster is at the second feature level. It may ask about the model, since any answer tells that.
+    #[doc(hidden)]
+    pub async fn has_second_level(&self, model: &str, timeout: Duration) -> Result<bool> {
         let has_it = || *self.session.feature_level().borrow() >= FeatureLevel::SECOND;
         if !has_it() {
             self.versions(model, timeout).await?;

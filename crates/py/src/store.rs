@@ -259,9 +259,13 @@ impl Store {
     }
 
     fn newest_launch(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Option<String>> {
-        let launch =
-            self.handle.call(py, async |store| store.newest_launch(model, seconds(timeout)).await)?;
-        Ok(launch.map(|it| it.to_string()))
+        self.handle.call(py, async |store| {
+            if !store.has_second_level(model, seconds(timeout)).await? {
+                return Ok(None);
+            }
+            let launch = store.newest_launch(model, seconds(timeout)).await?;
+            Ok(Some(launch.map(|it| it.to_string()).unwrap_or_default()))
+        })
     }
 
     fn models(&self, py: Python<'_>, timeout: f64) -> PyResult<Vec<String>> {

@@ -111,6 +111,7 @@ impl Rank {
             },
             unanswered: earlier.as_ref().and_then(|it| it.unanswered()),
         };
+        let continues = opening.continues;
         let response = open(store.session(), opening, earlier.as_deref()).await?;
         earlier.inspect(|it| it.note_new_group(store.session()));
         let Opened {
@@ -135,7 +136,8 @@ impl Rank {
         })?;
         let progress = Arc::new(Mutex::new(Progress::new(footing)));
         *seat.latest.lock() = Some(progress.clone());
-        let first_launch = first_launch.unwrap_or(seat.launch);
+        // The catalog names none until an upgrade is finished.
+        let first_launch = first_launch.or(continues).unwrap_or(seat.launch);
         last_writer.note_group(first_launch, progress.clone());
         Ok(Self {
             session: store.session().clone(),

@@ -76,6 +76,8 @@ pub(super) struct Forming {
     /// The ranks that have arrived, even if they gave up since.
     seen: BTreeSet<u32>,
     last_attended: Time,
+    /// Once it is proposed, the launch to which it will give the model, if that is a trainer's first.
+    new_owner: Option<Key>,
 }
 
 impl Forming {
@@ -130,18 +132,24 @@ impl Forming {
         }
     }
 
-    /// Refuses ranks that don't know of the trainer that has the model.
-    fn check_may_replace(&self, catalog: &Catalog) -> Result<()> {
+    /// Refuses ranks that don't know of the trainer that has the model, or of one whose entry is on its way.
+    fn check_may_replace(&self, step: &Step) -> Result<()> {
+        let proposed = Vec::from_iter(step.outbox.pending.values().filter_map(|pending| match pending {
+            Pending::Group(forming) => forming.new_owner.as_ref(),
+            _ => None,
+        }));
         self.arrivals.values().try_for_each(|Arrival { opening, .. }| {
-            match (&opening.may_replace, catalog.newest_launch(&opening.model)) {
-                (Some(known), Some(newest)) if !known.contains(&newest) => Err(replaced(&opening.model)),
-                _ => Ok(()),
+            let Opening { model, may_replace: Some(known), .. } = opening else { return Ok(()) };
+            let coming = proposed.iter().filter(|(its, _)| its == model).map(|(_, launch)| *launch);
+            match coming.chain(step.catalog.newest_launch(model)).all(|owner| known.contains(&owner)) {
+                true => Ok(()),
+                false => Err(replaced(model)),
             }
         })
     }
 
-    pub fn sealed(self, step: &mut Step, sealed: Result<(NewGroup, Bytes)>) {
-        match self.check_may_replace(step.catalog).and(sealed) {
+    pub fn sealed(mut self, step: &mut Step, sealed: Result<(NewGroup, Bytes)>) {
+        match self.check_may_replace(step).and(sealed) {
             Ok((group, layout)) if self.arrivals.values().all(|arrival| arrival.opening.is_standby) => {
                 step.propose(Pending::Group(self), Command::OpenStandby { group, layout })
             }
@@ -149,6 +157,9 @@ impl Forming {
                 if step.catalog.feature_level() >= FeatureLevel::SECOND {
                     let continued = self.arrivals.values().find_map(|arrival| arrival.opening.continues);
                     group.first_launch = continued.or(group.launch());
+                    if continued.is_none() && group.footing == Footing::Together {
+                        self.new_owner = group.launch().map(|launch| (group.model.clone(), launch));
+                    }
                 }
                 step.propose(Pending::Group(self), Command::OpenGroup { group, layout })
             }

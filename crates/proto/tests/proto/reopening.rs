@@ -181,3 +181,24 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
     rig.send(align(1, 12));
     assert_eq!(rig.ask(align(0, 10)), Ok(CatalogResponse::Behind { ahead: 12, committed_as: None }));
 }
+
+#[test]
+fn a_first_save_does_not_replace_an_unknown_trainer_whose_entry_is_on_its_way() {
+    let first_save = |model: &str, run, token, known: &[&str]| {
+        let CatalogRequest::Open(it) = opening(run, 0, 1, token) else { unreachable!() };
+        let may_replace = Some(known.iter().copied().map(launch).collect());
+        CatalogRequest::Open(Opening { model: model.into(), may_replace, ..it })
+    };
+    let mut rig = Rig::new();
+    rig.catalog.apply(Command::RaiseLevel { to: reshard_proto::FeatureLevel::SECOND }).unwrap();
+    rig.stalled = true;
+    let saves = [
+        first_save(MODEL, "a", 1, &[]),
+        first_save(MODEL, "stranger", 2, &[]),
+        first_save("other", "b", 3, &[]),
+        first_save(MODEL, "retry", 4, &["a"]),
+    ];
+    let calls = saves.map(|save| rig.send(save));
+    rig.resume();
+    assert_eq!(calls.map(|call| rig.reply(call).unwrap().is_ok()), [true, false, true, true]);
+}

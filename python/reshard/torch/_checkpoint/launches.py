@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import re
 import weakref
+from contextlib import suppress
 from typing import NamedTuple
 
 import torch
 
-from reshard import Info, Store
+from reshard import Info, NotFound, Store
 from reshard._native import draw_launch
 from reshard._store import FirstLaunch
 
@@ -55,6 +56,8 @@ class Sight(NamedTuple):
     others: frozenset[str] | None = None
     #: Those of its own tries, whose openings may have succeeded unheard.
     own: tuple[str, ...] = ()
+    #: If its first look was before an upgrade's finish, the latest version then, or a later loaded one.
+    knows_up_to: int | None = None
 
 
 _sights: weakref.WeakKeyDictionary[Store, dict[str, Sight]] = weakref.WeakKeyDictionary()
@@ -64,12 +67,21 @@ def sights_of(store: Store) -> dict[str, Sight]:
     return _sights.setdefault(store, {})
 
 
+def share_sights(store: Store, sights: dict[str, Sight]) -> None:
+    """A child's reader and writer each have a store. One fork or pickle gives both the same dict."""
+    _sights[store] = sights
+
+
 def note_look(store: Store, model: str, timeout: float | None) -> frozenset[str]:
     """Before a store chooses a checkpoint. It returns the trainer that has the model, if that matters."""
     if model in first_launches(store):
         return frozenset()
-    owner, sights = owner_of(store, model, timeout), sights_of(store)
-    if (sight := sights.get(model, Sight())).others is None:
+    newest, sights = store._newest_launch(model, timeout), sights_of(store)
+    owner, sight = frozenset(filter(None, [newest])), sights.get(model, Sight())
+    if sight.others is None and newest is None:
+        latest = store.latest(model, timeout=timeout) or 0
+        sights[model] = sight._replace(others=_last_saver(store, model, 0, timeout), knows_up_to=latest)
+    elif sight.others is None:
         sights[model] = sight._replace(others=owner)
     return owner
 
@@ -83,7 +95,9 @@ def note_load(store: Store, model: str, loaded: Info, owner: frozenset[str], tim
         others |= {saver[1]}
     if not owner <= others and store.versions(model, timeout=timeout)[-1:] == [loaded.version]:
         others |= owner
-    sights[model] = sights[model]._replace(others=others)
+    if (known := sights[model].knows_up_to) is not None and known < loaded.version:
+        known = loaded.version
+    sights[model] = sights[model]._replace(others=others, knows_up_to=known)
 
 
 def note_save(store: Store, model: str, launch: str) -> Sight:
@@ -96,6 +110,21 @@ def note_save(store: Store, model: str, launch: str) -> Sight:
     return sight
 
 
-def owner_of(store: Store, model: str, timeout: float | None) -> frozenset[str]:
-    """The first launch of the trainer that has the model, unless none has."""
-    return frozenset(filter(None, [store._newest_launch(model, timeout)]))
+def owner_of(store: Store, model: str, sight: Sight, timeout: float | None) -> frozenset[str]:
+    """The first launch of the trainer that has the model, unless none has.
+
+    The catalog never learns of one that began before an upgrade's finish, but its checkpoints show it.
+    """
+    if newest := store._newest_launch(model, timeout):
+        return frozenset([newest])
+    return frozenset() if sight.knows_up_to is None else _last_saver(store, model, sight.knows_up_to, timeout)
+
+
+def _last_saver(store: Store, model: str, after: int, timeout: float | None) -> frozenset[str]:
+    """The first launch of the trainer that saved the newest checkpoint after a version, unless none did."""
+    for version in reversed([it for it in store.versions(model, timeout=timeout) if it > after]):
+        with suppress(NotFound):
+            info = store.info(model, version, timeout=timeout)
+            if info.reverted_to is None and (saver := SAVERS_RUN.fullmatch(info.run)):
+                return frozenset([saver[1]])
+    return frozenset()

@@ -13,7 +13,7 @@ from reshard import InvalidArgument, Store, Unavailable, connect
 from reshard._arguments import ASK_TIMEOUT, Deadline, refuse
 from reshard._store import FirstLaunch
 
-from .launches import SharedLaunch, Sight, first_launches, shared_launch, sights_of
+from .launches import SharedLaunch, Sight, first_launches, share_sights, shared_launch, sights_of
 
 RECONNECT_PAUSE_S = 0.2
 #: The URLs that this process has been given, by their hashes. A pickle has only the hash.
@@ -37,9 +37,11 @@ class Link:
         self._sights: dict[str, Sight] = {}
         #: A child that has this is the same trainer as its parent. A plain pickle can't take it along.
         self.shared_launch: SharedLaunch | None = None
+        self._is_a_writers = False
 
     def share_launch(self, model: str) -> None:
         """Nothing announces a fork, so a writer does this at once. Its own saves need no shared memory."""
+        self._is_a_writers = True
         with suppress(OSError, RuntimeError):
             self.shared_launch = shared_launch(self.store(), model)
 
@@ -54,7 +56,7 @@ class Link:
                     f"a URL of {self.cluster}"
                 )
             store._first_launches = self.first_launches()
-            sights_of(store).update(self.inherited_sights())
+            share_sights(store, self.inherited_sights())
             self._stores = {os.getpid(): store}
         return self._stores[os.getpid()]
 
@@ -79,7 +81,9 @@ class Link:
 
     def inherited_sights(self) -> dict[str, Sight]:
         """What a child knows by its parent. If it couldn't report its launch, the next would be refused."""
-        return next(map(sights_of, self._stores.values()), self._sights) if self.shared_launch else {}
+        if self._is_a_writers and not self.shared_launch:
+            return {}
+        return next(map(sights_of, self._stores.values()), self._sights)
 
     def __deepcopy__(self, _: object) -> Link:
         """A copy of a writer keeps the caller's store, whose `close` waits for its saves."""

@@ -223,13 +223,22 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         if first := self._link.first_launches().get(self._name, shared):
             return pairing.Past(save.launch, first)
         try:
-            owner = owner_of(self._link.store(), self._name, self._timeout)
+            owner = owner_of(self._link.store(), self._name, save.sight, self._timeout)
         except Error:
             if save.sight.others is not None:
                 raise
             # A new run may take the model from anybody, and its opening reports a failure that lasts.
             owner = None
         return pairing.Past(save.launch, None, save.sight, owner)
+
+    def _share(self, shared: SharedLaunch, launch: str) -> None:
+        """Of two children whose first saves overlap, the one that has lost the model may come here last."""
+        if (other := shared.get()) not in (None, launch):
+            with suppress(Error):
+                if other == self._link.store()._newest_launch(self._name, self._timeout):
+                    return
+        if other != launch:
+            shared.set(launch)
 
     def _abandon(self, seat: _Seat, error: Exception) -> None:
         """The other ranks would wait for this one until their timeout."""
@@ -241,7 +250,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         place = seat.rank, seat.world_size, seat.launch, RUN_PREFIX + first_launch
         writer = self._link.store()._writer(self._name, shards, place, None, self._timeout, seat.succession)
         if seat.shared_launch is not None:
-            seat.shared_launch.set(writer._native.first_launch())
+            self._share(seat.shared_launch, writer._native.first_launch())
         # The ranks have planned this save together, and a checkpoint knows no step.
         writer._native.vouch()
         return writer

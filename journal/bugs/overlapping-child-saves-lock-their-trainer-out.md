@@ -1,0 +1,27 @@
+# Overlapping saves in children locked their trainer out
+
+## Found by
+
+An independent tester of the trainers' and engines' fixes (a model).
+
+## How it showed
+
+A lone trainer's first two saves overlapped in a pool's children. In 3 of 30 runs, every later save got `"launch_replaced"`.
+
+## Cause
+
+Each child drew a first launch. The leader admitted both, since it judged the second before the first one's entry was applied. The child that had lost the model could then be the last to write its launch into the memory that the trainer's processes share.
+
+## Fix
+
+The leader also counts the trainers whose entries it has proposed, so only one of the children opens. A trainer that never looked may take the model from anybody, its own child too. So a child also leaves the shared launch alone if the catalog says that this has the model.
+
+One of two overlapping saves may still fail, since a model has one writer group at a time.
+
+## Test
+
+`a_first_save_does_not_replace_an_unknown_trainer_whose_entry_is_on_its_way`, in `crates/proto/tests/proto/reopening.rs`, and `test_a_child_that_hears_late_of_its_opening_doesnt_lock_its_trainer_out`, in `python/tests/torch_sync/test_first_saves.py`.
+
+## Cost
+
+One more question to the catalog, in a save that finds another launch in the shared memory.

@@ -1,0 +1,27 @@
+# A trainer that loaded in a child saved over its successor
+
+## Found by
+
+An independent tester of the trainers' and engines' fixes (a model).
+
+## How it showed
+
+A launcher gave its child a reader and a writer. The child loaded step 100, and was paused and replaced. It woke and moved `last` from 500 to 101, and the live trainer got `"launch_replaced"`.
+A child that had loaded a later checkpoint than its parent had seen was refused its save.
+
+## Cause
+
+In a child, each reader and writer connects a store of its own, and each store kept its own record of looks and loads.
+
+## Fix
+
+The readers and writers that come from one store, by one fork or in one `multiprocessing` message, share that record.
+Those that come in separate messages, as in two tasks of a pool, don't. One record for each process would let a worker's old look refuse a trainer that has since loaded in another worker. Such a writer goes by its parent's looks, and without any it is [a trainer that never looked](first-save-of-a-woken-trainer.md).
+
+## Test
+
+The first two tests in `python/tests/torch_sync/test_first_saves.py`.
+
+## Cost
+
+None.
