@@ -300,3 +300,118 @@ async fn a_push_ends_though_a_pin_moves_during_every_upload() {
     run(&rig, &["archive", "push", MODEL]).ok();
     s3.heal();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_requeued_job_keeps_its_work_after_a_restore_that_it_has_undone() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    let id = listed(&first, "id").remove(0);
+    let args = ["--id", id.as_str().unwrap(), "--job", "7"];
+    let second = resumed(&args).await;
+    archive(&second, 2).await;
+    restore(&second, &["--version", "1"]).ok();
+    run(&second, &["rm", MODEL, "3"]).ok();
+    job(&second, "finish", &[]).ok();
+    drop(second);
+    assert_newest(&first, 2).await;
+    resumed(&args).await.check(2, &weights(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_requeued_job_keeps_its_work_though_the_series_of_its_id_is_deleted() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    let (id, series) = (listed(&first, "id").remove(0), listed(&first, "series").remove(0));
+    let args = ["--id", id.as_str().unwrap(), "--job", "7"];
+    archive(&resumed(&args).await, 2).await;
+    delete_series(&series).await;
+    job(&first, "resume", &["--id", args[1], "--job", "8"]).fails(InvalidArgument, &[args[1]]);
+    resumed(&args).await.check(2, &weights(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn going_back_to_the_newest_version_of_another_archive_is_a_rollback() {
+    const BASE: &str = "s3://test/base";
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let base = Rig::launch(&[BOTH, STORE], &[]).await;
+    run(&base, &["configure", MODEL, "--archive", BASE, "--archive-every", "1"]).ok();
+    archive(&base, 1).await;
+    for trains in [true, false] {
+        let rig = resumed(&[]).await;
+        run(&rig, &["archive", "restore", MODEL, BASE]).ok();
+        if trains {
+            archive(&rig, 2).await;
+        }
+        job(&rig, "finish", &[]).ok();
+    }
+    assert_newest(&base, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_restores_each_newest_version_only_reads() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let trainer = resumed(&[]).await;
+    archive(&trainer, 1).await;
+    let reader = resumed(&[]).await;
+    archive(&trainer, 2).await;
+    run(&reader, &["archive", "restore", MODEL, &format!("{URL}/")]).ok();
+    archive(&trainer, 3).await;
+    job(&reader, "finish", &[]).ok();
+    assert_newest(&trainer, 3).await;
+}
+
+/// Changes the manifests of the series that has this version last.
+async fn edit_manifests(rig: &Rig, version: u64, edit: impl Fn(&mut Value)) {
+    let at = listed(rig, "version").iter().rposition(|it| *it == version).unwrap();
+    let folder = format!("/{}/", listed(rig, "series")[at].as_str().unwrap());
+    for object in bucket().list("versions").await.unwrap() {
+        if object.key.contains(&folder) && object.key.ends_with(".json") {
+            let mut stored: Value = serde_json::from_slice(&bucket().get(&object.key).await.unwrap()).unwrap();
+            edit(&mut stored["manifest"]);
+            let checksum = reshard_base::checksum(stored["manifest"].to_string().as_bytes());
+            stored["checksum"] = format!("{checksum:016x}").into();
+            bucket().put(&object.key, stored.to_string()).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_series_that_could_not_record_its_restore_supersedes_what_it_can_have_restored() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    archive(&resumed(&[]).await, 1).await;
+    let rig = archiving(&[BOTH, STORE], 1, &[]).await;
+    archive(&rig, 1).await;
+    archive(&rig, 2).await;
+    restore(&rig, &[]).fails(Conflict, &["--id"]);
+    edit_manifests(&rig, 2, |it| it["may_follow_more"] = true.into()).await;
+    assert_newest(&rig, 2).await;
+    // As release 0.5 writes them.
+    edit_manifests(&rig, 2, |it| it.as_object_mut().unwrap().retain(|key, _| !key.contains("follow"))).await;
+    assert_newest(&rig, 2).await;
+    edit_manifests(&rig, 2, |it| it["time_ms"] = 1.into()).await;
+    restore(&rig, &[]).fails(Conflict, &["--id"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_under_another_name_is_due() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let rig = resumed(&[]).await;
+    archive(&rig, 1).await;
+    run(&rig, &["configure", "copy", "--archive", URL]).ok();
+    assert_newest(&rig, 1).await;
+    run(&rig, &["archive", "wait", "copy", "1"]).ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_push_takes_the_newest_version_that_exists() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let rig = resumed(&["--archive-every", "0"]).await;
+    run(&rig, &["archive", "push", MODEL]).fails(NotFound, &["no version"]);
+    rig.publish(&weights(1)).await.unwrap();
+    rig.publish(&weights(2)).await.unwrap();
+    run(&rig, &["rm", MODEL, "2"]).ok();
+    run(&rig, &["archive", "push", MODEL]).ok();
+    assert_newest(&rig, 1).await;
+}
