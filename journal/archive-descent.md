@@ -44,6 +44,16 @@ Now each version has one *origin*, the series and number of its first commit. Or
 | Where are the pins stored? | In an object of their own | It could name a version that is never uploaded. |
 | | **In the newest manifest, each on the last archived version that had it** | Listing only the present pins wasn't enough: uploads trail, so a pin that moves at each step would be in no manifest when the job is killed. |
 
+## A descent is fixed at the commit
+
+The catalog kept only the last restore, so [a later restore changed what earlier versions said](bugs/undone-restore-sends-a-requeued-job-back.md). Now a version has the descent of the last restore at or before it, for as long as it exists.
+A record also speaks only of what its author could see:
+
+| The record | Says nothing of | So |
+|---|---|---|
+| "It was the newest" | [Another archive](bugs/going-back-to-the-base-stops-the-next-job.md) | A restore over a copy is a copy only if it is the newest of the same archive. The catalog alone decides. |
+| A job's name and id | [Whether the id is still there](bugs/requeued-job-fails-once-its-ids-series-is-deleted.md) | The job's own work is enough. |
+
 ## What it costs
 
 - A manifest has about 20 bytes for each earlier series. Beyond 1,024 series it names only the heads.

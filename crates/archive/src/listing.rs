@@ -76,7 +76,7 @@ pub struct Listing {
     pub(crate) records: Vec<RecordKey>,
     /// They are read once, so that all of a restore rests on the same manifests.
     leaves: OnceCell<Vec<Vec<Entry>>>,
-    url: String,
+    pub(crate) url: String,
 }
 
 impl Listing {

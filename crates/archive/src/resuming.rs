@@ -31,7 +31,16 @@ pub struct Resumption {
     pub missing_pins: Vec<String>,
 }
 
+fn job_hash(id_and_name: (&str, &str)) -> Hash {
+    Hash::of(&encode(&id_and_name))
+}
+
 impl Listing {
+    /// Whether a job of this name has started from this id before, and has archived a version.
+    pub async fn has_work_of(&self, id_and_name: (&str, &str)) -> Result<bool> {
+        Ok(!self.last_of_job(&job_hash(id_and_name).to_string()).await?.is_empty())
+    }
+
     /// One version, without its pins.
     pub async fn restore(&self, model: &str, choice: &Choice) -> Result<Restore> {
         let entry = self.find(model, choice).await?;
@@ -48,7 +57,7 @@ impl Listing {
         (id, job): (Option<&str>, Option<&str>),
         is_newest_only: bool,
     ) -> Result<Resumption> {
-        let job = id.zip(job).map(|both| Hash::of(&encode(&both)));
+        let job = id.zip(job).map(job_hash);
         let earlier_runs = match job {
             Some(job) => self.last_of_job(&job.to_string()).await?,
             None => Vec::new(),
@@ -106,6 +115,7 @@ impl Listing {
             };
             let descent = ArchiveDescent {
                 follows: newest.descent.follows.clone(),
+                source: newest.descent.source,
                 copy_of: Some(entry.manifest.id),
                 origin: Some(entry.origin().into()),
                 ..ArchiveDescent::default()
@@ -151,6 +161,7 @@ impl Listing {
             follows: highest_by_series(known.map(|it| (it.series, it.version)).chain(inherited)),
             copy_of: Some(restored.manifest.id),
             origin: Some(restored.origin().into()),
+            source: Some(Hash::of(self.url.as_bytes())),
             was_newest: matches!(leaves, [only] if only[0].origin() == restored.origin()),
             ..ArchiveDescent::default()
         }

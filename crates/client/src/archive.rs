@@ -62,7 +62,13 @@ impl Store {
     pub async fn archive(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
         self.check_role(reshard_net::Role::Writer)?;
         let work = async {
-            let (version, lease) = self.lease_named(model, selector).await?;
+            let (version, lease) = match self.lease_named(model, selector.clone()).await {
+                Err(removed) if removed.kind == ErrorKind::NotFound && selector == Selector::Latest => {
+                    let newest = self.versions(model, FOREVER).await?.pop().ok_or(removed)?;
+                    self.lease_named(model, Selector::Number(newest)).await?
+                }
+                leased => leased?,
+            };
             self.wait_read_back(model, version, FOREVER).await?;
             self.change(Change::Archive { model: model.to_owned(), version }, FOREVER).await?;
             lease.release().await;

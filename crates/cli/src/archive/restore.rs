@@ -42,28 +42,15 @@ pub async fn restore(
     let Restore { entry, descent, .. } = listing.restore(&model, &choice).await?;
     // Another model has series of its own.
     let descent = match target.as_ref().is_none_or(|target| *target == model) {
-        true => Some(copy_or_rollback(descent, &model, &client).await?),
-        false => None,
+        true => ArchiveDescent { keeps_job: true, ..descent },
+        false => ArchiveDescent::default(),
     };
     publish((entry, descent), &target.unwrap_or(model), pin, &client).await.map(drop)
 }
 
-/// Any but the archive's newest version is a rollback if the model has had one before, even one that was only restored.
-async fn copy_or_rollback(
-    mut descent: ArchiveDescent,
-    model: &str,
-    client: &Client,
-) -> Result<ArchiveDescent> {
-    if !descent.was_newest && client.connect().await?.next_number(model, client.timeout()).await? > 1 {
-        descent =
-            ArchiveDescent { follows: descent.follows, pins: descent.pins, ..ArchiveDescent::default() };
-    }
-    Ok(ArchiveDescent { keeps_job: true, ..descent })
-}
-
 /// Publishes an archived version, and returns its new number.
 pub async fn publish(
-    (Entry { version: archived, manifest }, descent): (Entry, Option<ArchiveDescent>),
+    (Entry { version: archived, manifest }, descent): (Entry, ArchiveDescent),
     model: &str,
     pin: Option<String>,
     client: &Client,
@@ -74,7 +61,7 @@ pub async fn publish(
     store.check_role(reshard_net::Role::Writer)?;
     // Numbers only grow, so the version keeps its own only if the model hasn't passed it.
     let version = (old >= store.next_number(model, client.timeout()).await?).then_some(old);
-    let restored = descent.map(Box::new);
+    let restored = Some(Box::new(descent));
     let options =
         PublishOptions { version, meta: manifest.meta, step: manifest.step, pin, move_pin: false, restored };
     preflight::check_cluster(&store, model, layout.bytes(), &options, client.timeout()).await?;

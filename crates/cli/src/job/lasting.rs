@@ -66,15 +66,26 @@ pub async fn resume(
     let (store, bucket) = (client.connect().await?, Archive::open(&archive)?);
     let listings = try_join_all(models.iter().map(|model| bucket.list(Some(model)))).await?;
     ids.retain(|id| !id.is_empty());
-    let choices = Vec::from_iter(
+    let job = job.as_deref().filter(|job| !job.is_empty());
+    let mut choices = Vec::from_iter(
         listings.iter().map(|listing| ids.iter().position(|id| listing.has_id(id)).map(|at| ids.remove(at))),
     );
+    // A job that has archived its own work no longer needs the id's version.
+    for (listing, choice) in listings.iter().zip(&mut choices).filter(|(_, choice)| choice.is_none()) {
+        for at in 0..ids.len() {
+            if let Some(job) = job
+                && listing.has_work_of((&ids[at], job)).await?
+            {
+                *choice = Some(ids.remove(at));
+                break;
+            }
+        }
+    }
     if let Some(id) = ids.first() {
         return Err(Error::invalid(format!(
             "the id {id:?} is a model's second, or names no version of these models; `reshard archive ls {archive}` lists them"
         )));
     }
-    let job = job.as_deref().filter(|job| !job.is_empty());
     for ((model, listing), id) in models.iter().zip(listings).zip(choices) {
         match listing.resume(model, (id.as_deref(), job), newest_only).await {
             Err(error) if error.kind == ErrorKind::NotFound => {
@@ -98,7 +109,7 @@ async fn restore_all(
         let from =
             async |entry: Entry| match may_be_there && has(store, model, &entry, client.timeout()).await? {
                 true => Ok(entry.manifest.version),
-                false => archive::publish((entry, Some(descent.clone())), model, None, client).await,
+                false => archive::publish((entry, descent.clone()), model, None, client).await,
             };
         let mut outcome = from(entry.clone()).await;
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Lost) {

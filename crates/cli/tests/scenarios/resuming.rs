@@ -362,38 +362,6 @@ async fn a_job_that_restores_each_newest_version_only_reads() {
     assert_newest(&trainer, 3).await;
 }
 
-/// Changes the manifests of the series that has this version last.
-async fn edit_manifests(rig: &Rig, version: u64, edit: impl Fn(&mut Value)) {
-    let at = listed(rig, "version").iter().rposition(|it| *it == version).unwrap();
-    let folder = format!("/{}/", listed(rig, "series")[at].as_str().unwrap());
-    for object in bucket().list("versions").await.unwrap() {
-        if object.key.contains(&folder) && object.key.ends_with(".json") {
-            let mut stored: Value = serde_json::from_slice(&bucket().get(&object.key).await.unwrap()).unwrap();
-            edit(&mut stored["manifest"]);
-            let checksum = reshard_base::checksum(stored["manifest"].to_string().as_bytes());
-            stored["checksum"] = format!("{checksum:016x}").into();
-            bucket().put(&object.key, stored.to_string()).await.unwrap();
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_series_that_could_not_record_its_restore_supersedes_what_it_can_have_restored() {
-    let Some(_s3) = S3Server::for_this_test() else { return };
-    archive(&resumed(&[]).await, 1).await;
-    let rig = archiving(&[BOTH, STORE], 1, &[]).await;
-    archive(&rig, 1).await;
-    archive(&rig, 2).await;
-    restore(&rig, &[]).fails(Conflict, &["--id"]);
-    edit_manifests(&rig, 2, |it| it["may_follow_more"] = true.into()).await;
-    assert_newest(&rig, 2).await;
-    // As release 0.5 writes them.
-    edit_manifests(&rig, 2, |it| it.as_object_mut().unwrap().retain(|key, _| !key.contains("follow"))).await;
-    assert_newest(&rig, 2).await;
-    edit_manifests(&rig, 2, |it| it["time_ms"] = 1.into()).await;
-    restore(&rig, &[]).fails(Conflict, &["--id"]);
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_under_another_name_is_due() {
     let Some(_s3) = S3Server::for_this_test() else { return };

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, Model, archived_pins::PinLedger};
@@ -17,13 +18,14 @@ pub(super) const MAX_REMOVALS: usize = 4096;
 pub(super) struct Forebears {
     /// The last version that was restored from an archive, or 0.
     restored: u64,
-    /// That version's descent.
-    descent: ArchiveDescent,
+    /// What each restore has seen, unless the one before had seen the same. It holds from that version up to the next here.
+    #[serde(default)]
+    views: BTreeMap<u64, ArchiveView>,
     /// The model's earlier series, each with the last number that this cluster can have put there.
     series: VecDeque<(u64, u64)>,
-    /// The copies that were restored before the last. What they follow is in `descent`.
+    /// The versions that are only copies of archived ones. What they follow is in `views`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    earlier_copies: BTreeMap<u64, ArchiveDescent>,
+    copies: BTreeMap<u64, ArchiveDescent>,
     /// The removed versions that some series may have. Each new series marks them, since it may be in another bucket.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removed: BTreeSet<u64>,
@@ -32,40 +34,59 @@ pub(super) struct Forebears {
     pub pins: PinLedger,
 }
 
+/// The part of an [`ArchiveDescent`] that a version hands on to the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct ArchiveView {
+    follows: BTreeMap<u64, u64>,
+    job: Option<Hash>,
+}
+
+impl Forebears {
+    fn view_at(&self, number: u64) -> Option<(&u64, &ArchiveView)> {
+        self.views.range(..=number).next_back()
+    }
+}
+
 impl Model {
-    /// Notes that the version which is being committed comes from an archive.
+    /// Notes that the version which is being committed comes from an archive. No earlier version's descent changes.
     pub(super) fn note_restore(&mut self, number: u64, mut new: ArchiveDescent) {
-        let Forebears { restored, descent, earlier_copies, removed, pins, .. } =
-            self.forebears.get_or_insert_default();
+        let forebears = self.forebears.get_or_insert_default();
+        forebears.restored = number;
+        if new.origin.is_none() {
+            return;
+        }
+        let is_resume = !std::mem::take(&mut new.keeps_job);
         if let Some(record) = new.pins.take() {
-            pins.note_restore(record, !new.keeps_job);
+            forebears.pins.note_restore(record, is_resume);
         }
-        if std::mem::take(&mut new.keeps_job) {
-            new.job = descent.job;
-        }
+        // Any other restore is a rollback, which must supersede what the model had.
+        let catches_up = |old: &ArchiveDescent| is_resume || (new.was_newest && new.source == old.source);
+        let is_copy = self.latest == 0 || forebears.copies.get(&self.latest).is_some_and(catches_up);
+
+        let before = forebears.view_at(number).map(|(_, view)| view.clone()).unwrap_or_default();
+        let job = if is_resume { new.job } else { before.job };
+        let mut view = ArchiveView { follows: std::mem::take(&mut new.follows), job };
         // An earlier restore may have been from another archive.
-        for (series, last) in std::mem::take(&mut descent.follows) {
-            if new.follows.len() < ArchiveDescent::MAX_SERIES {
-                new.follows.entry(series).or_insert(last);
+        for (series, last) in before.follows {
+            if view.follows.len() < ArchiveDescent::MAX_SERIES {
+                view.follows.entry(series).or_insert(last);
             }
         }
-        // A restore over the model's own work is a rollback, which must supersede that work.
-        let has_only_copies = self.latest == 0 || (self.latest == *restored && descent.copy_of.is_some());
-        if !has_only_copies {
-            new = ArchiveDescent { follows: new.follows, job: new.job, ..ArchiveDescent::default() };
+        let in_use =
+            BTreeSet::from_iter(self.versions.keys().filter_map(|it| Some(*forebears.view_at(*it)?.0)));
+        let Forebears { views, copies, removed, .. } = forebears;
+        views.retain(|number, _| in_use.contains(number));
+        copies.retain(|number, _| self.versions.contains_key(number) || removed.contains(number));
+        if views.values().next_back() != Some(&view) {
+            views.insert(number, view);
         }
-        let old = std::mem::replace(descent, new);
-        if old.origin.is_some() {
-            earlier_copies.insert(*restored, ArchiveDescent { was_newest: false, ..old });
-            earlier_copies.retain(|number, _| self.versions.contains_key(number) || removed.contains(number));
-        }
-        *restored = number;
+        copies.extend(is_copy.then_some((number, new)));
     }
 
     /// A version's origin, if that isn't in the present series.
     pub fn origin_of(&self, number: u64) -> Option<ArchiveOrigin> {
-        let Forebears { restored, descent, earlier_copies, series, .. } = self.forebears.as_ref()?;
-        let copy = if number == *restored { Some(descent) } else { earlier_copies.get(&number) };
+        let Forebears { series, copies, .. } = self.forebears.as_ref()?;
+        let copy = copies.get(&number);
         let earlier = series.iter().find(|(_, last)| number <= *last);
         copy.and_then(|it| it.origin).or(earlier.map(|&(series, _)| ArchiveOrigin { series, number }))
     }
@@ -78,9 +99,7 @@ impl Model {
 
     /// Whether a version is only a copy of an archived one.
     pub(super) fn is_copy(&self, number: u64) -> bool {
-        self.forebears.as_ref().is_some_and(|it| {
-            (it.restored == number && it.descent.origin.is_some()) || it.earlier_copies.contains_key(&number)
-        })
+        self.forebears.as_ref().is_some_and(|it| it.copies.contains_key(&number))
     }
 
     pub(super) fn is_restored(&self, number: u64) -> bool {
@@ -95,20 +114,18 @@ impl Model {
 
     /// What a version's manifest says of its descent. A series from before feature level 2 may not know.
     pub fn descent_of(&self, number: u64) -> Option<ArchiveDescent> {
-        let Forebears { restored, descent, series, mut earlier_copies, .. } =
-            self.forebears.clone().unwrap_or_default();
-        let mut descent = match earlier_copies.remove(&number) {
-            Some(copy) => ArchiveDescent { follows: descent.follows, ..copy },
-            None if number == restored => descent,
-            None if (1..number).contains(&restored) => {
-                ArchiveDescent { follows: descent.follows, job: descent.job, ..ArchiveDescent::default() }
-            }
-            None => self.archive.as_ref()?.knows_descent.then(ArchiveDescent::default)?,
+        let none = Forebears::default();
+        let forebears = self.forebears.as_ref().unwrap_or(&none);
+        let ArchiveView { mut follows, job } = match forebears.view_at(number) {
+            Some((_, view)) => view.clone(),
+            None => self.archive.as_ref()?.knows_descent.then(ArchiveView::default)?,
         };
-        for (series, last) in series {
-            let known = descent.follows.entry(series).or_default();
+        for &(series, last) in &forebears.series {
+            let known = follows.entry(series).or_default();
             *known = last.min(number).max(*known);
         }
-        Some(ArchiveDescent { origin: self.origin_of(number), ..descent })
+        let (copy, origin) =
+            (forebears.copies.get(&number).cloned().unwrap_or_default(), self.origin_of(number));
+        Some(ArchiveDescent { follows, job, origin, source: None, ..copy })
     }
 }

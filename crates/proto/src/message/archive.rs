@@ -63,7 +63,7 @@ pub struct ArchiveDescent {
     pub follows: BTreeMap<u64, u64>,
     /// The id of the archived version of which it is only a copy.
     pub copy_of: Option<Hash>,
-    /// Its origin, if that is in another series.
+    /// Its origin, if that is in another series. A commit has none if it restores another model's version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<ArchiveOrigin>,
     /// Whether it is a copy of what was the newest version. No other copy supersedes what it `follows`.
@@ -78,6 +78,9 @@ pub struct ArchiveDescent {
     /// Whether the restore keeps the model's `job` and its pins. Only a commit has this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_job: bool,
+    /// A hash of the URL of the archive that it is restored from. Only a commit has this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<Hash>,
 }
 
 impl ArchiveDescent {
