@@ -16,7 +16,8 @@ A change replaces those that its job had read. Two that differ, where neither jo
 | Case | What follows |
 |---|---|
 | A series is deleted | A job that took all pins repeats the changes that it inherited, so it speaks for that series. |
-| A pin is on a later version than the resumed one | It is where the last record from that version's time has it. |
+| A pin is on a later version than the resumed one | It is where each series' last record from that version's time has it. |
+| Another job has pinned [a version whose number the run has used again](bugs/pin-on-an-abandoned-run-renumbers-the-next-job.md) | That change doesn't count. |
 | A pin is on a version that isn't uploaded yet | The record has it on the last archived version that had it. |
 | A job leaves pins out, with `--newest-only` or an id | That is no change. It counts only for the versions that this job commits. |
 | No record follows a manifest, as in release 0.5 or after a kill | The manifest's own list counts. |

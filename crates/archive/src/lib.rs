@@ -8,6 +8,7 @@
 mod archived;
 mod entry;
 mod extent;
+mod listed_pins;
 mod listing;
 mod manifest;
 mod names;
@@ -19,6 +20,7 @@ mod resuming;
 pub use archived::{Archived, Contents};
 pub use entry::Entry;
 pub use extent::Header;
+pub use listed_pins::ListedPins;
 pub use listing::{Archive, Choice, Listing};
 pub use manifest::{Manifest, Origin, Pins};
 use reshard_base::{Error, ErrorCode};

@@ -92,7 +92,9 @@ impl Listing {
 
     /// The last record of pins in each series.
     pub(crate) fn last_records(&self) -> impl Iterator<Item = &RecordKey> {
-        self.records.chunk_by(|a, b| a.series == b.series).filter_map(<[_]>::last)
+        self.records
+            .chunk_by(|a, b| (&a.model_folder, a.series) == (&b.model_folder, b.series))
+            .filter_map(<[_]>::last)
     }
 
     /// The versions that no other supersedes. Each comes as its original, if that is there, and then its copies.

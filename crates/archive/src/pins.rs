@@ -22,6 +22,8 @@ pub(crate) struct Witnesses<'a> {
     records: BTreeMap<u64, Record>,
     /// The pins that have since moved on to later versions, where they were while this one was the newest.
     before: BTreeMap<String, Change>,
+    /// The pinned versions whose numbers this version's run has given to others.
+    of_other_runs: BTreeSet<Origin>,
 }
 
 impl<'a> Witnesses<'a> {
@@ -29,9 +31,10 @@ impl<'a> Witnesses<'a> {
         let read = async |key: &RecordKey| (key.series, entry.version.record(key).await);
         let all: Vec<_> =
             stream::iter(listing.last_records()).map(read).buffered(SERIES_AT_ONCE).collect().await;
-        let mut this = Self { entry, records: BTreeMap::new(), before: BTreeMap::new() };
+        let mut this =
+            Self { entry, records: BTreeMap::new(), before: BTreeMap::new(), of_other_runs: BTreeSet::new() };
         for (series, record) in all {
-            let is_own = entry.names().iter().any(|name| name.series == series);
+            let is_own = this.is_own(series);
             let is_earlier = !is_own && !entry.is_copy() && entry.has_seen(Origin { series, version: 0 });
             let record = match record {
                 Err(_) if is_earlier => continue,
@@ -43,7 +46,57 @@ impl<'a> Witnesses<'a> {
                 this.records.insert(series, record);
             }
         }
-        this.look_back(listing).await.map(|()| this)
+        this.look_back(listing).await?;
+        this.find_other_runs(listing).await?;
+        this.look_back_in_later_jobs(listing).await.map(|()| this)
+    }
+
+    fn is_own(&self, series: u64) -> bool {
+        self.entry.names().iter().any(|name| name.series == series)
+    }
+
+    /// A run has seen the versions that it passed over as well as those that it comes from, but has only one for a number.
+    async fn find_other_runs(&mut self, listing: &Listing) -> Result<()> {
+        let places = |are_own: bool| {
+            let records = self.records.iter().filter(|(series, _)| self.is_own(**series) == are_own);
+            BTreeSet::from_iter(records.flat_map(|(_, it)| it.pins.values()).filter_map(|it| it.to))
+        };
+        let (own, others) = (places(true), places(false));
+        for place in others.difference(&own) {
+            let mut is_taken = own.iter().any(|it| it.version == place.version);
+            for version in &listing.versions {
+                if version.key.number == place.version && self.is_own(version.key.series) {
+                    match Entry::read(version).await {
+                        Err(error) if error.kind == ErrorKind::Lost => {}
+                        entry => is_taken |= !entry?.names().contains(place),
+                    }
+                }
+            }
+            if is_taken && !self.is_own(place.series) {
+                self.of_other_runs.insert(*place);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a later job's pins that have moved on from where it had put them while this version was its newest.
+    async fn look_back_in_later_jobs(&mut self, listing: &Listing) -> Result<()> {
+        for series in Vec::from_iter(self.records.keys().copied().filter(|it| !self.is_own(*it))) {
+            let mut now = self.records[&series].clone();
+            let is_then =
+                |key: &&RecordKey| key.series == series && key.newest <= self.entry.manifest.version;
+            if now.pins.values().any(|it| !self.is_usable(it))
+                && let Some(key) = listing.records.iter().rfind(is_then)
+            {
+                for (pin, change) in self.entry.version.record(key).await?.pins {
+                    if change.series == series && now.pins.get(&pin).is_some_and(|it| !self.is_usable(it)) {
+                        now.pins.insert(pin, change);
+                    }
+                }
+                self.records.insert(series, now);
+            }
+        }
+        Ok(())
     }
 
     /// Adds what the version's own series said while that was its newest.
@@ -80,7 +133,8 @@ impl<'a> Witnesses<'a> {
     fn is_usable(&self, change: &Change) -> bool {
         let entry = self.entry;
         change.to.is_none_or(|to| {
-            let is_before = entry.has_seen(to) || entry.names().iter().any(|it| it.series == to.series);
+            let is_before =
+                self.is_own(to.series) || (entry.has_seen(to) && !self.of_other_runs.contains(&to));
             to == entry.origin() || (is_before && to.version < entry.manifest.version)
         })
     }

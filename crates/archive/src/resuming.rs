@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reshard_base::{ErrorKind, Hash, Result, encode};
+use reshard_base::{Error, ErrorKind, Hash, Result, encode};
 use reshard_proto::message::{ArchiveDescent, PinRecord};
 
 use crate::{
@@ -123,6 +123,13 @@ impl Listing {
             pinned.push(Restore { entry, pins, descent });
         }
         pinned.sort_by_key(|it| it.entry.manifest.version);
+        let mut by_number = pinned.chunk_by(|a, b| a.entry.manifest.version == b.entry.manifest.version);
+        if let Some([one, other, ..]) = by_number.find(|it| it.len() > 1) {
+            return Err(Error::conflict(format!(
+                "the pins {:?} and {:?} are on two runs' versions {}, and a job can have only one (RESHARD_JOB_NEWEST_ONLY=1 leaves out older versions)",
+                one.pins, other.pins, one.entry.manifest.version
+            )));
+        }
         Ok(Resumption { pinned, newest, missing_pins })
     }
 

@@ -1,7 +1,7 @@
 //! `reshard archive ls`.
 
 use futures::{StreamExt, stream};
-use reshard_archive::{Archive, Archived, Entry, Manifest};
+use reshard_archive::{Archive, Archived, Entry, ListedPins, Manifest};
 use reshard_base::Result;
 use serde_json::{Value, json};
 
@@ -20,15 +20,22 @@ pub struct LsArgs {
     format: Format,
 }
 
-/// A manifest that can't be read makes it fail, but only after it has listed the others.
+/// A manifest or a record of pins that can't be read makes it fail, but only after it has listed the others.
 pub async fn ls(LsArgs { archive, model, format }: LsArgs) -> Result<()> {
     let listing = Archive::open(&archive)?.list(model.as_deref()).await?;
+    let pins = ListedPins::read(&listing).await;
     let read = async |it: &Archived| {
         let entry = Entry::read(it).await?;
-        Result::Ok((
+        Result::<_>::Ok((
             it.series(),
             listing.is_removed(&entry),
-            Manifest { meta: None, model_pins: None, pin_changes: None, ..entry.manifest },
+            Manifest {
+                pins: pins.of(&entry),
+                meta: None,
+                model_pins: None,
+                pin_changes: None,
+                ..entry.manifest
+            },
         ))
     };
     let read: Vec<_> = stream::iter(&listing.versions).map(read).buffered(MANIFESTS_AT_ONCE).collect().await;
@@ -44,7 +51,8 @@ pub async fn ls(LsArgs { archive, model, format }: LsArgs) -> Result<()> {
             )
         },
     )?;
-    read.into_iter().try_for_each(|manifest| manifest.map(drop))
+    read.into_iter().try_for_each(|manifest| manifest.map(drop))?;
+    pins.check()
 }
 
 fn version_json(series: &str, is_removed: bool, manifest: &Manifest) -> Value {

@@ -131,14 +131,23 @@ async fn restore_all(
             "{model:?} starts without the pin {pin:?}, whose version was deleted from the archive"
         ));
     }
+    let newest = &resumption.newest.entry;
+    let is_latest = async || {
+        Result::<_>::Ok(store.latest(model, client.timeout()).await? == Some(newest.manifest.version))
+    };
+    let has_resumed = is_latest().await? && has(store, model, newest, client.timeout()).await?;
     for older in resumption.pinned {
         let pins = older.pins.clone();
+        if has_resumed && !has(store, model, &older.entry, client.timeout()).await? {
+            return Err(Error::conflict(format!(
+                "{model:?} has resumed without the pins {pins:?}, whose older version would now become the latest; resume on a new cluster, or set RESHARD_JOB_NEWEST_ONLY=1"
+            )));
+        }
         restore(older, true).await.context(|| {
             format!("cannot restore the pins {pins:?} of {model:?} (RESHARD_JOB_NEWEST_ONLY=1 leaves out older versions)")
         })?;
     }
-    let is_latest =
-        store.latest(model, client.timeout()).await? == Some(resumption.newest.entry.manifest.version);
+    let is_latest = is_latest().await?;
     restore(resumption.newest, is_latest).await
 }
 

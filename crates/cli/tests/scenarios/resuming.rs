@@ -170,10 +170,6 @@ async fn delete_series(series: &Value) {
 #[tokio::test(flavor = "multi_thread")]
 async fn jobs_that_change_pins_at_once_are_merged_unless_they_disagree() {
     let Some(_s3) = S3Server::for_this_test() else { return };
-    let pin = async |rig: &Rig, version, name| {
-        rig.store.move_pin(MODEL, version, name, WAIT).await.unwrap();
-        rig.store.wait_archived(MODEL, None, WAIT).await.unwrap();
-    };
     let first = resumed(&["--archive-every", "2"]).await;
     first.publish(&weights(1)).await.unwrap();
     archive(&first, 2).await;
@@ -382,4 +378,130 @@ async fn a_push_takes_the_newest_version_that_exists() {
     run(&rig, &["rm", MODEL, "2"]).ok();
     run(&rig, &["archive", "push", MODEL]).ok();
     assert_newest(&rig, 1).await;
+}
+
+async fn pin(rig: &Rig, version: u64, name: &str) {
+    rig.store.move_pin(MODEL, version, name, WAIT).await.unwrap();
+    rig.store.wait_archived(MODEL, None, WAIT).await.unwrap();
+}
+
+async fn resumed_from(id: &Value) -> Rig {
+    resumed(&["--id", id.as_str().unwrap()]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pin_on_an_abandoned_run_takes_no_number_of_the_present_one() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    archive(&first, 2).await;
+    let ids = listed(&first, "id");
+    let second = resumed_from(&ids[0]).await;
+    archive(&second, 20).await;
+    archive(&second, 30).await;
+    pin(&second, 2, "prod").await;
+    let evaluation = resumed_from(&ids[1]).await;
+    pin(&evaluation, 2, "diverged").await;
+    pin(&evaluation, 2, "prod").await;
+    drop((first, second, evaluation));
+    let next = resumed(&[]).await;
+    assert_eq!(pins_of(&next).await, json!({ "prod": 2 }));
+    next.check(2, &weights(20)).await;
+    next.check(3, &weights(30)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_has_a_later_jobs_pins_where_they_were_before_they_moved_on() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    pin(&first, 1, "best").await;
+    archive(&first, 2).await;
+    let id = listed(&first, "id").remove(1);
+    let second = resumed(&[]).await;
+    pin(&second, 2, "best").await;
+    pin(&second, 2, "prod").await;
+    archive(&second, 3).await;
+    pin(&second, 3, "best").await;
+    pin(&second, 3, "prod").await;
+    assert_eq!(pins_of(&resumed_from(&id).await).await, json!({ "best": 2, "prod": 2 }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_has_the_pins_that_changed_during_and_after_an_upload() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let rig = resumed(&[]).await;
+    let (store, runtime) = (rig.store.clone(), tokio::runtime::Handle::current());
+    s3.set_faults(move |request| {
+        if request.method == "PUT" && request.target.ends_with(".json") {
+            runtime.block_on(store.move_pin(MODEL, 1, "prod", WAIT)).unwrap();
+        }
+        reshard_kit::Fault::None
+    });
+    archive(&rig, 1).await;
+    run(&rig, &["archive", "wait", MODEL]).ok();
+    s3.heal();
+    assert_eq!(listed(&rig, "pins"), [json!(["prod"])]);
+    run(&rig, &["unpin", MODEL, "prod"]).ok();
+    pin(&rig, 1, "bad").await;
+    assert_eq!(listed(&rig, "pins"), [json!(["bad"])]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_resume_makes_no_older_version_the_latest() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    pin(&first, 1, "best").await;
+    archive(&first, 2).await;
+    let (whole, partial) = tokio::join!(resumed(&[]), resumed(&["--newest-only"]));
+    job(&whole, "resume", &[]).ok();
+    job(&partial, "resume", &[]).fails(Conflict, &["best", "NEWEST_ONLY"]);
+    job(&partial, "resume", &["--newest-only"]).ok();
+    assert_eq!((whole.latest().await, partial.latest().await), (Some(2), Some(2)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the pin has not moved back")]
+async fn a_pin_that_a_job_sets_where_it_found_it_is_handed_on() {
+    let _s3 = S3Server::for_this_test().expect("the pin has not moved back in the inner run");
+    let first = resumed(&[]).await;
+    for version in 1..=2 {
+        archive(&first, version).await;
+        pin(&first, version, "prod").await;
+    }
+    pin(&resumed_from(&listed(&first, "id")[0]).await, 1, "prod").await;
+    assert_eq!(pins_of(&resumed(&[]).await).await, json!({ "prod": 1 }), "the pin has not moved back");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a number is free again")]
+async fn a_job_goes_on_above_the_number_of_a_second_restore() {
+    let _s3 = S3Server::for_this_test().expect("a number is free again in the inner run");
+    archive(&resumed(&[]).await, 1).await;
+    let second = resumed(&[]).await;
+    assert_eq!(restore(&second, &[]).json()["version"], 2);
+    job(&second, "finish", &[]).ok();
+    assert_eq!(resumed(&[]).await.latest().await, Some(2), "a number is free again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the archive has forked")]
+async fn a_job_that_could_not_record_its_restore_leaves_a_newest_version() {
+    let _s3 = S3Server::for_this_test().expect("the archive has forked in the inner run");
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    let earlier = bucket().list("versions").await.unwrap();
+    archive(&resumed(&[]).await, 2).await;
+    // The second job's manifests become those of release 0.5.
+    for object in bucket().list("versions").await.unwrap().iter().filter(|it| !earlier.contains(it)) {
+        let mut stored: Value = serde_json::from_slice(&bucket().get(&object.key).await.unwrap()).unwrap();
+        let added = ["follows", "copy_of", "origin", "was_newest", "model_pins", "pin_changes"];
+        stored["manifest"].as_object_mut().unwrap().retain(|key, _| !added.contains(&key.as_str()));
+        let checksum = reshard_base::checksum(stored["manifest"].to_string().as_bytes());
+        stored["checksum"] = format!("{checksum:016x}").into();
+        bucket().put(&object.key, stored.to_string()).await.unwrap();
+    }
+    assert_eq!(listed(&first, "version"), [1, 1, 2]);
+    assert_eq!(restore(&first, &["--as", "copy"]).code, Some(0), "the archive has forked");
 }
