@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, ErrorKind, NodeId};
 use reshard_proto::{
-    ExtentId, FeatureLevel, FeatureLevels, Inventory, Placed, PublishId, Standing,
+    ExtentId, FeatureLevel, FeatureLevels, Footprint, Inventory, Placed, PublishId, Standing,
     catalog::{ArchiveChange, Change, Command, Commit, NewGroup},
     message::{CatalogRequest, CatalogResponse, Keeping, Lack, Unstored},
 };
@@ -65,10 +65,11 @@ fn ask(rig: &mut Rig, lack: Lack) -> (bool, [usize; 2]) {
     (may_come, ["a", "b"].map(|model| rig.catalog.models[model].versions.len()))
 }
 
-/// The same while the other rank lacks next to nothing.
+/// The same while the other rank lacks next to nothing. Both must get one answer.
 fn ask_alone(rig: &mut Rig, own: Lack) -> (bool, [usize; 2]) {
-    ask(rig, own);
-    ask(rig, lack(1, &[0]))
+    let (first, last) = (ask(rig, own), ask(rig, lack(1, &[0])));
+    assert_eq!(first.0, last.0, "the ranks' answers differ");
+    last
 }
 
 #[test]
@@ -84,6 +85,43 @@ fn nothing_yields_to_a_publish_that_would_not_fit_even_then() {
         assert_eq!(ask(rig, lack(0, &[2])), (true, [2, 2]), "one rank alone would fit");
     }
     assert_eq!(ask(rig, lack(1, &[2])), (false, [2, 2]));
+}
+
+#[test]
+fn the_extents_of_one_rank_must_fit_together() {
+    for (count, may_come, kept) in [(2, true, 1), (3, false, 2), (12, false, 2)] {
+        let rig = &mut with_two_archives();
+        // A rank can't lack more extents than its group has.
+        let Command::OpenGroup { group, layout } = open("c", &[3]) else { unreachable!() };
+        let group = NewGroup { model: "c".into(), extents: std::iter::once(0..12).collect(), ..group };
+        rig.catalog.apply(Command::OpenGroup { group, layout }).unwrap();
+        let answer = rig.ask(CatalogRequest::MakeRoom { group: 3, lack: lack(0, &vec![1; count]) });
+        assert_eq!(answer, Ok(CatalogResponse::RoomMayCome(may_come)), "{count} extents");
+        assert_eq!(["a", "b"].map(|model| rig.catalog.models[model].versions.len()), [kept; 2]);
+    }
+}
+
+#[test]
+fn versions_that_share_a_base_free_it_only_once() {
+    // Model "a" gets eight small deltas more, of which every second one is removed.
+    let rig = &mut with_two_archives();
+    for sequence in 2..10 {
+        let extents = vec![Placed { is_delta: true, ..placed([1, 2]) }];
+        let footprint = Some(Footprint { stored_bytes: 1 << 14, ..Default::default() });
+        rig.catalog.apply(Command::Commit(Commit { extents, footprint, ..commit(1, sequence) })).unwrap();
+    }
+    for version in [4, 6, 8] {
+        let change = Change::Remove { model: "a".into(), version: Some(version) };
+        rig.catalog.apply(Command::Change { request: version.into(), change }).unwrap();
+    }
+    // Only each model's first version frees a base. The newest rests on the second's.
+    rig.room_without = |store, dead| {
+        let bytes = dead.iter().map(|it| if it.sequence == 0 { MIB * 9 / 8 } else { 1 << 14 });
+        Ok(if store < 3 { bytes.sum() } else { 0 })
+    };
+    let kept = rig.catalog.models["a"].versions.len();
+    assert_eq!(ask_alone(rig, lack(0, &[3])), (false, [kept, 2]));
+    assert_eq!(ask_alone(rig, lack(0, &[2])), (true, [1, 1]));
 }
 
 /// It is expected to fail: see `journal/bugs/hopeless-publish-still-deletes-due-versions.md`.
