@@ -45,7 +45,7 @@ run_host() {
 # Slurm lets a job run on without this script's host. So another host listens for the script, and cancels the job if
 # the script is silent and Slurm has given up its host too. It archives what it can, but deletes nothing.
 stand_by() {
-    local scripts_host=$1 hosts=("${@:2}") line left newest has_tried=''
+    local scripts_host=$1 hosts=("${@:2}") line is_lost newest has_tried=''
     while true; do
         if read -rt 10 line; then
             [[ $line != end ]] || return
@@ -54,17 +54,17 @@ stand_by() {
             continue
         fi
         (($? > 128)) || sleep 10
-        left=$(ask_slurm NodeList | xargs -r scontrol show hostnames)
+        is_down "$scripts_host" && is_lost=yes || is_lost=''
         ! is_over || return
         # If only this step has died, the script has started another.
         newest=$(squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' |
             sed -n "s/^$job_id\.\([0-9]*\) reshard-standby$/\1/p" | sort -n | tail -n 1) || continue
         ((newest <= SLURM_STEP_ID)) || return
-        if [[ -n $left ]] && ! grep -qFx "$scripts_host" <<<"$left"; then
+        if [[ -n $is_lost ]]; then
             give_up "$scripts_host"
         elif [[ -n ${RESHARD_URL-} && -z $has_tried ]]; then
             # If that host is rebooting, Slurm will end the job by itself.
-            reshard job finish --keep-open &
+            archive_without_script </dev/null &
             has_tried=yes
         fi
     done
@@ -77,20 +77,33 @@ is_over() {
     [[ $state == *COMPLETING || $run != "$job_run" ]]
 }
 
+is_down() {
+    local left
+    left=$(ask_slurm NodeList | xargs -r scontrol show hostnames)
+    [[ -n $left ]] && ! grep -qFx "$1" <<<"$left"
+}
+
+archive_without_script() {
+    local index deadline=$((SECONDS + 60))
+    # A shutdown of the script's host kills all nodes. One that still runs keeps this one out.
+    for index in "${!hosts[@]}"; do
+        on_host "${hosts[index]}" reshard job node --index "$index" --again </dev/null &>/dev/null &
+    done
+    until reshard status &>/dev/null; do
+        # The hosts that are left may be too few to elect a leader.
+        ((SECONDS < deadline)) || { echo "Too few nodes answer to archive anything." && return; }
+        sleep 1
+    done
+    reshard job finish --keep-open
+}
+
 give_up() {
-    local index log
+    local log
     # The job's output went through the lost host.
     log=$(scontrol show job "$job_id" | sed -n 's/^ *StdErr=//p')
     [[ ! -w $log ]] || exec &>>"$log"
     echo "The job has lost its script's host, $1, and will be cancelled. Its folders stay in ${RESHARD_JOB_DIR:-/var/tmp}."
-    if [[ -n ${RESHARD_URL-} ]]; then
-        # A shutdown of that host kills all nodes. One that still runs keeps this one out.
-        for index in "${!hosts[@]}"; do
-            on_host "${hosts[index]}" reshard job node --index "$index" --again </dev/null &>/dev/null &
-        done
-        # The hosts that are left may be too few to elect a leader.
-        reshard status --timeout 60 >/dev/null && reshard job finish --keep-open
-    fi
+    [[ -z ${RESHARD_URL-} ]] || archive_without_script
     is_over || scancel "$job_id"
 }
 
@@ -105,8 +118,8 @@ beat() {
 
 # The last host is the least likely to share this one's rack. If its step dies, the one before it is next.
 run_standby() {
-    local index=0 pause=1
-    export -f on_host ask_slurm is_over stand_by give_up
+    local index period=1
+    export -f on_host ask_slurm is_over is_down archive_without_script stand_by give_up
     # Slurm's variables for these may be those of the job that has submitted this one.
     until job_id=$(ask_slurm JobArrayID) && job_run=$(ask_slurm RestartCnt); do
         [[ ! -e $pipes/ended ]] && kill -0 $$ && sleep 1 || return
@@ -117,14 +130,17 @@ run_standby() {
     # shellcheck disable=SC2016
     local step='trap "" $0 PIPE {34..64}
         cat | setsid --fork bash -o pipefail -c "stand_by $*; kill -KILL 0" &>/dev/null'
-    while [[ ! -e $pipes/ended ]] && kill -0 $$; do
-        index=$(((index ? index : ${#hosts[@]}) - 1))
-        [[ ${hosts[index]} == "$SLURMD_NODENAME" ]] ||
-            beat | on_host "${hosts[index]}" --job-name=reshard-standby \
-                bash -c "$step" "${warnings[*]}" "$SLURMD_NODENAME" "${hosts[@]}"
-        [[ -e $pipes/ended ]] || read -rt "$pause"
-        # A job may have only so many steps.
-        pause=$((pause < 60 ? 2 * pause : pause))
+    while true; do
+        SECONDS=0
+        for ((index = ${#hosts[@]} - 1; index >= 0; index--)); do
+            [[ ! -e $pipes/ended ]] && kill -0 $$ || return
+            [[ ${hosts[index]} == "$SLURMD_NODENAME" ]] || is_down "${hosts[index]}" ||
+                beat | on_host "${hosts[index]}" --job-name=reshard-standby \
+                    bash -c "$step" "${warnings[*]}" "$SLURMD_NODENAME" "${hosts[@]}"
+        done
+        # A job may have only so many steps. If they keep dying, they slow down to one a minute at most.
+        while ((SECONDS < period)) && [[ ! -e $pipes/ended ]] && kill -0 $$; do read -rt 1; done
+        period=$((period < 60 * (${#hosts[@]} - 1) ? 2 * period : period))
     done
 }
 

@@ -27,6 +27,7 @@ as it can when the lock is deleted by hand.
 | The lock, for another machine | A lease lets [a paused export overwrite a later one](paused-export-overwrites-a-later-one.md). Aborting its uploads would fence its weights, but not its deletions. |
 | The parts, for another machine | A list of unfinished uploads doesn't say whose they are, or whether they still run. |
 | A killed job's folders | They may have the only copies of versions that weren't archived, and one folder alone doesn't show whether they do. [Start the nodes again](../../docs/operations/jobs.md#settings-and-faults) to find out. |
+| The stagers' folders, `/var/tmp/reshard-JOB`, on the other hosts of an `inference.sbatch` that loses its first | Each step removes its own folder, unless it is killed first. They hold no saved version, so delete them once the job has ended. |
 
 ## Test
 

@@ -4,6 +4,7 @@ import os
 import secrets
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -104,18 +105,68 @@ def test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_on
     assert s3.versions(MODEL, archives[0])[-1] == 2
 
 
+@needs_slurm
+@isolated
+def test_a_job_without_an_archive_ends_with_its_first_host_but_not_if_only_slurm_says_so():
+    slurm = Slurm(6)
+    hosts = slurm.hosts
+    script = f"""{CLIENT} publish 1; touch published; until [[ -e go ]]; do sleep 0.1; done
+        {CLIENT} check 1; touch checked"""
+    live = slurm.submit("cluster.sbatch", script, "-whost[0-2]")
+    slurm.submit("cluster.sbatch", "sleep infinity", "-whost[3-5]")
+    until("the job has published", Path("published").exists)
+    until("the last hosts stand by", lambda: stands_by(hosts[2]) and stands_by(hosts[5]))
+    hosts[0].send(signal.SIGKILL, "slurmd", "-D")
+    hosts[3].lose_power()
+    call_down("host[0,3]")
+    # Nothing must happen to the live job, so there is no condition for that.
+    quiet_until = time.monotonic() + 15
+    until("the other job has ended", lambda: running_jobs() <= {live} and time.monotonic() > quiet_until)
+    assert running_jobs() == {live}
+    assert all(list(hosts[it].root.glob("var/tmp/*/job.env")) for it in (0, 1, 2, 4, 5))
+    Path("go").touch()
+    until("the command has read its version", Path("checked").exists)
+
+
+@needs_slurm
+@isolated
+def test_a_job_is_archived_after_a_lost_rack_and_a_shutdown_that_slurm_has_not_noticed():
+    # With a pause that doubles for each lost host, these ten would outlast `until`.
+    slurm = Slurm(15)
+    hosts = slurm.hosts
+    archive_only_the_last(GATEWAY)
+    script = f"{CLIENT} publish 1; touch published; sleep infinity"
+    job = slurm.submit("cluster.sbatch", script, "-N15", RESHARD_JOB_STORES="3")
+    until("the job has published", lambda: Path("published").exists() and stands_by(hosts[14]))
+    for host in hosts[5:]:
+        host.lose_power()
+    call_down("host[5-14]")
+    until("another host stands by", lambda: stands_by(hosts[4]))
+    hosts[0].send(signal.SIGSTOP, script)
+    hosts[0].send(signal.SIGKILL, "slurmd", "-D")
+    # Every voter's address then refuses connections.
+    hosts[0].send(signal.SIGTERM, "srun")
+    hosts[0].send(signal.SIGKILL, "reshard")
+    until("the version is archived", lambda: s3.versions(MODEL) == [1])
+    assert running_jobs() == {job}
+    assert all(list(host.root.glob("var/tmp/*/job.env")) for host in hosts[:5])
+
+
 @known_bug("slurm-job-hangs-after-losing-its-first-host")
 @needs_slurm
 @isolated
 def test_something_ends_a_job_that_loses_its_first_and_last_hosts_at_once():
     slurm = Slurm()
-    first, second, last = slurm.hosts
+    first, _, last = slurm.hosts
     slurm.submit("cluster.sbatch", "sleep infinity")
     until("the last host stands by", lambda: stands_by(last))
     first.lose_power()
     last.lose_power()
     call_down("host[0,2]")
-    assert not running_jobs() or stands_by(second), "the job keeps its other host"
+    deadline = time.monotonic() + 15
+    while running_jobs():
+        assert time.monotonic() < deadline, "the job keeps its other host"
+        time.sleep(0.2)
 
 
 @needs_slurm
