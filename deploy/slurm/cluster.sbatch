@@ -144,6 +144,16 @@ run_standby() {
     done
 }
 
+# The command may set an archive itself, and at the job's end no voter may be left to say so.
+look_for_archive() {
+    until reshard status --url-file "$pipes/url" --timeout 5 --json 2>/dev/null | tr -d ' \n' |
+        grep -F '"archives":[{' >/dev/null; do
+        [[ -e $pipes/ended ]] || read -rt 5
+        [[ ! -e $pipes/ended ]] && kill -0 $$ || return
+    done
+    touch "$pipes/has-archive"
+}
+
 # Runs a function that reads the pipe of this name, from the pipe's first line on. It is an orphan, since Slurm may
 # signal all of this script's descendants, and srun would answer SIGTERM by killing its step.
 start_apart() {
@@ -246,8 +256,8 @@ main() {
     finish
     case $? in
     0) verdict=delete ;;
-    # No archive is known, so the job hasn't failed. None is ruled out either.
-    10) ;;
+    # No voter has told of an archive. None is ruled out either.
+    10) [[ ! -e $pipes/has-archive ]] || { echo "The job has set an archive, which may lack its last versions." >&2; exit 5; } ;;
     *) exit ;;
     esac
     exit "$status"
@@ -270,5 +280,6 @@ pipes=$(mktemp -d)
 touch "$pipes/url"
 for index in "${!hosts[@]}"; do start_apart "$index" run_host "$index"; done
 start_apart standby run_standby
+start_apart archive look_for_archive
 # `main` adopts what the command leaves in the background, which Slurm might otherwise never signal.
 exec reshard job adopt "$BASH" -- "${BASH_SOURCE[0]}" --pipes "$pipes" "$@"
