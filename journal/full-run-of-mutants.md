@@ -1,7 +1,7 @@
 # A full run of the mutants
 
 CI checks only that each patch in `testing/mutants/` applies. A run of `scripts/mutants` over all of them found mutants that their checks no longer caught.
-The run had not ended when this was written: part of the checks on the simulation, on chaos and on the command line were still to come.
+It ran on 2b29800d, and 408 of 424 were caught. The machine was overloaded, and its disk was full for five minutes, so a check on real processes may have failed for that and not for its mutant.
 
 ## The survivors
 
@@ -20,7 +20,7 @@ Each test in the last column was seen to pass without its mutant and to fail wit
 | `chaos-acknowledge-one-copy` | Probably the second put, which the mutant doesn't wait for, still arrives before a survey. A pause only delays it. | Chaos with `--faults slow-disk,power-cut-all`: 21 violations in one run, and none in one without the mutant. The simulation's `every_promise_is_kept` catches it too. |
 | `sim-mirror-trusts-the-origin` | Not known. Probably no default seed gives a mirror other sums than its origin's. | Nothing that is known. The scenarios in `patching::layouts` are the next to try. |
 
-Four more were reported too late to be looked into: `chaos-publish-without-a-step`, `chaos-retention-keeps-one-more`, `chaos-reuse-mapped-buffer` and `sim-owner-takes-damaged-extent`.
+`upgrade-finishes-by-itself` and `stand-in-of-old-is-no-source` passed their checks, and haven't been looked into. Nor have four more: `chaos-publish-without-a-step`, `chaos-retention-keeps-one-more`, `chaos-reuse-mapped-buffer` and `sim-owner-takes-damaged-extent`.
 The first passed its check. The new rule of chaos below is meant for it, but was not run against it. The next two met a full disk, and need another run.
 The last one failed its check, but without the expected words.
 

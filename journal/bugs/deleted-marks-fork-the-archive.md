@@ -19,7 +19,7 @@ It is open, and nothing has been tried. `--id` chooses a version.
 
 ## Test
 
-There is none yet.
+`a_removal_outlasts_the_series_that_mark_it` in `crates/cli/tests/scenarios/resuming.rs` is expected to fail.
 
 ## Cost
 

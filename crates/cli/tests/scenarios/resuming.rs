@@ -474,6 +474,33 @@ async fn a_pin_that_a_job_sets_where_it_found_it_is_handed_on() {
     assert_eq!(pins_of(&resumed(&[]).await).await, json!({ "prod": 1 }), "the pin has not moved back");
 }
 
+/// Open: `journal/bugs/deleted-marks-fork-the-archive.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a removed version counts again")]
+async fn a_removal_outlasts_the_series_that_mark_it() {
+    let _s3 = S3Server::for_this_test().expect("a removed version counts again in the inner run");
+    let mut order = Vec::new();
+    for turn in 0..4 {
+        let rig = resumed(&[]).await;
+        if turn == 0 {
+            archive(&rig, 1).await;
+            archive(&rig, 2).await;
+        } else if turn == 2 {
+            run(&rig, &["archive", "wait", MODEL]).ok();
+            run(&rig, &["rm", MODEL, "2"]).ok();
+        }
+        job(&rig, "finish", &[]).ok();
+        for object in bucket().list("versions").await.unwrap() {
+            let series = Value::from(object.key.split('/').nth(2).unwrap());
+            order.extend((!order.contains(&series)).then_some(series));
+        }
+    }
+    delete_series(&order[0]).await;
+    delete_series(&order[2]).await;
+    let last = Rig::launch(&[BOTH, STORE], &[]).await;
+    assert_eq!(job(&last, "resume", &[]).code, Some(0), "a removed version counts again");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a number is free again")]
 async fn a_job_goes_on_above_the_number_of_a_second_restore() {
