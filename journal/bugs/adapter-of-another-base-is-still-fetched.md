@@ -29,7 +29,7 @@ So the weights of one name, such as `q_proj`, are judged over all layers. They d
 
 These are from normally distributed weights in 24 layers, and an adapter that changes slowly.
 
-**Still open:** a worker misses a merged adapter of under about 2%, or in at most half of the layers. The adapted weights aren't sampled if the adapter is merged when its `Publisher` is made.
+**Still open:** a worker misses a merged adapter of under about 2%, or in at most half of the layers. The adapted weights aren't sampled while the adapter is merged.
 
 ## Test
 

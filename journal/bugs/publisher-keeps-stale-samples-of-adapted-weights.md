@@ -1,4 +1,4 @@
-# A publisher keeps stale samples of its adapted weights
+# A publisher kept stale samples of its adapted weights
 
 ## Found by
 
@@ -10,18 +10,22 @@ A trainer kept one `Publisher`, and folded its LoRA into the base, as ReLoRA doe
 
 ## Cause
 
-The samples are taken once for each `Publisher`, and a publish doesn't watch the adapted weights.
+The samples were taken once for each `Publisher`, and a publish didn't look at the adapted weights.
 
 ## Fix
 
-Open, and nothing was built. A new `Publisher` after each fold takes new samples. `ModelFiles.follow` should take them again when those weights have changed, for which their file needs a fixed size.
+Each publish samples the adapted weights again. A writer's files keep their sizes, so the file is padded to the most that its tensors' samples could take.
 
-The comparison stays, since the wrong answers that it ends are worse than this refusal.
+While the adapter is merged, the base can't be seen, so the version keeps the last samples. Leaving them out would have ended the check for every trainer that publishes merged.
+So a trainer that folds, and merges its next adapter before any publish, still describes its earlier base. Subtracting the adapter at the points would need each kind's own arithmetic, and other ranks' shards.
+
+Making all of the model's files again was the other option. The adapter's config could then change its size, and stop the trainer.
 
 ## Test
 
-`test_a_publisher_describes_the_base_into_which_its_adapter_was_folded` in `python/tests/torch_sync/test_base_models.py` is expected to fail.
+`test_a_publisher_describes_the_base_into_which_its_adapter_was_folded` and the two after it, in `python/tests/torch_sync/test_base_models.py`.
 
 ## Cost
 
-None.
+An adapter's publish reads eight elements of each adapted weight: 67 ms for 224 of them on a loaded CPU, beside 82 ms for its other checks. The file is about a quarter larger.
+Whenever the samples change, as merging and unmerging makes them, the publish binds its tensors anew and each worker compares again. A trainer whose base has worn far enough that way is refused by a worker with a fresh one.

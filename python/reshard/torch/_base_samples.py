@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import functools
 import json
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import Any
 
 import torch
 
@@ -30,22 +32,55 @@ COMPARABLE = (*CASTABLE, torch.float64, torch.int64)
 ADAPTED = ".base_layer."
 #: So few of those weights' points may differ by chance.
 MAX_STRAY_POINTS = 3
+#: The most that JSON takes for a point, beside its indices.
+POINT_BYTES = len("[,-2.2250738585072014e-308],")
 
 
 def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | str]:
     """For each tensor, its shape, and points and values along the diagonal of this rank's first box."""
-    base, samples = set(base_positions(scan, published)), {}
+    base, is_merged = set(base_positions(scan, published)), _is_merged(scan)
+    samples = {
+        name: (local.cut.shape, [] if is_adapted and is_merged else _diagonal(scan, local))
+        for name, local, is_adapted in _comparable(scan)
+        if local.position in base or (is_adapted and local.position not in published)
+    }
+    return {BASE_SAMPLES: _written(samples)} if samples else {}
+
+
+def resampled(scan: Scan, contents: bytes | str) -> bytes | str:
+    """That file with the adapted weights as they are now. A merged adapter hides them, so they then stay."""
+    if _is_merged(scan):
+        return contents
+    samples = json.loads(contents)
+    for name, local, is_adapted in _comparable(scan):
+        if is_adapted and name in samples and tuple(samples[name][0]) == local.cut.shape:
+            samples[name][1] = _diagonal(scan, local)
+    return _written(samples)
+
+
+def _is_merged(scan: Scan) -> bool:
     assert scan.live is not None
-    is_merged = any(vars(it).get("merged_adapters") for it in scan.live.modules())
-    for name, (at, cut), is_adapted in _comparable(scan):
-        if at in base or (is_adapted and not is_merged and at not in published):
-            box = cut.boxes[0]
-            shares = ((it + 0.5) / POINTS_PER_TENSOR for it in range(POINTS_PER_TENSOR))
-            axes = list(zip(box.offset, box.size, strict=True))
-            points = sorted({tuple(start + int(it * size) for start, size in axes) for it in shares})
-            values = _values_at(scan.tensors[at], box, points)
-            samples[name] = cut.shape, [it for it in values.items() if math.isfinite(it[1])]
-    return {BASE_SAMPLES: json.dumps(samples, separators=(",", ":"))} if samples else {}
+    return any(vars(it).get("merged_adapters") for it in scan.live.modules())
+
+
+def _diagonal(scan: Scan, local: Local) -> list[tuple[tuple[int, ...], float]]:
+    box = local.cut.boxes[0]
+    shares = ((it + 0.5) / POINTS_PER_TENSOR for it in range(POINTS_PER_TENSOR))
+    axes = list(zip(box.offset, box.size, strict=True))
+    points = sorted({tuple(start + int(it * size) for start, size in axes) for it in shares})
+    return [
+        it for it in _values_at(scan.tensors[local.position], box, points).items() if math.isfinite(it[1])
+    ]
+
+
+def _written(samples: Mapping[str, Sequence[Any]]) -> str:
+    """A writer's files keep their sizes, so this one has room for any values."""
+    text = functools.partial(json.dumps, separators=(",", ":"))
+    longest = (
+        len(text({name: (shape, [])})) + POINTS_PER_TENSOR * (len(text(shape)) + POINT_BYTES)
+        for name, (shape, _) in samples.items()
+    )
+    return text(samples).ljust(sum(longest))
 
 
 class BaseCheck:

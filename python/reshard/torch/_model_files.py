@@ -11,6 +11,7 @@ import torch
 from reshard import InvalidArgument
 from reshard._files import FILE_PREFIX, file_shards
 
+from ._base_samples import BASE_SAMPLES, resampled
 from ._pretrained import CONFIG, GENERATION_CONFIG
 from ._state import Scan
 
@@ -53,9 +54,12 @@ class ModelFiles:
         self._write()
 
     def follow(self, scan: Scan) -> bool:
-        """Take the model's files again if its settings have changed, and say whether they have."""
+        """Take the model's files again if its settings or base have changed, and say whether they have."""
         if has_changed := self._settings is not None and scan.settings() != self._settings:
             self.add_own(scan, self._dtype)
+        elif (last := self._own.get(BASE_SAMPLES)) and (samples := resampled(scan, last)) != last:
+            self._own[BASE_SAMPLES], has_changed = samples, True
+            self._write()
         return has_changed
 
     def family(self) -> str | None:

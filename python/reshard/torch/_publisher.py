@@ -322,8 +322,9 @@ class Publisher(ClosingAfterCommits):
         """Look at the source, and give the binding and the writer its tensors."""
         scan, old, quantiser = self._look(), self._binding, self._quantiser
         assert old is not None
-        has_new_files = self._files.follow(scan)
-        if old.fits(published := quantiser.extended(scan) if quantiser else scan) and not has_new_files:
+        if not (fits := old.fits(published := quantiser.extended(scan) if quantiser else scan)):
+            refuse_offloaded(named(scan), self._had_elements)
+        if not self._files.follow(scan) and fits:
             old.borrow(published)
             return published
         if scan.adapters != old.adapters:
@@ -331,7 +332,6 @@ class Publisher(ClosingAfterCommits):
                 f"the active adapters were {list(old.adapters)} when the Publisher read their config, and "
                 f"are now {list(scan.adapters)}; activate those again, or make a new one on every rank"
             )
-        refuse_offloaded(named(scan), self._had_elements)
         entries = self._entries(scan)
         if quantiser is not None:
             scan, entries = quantiser.bound(scan, entries, self._dtypes)

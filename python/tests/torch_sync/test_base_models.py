@@ -108,13 +108,39 @@ def test_a_worker_that_loads_another_base_between_two_fetches_is_refused(store, 
     assert subscriber.fetch() == 2
 
 
-@known_bug("publisher-keeps-stale-samples-of-adapted-weights", certain=True)
-def test_a_publisher_describes_the_base_into_which_its_adapter_was_folded(store, model):
-    trainer = on_every_matrix(build("llama", 1), 8)
+def _fold(store, model, sharded=lambda it: it):
+    trainer = sharded(on_every_matrix(build("llama", 1), 8))
     publisher = Publisher(store, model, trainer, names="checkpoint")
-    worker = on_every_matrix(on_every_matrix(build("llama", 1), 8).merge_and_unload(), 8)
-    trainer.load_state_dict(worker.state_dict())
-    assert publisher.publish().wait() == fetch(store, model, worker)
+    new = sharded(on_every_matrix(on_every_matrix(build("llama", 1), 8).merge_and_unload(), 8))
+    subscriber = Subscriber(store, model, on_every_matrix(build("llama", 1), 8), names="checkpoint")
+    assert subscriber.fetch(publisher.publish(step=1).wait()) == 1
+    trainer.load_state_dict(new.state_dict())
+    assert publisher.publish(step=2).wait() == fetch(store, model, new)
+    with pytest.raises(InvalidArgument, match="another base model"):
+        subscriber.fetch(2)
+
+
+def test_a_publisher_describes_the_base_into_which_its_adapter_was_folded(store, model):
+    _fold(store, model)
+
+
+def _fold_shards(store, model):
+    _fold(store, model, fully_shard)
+
+
+def test_so_does_a_sharded_one(ranks, model):
+    ranks.run(_fold_shards, model)
+
+
+def test_a_merged_adapter_hides_the_adapted_weights_only_until_a_publish_sees_them(store, model):
+    (trainer := on_every_matrix(build("llama", 1), 8)).merge_adapter()
+    publisher = Publisher(store, model, trainer, names="checkpoint")
+    other = on_every_matrix(on_every_matrix(build("llama", 1), 8).merge_and_unload(), 8)
+    for change in (trainer.unmerge_adapter, trainer.merge_adapter):
+        change()
+        assert publisher.publish().wait() == fetch(store, model, on_every_matrix(build("llama", 1), 8))
+        with pytest.raises(InvalidArgument, match="another base model"):
+            fetch(store, model, other)
 
 
 def _compare_shards(store, model):
