@@ -71,11 +71,34 @@ def test_it_opens_one_of_stacks_that_were_imported_as_stored(stacked, model, tmp
     assert not list(tmp_path.glob("*stacks*"))
 
 
+def test_one_file_has_stacks_only_as_stored(stacked, model, tmp_path):
+    command = [*COMMAND, "export", model, file := tmp_path / "model.safetensors"]
+    refused = subprocess.run(command, capture_output=True, text=True)
+    assert refused.returncode and "export to a folder" in refused.stderr and not list(tmp_path.iterdir())
+    subprocess.run([*command, "--as-stored"], check=True)
+    assert {it.dtype for name, it in load_file(file).items() if name.endswith("_proj")} == {
+        torch.float8_e4m3fn
+    }
+
+
+@pytest.fixture
+def round_trip(stacked, model, tmp_path):
+    """A checkpoint with stacks that says nothing of reshard, and the export of its import."""
+    subprocess.run([*COMMAND, "export", model, original := tmp_path / "original", "--as-stored"], check=True)
+    (original / "reshard_fp8_stacks.json").unlink()
+    subprocess.run([*COMMAND, "import", model, original], check=True)
+    subprocess.run([*COMMAND, "export", model, exported := tmp_path / "exported"], check=True)
+    return original, exported
+
+
+def test_stacks_that_were_quantised_elsewhere_are_exported_as_they_came(round_trip):
+    for name in ("model.safetensors", "config.json"):
+        assert len({(it / name).read_bytes() for it in round_trip}) == 1
+
+
 @known_bug("reimported-fp8-stacks-export-as-codes", certain=True)
-def test_it_opens_stacks_that_were_exported_to_one_file(stacked, model, tmp_path):
-    subprocess.run([*COMMAND, "export", model, tmp_path, "--no-weights"], check=True)
-    subprocess.run([*COMMAND, "export", model, tmp_path / "model.safetensors"], check=True)
-    assert max(every_family.errors(stacked, tmp_path).values()) < every_family.MAX_ERROR
+def test_transformers_opens_those_too(stacked, round_trip):
+    assert max(every_family.errors(stacked, round_trip[1]).values()) < every_family.MAX_ERROR
 
 
 @pytest.mark.parametrize(

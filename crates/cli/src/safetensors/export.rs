@@ -93,6 +93,9 @@ async fn write(
     one_file: bool,
 ) -> Result<(Vec<Header>, Vec<PathBuf>)> {
     let timeout = args.client.bulk_timeout();
+    if one_file && !args.as_stored {
+        Stacks::check_one_file(held.layout())?;
+    }
     let mut extras = if one_file { Extras::default() } else { Extras::in_version(&held, timeout).await? };
     let stacks =
         if args.as_stored { Stacks::default() } else { Stacks::make_plain(&mut extras, held.layout())? };

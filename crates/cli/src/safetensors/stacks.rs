@@ -11,7 +11,10 @@ use reshard_client::{DType, Layout, Shard};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::{extras::Extras, source::CONFIG_FILE};
+use super::{
+    extras::{Extras, file_in},
+    source::CONFIG_FILE,
+};
 
 /// The small file in which a `Publisher` names the stacks that it has quantised. An export has it only with the
 /// stacks in FP8, so that an import brings it back.
@@ -57,6 +60,17 @@ impl Stacks {
              take this model's versions, add --as-stored"
         );
         Ok(stacks)
+    }
+
+    /// One file has no config to say that its stacks are plain, and engines would then look for their scales.
+    pub fn check_one_file(layout: &Layout) -> Result<()> {
+        if layout.tensors().any(|tensor| file_in(tensor.name) == Some(FILE)) {
+            return Err(Error::invalid(
+                "the version has stacked experts in FP8, whose scales transformers may drop, and one file has no \
+                 config to list them as bf16; export to a folder, or add --as-stored for an engine",
+            ));
+        }
+        Ok(())
     }
 
     pub fn get(&self, name: &str) -> Option<&Stack> {
