@@ -26,4 +26,4 @@ SGLang needs no fix, since the kernel kills its ranks with their parent. With tw
 
 ## Cost
 
-A thread in each core, and a connection to each front end. The orphans still run and keep the model's memory, as they do without reshard. A front end on another host that vanishes without closing its connections isn't noticed.
+A thread in each core, and a connection to each front end. The orphans still run and keep the model's memory, as they do without reshard.

@@ -3,40 +3,48 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import zmq
 from zmq.utils.monitor import recv_monitor_message
 
+#: A silent connection is probed this often. Its host counts as gone once it has missed `MISSED_PROBES`.
+PROBE_EVERY_S, MISSED_PROBES = 5, 5
+
 
 def when_all_have_ended(addresses: Sequence[str], then: Callable[[], None]) -> None:
-    """Call `then`, in another thread. Each address is where one front end takes the core's outputs.
+    """Call `then` in another thread, each time that they have. A host that was only cut off comes back.
 
-    The core's parent would be no guide: front ends may be its siblings, or run on another host.
+    Each address is where one front end takes the core's outputs. The core's parent would be no guide: front
+    ends may be its siblings, or run on another host.
     """
 
     def watch() -> None:
         context = zmq.Context()
         try:
-            _outwait(context, addresses)
+            for _ in _endings(context, addresses):
+                then()
         finally:
             context.destroy(linger=0)
-        then()
 
     threading.Thread(target=watch, name="reshard.front_ends", daemon=True).start()
 
 
-def _outwait(context: zmq.Context[zmq.Socket[bytes]], addresses: Sequence[str]) -> None:
+def _endings(context: zmq.Context[zmq.Socket[bytes]], addresses: Sequence[str]) -> Iterator[None]:
     """Nothing is sent on these connections. The kernel closes a dead process's, and keeps a paused one's."""
     sockets, poller = [context.socket(zmq.PUSH) for _ in addresses], zmq.Poller()
     for socket, address in zip(sockets, addresses, strict=True):
         monitor = socket.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED)
         poller.register(monitor, zmq.POLLIN)
+        socket.tcp_keepalive, socket.tcp_keepalive_cnt = 1, MISSED_PROBES
+        socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = PROBE_EVERY_S
         socket.connect(address)
-    is_running: dict[object, bool] = {}
-    while not is_running or any(is_running.values()):
+    running = set[object]()
+    while True:
         for monitor, _ in poller.poll():
             if recv_monitor_message(monitor)["event"] == zmq.EVENT_HANDSHAKE_SUCCEEDED:
-                is_running[monitor] = True
-            elif monitor in is_running:
-                is_running[monitor] = False
+                running.add(monitor)
+            elif monitor in running:
+                running.remove(monitor)
+                if not running:
+                    yield
