@@ -14,14 +14,15 @@ Each of the engine's requests counted as a choice, and a beam search makes one f
 
 ## Fix
 
-Those requests get no span, so the answer has no false ones.
+At first those requests only got no span, and we thought that right ones needed a copy of vLLM's search. It keeps no record of which request made a choice's token, and the beams of one step may run on different versions.
 
-**Still open:** a beam search's answer names no version, on any route. vLLM's search keeps no record of which request made a choice's token, and the beams of one step may run on different versions. Right spans need a copy of that search, which was not built.
+But a choice does keep the very objects with the log-probabilities from which each token was picked. So the search gets a client that marks those with their step's version, and each choice's spans are read off them.
+They are in the choice, as for any completion or chat, and at the top level on other routes.
 
 ## Test
 
-`test_the_steps_of_a_beam_search_dont_pass_for_its_choices`, in `python/tests/stacks/test_vllm_server.py`. The next test is expected to fail.
+`test_a_beam_search_names_its_versions` and `test_a_beams_spans_follow_its_own_ancestors`, in `python/tests/stacks/test_vllm_server.py`.
 
 ## Cost
 
-None.
+Each step's log-probabilities are copied once. One more of vLLM's methods is hooked.

@@ -20,13 +20,21 @@ A list of labels under a new key was the other option. It would have left the ol
 At first other routes, such as `/v1/responses` and `/v1/score`, still named no version, and vLLM's ignored `return_weight_versions`. Each engine has a dozen, with answers of their own types, so no route is hooked.
 The one place through which all of an engine's results pass notes them for the HTTP request, and a middleware adds them to whatever JSON goes out. They are at the top level, since a response's `metadata` is the caller's.
 
-**Still open:** only the request that ran the model is labelled, and only if its answer is JSON over HTTP. A stored response that is fetched later, a transcription as plain text and a WebSocket's messages name no version.
+That still left three kinds of answer, in both engines:
+
+| Answer | Its label |
+|---|---|
+| A stored response, fetched or cancelled later | Whenever the engine stores a response, the labels of the request that does so are kept beside it. Noting them by the id in the request would have let a refused request with a used id replace them. |
+| Anything but JSON, such as a transcription in plain text | A header lists the versions. |
+| A WebSocket's message | It lists the versions that have run the session so far. |
+
+The last two have no spans of tokens, since a long recording would outgrow a proxy's room for headers, and make each message longer than the last. They were tested with stand-in routes, and with no model of speech.
 
 ## Test
 
 `test_openais_routes_label_every_choice_and_chunk` and `test_an_answer_has_the_label_of_the_choice_that_ended_last` in `python/tests/stacks/test_sglang.py`, and `python/tests/stacks/test_sglang_embeddings.py`.
-`test_every_other_route_names_the_version_too` is in the first file, with `test_so_does_a_stored_response`, an expected failure. `test_a_route_that_vllm_doesnt_label_names_its_versions_if_it_is_asked` is in `python/tests/stacks/test_vllm_server.py`.
+`test_every_other_route_names_the_version_too` is in the first file, with the two after it. `test_a_route_that_vllm_doesnt_label_names_its_versions_if_it_is_asked` and the next are in `python/tests/stacks/test_vllm_server.py`.
 
 ## Cost
 
-Each chunk of those streams is parsed and written once more. Six more of SGLang's methods are hooked, and two of vLLM's.
+Each chunk of those streams is parsed and written once more. Six more of SGLang's methods are hooked, and two of vLLM's. A stored response keeps its labels for as long as the engine keeps it.

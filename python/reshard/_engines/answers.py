@@ -1,20 +1,23 @@
-"""Adds the versions that made an answer to its JSON, whatever its route."""
+"""Adds the versions that made an answer to its JSON, or else to its headers, whatever its route."""
 
 from __future__ import annotations
 
 import json
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeAlias
 
 from .asgi import Scope, Send
 
 WHOLE, EVENTS, LINES = b"application/json", b"text/event-stream", b"application/x-ndjson"
+SPANS, HEADER = "weight_versions", b"x-weight-versions"
+#: Gives the fields to add, or none before the model ran.
+Labels: TypeAlias = Callable[[], dict[str, Any]]
 
 
 class Labelling:
-    """Stands in for one request's `send`. `labels` gives the fields to add, or none before the model ran."""
+    """Stands in for the `send` of one request or WebSocket."""
 
-    def __init__(self, send: Send, labels: Callable[[], dict[str, Any]]) -> None:
+    def __init__(self, send: Send, labels: Labels) -> None:
         self._send, self._labels = send, labels
         #: The headers of a whole answer, which wait for its length.
         self._start: Scope | None = None
@@ -26,9 +29,15 @@ class Labelling:
             headers = dict(message.get("headers", ()))
             kind = b"" if b"content-encoding" in headers else headers.get(b"content-type", b"")
             self._is_stream = kind.startswith((EVENTS, LINES))
-            if kind.startswith(WHOLE) and self._labels():
-                self._start = message
-                return
+            if not self._is_stream and (labels := self._labels()):
+                if kind.startswith(WHOLE):
+                    self._start = message
+                    return
+                label = HEADER, json.dumps(_versions(labels)).encode()
+                message = {**message, "headers": [*message.get("headers", ()), label]}
+        elif message["type"] == "websocket.send" and message.get("text") and (labels := self._labels()):
+            brief = {SPANS: [{"version": it} for it in _versions(labels)]}
+            message = {**message, "text": _labelled(message["text"].encode(), brief).decode()}
         elif message["type"] == "http.response.body" and (self._start or self._is_stream):
             self._unsent += message.get("body", b"")
             is_last = not message.get("more_body")
@@ -46,6 +55,11 @@ class Labelling:
         if not is_last:
             self._unsent, lines[-1] = lines[-1], b""
         return b"\n".join(_labelled(it, labels) if it.startswith((b"{", b"data: {")) else it for it in lines)
+
+
+def _versions(labels: dict[str, Any]) -> list[str]:
+    """Each once, since a long recording has more spans than a header, or each message, should carry."""
+    return list(dict.fromkeys(it["version"] for it in labels.get(SPANS, ())))
 
 
 def _labelled(text: bytes, labels: dict[str, Any]) -> bytes:

@@ -14,12 +14,13 @@ from typing import Any, TypeAlias
 from sglang.srt.entrypoints.openai.protocol import EmbeddingResponse
 from sglang.srt.utils.weight_versions import build_endpoint_weight_version_metadata
 
-from reshard._engines.answers import Labelling
+from reshard._engines.answers import SPANS, Labelling, Labels
 from reshard._engines.asgi import Scope, Send, route_of
+from reshard._engines.stored import labels_for
 
 from ._labels import LABEL
 
-SPANS, PREFILL_SPANS = "weight_versions", "prefill_weight_versions"
+PREFILL_SPANS = "prefill_weight_versions"
 #: The latest `meta_info` of each choice, by its index.
 Choices: TypeAlias = dict[int, Mapping[str, Any]]
 
@@ -39,12 +40,17 @@ class _LabelledEmbeddings(EmbeddingResponse):
 
 def labelling(scope: Scope, send: Send) -> Send:
     """Begin a request, and give its `send`."""
-    if scope["type"] != "http" or route_of(scope) in HAVE_A_PLACE:
+    if scope["type"] == "lifespan" or route_of(scope) in HAVE_A_PLACE:
         # A connection's next request may start with this one's context.
         _RESULTS.set(None)
         return send
-    _RESULTS.set(results := dict[str, Mapping[str, Any]]())
-    return Labelling(send, lambda: _of_all(dict(enumerate(results.values()))) if results else {})
+    _RESULTS.set({})
+    return Labelling(send, labels_for(scope, _current_labels))
+
+
+def _current_labels() -> Labels:
+    results = _RESULTS.get()
+    return lambda: _of_all(dict(enumerate(results.values()))) if results else {}
 
 
 def label_answer(answer: Any, _: Any, __: Any, results: list[Any], *___: Any, **____: Any) -> None:

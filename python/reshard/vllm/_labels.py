@@ -2,22 +2,23 @@
 
 from __future__ import annotations
 
+import dataclasses
 import functools
+import itertools
 import re
 from contextvars import ContextVar
 from typing import Any
 from weakref import WeakValueDictionary
 
-from reshard._engines.answers import Labelling
+from reshard._engines import answers
 from reshard._engines.asgi import App, Receive, Scope, Send, route_of
+from reshard._engines.stored import labels_for
 
 LABELLED_BY_VLLM = frozenset({"/v1/completions", "/v1/chat/completions"})
-#: Inside a prompt the quotes would be escaped.
-ASKS = re.compile(rb'"return_weight_versions"\s*:\s*true')
+#: In JSON, or in a form with a recording. Inside a prompt the quotes would be escaped.
+ASKS = re.compile(rb'"return_weight_versions"(\s*:\s*true|\r\n(.+\r\n)?\r\n[Tt]rue)')
 #: A body comes in parts, and this much of each is searched again with the next.
 OVERLAP_BYTES = 256
-#: In the id of a request that adds one token to a beam. Nothing says which choice gets it, if any does.
-BEAMS_STEP = re.compile(r"-[0-9a-f]{16,}-beam-\d+")
 
 
 class _Spans(list[dict[str, Any]]):
@@ -35,17 +36,27 @@ class _Spans(list[dict[str, Any]]):
 
 class _Request:
     def __init__(self, receive: Receive) -> None:
-        self.asks, self.sequences = False, list[_Spans]()
+        self.asks = False
+        #: In the order in which they began, each of the engine's requests by itself, or a search's choices.
+        self.sequences: list[list[_Spans]] = []
         self._receive, self._tail = receive, b""
 
     async def receive(self) -> Scope:
-        text = self._tail + (message := await self._receive()).get("body", b"")
+        message = await self._receive()
+        text = self._tail + (message.get("body") or (message.get("text") or "").encode())
         self.asks, self._tail = self.asks or bool(ASKS.search(text)), text[-OVERLAP_BYTES:]
         return message
 
-    def labels(self) -> dict[str, Any]:
-        spans = [{"index": index, **it} for index, spans in enumerate(self.sequences) for it in spans]
-        return {"weight_versions": spans} if spans else {}
+
+def _current_labels() -> answers.Labels:
+    """They may be stored, so they don't keep the request and its connection."""
+    sequences = request.sequences if (request := _REQUEST.get()) else []
+
+    def labels() -> dict[str, Any]:
+        spans = [{"index": at, **it} for at, own in enumerate(itertools.chain(*sequences)) for it in own]
+        return {answers.SPANS: spans} if spans else {}
+
+    return labels
 
 
 _REQUEST: ContextVar[_Request | None] = ContextVar("reshard_labelled_request", default=None)
@@ -59,14 +70,15 @@ class Labels:
     def __init__(self, app: App) -> None:
         self._app = app
         _watch_outputs()
+        _watch_beams()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["type"] != "http" or route_of(scope) in LABELLED_BY_VLLM:
+        if scope["type"] == "lifespan" or route_of(scope) in LABELLED_BY_VLLM:
             # A connection's next request may start with this one's context.
             _REQUEST.set(None)
             return await self._app(scope, receive, send)
         _REQUEST.set(request := _Request(receive))
-        await self._app(scope, request.receive, Labelling(send, request.labels))
+        await self._app(scope, request.receive, answers.Labelling(send, labels_for(scope, _current_labels)))
 
 
 @functools.cache
@@ -77,8 +89,9 @@ def _watch_outputs() -> None:
 
     @functools.wraps(add)
     def add_request(self: Any, request: Any, *more: Any, **options: Any) -> Any:
-        if (asker := _REQUEST.get()) is not None and asker.asks and not BEAMS_STEP.search(request.request_id):
-            asker.sequences.append(_asked.setdefault(request.request_id, _Spans()))
+        # A request whose input is a stream is added again with each part.
+        if (asker := _REQUEST.get()) is not None and asker.asks and request.request_id not in _asked:
+            asker.sequences.append([_asked.setdefault(request.request_id, _Spans())])
         return add(self, request, *more, **options)
 
     @functools.wraps(process)
@@ -90,3 +103,26 @@ def _watch_outputs() -> None:
         return process(self, outputs, *more, **options)
 
     OutputProcessor.add_request, OutputProcessor.process_outputs = add_request, process_outputs
+
+
+@functools.cache
+def _watch_beams() -> None:
+    from vllm.entrypoints.generate.beam_search.online import BeamSearchOnlineMixin
+
+    from ._beams import with_spans
+
+    theirs = BeamSearchOnlineMixin.beam_search
+
+    @functools.wraps(theirs)
+    def beam_search(self: Any, *arguments: Any, **options: Any) -> Any:
+        choices: list[_Spans] = []
+        if (asker := _REQUEST.get()) is not None and asker.asks:
+            asker.sequences.append(choices)
+        return with_spans(
+            lambda route: theirs(route, *arguments, **options),
+            self,
+            before_step=lambda: _REQUEST.set(None),
+            note=lambda spans: choices.append(_Spans(map(dataclasses.asdict, spans))),
+        )
+
+    BeamSearchOnlineMixin.beam_search = beam_search

@@ -158,6 +158,7 @@ def serving(checkpoint, *options: str, dev_mode: bool = True) -> Iterator[Server
     command += ["--dtype", "bfloat16", "--max-model-len", "512", "--kv-cache-memory-bytes", "100000000"]
     # vLLM 0.34 reloads in place only when it is told to.
     environment = {"VLLM_RELOAD_MODE": "direct", **os.environ, "VLLM_SERVER_DEV_MODE": str(int(dev_mode))}
+    environment["VLLM_ENABLE_RESPONSES_API_STORE"] = "1"
     with launched(Server, command, environment) as server:
         yield server
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -11,7 +12,11 @@ import pytest
 import requests
 import torch
 from conftest import COMMAND
-from known import known_bug
+from starlette.applications import Starlette
+from starlette.middleware import Middleware
+from starlette.responses import PlainTextResponse
+from starlette.routing import Route, WebSocketRoute
+from starlette.testclient import TestClient
 from test_following import until
 
 import reshard
@@ -218,13 +223,46 @@ def test_every_other_route_names_the_version_too(server, store, model, publish, 
         assert [it["version"] for it in answer["weight_versions"]] == ["1"] * len(asked.get("items", [0]))
 
 
-@known_bug("sglang-openai-answer-names-only-its-first-choices-version", certain=True)
-def test_so_does_a_stored_response(server, store, model, publish):
-    store.follow(model, server.url).wait(publish())
-    served = requests.get(f"{server.url}/v1/models").json()["data"][0]["id"]
-    answer = server.post("v1/responses", model=served, input="5 17", max_output_tokens=8, store=True)
-    stored = requests.get(f"{server.url}/v1/responses/{answer['id']}").json()
-    assert (stored["id"], stored.get("weight_version")) == (answer["id"], "1")
+@pytest.mark.parametrize("how", [{}, {"background": True}, {"stream": True}])
+def test_so_does_a_stored_response(server, store, model, publish, how):
+    (follower := store.follow(model, server.url)).wait(publish())
+    body = {"model": requests.get(f"{server.url}/v1/models").json()["data"][0]["id"], "input": "5 17"}
+    answer = requests.post(f"{server.url}/v1/responses", json=body | {"max_output_tokens": 8} | how).text
+    url = f"{server.url}/v1/responses/{re.search('resp_[0-9a-f]+', answer)[0]}"
+    until(lambda: requests.get(url).json()["status"] not in ("queued", "in_progress"))
+    follower.wait(publish())
+    for stored in (requests.get(url).json(), requests.post(f"{url}/cancel").json()):
+        assert [stored["weight_version"], *(it["version"] for it in stored["weight_versions"])] == ["1", "1"]
+
+
+def test_plain_text_and_a_websockets_messages_name_their_versions():
+    """These are the routes of models of speech, of which the tests have none."""
+
+    async def results():
+        for at, version in enumerate("778"):
+            yield {"meta_info": {"id": at, "weight_version": version}}
+
+    async def transcribe():
+        return len([it async for it in _openai.watch(results(), None, None)])
+
+    async def text(_):
+        return PlainTextResponse(str(await transcribe()))
+
+    async def session(socket):
+        await socket.accept()
+        await socket.send_json({"type": "created"})
+        await socket.send_json({"words": await transcribe()})
+
+    def labelled(app):
+        return lambda scope, receive, send: app(scope, receive, _openai.labelling(scope, send))
+
+    client = TestClient(
+        Starlette(routes=[Route("/", text), WebSocketRoute("/", session)], middleware=[Middleware(labelled)])
+    )
+    assert ((answer := client.get("/")).text, answer.headers["x-weight-versions"]) == ("3", '["7", "8"]')
+    with client.websocket_connect("/") as socket:
+        assert socket.receive_json() == {"type": "created"}
+        assert socket.receive_json() == {"words": 3, "weight_versions": [{"version": it} for it in "78"]}
 
 
 def test_an_answer_has_the_label_of_the_choice_that_ended_last():

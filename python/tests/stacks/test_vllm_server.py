@@ -1,5 +1,6 @@
 """A trainer and a real `vllm serve` on two tensor-parallel ranks."""
 
+import asyncio
 import contextlib
 import itertools
 import json
@@ -8,19 +9,27 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import astuple
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 import requests
 import torch
+import urllib3
 from conftest import listed
 from known import known_bug
 from test_following import until
 from vllm.distributed.weight_transfer import ModuleSource
+from vllm.entrypoints.generate.beam_search.online import BeamSearchOnlineMixin
+from vllm.logprobs import Logprob
+from vllm.outputs import CompletionOutput, WeightVersionSpan
+from vllm.sampling_params import BeamSearchParams
 
 import reshard
 from reshard.torch import Publisher
+from reshard.vllm import _labels
 
 from . import trainers
 from .models import llama, save
@@ -132,20 +141,66 @@ def test_a_route_that_vllm_doesnt_label_names_its_versions_if_it_is_asked(server
         assert answer["weight_versions"] == [{"index": 0, "version": version, "start": 0, "end": 3}]
 
 
-BEAMS = {"prompt": "5 17", "max_tokens": 3, "n": 2, "use_beam_search": True, "return_weight_versions": True}
-
-
-def test_the_steps_of_a_beam_search_dont_pass_for_its_choices(server, engine):
+@pytest.mark.parametrize("background", [False, True])
+def test_a_stored_response_names_the_version_that_made_it(server, engine, background):
+    version = str(engine.send_weights())
+    asked = {"input": "5 17", "max_output_tokens": 3, "ignore_eos": True, "return_weight_versions": True}
+    url = f"{server.url}/v1/responses/{server.post('v1/responses', **asked, background=background)['id']}"
+    until(lambda: requests.get(url).json()["output"])
     engine.send_weights()
-    answer = server.post("invocations", **BEAMS)
-    assert len(answer["choices"]) == 2
-    assert {it["index"] for it in answer.get("weight_versions", ())} <= {0, 1}
+    spans = [{"index": 0, "version": version, "start": 0, "end": 3}]
+    assert requests.get(url).json()["weight_versions"] == spans
 
 
-@known_bug("beam-search-has-wrong-spans", certain=True)
+@pytest.mark.parametrize(
+    ("message", "asks"),
+    [
+        ({"text": '{"type": "session.update", "return_weight_versions": true}'}, True),
+        ({"body": urllib3.encode_multipart_formdata({"return_weight_versions": "True"})[0]}, True),
+        ({"body": urllib3.encode_multipart_formdata({"return_weight_versions": "false"})[0]}, False),
+    ],
+)
+def test_a_recordings_form_or_a_websockets_message_can_ask_too(message, asks):
+    asyncio.run((request := _labels._Request(mock.AsyncMock(return_value=message))).receive())
+    assert request.asks == asks
+
+
+BEAMS = {"max_tokens": 3, "n": 2, "use_beam_search": True, "ignore_eos": True, "return_weight_versions": True}
+
+
 def test_a_beam_search_names_its_versions(server, engine):
-    engine.send_weights()
-    assert all(it.get("weight_versions") for it in server.post("v1/completions", **BEAMS)["choices"])
+    span = {"version": str(engine.send_weights()), "start": 0, "end": 3}
+    answer = server.post("invocations", prompt=["5 17", "9"], **BEAMS)
+    assert answer["weight_versions"] == [{"index": it, **span} for it in range(4)]
+    chat = server.post("v1/chat/completions", messages=[{"role": "user", "content": "5 7"}], **BEAMS)
+    choices = server.post("v1/completions", prompt="5 17", logprobs=1, **BEAMS)["choices"] + chat["choices"]
+    assert [it["weight_versions"] for it in choices] == [[span]] * 4
+
+
+def test_a_beams_spans_follow_its_own_ancestors():
+    class Engine:
+        """Of one step's beams, only the one that ends in 1 runs on version "new"."""
+
+        input_processor = mock.Mock(generation_config_fields={})
+
+        async def generate(self, prompt, *_, **__):
+            version = "new" if prompt["prompt_token_ids"][-1] == 1 else "old"
+            step = CompletionOutput(0, "", [1], 0, [{1: Logprob(-1), 2: Logprob(-1.5)}])
+            step.weight_versions = [WeightVersionSpan(version, 0, 1)]
+            yield SimpleNamespace(outputs=[step])
+
+    async def search():
+        _labels._watch_beams()
+        route = BeamSearchOnlineMixin()
+        route.engine_client, route.renderer = Engine(), mock.Mock()
+        route.renderer.get_tokenizer().eos_token_id = 0
+        prompt = {"type": "token", "prompt_token_ids": [5]}
+        return [it async for it in route.beam_search(prompt, "id", BeamSearchParams(4, max_tokens=2))]
+
+    (result,) = asyncio.run(search())
+    spans = {tuple(it.token_ids): list(map(astuple, it.weight_versions)) for it in result.outputs}
+    mixed, old = [("old", 0, 1), ("new", 1, 2)], [("old", 0, 2)]
+    assert spans == {(1, 1): mixed, (1, 2): mixed, (2, 1): old, (2, 2): old}
 
 
 def test_a_missing_version_leaves_the_server_as_it_was(server, trainer, engine):
