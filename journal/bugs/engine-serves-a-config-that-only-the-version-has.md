@@ -24,7 +24,18 @@ At first any `hasattr` counted. Between transformers 5.18 and 5.27 that refused 
 Now the code is parsed. A fallback is `getattr`'s default, or the other arm of a conditional expression on `hasattr`. Arithmetic on other settings is worked out, and any other fallback equals nothing.
 Between those two releases, that refuses no more of 710 classes' default configs than literals alone did.
 
-**Still open:** a setting that only code which the engine lacks looks for. To the engine it is the same as a trainer's label.
+A model whose class came with its checkpoint has its code among the version's files, so that is searched too.
+
+**Still open:** a setting that only code which neither the engine nor the version has looks for, such as a newer transformers. To the engine it is the same as a trainer's label.
+We tried a trainer of transformers 5.27 against engines of 5.18, on 707 classes' default configs:
+
+| A setting that only the version has counts | Sound families refused |
+|---|---|
+| Always | 40 |
+| If the trainer says that it isn't its field's default | 1, for a list that the class works out |
+| If the trainer says that a default config has another value | 0, but a model with another number of layers has another such list |
+
+The last two also need a new file in every version, which an imported checkpoint would lack. And an engine that was then started from the version's export, as the refusal advises, would ignore the setting all the same. So neither was kept.
 
 `max_position_embeddings` is compared under dynamic RoPE, and under LongRoPE or YaRN without a `factor`.
 
@@ -34,4 +45,4 @@ Between those two releases, that refuses no more of 710 classes' default configs
 
 ## Cost
 
-A few source files are searched whenever a version has a new config. A setting that equals a fallback which can't be worked out is refused, until the engine's config has it too.
+A version's `modeling*.py` files are read with its config. A few source files are searched whenever a version has a new config. A setting that equals a fallback which can't be worked out is refused, until the engine's config has it too.

@@ -32,7 +32,7 @@ ARITHMETIC: dict[type, Callable[[Any, Any], object]] = {
 
 
 class Fallbacks:
-    """What the code of a model with these settings does. `own_code` is what came with the checkpoint."""
+    """What the code of a model with these settings does. `own_code` is what came with its files."""
 
     def __init__(self, settings: Mapping[str, Any], own_code: Iterable[str]) -> None:
         self._code = [*map(_text_of, set(_code_of_families(settings))), *own_code]

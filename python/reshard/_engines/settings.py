@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import fnmatch
 import json
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -64,29 +65,31 @@ class Settings:
             folder = folder_of(checkpoint, revision)
             self._saved = _parsed((folder / CONFIG).read_bytes())
             self._own_code = [it.read_text("utf-8") for it in folder.glob(MODELS_CODE)]
-        #: The last version that has passed, and the last file.
+        #: The last version that has passed, and its config and code.
         self._passed: tuple[str, int, str] | None = None
-        self._passed_file = b""
+        self._passed_files: list[bytes] = []
 
     def has_passed(self, model: str, info: reshard.Info) -> bool:
         """Whether `check` has nothing left to do. It never waits."""
         return self._passed == (model, info.version, fingerprint_of(info)) or not file_size(info, CONFIG)
 
     def check(self, store: reshard.Store, model: str, info: reshard.Info, timeout: float | None) -> None:
-        """Refuse a version whose config computes otherwise. It reads a version's file once."""
+        """Refuse a version whose config computes otherwise. It reads a version's files once."""
         if self.has_passed(model, info):
             return
-        file = reshard.Shard(FILE_PREFIX + CONFIG, np.empty(file_size(info, CONFIG) or 0, np.uint8))
+        sizes: dict[str, int] = getattr(info.tensors, "file_sizes", {})
+        names = [FILE_PREFIX + CONFIG, *fnmatch.filter(sizes, FILE_PREFIX + MODELS_CODE)]
+        files = [reshard.Shard(it, np.empty(sizes[it], np.uint8)) for it in names]
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
         # A reader goes through the host's node, which may be all that an engine can reach.
         with (
-            store._unlisted_reader(model, [file], deadline.left()) as reader,
+            store._unlisted_reader(model, files, deadline.left()) as reader,
             reader.stage(info.version, lease=True, timeout=deadline.left()) as staged,
         ):
             staged.apply(deadline.left())
-        if (contents := file.array.tobytes()) != self._passed_file:
-            self._compare(contents, info.version)
-        self._passed, self._passed_file = (model, info.version, fingerprint_of(info)), contents
+        if (contents := [it.array.tobytes() for it in files]) != self._passed_files:
+            self._compare(contents[0], info.version, [it.decode(errors="replace") for it in contents[1:]])
+        self._passed, self._passed_files = (model, info.version, fingerprint_of(info)), contents
 
     def look_ahead(self, store: reshard.Store, model: str, info: reshard.Info) -> None:
         """Spare the update of a staged version its read. That update meets any failure again."""
@@ -97,14 +100,17 @@ class Settings:
         """Refuse an adapter whose base model had this config, if that computes otherwise."""
         self._refuse_others(contents, BASE_CONFIG, f"adapter {path}", "train it on the engine's base model")
 
-    def _compare(self, contents: bytes, version: int) -> None:
+    def _compare(self, contents: bytes, version: int, code: Sequence[str] = ()) -> None:
+        """`code` is the model's own, if the version has that."""
         self._refuse_others(
-            contents, CONFIG, f"version {version}", "start the engine from this version's export"
+            contents, CONFIG, f"version {version}", "start the engine from this version's export", code
         )
 
-    def _refuse_others(self, contents: bytes, file: str, owner: str, advice: str) -> None:
+    def _refuse_others(
+        self, contents: bytes, file: str, owner: str, advice: str, code: Sequence[str] = ()
+    ) -> None:
         try:
-            difference = next(self._differences(_parsed(contents)), None)
+            difference = next(self._differences(_parsed(contents), code), None)
         except Exception as error:
             # Each class of config has checks of its own.
             raise reshard.InvalidArgument(f"the engine can't read {file} of {owner}: {error!r}") from error
@@ -115,7 +121,9 @@ class Settings:
                 f"{ours!r}; {advice}"
             )
 
-    def _differences(self, given: dict[str, Any]) -> Iterator[tuple[str, object, object]]:
+    def _differences(
+        self, given: dict[str, Any], given_code: Sequence[str]
+    ) -> Iterator[tuple[str, object, object]]:
         if "model_type" not in given:
             return
         live, saved = self._live, self._saved or self._live.to_dict()
@@ -129,7 +137,7 @@ class Settings:
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
         theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
         others = _flat(live.to_dict()), _after_a_trainer(saved, type(live))
-        either, code = first | theirs, Fallbacks(given, self._own_code)
+        either, code = first | theirs, Fallbacks(given, [*self._own_code, *given_code])
         lone = {name for name in theirs.keys() ^ first.keys() if _counts_alone(name, either, code)}
         for name in sorted(theirs.keys() & first.keys() | lone):
             if theirs.get(name) not in (first.get(name), *(it[name] for it in others if name in it)):

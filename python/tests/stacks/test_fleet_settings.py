@@ -4,6 +4,7 @@ import copy
 import json
 
 import pytest
+import torch
 import transformers
 from every_family import CLASSES
 from known import known_bug
@@ -11,6 +12,7 @@ from vllm.transformers_utils.config import get_config
 
 import reshard
 from reshard._engines.settings import Settings
+from reshard.torch import Publisher
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -101,6 +103,20 @@ def test_a_setting_whose_fallback_is_computed_differs_unless_it_is_known_not_to(
     for sides in [({}, {"gain": 3}), ({"gain": 3}, {})]:
         with pytest.raises(reshard.InvalidArgument, match=r"of another model.*gain"):
             compare_llamas(tmp_path, *sides)
+
+
+def test_the_code_that_a_version_brings_is_searched_too(store, model, tmp_path):
+    (live := transformers.LlamaConfig()).save_pretrained(tmp_path)
+    settings, config = Settings(live, str(tmp_path), None), transformers.LlamaConfig(gain=3).to_json_string()
+
+    def check(code):
+        files = {"config.json": config, "modeling_own.py": code, "modeling_empty.py": ""}
+        Publisher(store, model, {"weight": torch.ones(1)}, files=files).publish().wait()
+        settings.check(store, model, store.info(model), None)
+
+    check("getattr(config, 'gain', 3)")
+    with pytest.raises(reshard.InvalidArgument, match=r"of another model.*gain=3"):
+        check("getattr(config, 'gain', 1)")
 
 
 @known_bug("engine-serves-a-config-that-only-the-version-has", certain=True)
