@@ -6,7 +6,6 @@ trainer = reshard.trl.published(GRPOTrainer, Fleet("policy", replicas=64))(model
 
 from __future__ import annotations
 
-import copy
 import functools
 import tempfile
 import time
@@ -25,8 +24,7 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard._arguments import natural, refuse
-from reshard.torch._bare import Bare
-from reshard.torch._pretrained import config_files, model_within
+from reshard.vllm._gathered import Gathered
 from reshard.vllm._precision import Precision
 from reshard.vllm._publishing import Publishing
 from reshard.vllm._questions import patience, served_format
@@ -186,20 +184,11 @@ def _source_of(trainer: Any, dtype: torch.dtype) -> tuple[Any, dict[str, Any]]:
         backend = generation._dist
         if backend.is_zero3 or backend.fsdp_version == 1 or getattr(model, "is_quantized", False):
             # No rank has plain boxes of these, so TRL gathers or dequantises each tensor in turn.
-            files = _config_files(model, dtype)
-            return lambda: precision.cast(generation._iter_named_params()), {"files": files}
+            gathered = Gathered(generation)
+            return lambda: precision.cast(gathered.tensors()), {"files": gathered.files(dtype)}
     # transformers' own `add_adapter` leaves the model unwrapped.
     has_lora = is_peft_model(model) or getattr(model, "_hf_peft_config_loaded", False)
     return model, {"names": "checkpoint", "merge_lora": has_lora, "store_as": precision.store_as()}
-
-
-def _config_files(model: torch.nn.Module, dtype: torch.dtype) -> dict[str, bytes | str]:
-    """Those of the model that TRL yields: with its adapters merged in, and its 4-bit weights dequantised."""
-    plain: Any = Bare(model_within(model), without=["_hf_peft_config_loaded"]).module
-    if getattr(plain, "is_loaded_in_4bit", False):
-        plain.config = copy.copy(plain.config)
-        del plain.config.quantization_config
-    return config_files(plain, dtype, ())
 
 
 class _FleetSender(_Ending):

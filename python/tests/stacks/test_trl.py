@@ -3,7 +3,9 @@
 import re
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import peft
@@ -12,6 +14,7 @@ import torch
 from conftest import COMMAND
 from transformers import AutoModelForCausalLM, AutoTokenizer
 from trl.generation.vllm_client import VLLMClient
+from trl.generation.vllm_generation import VLLMGeneration
 from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient
 
 import reshard
@@ -125,6 +128,46 @@ def test_a_model_without_plain_shards_goes_through_trls_own_gathering(
     trainer.vllm_generation.sync_weights()
     assert server.answers_as(trainer.model, [5, 17, 400])
     assert store.info(model).tensors["model.embed_tokens.weight"].dtype == "bf16"
+
+
+def gathered(store, model, trainer) -> None:
+    """Publish as for a quantised model, with TRL's own walk."""
+    generation = object.__new__(VLLMGeneration)
+    generation.model, trainer.is_quantized = trainer, True
+    generation._dist = SimpleNamespace(
+        is_zero3=False, is_fsdp=False, fsdp_version=None, gather_params=nullcontext
+    )
+    source, options = reshard.trl._source_of(SimpleNamespace(vllm_generation=generation), torch.float32)
+    Publisher(store, model, source, **options).publish().wait()
+
+
+@pytest.mark.parametrize(
+    "lora",
+    [
+        {"target_modules": ["q_proj"], "lora_bias": True},
+        {"target_modules": ["embed_tokens"]},
+        {"target_modules": ["lm_head"]},
+        {"target_modules": ["embed_tokens", "lm_head"]},
+        {"target_modules": ["embed_tokens"], "ensure_weight_tying": True},
+        {"target_modules": ["q_proj"], "modules_to_save": ["embed_tokens"]},
+        {"target_modules": ["q_proj"], "modules_to_save": ["embed_tokens"], "ensure_weight_tying": True},
+    ],
+)
+def test_what_trl_gathers_computes_as_the_trainer_whatever_its_lora_adapts(store, model, tmp_path, lora):
+    base = llama(0, tie_word_embeddings=True, attention_bias=True).float()
+    trainer, prompt = peft.get_peft_model(base, peft.LoraConfig(**lora)).eval(), torch.tensor([[5, 17, 400]])
+    for it in trainer.parameters():
+        it.data += torch.randn_like(it) * 0.05 * it.requires_grad
+    gathered(store, model, trainer)
+    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+    exported = AutoModelForCausalLM.from_pretrained(tmp_path)
+    torch.testing.assert_close(exported(prompt).logits, trainer(prompt).logits, atol=1e-3, rtol=0)
+    assert exported.config.tie_word_embeddings == ("lora_bias" in lora)
+
+
+def test_an_adapter_that_trl_would_leave_out_is_refused(store, model):
+    with pytest.raises(reshard.InvalidArgument, match="only LoRA"):
+        gathered(store, model, peft.get_peft_model(llama(0), peft.IA3Config()))
 
 
 def test_a_lora_from_transformers_own_add_adapter_is_merged(server, checkpoint, model, tmp_path):
