@@ -100,6 +100,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [sticky-holders](sticky-holders.md) | An extent stays with the stores that have its chain. | A holder that fails gets a [stand-in](stand-ins.md). |
 | [stand-ins](stand-ins.md) | Another store takes the delta of a holder that is away or late. | |
 | [racks](racks.md) | Copies go to different racks. Saving waits for that and for a third copy, and the commit doesn't. | |
+| [claims-on-pins](claims-on-pins.md) | A pin that must wait is logged at once, keeps its version, and ends earlier claims only when it is fulfilled. | |
 | [returning-stores](returning-stores.md) | A store that was replaced regains its chains for the deltas that it lacks, and one that is drained gets stand-ins. | |
 | [partners](partners.md) | A store shares extents with about eight others. | |
 | [levelling](levelling.md) | Repair moves chains from full stores to empty ones. | |

@@ -14,7 +14,7 @@ The pin was logged first and checked afterwards, so that a `Timeout` wouldn't le
 
 ## Fix
 
-A move to a saved version takes a lease, has the version read back, and is logged only then. A new pin, or a move to an unsaved version, is logged first as before.
+The name moves only after the version has been read back. The first fix logged the move only then, which [lost the version after a timeout](interrupted-pin-move-loses-its-version.md) and [undid later calls](earlier-pin-move-undoes-a-later-one.md). Now it is logged at once, as a [claim](../claims-on-pins.md).
 
 Moving the pin back after `Lost` was the other way. It fails if the caller dies in between, and followers would have seen the bad version.
 
@@ -24,4 +24,4 @@ Moving the pin back after `Lost` was the other way. It fails if the caller dies 
 
 ## Cost
 
-Two more log entries for a move by number. Rolling a pin back takes effect only after the read-back, as a revert does. A move that times out by then doesn't keep its version.
+One more log entry for a move by number. Rolling a pin back takes effect only after the read-back, as a revert does.

@@ -12,20 +12,18 @@ It takes a move to an older version while both are unsaved, and then the loss of
 
 ## Cause
 
-`Saving::promise_pin` cancels the pins of later versions when the move is logged, and not when it takes effect.
+The catalog cancelled the pins of later versions when the move was logged, and not when it took effect.
 
 ## Fix
 
-Open. The catalog must keep the promises of one pin in the order of their calls, and drop an earlier one only when a later one is fulfilled. That changes the replay and the snapshots of feature level 2, and has not been tried.
+The [claims](../claims-on-pins.md) to one pin are kept in the order of their calls, and an earlier one ends only when a later one is fulfilled. The same mistake let a newer version that waited for a rack cancel an older one's pin, and then be lost.
 
-The client could wait for the saving before it logs the move. But a pin that times out would then [let its version go](pin-lets-its-version-be-deleted-while-it-waits.md) again.
-
-After such a `Lost`, pin the version that should have the name.
+The simulator's judge of pins had copied the old rule, and now has this one.
 
 ## Test
 
-`test_a_publish_gets_its_pin_if_the_move_to_an_older_version_is_lost` in `python/tests/faults/test_keeping.py`, which is expected to fail.
+`test_a_publish_gets_its_pin_if_the_move_to_an_older_version_is_lost` in `python/tests/faults/test_keeping.py`, and `a_lost_version_takes_no_other_versions_pin_with_it` in `crates/proto/tests/proto/catalog/racks.rs`.
 
 ## Cost
 
-None.
+The snapshots of feature level 2 change. The earlier version is kept until the move has been decided.

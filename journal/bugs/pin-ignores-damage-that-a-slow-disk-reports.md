@@ -10,16 +10,16 @@ One store's disk was slow, and its copy damaged. `pin` returned, the other store
 
 ## Cause
 
-[A pin's read-back](revert-is-acknowledged-on-a-flipped-copy.md) passes over a store that is down or has disk trouble.
+[A pin's read-back](revert-is-acknowledged-on-a-flipped-copy.md) passed over a store that was down or had disk trouble.
 
 ## Fix
 
-Open, and nothing was built. Waiting would let one sick disk stop every pin, and with them each rollback. The pin should have repair copy the version elsewhere, as a wait for saving does. `status --check` fails meanwhile.
+The call waits until every holder has confirmed its copy, and repair copies the version elsewhere if one is down or has disk trouble. [The name moves sooner](../claims-on-pins.md#stores-that-are-down), so one sick disk stops no rollback.
 
 ## Test
 
-`test_a_pin_waits_for_a_slow_disk_with_a_damaged_file` in `python/tests/faults/test_lost_versions.py` is expected to fail.
+`test_a_pin_waits_for_a_slow_disk_with_a_damaged_file` in `python/tests/faults/test_lost_versions.py`.
 
 ## Cost
 
-None.
+With no other store to copy to, `pin` waits for the sick one, and may end in `Timeout` with the pin set.

@@ -10,11 +10,11 @@ Both holders of version 2 had lost their disks, and `status` said so. `pin(2, "p
 
 ## Cause
 
-A pin asked only whether its version had once been saved. [The read-back](revert-is-acknowledged-on-a-flipped-copy.md) didn't help, since it waits for no store that is down, and both were.
+A pin asked only whether its version had once been saved. [The read-back](revert-is-acknowledged-on-a-flipped-copy.md) didn't help, since it waited for no store that was down, and both were.
 
 ## Fix
 
-Before any read-back, the leader refuses a version that it knows to be beyond repair. One whose holders are only away can still be pinned.
+Before any read-back, the leader refuses a version that it knows to be beyond repair. For holders that are only away, [the pin waits](pin-returns-while-no-store-has-a-copy.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ A copy with no file is checked in memory wherever a file would be read back: for
 `pin` has the stores make a revert's check, and returns once repair has mended what that found. It differs from a revert in three ways:
 
 - The pin is logged first. Checking first would let retention delete the version after a `Timeout`. For moves, that [turned out wrong](failed-pin-move-deletes-the-sound-version.md).
-- It doesn't wait for a store that is down or has disk trouble. `status` shows that fault already, and a cluster of two stores could otherwise pin nothing.
+- At first it didn't wait for a store that was down or had disk trouble, so that a cluster of two stores could still pin. That [was wrong too](pin-ignores-damage-that-a-slow-disk-reports.md).
 - A new version isn't read again for 1 s for each 50 MB of it, and 30 s at most. Otherwise a pin that follows each step would have the whole model read once more in each. Such a pin, like a publish's `pin=`, is as safe as `commit.wait()`. The first rule counted fractions of a second too, and so missed damage to small models in some runs of the tests.
 
 [`status --check` still reads no copies](check-passes-on-unread-damage.md). Two copies in memory that are damaged in the same chunk or the same delta aren't pieced together.

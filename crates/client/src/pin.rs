@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use reshard_base::{Error, ErrorCode, ErrorKind, FeatureLevel, Result};
 use reshard_net::Role;
-use reshard_proto::{Selector, VersionState, catalog::Change, message::CatalogRequest};
+use reshard_proto::{Selector, catalog::Change, message::CatalogRequest};
 use reshard_session::Lease;
 
 use crate::{FOREVER, Store};
@@ -14,12 +14,13 @@ impl Store {
     /// Keeps a version from now until [`Self::unpin`], and names it once it is saved. A name that is on another version is
     /// a conflict. After a `Timeout` the version may still get the name.
     ///
-    /// It returns once the stores that are up have read the version back, and repair has mended what they found.
+    /// It returns once all its holders have read the version back, and repair has mended what they found.
     pub async fn pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
         self.pin_selected(model, Selector::Number(version), name, false, timeout).await.map(drop)
     }
 
     /// Like [`Self::pin`], but takes the name from the version that has it, in one step and only after the read-back.
+    /// Until then both versions are kept. A later change of the pin wins.
     pub async fn move_pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
         self.pin_selected(model, Selector::Number(version), name, true, timeout).await.map(drop)
     }
@@ -41,34 +42,28 @@ impl Store {
         );
         let work = async {
             let (version, lease) = match selector {
-                Selector::Number(number) if is_logged_at_once() && !moving => (number, None),
+                Selector::Number(number) if is_logged_at_once() => (number, None),
                 _ => self.lease_named(model, selector).await.map(|(number, lease)| (number, Some(lease)))?,
             };
             if !is_logged_at_once() {
                 self.wait_saved(model, version, FOREVER).await?;
             }
-            let verify = |_| CatalogRequest::Verify { model: model.to_owned(), version };
-            // A move may let the last sound version be deleted. One to an unsaved version waits for its saving anyway.
-            let is_saved = lease.as_ref().is_some_and(|it| it.resolved.version.state == VersionState::Saved);
-            let checks_first = moving && is_saved && is_logged_at_once();
-            if checks_first {
-                let later = std::mem::take(&mut awaited);
-                let mut tell = |what| awaited = format!("{what}; the pin hasn't moved");
-                tell(format!("the stores to read version {version} of model {model:?} back"));
-                self.session().call_once(verify, tell).await?;
-                awaited = later;
-            }
+            let reads_back = is_logged_at_once();
             let change = match (moving, model.to_owned(), name.to_owned()) {
+                (true, model, name) if reads_back => Change::ClaimPin { model, version, name },
                 (true, model, name) => Change::MovePin { model, version, name },
                 (false, model, name) => Change::Pin { model, version, name },
             };
             self.change(change, FOREVER).await.map_err(as_loss)?;
             OptionFuture::from(lease.map(Lease::release)).await;
             self.wait_saved_or_replaced(model, version).await?;
-            if is_logged_at_once() && !checks_first {
-                awaited =
-                    format!("the stores to read version {version} of model {model:?} back; the pin is set");
-                self.session().call_once(verify, |what| awaited = format!("{what}; the pin is set")).await?;
+            if reads_back {
+                let state =
+                    if moving { "the version is kept, and the pin moves then" } else { "the pin is set" };
+                awaited = format!("the stores to read version {version} of model {model:?} back; {state}");
+                let verify =
+                    |_| CatalogRequest::Verify { model: model.to_owned(), version, pin: name.to_owned() };
+                self.session().call_once(verify, |what| awaited = what).await?;
             }
             Ok(version)
         };

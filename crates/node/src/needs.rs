@@ -88,9 +88,11 @@ impl Needs {
     fn of_change(change: &Change, access: &Access) -> Self {
         use Change::*;
         match change {
-            Pin { model, .. } | MovePin { model, .. } | Unpin { model, .. } | Fence { model } => {
-                needs(Role::Writer, [named(model)])
-            }
+            Pin { model, .. }
+            | MovePin { model, .. }
+            | ClaimPin { model, .. }
+            | Unpin { model, .. }
+            | Fence { model } => needs(Role::Writer, [named(model)]),
             Archive { model, .. } => needs(Role::Writer, [named(model)]),
             // The stores write with their own credentials, so no team may choose where.
             Configure { archive: Some(_), .. } => needs(Role::Admin, [Subject::Cluster]),

@@ -115,6 +115,6 @@ def test_a_voter_returns_with_little_room_and_its_node_keeps_its_versions_in_mem
     assert (client.get("m", "w", timeout=PATIENCE) == 7).all()
     # The catalog now needs the voter that has returned.
     cluster.hosts[1].stop()
-    client.pin("m", 1, "last", timeout=PATIENCE)
+    client.configure("m", retain=7, timeout=PATIENCE)
     assert victim.log.read_text().count("the node has started") == 1
     assert (client.get("m", "w", timeout=PATIENCE) == 7).all()

@@ -33,6 +33,6 @@ def test_a_revert_that_waits_for_a_store_outlasts_any_number_of_other_changes(ma
     holder.stop()
     with ThreadPoolExecutor(65) as pool:
         revert = pool.submit(store.revert, "m", 1, timeout=3 * PATIENCE)
-        list(pool.map(lambda number: store.pin("m", 1, f"p{number}", timeout=PATIENCE), range(9000)))
+        list(pool.map(lambda count: store.configure("m", retain=count, timeout=PATIENCE), range(1, 9001)))
         holder.start()
         assert revert.result() == 2

@@ -110,13 +110,20 @@ def test_a_revert_mends_flipped_copies_that_have_no_file(make_cluster, rows):
     assert (job.store.get("m", "w", 2, timeout=PATIENCE) == job.weights).all()
 
 
-def test_a_pin_mends_a_flipped_copy_and_waits_for_no_store_that_is_down(make_cluster):
+def test_a_pin_mends_a_flipped_copy_and_is_set_while_a_store_is_down(make_cluster):
     job = Job(make_cluster, durability="memory")
     job.flip(job.stores[0].node)
     job.store.pin("m", 1, "best", timeout=PATIENCE)
     job.stores[1].stop()
-    job.store.pin("m", 1, "last", timeout=PATIENCE)
-    assert (job.store.get("m", "w", "best", timeout=PATIENCE) == job.weights).all()
+
+    def is_set():
+        with pytest.raises(reshard.Timeout) as timeout:
+            job.store.pin("m", 1, "last", timeout=2)
+        return "the pin was set" in str(timeout.value)
+
+    until(is_set, "the pin to name the store that it waits for")
+    for pin in "best", "last":
+        assert (job.store.get("m", "w", pin, timeout=PATIENCE) == job.weights).all()
 
 
 def test_a_flip_in_a_nodes_staging_buffer_reaches_no_reader(make_cluster):

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
-from known import known_bug
 from safetensors.numpy import save_file
 
 import reshard
@@ -113,7 +112,6 @@ def test_a_dead_racks_stores_drain_in_turn_and_only_the_last_drain_acknowledges_
     assert commit.wait(PATIENCE) == 1
 
 
-@known_bug("lost-pin-cancels-a-publishs-pin", certain=True)
 def test_a_publish_gets_its_pin_if_the_move_to_an_older_version_is_lost(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"])
     *present, away = cluster.of("store")

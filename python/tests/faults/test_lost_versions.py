@@ -107,7 +107,6 @@ def test_a_pin_doesnt_move_to_a_version_that_is_beyond_repair(make_cluster, faul
     assert list(job.store.info("m", 4, timeout=PATIENCE).pins) == ["best"]
 
 
-@known_bug("pin-ignores-damage-that-a-slow-disk-reports")
 def test_a_pin_waits_for_a_slow_disk_with_a_damaged_file(make_cluster):
     job = Job(make_cluster)
     job.spoil_bases(1)
@@ -116,7 +115,6 @@ def test_a_pin_waits_for_a_slow_disk_with_a_damaged_file(make_cluster):
         job.store.pin("m", 5, "best", timeout=40)
 
 
-@known_bug("pin-returns-while-no-store-has-a-copy")
 def test_a_pin_waits_while_no_store_is_up(make_cluster):
     job = Job(make_cluster)
     for host in job.stores:

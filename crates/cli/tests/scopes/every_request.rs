@@ -202,7 +202,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Fleets,
         Quotas,
         ArchivedModels,
-        Verify { model: model(), version: 1 },
+        Verify { model: model(), version: 1, pin: "pin".into() },
         WaitApplied { model: model(), version: 1, among: reshard_proto::Among::count(1), within_ms: 0 },
         Follow(message::FollowerReport {
             site: None,
@@ -226,7 +226,7 @@ fn forged_reader() -> message::ReaderReport {
     message::ReaderReport { model, name, host, ranks: 1, version: Some(1), ..Default::default() }
 }
 
-fn changes(store: NodeId) -> [Change; 16] {
+fn changes(store: NodeId) -> [Change; 17] {
     let (model, name) = (|| OTHER.to_owned(), || "pin".to_owned());
     [
         Change::Pin { model: model(), version: 1, name: name() },
@@ -252,6 +252,7 @@ fn changes(store: NodeId) -> [Change; 16] {
         },
         Change::Discard { model: model(), publish: PublishId::default() },
         Change::MovePin { model: model(), version: 1, name: name() },
+        Change::ClaimPin { model: model(), version: 1, name: name() },
     ]
 }
 

@@ -38,6 +38,8 @@ pub enum Command {
     Save(Vec<PublishId>),
     /// Gives up on a committed version that can't be read back, or that waits for a rack. An acknowledged one stays as it is.
     Lose { publish: PublishId, reason: String },
+    /// Moves a pin whose claim has waited `since` that call for its version to be read back, or drops the claim for its `loss`.
+    SettleMove { model: String, version: u64, pin: String, since: u64, loss: Option<Error> },
     /// Resolves a version and holds it, or raises the tenure of a hold that exists. Revoking `credential` ends the hold.
     Hold {
         id: HoldId,
@@ -111,8 +113,10 @@ impl Command {
             {
                 FeatureLevel::SECOND
             }
-            Self::Change { change: Change::FinishJob, .. } => FeatureLevel::SECOND,
-            Self::YieldArchivesOf(_) | Self::NoteDeaths { .. } => FeatureLevel::SECOND,
+            Self::Change { change: Change::FinishJob | Change::ClaimPin { .. }, .. } => FeatureLevel::SECOND,
+            Self::YieldArchivesOf(_) | Self::NoteDeaths { .. } | Self::SettleMove { .. } => {
+                FeatureLevel::SECOND
+            }
             Self::Uploaded { .. } | Self::RecordedPins { .. } | Self::MarkedRemoved(_) => {
                 FeatureLevel::SECOND
             }
@@ -173,6 +177,8 @@ pub enum Change {
     Quota { models: Scope, limit_bytes: Option<u64> },
     /// Ends the writer groups of the models that have an archive, and refuses all later changes to their versions and pins.
     FinishJob,
+    /// Like `MovePin`, but both versions are kept, and the name stays, until the new one has been read back.
+    ClaimPin { model: String, version: u64, name: String },
 }
 
 /// What is fixed when a group is sealed.

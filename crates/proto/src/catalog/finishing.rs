@@ -21,11 +21,13 @@ impl Catalog {
     }
 
     pub(super) fn check_change_lasts(&self, change: &Change) -> Result<()> {
-        use Change::{MovePin, Pin, Remove, Unpin};
+        use Change::{ClaimPin, MovePin, Pin, Remove, Unpin};
         match change {
-            Pin { model, .. } | MovePin { model, .. } | Unpin { model, .. } | Remove { model, .. } => {
-                self.check_unfinished(model)
-            }
+            Pin { model, .. }
+            | MovePin { model, .. }
+            | ClaimPin { model, .. }
+            | Unpin { model, .. }
+            | Remove { model, .. } => self.check_unfinished(model),
             _ => Ok(()),
         }
     }

@@ -56,9 +56,9 @@ impl Catalog {
             (Command::Save(publishes), _) => publishes.into_iter().for_each(|it| self.salvage_save(it)),
             (Command::Revert { model, .. }, Outcome::Version(number)) => self.park(supposed, &model, number),
             (Command::Change { change, .. }, _) => match change {
-                Change::Pin { model, version, name } | Change::MovePin { model, version, name } => {
-                    self.keep_pin(supposed, &model, version, name)
-                }
+                Change::Pin { model, version, name }
+                | Change::MovePin { model, version, name }
+                | Change::ClaimPin { model, version, name } => self.keep_pin(supposed, &model, version, name),
                 Change::Revoke(credential) => self.revoke(credential),
                 _ => {}
             },
@@ -92,7 +92,11 @@ impl Catalog {
     /// A pin whose move is in doubt stays where it was. Another pin keeps the version that it may have moved to.
     fn keep_pinned(&mut self, supposed: &Self) {
         for (name, model) in &mut self.models {
-            for (pin, &number) in supposed.models[name].pins.by_name() {
+            let supposed = &supposed.models[name];
+            let moved = supposed.pins.by_name().iter().map(|(pin, number)| (*number, pin));
+            let is_in_doubt =
+                |(number, pin): &(u64, &String)| !matches!(model.unchecked_move(*number, pin), Ok(Some(_)));
+            for (number, pin) in Vec::from_iter(moved.chain(supposed.unchecked_moves().filter(is_in_doubt))) {
                 if model.pins.get(pin) != Some(number) && model.resolve(&Selector::Number(number)).is_ok() {
                     let mut stand_in = format!("in-doubt.{number}.{pin}");
                     stand_in.truncate(stand_in.floor_char_boundary(MAX_NAME_BYTES));

@@ -6,6 +6,7 @@
 
 mod archive;
 mod archived_pins;
+mod claims;
 mod command;
 mod copies;
 mod descent;
@@ -179,6 +180,9 @@ impl Catalog {
             Command::Commit(commit) => return self.commit(commit).map(Outcome::Version),
             Command::Save(publishes) => publishes.into_iter().for_each(|publish| self.save(publish)),
             Command::Lose { publish, reason } => self.lose(publish, &reason),
+            Command::SettleMove { model, version, pin, since, loss } => {
+                self.settle_move(&model, (version, pin), since, loss)?
+            }
             Command::Yield(ids) => self.yield_leases(&ids),
             Command::Hold { id, model, selector, by_node, tenure, credential } => {
                 let wish = Hold { model, version: 0, by_node, tenure, credential };
@@ -466,7 +470,7 @@ impl Catalog {
         {
             (footprint.compared, footprint.changed) = (0, 0);
         }
-        let unpinned = commit.options.pin.as_ref().and_then(|pin| model.pins.get(pin));
+        let unpinned = commit.options.pin.as_ref().map(|pin| model.kept_by(pin)).unwrap_or_default();
         let kept_from = model.oldest_retained();
         let number = match room.and_then(|()| model.add(sealed, commit, self.numbering.floor(&name))) {
             Ok(number) => number,
@@ -528,7 +532,11 @@ impl Catalog {
                 check_pin(&name)?;
                 self.edit(&model, |model| model.move_pin(version, name, level))?;
             }
-            Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name).map(Some))?,
+            Change::ClaimPin { model, version, name } => {
+                check_pin(&name)?;
+                self.edit(&model, |model| model.claim_pin(version, name).map(|()| None))?;
+            }
+            Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name))?,
             Change::Discard { model, publish } => self.discard(&model, publish)?,
             Change::Remove { model, version } => {
                 version.map_or_else(|| self.check_none_parked(&model), |_| Ok(()))?;

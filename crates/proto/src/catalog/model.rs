@@ -268,33 +268,32 @@ impl Model {
     pub(super) fn pin(&mut self, number: u64, pin: String, level: FeatureLevel) -> Result<()> {
         self.resolve(&Selector::Number(number))?;
         self.check_pin_is_free(number, &pin)?;
-        self.move_pin(number, pin, level).map(drop)
+        // The pin may be free only because of a move to this version, which it must not hurry.
+        match self.unchecked_move(number, &pin) {
+            Ok(Some(_)) => self.claim_pin(number, pin),
+            _ => self.move_pin(number, pin, level).map(drop),
+        }
     }
 
-    /// Returns the version that had the pin. One that isn't acknowledged yet is kept, and gets the pin when it is.
-    pub(super) fn move_pin(&mut self, number: u64, pin: String, level: FeatureLevel) -> Result<Option<u64>> {
+    /// Returns the versions that the pin kept. One that isn't acknowledged yet is kept, and gets the pin when it is.
+    pub(super) fn move_pin(&mut self, number: u64, pin: String, level: FeatureLevel) -> Result<Vec<u64>> {
         self.resolve(&Selector::Number(number))?;
-        if level >= FeatureLevel::SECOND && (self.check_saved(number).is_err() || self.awaits_racks(number)) {
-            self.saving.promise_pin(number, pin);
-            if self.awaits_racks(number) {
-                self.give_pins(number);
-            }
-            return Ok(None);
+        if level >= FeatureLevel::SECOND && !self.is_acknowledged(number) {
+            return self.claim_pin(number, pin).map(|()| Vec::new());
         }
         self.check_saved(number)?;
-        Ok(self.set_pin(number, pin))
+        let kept = self.kept_by(&pin);
+        self.set_pin(number, pin);
+        Ok(kept)
     }
 
-    /// Returns the version that had the pin.
-    pub(super) fn unpin(&mut self, pin: &str) -> Result<u64> {
-        let heir = self.saving.heir_of(pin);
+    /// Returns the versions that the pin kept.
+    pub(super) fn unpin(&mut self, pin: &str) -> Result<Vec<u64>> {
+        let kept = self.kept_by(pin);
         self.saving.cancel_pin(pin, ..);
         self.past.iter_mut().for_each(|past| past.forget_pin(pin));
-        self.pins
-            .remove(pin)
-            .inspect(|from| self.record_move(pin, Some(*from)))
-            .or(heir)
-            .ok_or_else(|| self.no_pin(pin))
+        self.pins.remove(pin).inspect(|from| self.record_move(pin, Some(*from)));
+        if kept.is_empty() { Err(self.no_pin(pin)) } else { Ok(kept) }
     }
 
     pub(super) fn configure(
@@ -342,7 +341,7 @@ impl Model {
         let obstacle = match self.pins.get(pin).filter(|now| *now != number) {
             // Unpinning could let the version that has the pin now be deleted.
             Some(now) => format!(
-                "takes the pin {pin:?} from version {now} once it is saved; move that pin to version {now} first"
+                "takes the pin {pin:?} from version {now} once it is read back; move that pin to version {now} first"
             ),
             None => format!("is pinned as {pin:?}; unpin it first"),
         };
@@ -402,6 +401,7 @@ impl Model {
 
     /// Returns the version that had the pin. No version that is saved later takes it back.
     fn set_pin(&mut self, number: u64, pin: String) -> Option<u64> {
+        self.saving.claims.forget_refusal(number, &pin);
         self.saving.cancel_pin(&pin, ..);
         self.insert_pin(pin, number)
     }

@@ -23,6 +23,11 @@ impl Model {
         }
     }
 
+    /// Whether a version that exists is saved, and isn't crowded.
+    pub(super) fn is_acknowledged(&self, number: u64) -> bool {
+        self.check_saved(number).is_ok() && !self.awaits_racks(number)
+    }
+
     /// The crowded versions that are still there.
     pub fn crowded(&self) -> impl Iterator<Item = &Version> {
         self.saving.crowded.iter().map(|number| &self.versions[number])
@@ -58,7 +63,7 @@ impl Catalog {
     }
 
     /// Whether all copies of an extent share a rack, although their site has another. Silent and full stores count too.
-    pub(super) fn is_crowded(&self, extents: &[Placed]) -> bool {
+    pub(crate) fn is_crowded(&self, extents: &[Placed]) -> bool {
         if self.feature_level() < FeatureLevel::SECOND
             || self.stores.values().all(|it| it.place.rack.is_none())
         {

@@ -2,14 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::RangeBounds,
     sync::Arc,
 };
 
-use reshard_base::{Error, ErrorCode, Result};
+use reshard_base::{Error, ErrorCode, Result, wire::is_default};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Model, Version};
+use super::{Catalog, Model, Version, claims::Claims};
 use crate::{
     PublishId, Selector, VersionState, limits::MAX_UNSAVED_VERSIONS, message::Trail,
     sizing::max_unsaved_bytes,
@@ -46,10 +45,10 @@ fn maker_of(Version { info, .. }: &Version) -> PublishId {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Saving {
     /// By number, those that still may be. Each has the pin that it will then get.
-    unsaved: BTreeMap<u64, Option<String>>,
-    /// The other pins that versions will get once they are acknowledged.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    heirs: BTreeSet<(u64, String)>,
+    pub unsaved: BTreeMap<u64, Option<String>>,
+    /// The other pins that versions will get.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub claims: Claims,
     /// Those that have been read back, and wait for a rack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub crowded: BTreeSet<u64>,
@@ -73,6 +72,7 @@ impl Saving {
     }
 
     pub fn note_deleted(&mut self, version: &Version) {
+        self.take_pins(version.info.number);
         if self.crowded.remove(&version.info.number) {
             self.superseded.insert(version.info.number, maker_of(version));
         }
@@ -93,35 +93,6 @@ impl Saving {
             // One that was lost while crowded is in both lists.
             self.saved.retain(|number| *number != loss.number);
         }
-    }
-
-    /// Has a version get a pin once it is acknowledged, and no later version that was to get it.
-    pub fn promise_pin(&mut self, number: u64, pin: String) {
-        self.cancel_pin(&pin, number..);
-        self.heirs.insert((number, pin));
-    }
-
-    /// The pins that a version will get.
-    pub fn pins_for(&self, number: u64) -> impl Iterator<Item = &String> {
-        let others = self.heirs.range((number, String::new())..(number + 1, String::new()));
-        self.unsaved.get(&number).into_iter().flatten().chain(others.map(|(_, pin)| pin))
-    }
-
-    fn take_pins(&mut self, number: u64) -> Vec<String> {
-        self.heirs.extract_if(.., |(heir, _)| *heir == number).map(|(_, pin)| pin).collect()
-    }
-
-    /// The newest version that will get this pin.
-    pub fn heir_of(&self, pin: &str) -> Option<u64> {
-        let by_publish = self.unsaved.iter().rfind(|(_, name)| name.as_deref() == Some(pin));
-        let other = self.heirs.iter().rfind(|(_, name)| name == pin);
-        by_publish.map(|(number, _)| *number).max(other.map(|(number, _)| *number))
-    }
-
-    /// Keeps these versions from taking a pin, since a later call has decided on it.
-    pub fn cancel_pin(&mut self, pin: &str, numbers: impl RangeBounds<u64>) {
-        self.heirs.retain(|(number, name)| name != pin || !numbers.contains(number));
-        self.unsaved.range_mut(numbers).for_each(|(_, name)| _ = name.take_if(|name| name == pin));
     }
 }
 
@@ -212,24 +183,10 @@ impl Model {
         })
     }
 
-    /// Gives a saved version the pins that wait for it, and returns the versions that had them. One that is crowded only
-    /// overtakes their earlier heirs, and becomes due for the archive.
-    pub(super) fn give_pins(&mut self, number: u64) -> Vec<u64> {
-        let pins = Vec::from_iter(self.saving.pins_for(number).cloned());
-        pins.iter().for_each(|pin| self.saving.cancel_pin(pin, ..number));
-        if self.saving.crowded.contains(&number) {
-            if !pins.is_empty() {
-                _ = self.archive_now(number);
-            }
-            return Vec::new();
-        }
-        self.saving.take_pins(number).into_iter().filter_map(|pin| self.insert_pin(pin, number)).collect()
-    }
-
     /// Gives an unsaved version its last state. Tells whether it was unsaved.
     fn settle(&mut self, number: u64, state: VersionState) -> bool {
         let Some(pin) = self.saving.unsaved.remove(&number) else { return false };
-        self.saving.heirs.extend(pin.map(|pin| (number, pin)));
+        pin.into_iter().for_each(|pin| self.saving.claims.adopt(number, pin));
         Arc::make_mut(&mut self.versions.get_mut(&number).expect("an unsaved version stays").info).state =
             state;
         (state == VersionState::Saved).then(|| self.archive_in_turn(number));

@@ -167,7 +167,8 @@ enum Pending {
     Archive(String, NodeId),
     Archived(String),
     Revert(Call, NodeId),
-    Verify(Call, NodeId),
+    Verify(verifying::Subject, NodeId),
+    Verified(verifying::Subject),
     Forecast(room::Claimant, NodeId),
     Repair(ExtentId),
     Move(ExtentId),
@@ -381,9 +382,6 @@ impl State {
             MakeRoom { group, lack } => {
                 self.room.make(step, (&self.nodes, &self.holds, &self.publishes), (call, group, &scope), lack)
             }
-            Verify { model, version } => {
-                self.verifications.begin(step, &self.nodes, &self.repair, call, (model, version))
-            }
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
             Census => self.censuses.begin(step, call),
             Clients(list) => {
@@ -465,6 +463,7 @@ impl State {
             Layout(_)
             | Awaited { .. }
             | AwaitSaved(_)
+            | Verify { .. }
             | Archiving { .. }
             | Latest { .. }
             | Versions { .. }
@@ -501,7 +500,7 @@ impl State {
     /// Refuses what would add to a catalog that is past its limit. The catalog itself can't, since the entries that an
     /// earlier release has applied must give the same result again.
     fn check_growth(&mut self, step: &mut Step, request: &CatalogRequest) -> Result<()> {
-        use catalog::Change::{MovePin, Pin};
+        use catalog::Change::{ClaimPin, MovePin, Pin};
         let check_share = |model: &str| match self.quotas_past_their_share.iter().any(|it| it.has(model)) {
             true => Err(catalog::past_its_share(model)),
             false => Ok(()),
@@ -518,7 +517,10 @@ impl State {
                 }
                 Ok(())
             }
-            CatalogRequest::Change { change: Pin { model, .. } | MovePin { model, .. }, .. } => check(model),
+            CatalogRequest::Change {
+                change: Pin { model, .. } | MovePin { model, .. } | ClaimPin { model, .. },
+                ..
+            } => check(model),
             CatalogRequest::Revert { model, .. } => check_share(model),
             _ => Ok(()),
         }
@@ -578,6 +580,10 @@ impl State {
             (Pending::Nothing, _) => {}
             (Pending::Read(call, request, scope), _) => match *request {
                 CatalogRequest::AwaitSaved(query) => self.saves.wait(step, call, query),
+                CatalogRequest::Verify { model, version, pin } => {
+                    let subject = verifying::Subject { model, version, pin };
+                    self.verifications.begin(step, (&self.nodes, &self.repair), call, subject)
+                }
                 request => step.reply(call, self.read(step, &request, &scope)),
             },
             (Pending::Answer(call, response), _) => step.reply(call, Ok(*response)),
@@ -636,8 +642,11 @@ impl State {
             (Pending::Revert(call, store), Event::Answered(ticket, result)) => {
                 self.reverts.confirmed(step, &self.nodes, &self.repair, call, (ticket, store, result))
             }
-            (Pending::Verify(call, store), Event::Answered(ticket, result)) => {
-                self.verifications.answered(step, &self.nodes, &self.repair, call, (ticket, store, result))
+            (Pending::Verify(subject, store), Event::Answered(ticket, result)) => self
+                .verifications
+                .answered(step, (&self.nodes, &self.repair), &subject, (ticket, store, result)),
+            (Pending::Verified(subject), _) => {
+                self.verifications.advance(step, (&self.nodes, &self.repair), &subject)
             }
             (Pending::Forecast(claimant, store), Event::Forecast(_, room)) => {
                 self.room.answered(step, &self.holds, claimant, store, room)
@@ -720,12 +729,13 @@ impl State {
         self.saves.tick(step, &self.nodes, &self.repair);
         self.repair.laggards = self.saves.laggards();
         self.repair.obstacles = self.saves.obstacles(step, &self.nodes);
+        self.repair.obstacles.extend(self.verifications.obstacles(step, &self.nodes));
         let catalog = step.catalog;
         self.repair.tick(step, &self.nodes, |publish| self.saves.urge(catalog, publish));
         self.rollouts.tick(step);
         self.archiving.advance(step, &self.nodes, &self.repair);
         self.reverts.settle(step, &self.nodes, &self.repair);
-        self.verifications.settle(step, &self.nodes, ..);
+        self.verifications.tick(step, (&self.nodes, &self.repair));
         self.drains.settle(step, &self.nodes);
         self.surplus.tick(step, &self.nodes, &self.publishes);
     }

@@ -118,7 +118,7 @@ impl Loss {
 pub(super) struct Repair {
     pub levelling: Levelling,
     pub absences: Absences,
-    /// The copies of unsaved versions that don't wait for their stores to count as lost.
+    /// The copies of unsaved versions, and of those that are being pinned, that don't wait for their stores to count as lost.
     pub obstacles: BTreeSet<(crate::PublishId, NodeId)>,
     /// The stores that read slowly. They are asked last, and get no chain back.
     pub laggards: BTreeSet<NodeId>,

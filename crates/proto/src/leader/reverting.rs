@@ -48,7 +48,7 @@ impl fmt::Display for Source {
     }
 }
 
-const MISPLACED: &str = "repair has yet to add a copy, or to move one to another rack";
+pub(super) const MISPLACED: &str = "repair has yet to add a copy, or to move one to another rack";
 
 /// A revert of one version, or a promotion.
 #[derive(Debug)]

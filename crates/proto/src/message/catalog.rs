@@ -172,9 +172,9 @@ pub enum CatalogRequest {
     ArchivedModels,
     /// Answered with `Launch`: the first launch of the trainer that has the model. It needs the second feature level.
     NewestLaunch { model: String },
-    /// Has the stores that are up read a version back. Answered with `Done`, also if it is gone, or with `Unconfirmed`.
-    /// It needs the second feature level.
-    Verify { model: String, version: u64 },
+    /// Has the holders read a version back, which has this pin or a claim to it. Answered with `Done`, also if the version is
+    /// gone, or with `Unconfirmed`. It needs the second feature level.
+    Verify { model: String, version: u64, pin: String },
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.

@@ -1,5 +1,6 @@
 //! Retention, pins, holds, removal and retries, on the replicated state alone.
 
+mod claims;
 mod launches;
 mod quotas;
 mod racks;

@@ -125,9 +125,9 @@ pub(super) fn applied(before: &Catalog, command: &Command, outcome: &Result<Outc
     match (command, outcome) {
         (Command::Change { request, change }, Ok(_)) if record.requests.insert(request.number) => {
             match change.clone() {
-                Change::Pin { model, version, name } | Change::MovePin { model, version, name } => {
-                    pins::ask(&model, &name, version)
-                }
+                Change::Pin { model, version, name } => pins::ask(&model, &name, version, false),
+                Change::MovePin { model, version, name } => pins::ask(&model, &name, version, true),
+                Change::ClaimPin { model, version, name } => pins::claim(&model, &name, version),
                 Change::Unpin { model, name } => pins::set(&model, &name, None),
                 Change::Remove { model, version } => {
                     super::racks::removed(before, &model, version);
@@ -135,6 +135,11 @@ pub(super) fn applied(before: &Catalog, command: &Command, outcome: &Result<Outc
                 }
                 _ => {}
             }
+        }
+        (Command::SettleMove { model, version, pin, since, loss }, _)
+            if before.models[model].unchecked_move(*version, pin) == Ok(Some(*since)) =>
+        {
+            pins::checked(model, pin, *version, loss.is_some())
         }
         (Command::Lose { publish, .. }, _) => super::racks::lost(before, *publish),
         (Command::Yield(leases), _) => note("leases yield", leases),
@@ -147,7 +152,7 @@ pub(super) fn committed(model: &str, version: &VersionInfo, command: &Command) {
     let (record, publish) = (world.judge.deletion.borrow(), version.publish);
     require!(Deletion, !record.freed.contains(&publish), "{publish:?} committed after a store had freed it");
     if let Command::Commit(commit) = command {
-        commit.options.pin.iter().for_each(|pin| pins::promise(model, pin, version.number));
+        commit.options.pin.iter().for_each(|pin| pins::promise(model, pin, version.number, false));
     }
 }
 
@@ -162,6 +167,7 @@ pub(super) fn deleted(model: &str, version: &VersionInfo, catalog: &Catalog) {
             "version {number} of {model:?} was deleted under {hold:?}"
         );
     }
+    pins::deleted(model, number);
     let pin = pins::on(model, number);
     require!(Deletion, pin.is_none(), "version {number} was deleted under the pin {pin:?}");
     let history = world.judge.history.borrow();

@@ -162,6 +162,9 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
         settled_by(command, version).inspect(|it| leaves_window(model, it, version.info.state));
     }
     racks::settle(before, after);
+    versions(before)
+        .filter(is_deleted)
+        .for_each(|(model, version)| pins::replaced(model, version.info.number));
     pins::settle();
     for (model, version) in versions(before).filter(is_deleted) {
         note("version deleted", (model, version.info.number));

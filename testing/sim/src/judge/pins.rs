@@ -1,6 +1,6 @@
 //! Where each pin has been, which tells what a call that names it may be answered with.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use reshard_proto::{Time, VersionInfo, VersionState, catalog::Model};
 
@@ -14,45 +14,92 @@ type Place = (Time, Option<u64>);
 pub(super) struct Record {
     /// By model and name, oldest first.
     places: BTreeMap<(String, String), Vec<Place>>,
-    /// The pins that publishes and users have asked for, with their models and numbers, until those are acknowledged.
-    promised: BTreeSet<(String, u64, String)>,
+    /// What publishes and users have asked for and not yet got, in the order of the log.
+    promised: Vec<Promise>,
 }
 
-pub(super) fn promise(model: &str, name: &str, version: u64) {
-    let world = world();
-    let promised = &mut world.judge.pins.borrow_mut().promised;
-    promised.retain(|(of, number, pin)| of != model || pin != name || *number < version);
-    promised.insert((model.into(), version, name.into()));
+struct Promise {
+    model: String,
+    name: String,
+    version: u64,
+    /// Whether it waits for a saved version to be read back again.
+    is_unchecked: bool,
 }
 
-/// A pin moves when its version is saved in its racks, unless a user or a later version has taken it since.
-pub(super) fn settle() {
-    let world = world();
-    let promised = world.judge.pins.borrow().promised.clone();
-    for (model, version, name) in promised {
-        if is_acknowledged(&model, version) {
-            put(&model, &name, Some(version), version + 1);
-        } else if is_read_back(&model, version) {
-            let promised = &mut world.judge.pins.borrow_mut().promised;
-            promised.retain(|(of, number, pin)| *of != model || *pin != name || *number >= version);
-        }
+impl Promise {
+    fn is(&self, model: &str, name: &str, version: u64) -> bool {
+        self.model == model && self.name == name && self.version == version
     }
 }
 
-fn is_read_back(model: &str, version: u64) -> bool {
-    super::committed(model, version).is_some_and(|it| it.info.state == VersionState::Saved)
+/// A call has asked for a pin that its version can't get at once.
+pub(super) fn promise(model: &str, name: &str, version: u64, is_unchecked: bool) {
+    let world = world();
+    let promised = &mut world.judge.pins.borrow_mut().promised;
+    promised.retain(|it| !it.is(model, name, version));
+    promised.push(Promise { model: model.into(), name: name.into(), version, is_unchecked });
+}
+
+fn find(test: impl Fn(&Promise) -> bool) -> Option<(usize, String, String, u64)> {
+    let world = world();
+    let promised = &world.judge.pins.borrow().promised;
+    let (turn, it) = promised.iter().enumerate().find(|(_, it)| test(it))?;
+    Some((turn, it.model.clone(), it.name.clone(), it.version))
+}
+
+/// A pin moves when its version is saved in its racks, unless a later call has taken it since.
+pub(super) fn settle() {
+    while let Some((turn, model, name, version)) =
+        find(|it| !it.is_unchecked && is_acknowledged(&it.model, it.version))
+    {
+        put(&model, &name, Some(version), turn);
+    }
+}
+
+/// The leader has had a version read back for a move. That decides nothing if another call has since.
+pub(super) fn checked(model: &str, name: &str, version: u64, is_lost: bool) {
+    let Some((turn, ..)) = find(|it| it.is_unchecked && it.is(model, name, version)) else { return };
+    match is_lost {
+        true => _ = world().judge.pins.borrow_mut().promised.remove(turn),
+        false => put(model, name, Some(version), turn),
+    }
+}
+
+/// Comes before [`settle`]. A version that waits for a rack may be deleted once a later one is to get its pin.
+pub(super) fn replaced(model: &str, version: u64) {
+    let world = world();
+    let promised = &mut world.judge.pins.borrow_mut().promised;
+    let newer = promised.iter().filter(|it| it.model == model && it.version > version);
+    let names = Vec::from_iter(newer.map(|it| it.name.clone()));
+    promised.retain(|it| it.is_unchecked || !names.iter().any(|name| it.is(model, name, version)));
+}
+
+/// A move keeps its version from its first moment.
+pub(super) fn deleted(model: &str, version: u64) {
+    let world = world();
+    let promised = &mut world.judge.pins.borrow_mut().promised;
+    for it in promised.extract_if(.., |it| it.model == model && it.version == version) {
+        require!(Deletion, !it.is_unchecked, "version {version} was deleted while {:?} moved to it", it.name);
+    }
 }
 
 fn is_acknowledged(model: &str, version: u64) -> bool {
-    is_read_back(model, version) && !super::racks::is_waiting(model, version)
+    super::committed(model, version).is_some_and(|it| it.info.state == VersionState::Saved)
+        && !super::racks::is_waiting(model, version)
 }
 
-/// A user has pinned a version.
-pub(super) fn ask(model: &str, name: &str, version: u64) {
-    match is_acknowledged(model, version) {
+/// A user has pinned a version, or has moved a pin with no read-back.
+pub(super) fn ask(model: &str, name: &str, version: u64, moves: bool) {
+    let is_moving = !moves && find(|it| it.is_unchecked && it.is(model, name, version)).is_some();
+    match is_acknowledged(model, version) && !is_moving {
         true => set(model, name, Some(version)),
-        false => promise(model, name, version),
+        false => claim(model, name, version),
     }
+}
+
+/// A user has asked for a move.
+pub(super) fn claim(model: &str, name: &str, version: u64) {
+    promise(model, name, version, is_acknowledged(model, version));
 }
 
 pub(super) fn check_saved(model: &Model, VersionInfo { number, state, .. }: &VersionInfo) {
@@ -62,14 +109,15 @@ pub(super) fn check_saved(model: &Model, VersionInfo { number, state, .. }: &Ver
 
 /// A user has changed a pin.
 pub(super) fn set(model: &str, name: &str, version: Option<u64>) {
-    put(model, name, version, u64::MAX);
+    put(model, name, version, usize::MAX);
 }
 
-/// The versions below `overtaken` no longer get the pin.
-fn put(model: &str, name: &str, version: Option<u64>, overtaken: u64) {
+/// The promises of this pin end, up to the one at `turn`.
+fn put(model: &str, name: &str, version: Option<u64>, turn: usize) {
     let world = world();
     let Record { places: record, promised } = &mut *world.judge.pins.borrow_mut();
-    promised.retain(|(of, number, pin)| of != model || pin != name || *number >= overtaken);
+    let earlier = ..turn.saturating_add(1).min(promised.len());
+    promised.extract_if(earlier, |it| it.model == model && it.name == name).for_each(drop);
     let places = record.entry((model.into(), name.into())).or_insert_with(|| vec![(Time::ZERO, None)]);
     if places.last().and_then(|(_, last)| *last).zip(version).is_some_and(|(from, to)| to < from) {
         note("pin moved back", (model, name));

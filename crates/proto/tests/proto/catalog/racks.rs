@@ -16,7 +16,7 @@ fn with_racks() -> Subject {
     subject
 }
 
-fn pinned() -> PublishOptions {
+pub(super) fn pinned() -> PublishOptions {
     PublishOptions { pin: Some("best".into()), move_pin: true, ..Default::default() }
 }
 
@@ -157,4 +157,18 @@ fn a_loss_takes_the_versions_that_wait_for_a_rack_and_no_acknowledged_one() {
         assert_refused(subject.catalog.is_saved(MODEL, number, None), Lost, "it is gone");
     }
     assert_eq!((subject.stored(), subject.best(), subject.is_saved(1)), (vec![1], None, Ok(true)));
+}
+
+#[test]
+fn a_lost_version_takes_no_other_versions_pin_with_it() {
+    for (first, second) in [(2, 3), (3, 2)] {
+        let mut subject = with_racks();
+        subject.retain(3).unwrap();
+        (0..2).for_each(|_| _ = subject.publish(Default::default()).unwrap());
+        [first, second].into_iter().for_each(|version| subject.claim(version));
+        let publish = PublishId { group: 1, sequence: second - 1 };
+        subject.catalog.apply(Command::Lose { publish, reason: "it is gone".into() }).unwrap();
+        subject.change(Change::RemoveNode(NodeId(3))).unwrap();
+        assert_eq!(subject.best(), Some(first));
+    }
 }

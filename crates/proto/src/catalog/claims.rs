@@ -1,0 +1,194 @@
+//! The pins that versions are yet to get. `journal/claims-on-pins.md` has the reasons.
+//!
+//! A call that can't name its version at once logs a *claim*, which keeps the version. Claims to one pin are in the order of
+//! the log. One that is fulfilled ends those before it, and one that fails ends no other.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::{Range, RangeBounds},
+};
+
+use reshard_base::{Error, Result, wire::is_default};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Model, saving::Saving};
+use crate::Selector;
+
+/// How many of a model's refused moves are remembered, for callers that ask late.
+const REFUSALS_KEPT: usize = 256;
+
+/// A claim's place in the log: the model's latest version then, and the number of the call. A publish has 0 for that.
+type Turn = (u64, u64);
+
+/// A version's number, and a pin.
+type Key = (u64, String);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Claim {
+    turn: Turn,
+    /// The call since which it waits for a saved version to be read back. Without one, it waits for its version's saving.
+    unchecked_since: Option<u64>,
+    /// Whether a newer crowded version has a later claim. This one then keeps nothing, so a lost rack doesn't stop retention.
+    is_overtaken: bool,
+}
+
+/// A model's claims, apart from those of its unsaved versions' own publishes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Claims {
+    waiting: BTreeMap<Key, Claim>,
+    /// How many calls have made one.
+    calls: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    refused: VecDeque<(Key, Error)>,
+}
+
+fn on(number: u64) -> Range<Key> {
+    (number, String::new())..(number + 1, String::new())
+}
+
+impl Claims {
+    /// Takes over a publish's claim, when its version is no longer unsaved.
+    pub fn adopt(&mut self, number: u64, pin: String) {
+        self.waiting.entry((number, pin)).or_insert(Claim { turn: (number, 0), ..Claim::default() });
+    }
+
+    /// A call has asked for this pin again, or has set it.
+    pub fn forget_refusal(&mut self, number: u64, pin: &str) {
+        self.refused.retain(|((refused, name), _)| *refused != number || name != pin);
+    }
+}
+
+impl Saving {
+    /// The pins that keep a version until it gets them.
+    pub fn pins_for(&self, number: u64) -> impl Iterator<Item = &String> {
+        let others = self.claims.waiting.range(on(number)).filter(|(_, claim)| !claim.is_overtaken);
+        self.unsaved.get(&number).into_iter().flatten().chain(others.map(|((_, pin), _)| pin))
+    }
+
+    /// The versions with a claim to this pin.
+    fn heirs(&self, pin: &str) -> impl Iterator<Item = (Turn, u64)> {
+        let by_publish = self.unsaved.iter().filter(move |(_, name)| name.as_deref() == Some(pin));
+        let others = self.claims.waiting.iter().filter(move |((_, name), _)| name == pin);
+        let others = others.map(|((number, _), claim)| (claim.turn, *number));
+        by_publish.map(|(number, _)| ((*number, 0), *number)).chain(others)
+    }
+
+    /// The version with the last claim to this pin.
+    pub fn heir_of(&self, pin: &str) -> Option<u64> {
+        self.heirs(pin).max().map(|(_, number)| number)
+    }
+
+    /// Ends the claims of these turns, since a later call has decided on the pin.
+    pub fn cancel_pin(&mut self, pin: &str, turns: impl RangeBounds<Turn>) {
+        self.claims.waiting.retain(|(_, name), claim| name != pin || !turns.contains(&claim.turn));
+        for (number, name) in &mut self.unsaved {
+            name.take_if(|name| name == pin && turns.contains(&(*number, 0)));
+        }
+    }
+
+    /// Ends a version's claims, and returns their pins.
+    pub fn take_pins(&mut self, number: u64) -> Vec<String> {
+        let taken = self.claims.waiting.extract_if(on(number), |_, _| true);
+        let pins = Vec::from_iter(taken.map(|((_, pin), _)| pin));
+        pins.iter().for_each(|pin| self.note_overtaken(pin));
+        pins
+    }
+
+    fn note_overtaken(&mut self, pin: &str) {
+        let mut last_of_newer = None;
+        for ((number, _), claim) in self.claims.waiting.iter_mut().rev().filter(|((_, it), _)| it == pin) {
+            claim.is_overtaken = claim.unchecked_since.is_none() && Some(claim.turn) < last_of_newer;
+            last_of_newer = last_of_newer.max(self.crowded.contains(number).then_some(claim.turn));
+        }
+    }
+}
+
+impl Model {
+    /// The moves that wait for a saved version to be read back: the version and the pin.
+    pub fn unchecked_moves(&self) -> impl Iterator<Item = (u64, &String)> {
+        let unchecked = self.saving.claims.waiting.iter().filter(|(_, it)| it.unchecked_since.is_some());
+        unchecked.map(|((number, pin), _)| (*number, pin))
+    }
+
+    /// The call since which such a move waits, if it does, or why it was refused.
+    pub fn unchecked_move(&self, number: u64, pin: &str) -> Result<Option<u64>> {
+        let (Claims { waiting, refused, .. }, key) = (&self.saving.claims, (number, pin.to_owned()));
+        match refused.iter().find(|(it, _)| *it == key) {
+            Some((_, refusal)) => Err(refusal.clone()),
+            None => Ok(waiting.get(&key).and_then(|claim| claim.unchecked_since)),
+        }
+    }
+
+    /// The versions that a change of this pin may let go.
+    pub(super) fn kept_by(&self, pin: &str) -> Vec<u64> {
+        self.saving.heirs(pin).map(|(_, number)| number).chain(self.pins.get(pin)).collect()
+    }
+
+    /// Has a version get a pin once it is acknowledged, or, if it is already, once it has been read back again.
+    pub(super) fn claim_pin(&mut self, number: u64, pin: String) -> Result<()> {
+        self.resolve(&Selector::Number(number))?;
+        let is_acknowledged = self.is_acknowledged(number);
+        let claims = &mut self.saving.claims;
+        claims.forget_refusal(number, &pin);
+        claims.calls += 1;
+        let claim = claims.waiting.entry((number, pin)).or_default();
+        (claim.turn, claim.is_overtaken) = ((self.latest, claims.calls), false);
+        // A caller that repeats its call after each timeout doesn't make the read-back start over.
+        claim.unchecked_since = claim.unchecked_since.or(is_acknowledged.then_some(claims.calls));
+        if self.awaits_racks(number) {
+            self.give_pins(number);
+        }
+        Ok(())
+    }
+
+    /// Gives a version that has just been saved its pins, and returns the versions that those kept. One that is crowded
+    /// only overtakes their older heirs, and becomes due for the archive.
+    pub(super) fn give_pins(&mut self, number: u64) -> Vec<u64> {
+        let pins =
+            Vec::from_iter(self.saving.claims.waiting.range(on(number)).map(|((_, it), _)| it.clone()));
+        if !self.saving.crowded.contains(&number) {
+            return pins.into_iter().flat_map(|pin| self.fulfil(number, pin)).collect();
+        }
+        pins.iter().for_each(|pin| self.saving.note_overtaken(pin));
+        if !pins.is_empty() {
+            _ = self.archive_now(number);
+        }
+        Vec::new()
+    }
+
+    /// Returns the versions that the pin kept.
+    fn fulfil(&mut self, number: u64, pin: String) -> Vec<u64> {
+        let (kept, turn) = (self.kept_by(&pin), self.saving.claims.waiting[&(number, pin.clone())].turn);
+        self.saving.cancel_pin(&pin, ..=turn);
+        self.insert_pin(pin, number);
+        kept
+    }
+
+    fn refuse_move(&mut self, key: Key, refusal: Error) {
+        let Claims { waiting, refused, .. } = &mut self.saving.claims;
+        waiting.remove(&key);
+        refused.push_back((key, refusal));
+        refused.drain(..refused.len().saturating_sub(REFUSALS_KEPT));
+    }
+}
+
+impl Catalog {
+    /// Decides a move, unless another call has since.
+    pub(super) fn settle_move(
+        &mut self,
+        name: &str,
+        key: Key,
+        since: u64,
+        loss: Option<Error>,
+    ) -> Result<()> {
+        let (refusal, number) = (loss.or(self.check_unfinished(name).err()), key.0);
+        self.edit(name, |model| {
+            if model.unchecked_move(number, &key.1) != Ok(Some(since)) {
+                return Ok(Vec::new());
+            }
+            let Some(refusal) = refusal else { return Ok(model.fulfil(number, key.1)) };
+            model.refuse_move(key, refusal);
+            Ok(vec![number])
+        })
+    }
+}

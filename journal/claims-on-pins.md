@@ -1,0 +1,46 @@
+# Claims on pins
+
+## The problem
+
+A pin can't always name its version at once. An unsaved version may yet be lost, and a saved one may be damaged. Three orders of the steps had each lost data.
+
+| Order | What went wrong |
+|---|---|
+| Move the name, then read back | [Retention deleted the sound version](bugs/failed-pin-move-deletes-the-sound-version.md) before the call raised `Lost`. |
+| Read back under a lease, then move the name | [A timeout let the version go](bugs/interrupted-pin-move-loses-its-version.md), and [a slow move undid later calls](bugs/earlier-pin-move-undoes-a-later-one.md). |
+| For an unsaved version: promise it the name, and cancel the promises to newer ones | [Its loss left nobody with the name](bugs/lost-pin-cancels-a-publishs-pin.md). |
+
+The second was the fix for the first. Its wrong guess was that a call which hasn't returned has promised nothing. But the manual promises the version from the call's start, and the log's order decided nothing any more.
+
+## The rule
+
+A call that can't name its version at once logs a *claim*, which keeps the version. Claims to one pin are in the order of the log. One that is fulfilled ends those before it, and one that fails ends no other. `unpin` ends them all.
+
+A claim on an unsaved version is fulfilled by its saving. For a saved one the leader has the holders read it back, and logs the verdict. A new leader finds the claims in the catalog, so the caller may die. The verdict names the call that it is for, so it can't decide a later one.
+
+Other options, none of them built:
+
+| Option | Why not |
+|---|---|
+| Move the name at once, keep the old version, and move back after a loss | Followers would be sent to a version that can't be read. |
+| Read back first, then log the move only if the pin is unchanged | It mends the order, but a timeout still keeps nothing. And a trainer that moves the pin in each step would starve every rollback. |
+| Log the claim, and let the client log the verdict | After a timeout the version would be kept for ever, without its name. |
+
+## A rack that is away
+
+A trainer may move a pin in each step while no version can be acknowledged. If each claim kept its version, the disks would fill. Such claims used to be cancelled by the next one, which is the third row above in another form.
+Now a claim only stops keeping its version once a newer one that has been read back has a later claim. If its version is still there when it is acknowledged, it gets the name.
+
+## Stores that are down
+
+The read-back used to pass over a store that was [down](bugs/pin-returns-while-no-store-has-a-copy.md) or [slow](bugs/pin-ignores-damage-that-a-slow-disk-reports.md), since waiting would let one sick disk stop every rollback. That took the name's move and the call's return for one moment. They are now two:
+
+- The name moves once each part has a sound copy, and no working store has an unsound one. A rollback therefore takes effect with a store or a rack away.
+- The call returns once all copies are sound and in their racks. Repair replaces a holder that it waits for, as for a wait for saving.
+
+The leader remembers which copies have passed while anyone waits, so the sound stores read once, however long another is away.
+
+## What it costs
+
+A move to a saved version takes two entries, where the lease and the move took three. With two stores and one down, or with one of two racks away, `pin` ends in `Timeout` although the pin is set.
+Between the name's move and the call's return, the old version may be gone while the new one has one proven copy.
