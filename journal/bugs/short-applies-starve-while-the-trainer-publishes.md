@@ -14,12 +14,12 @@ A worker whose arrays had been overwritten looped over `stage(after=v)` and `app
 
 ## Fix
 
-That fix was undone.
+That fix was undone. Its successor stages the newer version whole, so that its `apply` has nothing to pull.
 
 ## Test
 
-None of its own. The other bug's expected failure shows that the work is kept.
+`test_a_loop_of_short_applies_gets_a_fresh_version_though_each_is_overtaken` in `python/tests/faults/test_polling.py`. With the undone fix it gets no version in 20 rounds.
 
 ## Cost
 
-The other bug is open again.
+That of the other fix.

@@ -14,15 +14,19 @@ A staged version that is closed in the middle of a pull is kept for the next cal
 
 ## Fix
 
-Open. One fix used such work again only once the catalog had said that it was still the answer. That [starved a loop of short applies](short-applies-starve-while-the-trainer-publishes.md), which takes no fault, so it was undone.
-This bug takes an outage, its bytes are exact, and the next call gives the newest version.
+The next call asks the catalog. If the closed version is still the answer, it continues that pull. Otherwise it stages the newer one **whole**, since the unfinished pull has shown that the arrays don't fit the patches.
+Its `apply` then needs no network, however short its timeout. A `fetch` that times out has returned nothing, so its watch goes on as before.
 
-A fresh answer and that loop's progress can both hold only if a newer version can build on the unfinished pull of an older one.
+| Option | Verdict |
+|---|---|
+| Ask, and stage the newer version as patches | Built and undone. Each version needed the pull from its start, which [starved a loop of short applies](short-applies-starve-while-the-trainer-publishes.md). |
+| Build the newer version on the unfinished pull | It was thought to be the only way. Not built: it must take one patch off the pulled pieces and put another on, and a pull may also end as a whole buffer. |
+| **Ask, and move the pull into `stage`** | Chosen. `stage` is a watch, so short calls make progress there without an old answer. |
 
 ## Test
 
-`test_a_stage_that_was_closed_after_a_timeout_is_not_the_next_calls_answer` in `python/tests/faults/test_polling.py` is expected to fail.
+`test_a_stage_that_was_closed_after_a_timeout_is_not_the_next_calls_answer` and the test after it, in `python/tests/faults/test_polling.py`.
 
 ## Cost
 
-None.
+After such a close, the next call asks the catalog once more. If a newer version has come, the reader takes its whole view once, though only a piece may have been lacking.

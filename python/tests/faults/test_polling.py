@@ -5,7 +5,6 @@ from functools import partial
 
 import numpy as np
 import pytest
-from known import known_bug
 
 import reshard
 
@@ -69,7 +68,6 @@ def test_no_poll_waits_for_a_slow_catalog(make_cluster, has_node):
         reader.fetch(after=0, timeout=0.1)
 
 
-@known_bug("stage-after-gives-an-old-version")
 def test_a_stage_that_was_closed_after_a_timeout_is_not_the_next_calls_answer(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"]).up()
     store, weights = cluster.connect(), np.random.default_rng(0).integers(0, 255, 1 << 17, np.uint8)
@@ -93,3 +91,26 @@ def test_a_stage_that_was_closed_after_a_timeout_is_not_the_next_calls_answer(ma
     assert elsewhere.publish().wait(PATIENCE) == 3
     with reader.stage(after=1, timeout=PATIENCE) as staged:
         assert staged.version == 3
+
+
+@pytest.mark.parametrize("has_node", [False, True])
+def test_a_loop_of_short_applies_gets_a_fresh_version_though_each_is_overtaken(make_cluster, has_node):
+    cluster = make_cluster(["catalog", "store", "store", "stager"]).up()
+    store = reshard.connect(cluster.url, socket=cluster.hosts[3].socket, node=has_node, timeout=PATIENCE)
+    weights = np.random.default_rng(0).integers(0, 255, 1 << 17, np.uint8)
+    array = np.zeros_like(weights)
+    writer = cluster.connect().writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
+    reader = store.reader("m", [reshard.Shard("w", array)])
+    assert reader.fetch(writer.publish().wait(PATIENCE), timeout=PATIENCE) == 1
+    array[:] = 0
+    for _ in range(20):
+        weights[::97] += 1
+        newest = writer.publish().wait(PATIENCE)
+        with reader.stage(after=1, timeout=PATIENCE) as staged, contextlib.suppress(reshard.Timeout):
+            assert staged.version == newest
+            staged.apply(timeout=0)
+            break
+    assert reader.version == newest and np.array_equal(array, weights)
+    weights[::97] += 1
+    assert reader.fetch(writer.publish().wait(PATIENCE), timeout=PATIENCE) == newest + 1
+    assert reader.last_read.reason is None and np.array_equal(array, weights)

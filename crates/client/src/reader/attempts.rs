@@ -59,6 +59,8 @@ enum Outcome {
         confirmation: Option<Box<Held>>,
         keeps_loan: bool,
     },
+    /// A call has given this, which ended its watch. It was then closed while it pulled what the arrays lack.
+    Closed(Arc<Stage>),
     Failed(Error, Tried),
     /// It took this long. The node has the version whole, and may use its room if another read needs it.
     LeftWithNode(Duration),
@@ -78,13 +80,14 @@ impl Outcome {
     fn needs_confirming(&self, selector: &Selector) -> bool {
         match (self, selector) {
             (Self::Failed(_, Tried::First), _) | (Self::Failed(..), Selector::Number(_)) => true,
+            (Self::Closed(_), _) => true,
             _ => !is_watch(selector),
         }
     }
 
     fn presence(&self) -> Option<&Arc<Presence>> {
         match self {
-            Self::Staged { stage, .. } => Some(&stage.presence),
+            Self::Staged { stage, .. } | Self::Closed(stage) => Some(&stage.presence),
             Self::Failed(_, Tried::Again(presence)) => Some(presence),
             _ => None,
         }
@@ -282,6 +285,7 @@ impl Attempts {
                     stage.presence.set_parked(false);
                     break Ok((stage, confirmation.map(|held| *held)));
                 }
+                Outcome::Closed(_) => unreachable!("no call has the number 0, so this was confirmed"),
                 Outcome::Failed(error, _) if self.makes_room_after(&error) => begin(Duration::ZERO),
                 Outcome::Failed(error, _) => break Err(error),
             };
@@ -301,6 +305,15 @@ impl Attempts {
     pub fn set_aside(&self, stage: Arc<Stage>) {
         let (selector, keeps_loan) = (stage.selector.clone(), is_watch(&stage.selector));
         drop(self.errand(0, &selector, ready(Outcome::Staged { stage, confirmation: None, keeps_loan })));
+    }
+
+    /// The same for one that a call has returned, and whose pull is unfinished. The next call takes it only if it is still
+    /// the answer. A number always is.
+    pub fn set_aside_closed(&self, stage: Arc<Stage>) {
+        match stage.selector.clone() {
+            Selector::Number(_) => self.set_aside(stage),
+            selector => drop(self.errand(0, &selector, ready(Outcome::Closed(stage)))),
+        }
     }
 
     fn errand(
@@ -329,7 +342,7 @@ impl Attempts {
         }
         let (stager, key, selector) = (self.stager.clone(), selector, selector.clone());
         let attempt = async move {
-            let staged = stager.attempt(&selector, preferred, tenure).await;
+            let staged = stager.attempt(&selector, preferred, tenure, None).await;
             stager.outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), Tried::First)
         };
         self.errand(call, key, attempt)
@@ -356,8 +369,11 @@ impl Stager {
         // The question must not wait for a pin that has moved back, or it would keep the earlier version held.
         let (question, unwanted) = match &selector {
             Selector::Changed(pin, from) => (Selector::Pin(pin.clone()), Some(*from)),
+            Selector::After(_) if matches!(earlier, Outcome::Closed(_)) => (Selector::Latest, None),
             other => (other.clone(), None),
         };
+        // As patches, each newer version would need that pull from its start, and a loop of short applies would starve.
+        let whole_for = if let Outcome::Closed(stage) = &earlier { stage.pulled_for() } else { None };
         let told = self.told();
         let held = match Held::take(&self.source.store, &self.source.wanted.model, question, true).await {
             Ok(held) => Some(held).filter(|held| Some(held.version().number) != unwanted),
@@ -368,7 +384,7 @@ impl Stager {
         let meant = held.as_ref().map(|held| (held.version().publish, held.version().number));
         let number = meant.map(|(_, number)| number);
         match earlier {
-            Outcome::Staged { stage, .. }
+            Outcome::Staged { stage, .. } | Outcome::Closed(stage)
                 if meant == Some((stage.hold.version.publish, stage.hold.version.number)) =>
             {
                 return Outcome::Staged { stage, confirmation: held.map(Box::new), keeps_loan: false };
@@ -380,22 +396,24 @@ impl Stager {
             stale => drop((stale, held)),
         }
         let again = |number| Tried::Again(self.presence(number, Instant::now(), told));
-        let tried = number.map_or(Tried::First, again);
-        self.outcome(self.attempt(&selector, None, tenure).await, tried)
+        let tried = number.filter(|_| whole_for.is_none()).map_or(Tried::First, again);
+        self.outcome(self.attempt(&selector, None, tenure, whole_for).await, tried)
     }
 
     fn presence(&self, number: u64, since: Instant, told: u64) -> Arc<Presence> {
         Arc::new(Presence::new(&self.source.store, &self.source.wanted.model, number, since, told))
     }
 
+    /// `whole_for` is a reason to do without the reader's base.
     async fn attempt(
         &self,
         selector: &Selector,
         preferred: Option<u64>,
         tenure: Tenure,
+        whole_for: Option<Relapse>,
     ) -> Result<Arc<Stage>> {
         let (Self { source, standing, .. }, told) = (self, self.told());
-        let (hold, supply) = Box::pin(self.bring_readable(selector, preferred, tenure)).await?;
+        let (hold, supply) = Box::pin(self.bring_readable(selector, preferred, tenure, whole_for)).await?;
         let is_dense = matches!(&supply, Supply::Whole(whole) if whole.is_dense);
         let is_large = is_dense || hold.version.changed_fraction() > Some(MOSTLY_CHANGED);
         if is_large && standing.last_read.lock().is_some() && hold.bound.narrows {
@@ -422,6 +440,7 @@ impl Stager {
         selector: &Selector,
         mut preferred: Option<u64>,
         tenure: Tenure,
+        whole_for: Option<Relapse>,
     ) -> Result<(Arc<Hold>, Supply)> {
         let Self { source, standing, moving_on, .. } = self;
         loop {
@@ -433,8 +452,10 @@ impl Stager {
                 held_as: &preferred.map_or_else(|| selector.clone(), Selector::Number),
                 selector,
                 is_own: tenure > Tenure::Lease,
-                base: &|| standing.base(),
-                relapse: (source.session().delta && !standing.keeps_base()).then_some(Relapse::AllDense),
+                base: &|| standing.base().filter(|_| whole_for.is_none()),
+                relapse: (source.session().delta && !standing.keeps_base())
+                    .then_some(Relapse::AllDense)
+                    .or(whole_for),
                 held: &Mutex::new(preferred.take()),
             };
             let error = match source.stage(&request).await {

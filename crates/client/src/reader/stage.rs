@@ -37,6 +37,16 @@ pub(super) enum Lack {
     Everything(Relapse),
 }
 
+impl Lack {
+    fn reason(&self) -> Relapse {
+        match self {
+            Self::Pieces(.., why) | Self::Everything(why) => *why,
+            Self::Damaged(..) => Relapse::SpillFailed,
+            Self::PatchesFrom(_) => Relapse::MovedOn,
+        }
+    }
+}
+
 /// How far the checks since the last write have come.
 #[derive(Clone)]
 pub(super) struct Progress {
@@ -70,6 +80,7 @@ pub(super) struct Stage {
     pub mirror: Mutex<Option<Arc<Mirror>>>,
     progress: Mutex<Option<Progress>>,
     pulls: Errands<Runner, Result<Progress>>,
+    pulled_for: Mutex<Option<Relapse>>,
 }
 
 impl Stage {
@@ -92,6 +103,7 @@ impl Stage {
             mirror: Mutex::default(),
             progress: Mutex::default(),
             pulls: Errands::default(),
+            pulled_for: Mutex::default(),
         }
     }
 
@@ -109,6 +121,11 @@ impl Stage {
     /// Whether a call has left a pull unfinished.
     pub fn is_pulling(&self) -> bool {
         !self.pulls.is_empty()
+    }
+
+    /// Why the last pull was needed.
+    pub fn pulled_for(&self) -> Option<Relapse> {
+        *self.pulled_for.lock()
     }
 
     /// Whether all that it has is a buffer which the node lends, and would lend again with no pulling.
@@ -137,6 +154,7 @@ impl Stage {
             true => Selector::Number(hold.version.number),
             false => self.selector.clone(),
         };
+        *self.pulled_for.lock() = Some(lack.reason());
         let pull = self.pulls.resume(environment, &runner).unwrap_or_else(|| {
             let (source, meter, selector, from) =
                 (source.clone(), self.meter.clone(), selector.clone(), from.clone());
@@ -161,26 +179,26 @@ impl Stage {
 }
 
 async fn pull(source: &Source, read @ (hold, _): Read<'_>, lack: Lack, meter: &Meter) -> Result<Supply> {
-    let count_pieces =
-        |pieces: &[usize], why| meter.add(hold.bound.bytes_of(pieces.iter().copied()), Some(why));
-    let (base, why) = match lack {
-        Lack::Pieces(patches, pieces, why) => {
+    let why = lack.reason();
+    let count_pieces = |pieces: &[usize]| meter.add(hold.bound.bytes_of(pieces.iter().copied()), Some(why));
+    let base = match lack {
+        Lack::Pieces(patches, pieces, _) => {
             let supply = source.mend(read, patches.reopen(), &pieces, why).await?;
             match &supply {
-                Supply::Patches(_) => count_pieces(&pieces, why),
+                Supply::Patches(_) => count_pieces(&pieces),
                 Supply::Whole(_) => meter.add_supply(hold, &supply, why),
             }
             return Ok(supply);
         }
         Lack::Damaged(whole, pieces) => match source.pull_damaged(read, &whole, &pieces).await? {
             Some(pulled) => {
-                count_pieces(&pieces, Relapse::SpillFailed);
+                count_pieces(&pieces);
                 return whole.mend(&pieces, pulled).map(|()| Supply::Whole(whole));
             }
-            None => (None, Relapse::SpillFailed),
+            None => None,
         },
-        Lack::PatchesFrom(base) => (Some(base), Relapse::MovedOn),
-        Lack::Everything(why) => (None, why),
+        Lack::PatchesFrom(base) => Some(base),
+        Lack::Everything(_) => None,
     };
     source.stage_again(read, base, why).await.inspect(|supply| meter.add_supply(hold, supply, why))
 }

@@ -42,7 +42,7 @@ pub enum Writing<'a> {
 }
 
 /// A version that is held, and whose view, or the changes to it, are on this host and verified. Dropping it releases
-/// both, unless its last call timed out: it is then [set aside](Self::set_aside).
+/// both, unless its last call timed out: the next `stage` then continues its pull, if it is still the answer.
 pub struct Staged {
     source: Arc<Source>,
     standing: Arc<Standing>,
@@ -103,8 +103,12 @@ impl Staged {
     /// Has the reader keep this version for its next `stage` or `fetch` with the same selector, as it does when a call
     /// times out. It is for a replica's rank whose vote has failed because another rank was slower.
     pub fn set_aside(&self) {
+        self.hand_back(Attempts::set_aside);
+    }
+
+    fn hand_back(&self, keep: fn(&Attempts, Arc<Stage>)) {
         if let Some(attempts) = self.attempts.upgrade().filter(|_| !self.stage.is_unreadable.load(Relaxed)) {
-            attempts.set_aside(self.stage.clone());
+            keep(&attempts, self.stage.clone());
         }
     }
 
@@ -380,7 +384,8 @@ impl Drop for Staged {
             // What was pulled there can't outlast its runtime.
             self.stage.forget_progress();
         } else if self.stage.is_pulling() {
-            self.set_aside();
+            let is_a_fetchs = self.stage.gives_way.load(Relaxed);
+            self.hand_back(if is_a_fetchs { Attempts::set_aside } else { Attempts::set_aside_closed });
         }
     }
 }
