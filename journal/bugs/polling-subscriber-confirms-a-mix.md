@@ -15,13 +15,17 @@ A call takes its turn before it lends the reader the tensors. Another thread's c
 
 ## Fix
 
-**Open.** [The sums for roll calls were undone](killed-reader-leaves-shared-arrays-mixed.md#an-attempt-that-was-undone), so `wait_applied` always counts such a reader, which is that older bug.
-The gap in `version` is older than those sums, and no fix for it has been tried. Between calls `version` is right.
+`version` no longer depends on what another call is doing. A subscriber gives the check its own list of tensors, from its weak references. If another thread has the arrays, the check reads them through a second view.
+It still takes [a turn at the memory](../shared-memory.md), which no call keeps while it waits for the network, and reads the expected sums within that turn. Turns now go in order, so a loop over `version` starves no write.
+
+Answering `None` whenever a call is running would have been simpler, but a polling subscriber would then hardly ever have a version.
+
+`wait_applied` still counts such a reader, which is [an older bug](killed-reader-leaves-shared-arrays-mixed.md).
 
 ## Test
 
-`test_nor_does_one_whose_call_has_just_begun_in_another_thread` in `python/tests/torch_sync/test_other_mappings.py`, and `test_the_list_names_no_version_for_arrays_that_another_has_half_written` in `python/tests/test_shared_arrays.py`. Both are expected to fail.
+`test_nor_does_one_whose_call_has_just_begun_in_another_thread` and the test after it, in `python/tests/torch_sync/test_other_mappings.py`. `test_a_mix_shows_while_another_threads_apply_waits_for_the_stores` in `python/tests/test_shared_arrays.py`.
 
 ## Cost
 
-None.
+For shared arrays, `version` waits for a write that another thread has begun, and a write waits for one sum. Private arrays pay nothing.

@@ -1,8 +1,10 @@
 """`version` is true of arrays that another process can write."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
-from faults.rig import publish
+from faults.rig import publish, until
 from known import known_bug
 
 import reshard
@@ -47,6 +49,28 @@ def test_strided_shards_with_overlapping_boxes_are_watched_without_their_gaps(st
         view[-1, -1] *= -1
         assert reader.version is None
         view[-1, -1] *= -1
+
+
+def test_a_mix_shows_while_another_threads_apply_waits_for_the_stores(own_cluster, model, tmp_path):
+    shared, weights = np.memmap(tmp_path / "weights", np.int32, "w+", shape=1 << 16), np.arange(1 << 16)
+    with reshard.connect() as store, ThreadPoolExecutor() as pool:
+        writer = store.writer(model, [reshard.Shard("w", weights := weights.astype(np.int32))])
+        reader = store.reader(model, [reshard.Shard("w", shared)])
+        reader.fetch(writer.publish().wait())
+        weights[::100] += 1
+        with reader.stage(writer.publish().wait()) as staged:
+            shared[:512] += 7
+
+            def has_the_arrays():
+                with pytest.raises(reshard.Timeout) as raised:
+                    staged.apply(timeout=0)
+                return "another thread" in str(raised.value)
+
+            with own_cluster.paused():
+                applying = pool.submit(staged.apply)
+                until(has_the_arrays, "the other thread's call")
+                assert reader.version is None
+            assert applying.result() == reader.version == 2
 
 
 @known_bug("killed-reader-leaves-shared-arrays-mixed", certain=True)

@@ -27,14 +27,16 @@ pub(crate) struct Turns {
 
 #[derive(Default)]
 struct Ledger {
-    /// A forked child inherits its parent's, which never end there.
-    taken: Vec<(Creator, Spans)>,
+    /// Those that are taken or waited for, in order. A forked child inherits its parent's, which never end there.
+    queue: Vec<(Creator, u64, Spans)>,
+    last_ticket: u64,
     watches: Vec<Weak<Watch>>,
 }
 
 /// The right to read and write some arrays. It is never kept across a wait for the network.
 pub(crate) struct Turn<'a> {
     turns: &'a Turns,
+    ticket: u64,
     spans: Spans,
 }
 
@@ -49,15 +51,17 @@ impl Turns {
         environment.global()
     }
 
-    /// Blocks until no other turn reaches into these arrays. The caller won't write them.
+    /// Blocks until no earlier turn reaches into these arrays, so a loop of sums starves no write. The caller won't write them.
     pub fn to_read(&self, memory: &dyn ViewMemory) -> Turn<'_> {
         let (spans, mut ledger) = (memory.spans(), self.ledger.lock());
-        ledger.taken.retain(|(creator, _)| creator.is_current());
-        while ledger.taken.iter().any(|(_, other)| meet(other, &spans)) {
+        ledger.queue.retain(|(creator, ..)| creator.is_current());
+        ledger.last_ticket += 1;
+        let ticket = ledger.last_ticket;
+        ledger.queue.push((Creator::current(), ticket, spans.clone()));
+        while ledger.queue.iter().any(|(_, its, other)| *its < ticket && meet(other, &spans)) {
             self.turn_ended.wait(&mut ledger);
         }
-        ledger.taken.push((Creator::current(), spans.clone()));
-        Turn { turns: self, spans }
+        Turn { turns: self, ticket, spans }
     }
 
     /// The same for a caller that may write them.
@@ -95,7 +99,7 @@ impl Turn<'_> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.turns.ledger.lock().taken.retain(|(_, spans)| !Arc::ptr_eq(spans, &self.spans));
+        self.turns.ledger.lock().queue.retain(|(_, ticket, _)| *ticket != self.ticket);
         self.turns.turn_ended.notify_all();
     }
 }

@@ -38,6 +38,12 @@ struct Seen {
     is_foreign: bool,
 }
 
+impl Seen {
+    fn raw(&self) -> RawArray {
+        RawArray { data: self.geometry.address as *mut u8, strides: self.geometry.strides.to_vec() }
+    }
+}
+
 enum Pointers {
     Sources(Source),
     /// Two threads may apply at once.
@@ -76,11 +82,7 @@ impl Arrays {
             .iter()
             .map(|entry| examine(entry, writable.then_some(&read_only), &lent))
             .collect::<PyResult<_>>()?;
-        let raw = |Seen { geometry, .. }: &Seen| RawArray {
-            data: geometry.address as *mut u8,
-            strides: geometry.strides.to_vec(),
-        };
-        let raw = seen.iter().map(raw).collect();
+        let raw = seen.iter().map(Seen::raw).collect();
         let foreign = seen.iter().filter(|seen| seen.is_foreign).count();
         // SAFETY: the shards were made from these arrays. The pointers are only reached through `Locked`,
         // which shows that they are still right and keeps their memory in place. As with NumPy's own
@@ -203,13 +205,36 @@ impl Arrays {
 
     /// Checks that no array has changed, and keeps their memory in place until the lenders are dropped.
     pub fn lock<'py>(&self, py: Python<'py>) -> PyResult<(Locked<'_>, Vec<Lender<'py>>)> {
-        let mut round = Round::new(self.lent.bind(py));
+        Ok((Locked(&self.pointers), self.borrow(self.lent.bind(py))?))
+    }
+
+    /// Whether these are a reader's shared arrays, and something else has written them. It doesn't wait for another
+    /// thread's call, which may be waiting for the stores. So `lent` has the tensors, if any are lent for each call.
+    pub fn are_overwritten(&self, reader: &reshard_client::Reader, lent: &Bound<'_, PyList>) -> bool {
+        if !reader.shares_arrays() || self.watched.iter().any(Watched::is_on_device) {
+            return false;
+        }
+        let (Pointers::Destinations(memory), Ok(_lenders)) = (&self.pointers, self.borrow(lent)) else {
+            return false;
+        };
+        lent.py().detach(|| match memory.try_lock() {
+            Ok(memory) => reader.finds_overwritten(&*memory),
+            Err(_) => {
+                // SAFETY: the shards were made from these arrays, which are on the host and are kept in place by the
+                // lenders. They are only read, in a turn that keeps this process's writes off them.
+                let second =
+                    unsafe { Destinations::strided(&self.shards, self.seen.iter().map(Seen::raw).collect()) };
+                second.is_ok_and(|memory| reader.finds_overwritten(&memory))
+            }
+        })
+    }
+
+    fn borrow<'py>(&self, lent: &Bound<'py, PyList>) -> PyResult<Vec<Lender<'py>>> {
+        let (py, mut round) = (lent.py(), Round::new(lent));
         let check = |(shard, watched): (&Shard, &Watched)| {
             watched.check(&mut round).map_err(|error| about(py, &shard.name, error))
         };
-        let lenders =
-            without_gc(py, || self.shards.iter().zip(&self.watched).map(check).collect::<PyResult<_>>())?;
-        Ok((Locked(&self.pointers), lenders))
+        without_gc(py, || self.shards.iter().zip(&self.watched).map(check).collect())
     }
 
     /// A snapshot for a writer's arrays. Making it reads no element, so the arrays aren't checked.
@@ -267,12 +292,6 @@ impl<'a> Locked<'a> {
             Pointers::Sources(sources) => Ok(sources),
             Pointers::Destinations(_) => Err(reshard_client::Error::invalid("these arrays are a reader's")),
         }
-    }
-
-    /// It is `None` during another thread's call on these arrays.
-    pub fn idle_destinations(&self) -> Option<MutexGuard<'a, dyn ViewMemory + 'static>> {
-        let Pointers::Destinations(destinations) = self.0 else { return None };
-        destinations.try_lock().ok()
     }
 
     /// Waits for another thread's call on these arrays, and gives what is left of `timeout` too.

@@ -5,7 +5,10 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use pyo3::{prelude::*, types::PyTuple};
+use pyo3::{
+    prelude::*,
+    types::{PyList, PyTuple},
+};
 use reshard_client::{self as client, Error, Layout, Result, VersionInfo, Writing};
 use tokio::sync::{Mutex, SetOnce};
 use tokio_util::task::AbortOnDropHandle;
@@ -90,23 +93,17 @@ impl Reader {
 
     /// The version that the arrays hold.
     fn version(&self, py: Python<'_>, arrays: &Arrays) -> Option<u64> {
-        arrays.readers_version().filter(|_| !self.finds_overwritten(py, arrays))
+        let is_intact = !self.finds_overwritten(arrays, &PyList::empty(py));
+        arrays.readers_version().filter(|_| is_intact)
     }
 
     fn shares_arrays(&self) -> bool {
         self.handle.get().is_ok_and(|reader| reader.shares_arrays())
     }
 
-    /// Shared arrays are read for that, unless the reader is closed or a call is using them.
-    fn finds_overwritten(&self, py: Python<'_>, arrays: &Arrays) -> bool {
-        if let Ok(reader) = self.handle.get()
-            && reader.shares_arrays()
-            && let Ok((locked, _owners)) = arrays.lock(py)
-            && let Some(destinations) = locked.idle_destinations()
-        {
-            return py.detach(|| reader.finds_overwritten(&*destinations));
-        }
-        false
+    /// Shared arrays are read for that, unless the reader is closed. `lent` has the tensors that are lent for each call.
+    fn finds_overwritten(&self, arrays: &Arrays, lent: &Bound<'_, PyList>) -> bool {
+        self.handle.get().is_ok_and(|reader| arrays.are_overwritten(&reader, lent))
     }
 
     fn keep_mirror(&self) -> PyResult<()> {

@@ -60,6 +60,10 @@ impl Watched {
         Ok(Self { whereabouts, access, mark, seen: Box::new((dtype.unbind(), geometry)) })
     }
 
+    pub fn is_on_device(&self) -> bool {
+        self.access.is_on_device
+    }
+
     /// Refuses an array that has changed, and else keeps its memory in place.
     pub fn check<'py>(&self, round: &mut Round<'_, 'py>) -> PyResult<Lender<'py>> {
         let array = match &self.whereabouts {

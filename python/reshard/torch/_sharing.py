@@ -69,14 +69,7 @@ class Left(NamedTuple):
         assert self.lent is not None
         return Left.by_code(it for at in binding.positions if (it := self.lent[at].get()) is not None)
 
-    def is_overwritten(self, reader: Reader, binding: Binding, *, has_turn: bool) -> bool:
+    def is_overwritten(self, reader: Reader) -> bool:
         if self.lent is None:
             return any(it.has_changed() for it in self.summed)
-        if not has_turn or binding.shards.lent:
-            # A call is running, which lends them itself.
-            return reader._native.finds_overwritten(reader._arrays)
-        try:
-            binding.shards.lent[:] = tensors = [it.get() for it in self.lent]
-            return all(it is not None for it in tensors) and reader._native.finds_overwritten(reader._arrays)
-        finally:
-            binding.let_go()
+        return reader._native.finds_overwritten(reader._arrays, [it.get() for it in self.lent])

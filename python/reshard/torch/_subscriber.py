@@ -141,12 +141,7 @@ class Subscriber(Closing):
         It is None at first, after a load that failed halfway, and after a vote whose outcome was lost.
         Tensors that map a file or shared memory are summed. It is None if something else has written them.
         """
-        try:
-            with self._turns.take(0):
-                is_overwritten = self._target.is_overwritten(has_turn=True)
-        except Timeout:
-            is_overwritten = self._target.is_overwritten(has_turn=False)
-        return None if is_overwritten else self._target.version
+        return None if self._target.is_overwritten() else self._target.version
 
     @property
     def last_read(self) -> LastRead | None:

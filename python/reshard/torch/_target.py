@@ -327,10 +327,15 @@ class Target:
             look.fit(self._matched)
             self._bind(look, self._matched)
 
-    def is_overwritten(self, *, has_turn: bool) -> bool:
-        """Whether the tensors are shared memory that something has written since."""
-        opened, left = self._open, self._left
-        return opened is not None and left is not None and left.is_overwritten(*opened, has_turn=has_turn)
+    def is_overwritten(self) -> bool:
+        """Whether the tensors are shared memory that something has written since. Any thread may ask."""
+        while (left := self._left) is not None:
+            opened = self._open
+            is_overwritten = opened is not None and left.is_overwritten(opened[0])
+            # Otherwise another thread's call has written them, or has given the reader other tensors.
+            if left is self._left:
+                return is_overwritten
+        return False
 
     def close(self) -> None:
         opened, self._open, self._preloaded = self._open, None, None
@@ -369,7 +374,7 @@ class Target:
         if self._open is not None and self._left is not None and self._left.lent is not None:
             # They are taken first, so that no write falls between the two.
             left = self._left.without_reader(self._open[1])
-            if self.is_overwritten(has_turn=True):
+            if self.is_overwritten():
                 self.version = None
             self._left = left
 

@@ -1,5 +1,6 @@
 """Targets whose memory has other addresses too, in this process or another."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -49,7 +50,6 @@ def test_nor_does_one_that_has_staged_a_version_with_other_tensors(store, model,
     assert subscriber.fetch() == subscriber.version == 2
 
 
-@known_bug("polling-subscriber-confirms-a-mix", certain=True)
 def test_nor_does_one_whose_call_has_just_begun_in_another_thread(store, model, tmp_path):
     ours, theirs = mapped(tmp_path / "w"), mapped(tmp_path / "w")
     subscriber = Subscriber(store, model, {"w": ours})
@@ -57,6 +57,30 @@ def test_nor_does_one_whose_call_has_just_begun_in_another_thread(store, model, 
     theirs[:32] += 1
     with subscriber._call("fetch", None, None), ThreadPoolExecutor() as pool:
         assert pool.submit(lambda: subscriber.version).result() is None
+        theirs[:32] -= 1
+        assert pool.submit(lambda: subscriber.version).result() == 1
+
+
+def test_a_thread_that_keeps_asking_for_the_version_holds_up_no_fetch(store, model, tmp_path):
+    source, ours, has_ended = torch.ones(1 << 20), mapped(tmp_path / "w", 1 << 20), threading.Event()
+
+    def ask():
+        seen = set()
+        while not has_ended.is_set():
+            seen.add(subscriber.version)
+        return seen
+
+    with Publisher(store, model, {"w": source}) as publisher, ThreadPoolExecutor() as pool:
+        subscriber = Subscriber(store, model, {"w": ours})
+        subscriber.fetch(publisher.publish().wait())
+        asking = pool.submit(ask)
+        try:
+            for _ in range(5):
+                source[::100] += 1
+                assert subscriber.fetch(publisher.publish().wait()) == subscriber.version
+        finally:
+            has_ended.set()
+    assert None not in asking.result() and torch.equal(ours, source)
 
 
 @pytest.mark.parametrize(

@@ -134,8 +134,9 @@ impl Standing {
     }
 
     pub fn finds_overwritten(&self, memory: &dyn ViewMemory) -> bool {
-        let Some((bound, left)) = self.left_in_shared.lock().clone() else { return false };
+        // A write in another thread changes the arrays and their sums in one turn.
         let _turn = self.turns.to_read(memory);
+        let Some((bound, left)) = self.left_in_shared.lock().clone() else { return false };
         match left {
             Left::Sums(left) => bound.array_pieces().is_some_and(|pieces| {
                 !memory
