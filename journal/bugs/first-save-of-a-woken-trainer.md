@@ -27,9 +27,19 @@ The leader checks as it proposes the group, so the log has nothing new. It count
 or a driver that starts a new run on an old connection, sends the same requests in the same order, and must take the model over. Ordering trainers by when they connected would refuse both, after they have trained up
 to their first save, and `connect` would need a leader. That was not built. Only the job's scheduler knows which trainer it has replaced.
 
+`test_but_a_standby_that_makes_the_same_calls_must_take_over` has the calls of the expected failure, in the same order, and needs the opposite outcome. So no rule in the client or the catalog passes both. These were weighed too:
+
+| Rule | Why not |
+|---|---|
+| Refuse a first save if the owner has saved since this trainer's load | A dying trainer's last save, or a stray one that goes on saving, would stop its successor. |
+| Refuse a first save that never looked | Every program that starts a model afresh would break. A woken trainer that does look would still pass. |
+| Order trainers by the scheduler's count of restarts | Each scheduler has its own, and it starts again with a new job. |
+
+A store that never looks, and saves only through [plain pickles](save-in-a-child-process-counts-as-another-trainer.md), never hears of a first save. So each of its copies may take the model over.
+
 ## Test
 
-`test_nor_does_its_first_save` and those after it, in `python/tests/torch_sync/test_replaced.py`. The last is expected to fail.
+`test_nor_does_its_first_save` and those after it, in `python/tests/torch_sync/test_replaced.py`. Two are expected to fail.
 
 ## Cost
 

@@ -206,14 +206,52 @@ def test_each_plain_pickle_of_a_trainers_writer_may_save(store, model):
     assert store.get(model, "w", "last")[0] == 2
 
 
-@known_bug("save-in-a-child-process-counts-as-another-trainer", certain=True)
 def test_a_trainer_saves_on_after_a_plain_pickle_has_made_its_first_save(store, model):
     assert not CheckpointReader(store, model, "last").exists()
     _save_or_exit(pickle.loads(pickle.dumps(CheckpointWriter(store, model))), 1)
     save(store, model, 2)
 
 
-@known_bug("save-in-a-child-process-counts-as-another-trainer", certain=True)
+@pytest.mark.parametrize("looks", [False, True])
+def test_or_after_one_that_was_made_early_has_saved_late(store, model, looks):
+    assert not (looks and CheckpointReader(store, model, "last").exists())
+    early = pickle.dumps(CheckpointWriter(store, model))
+    for step in (1, 3):
+        save(store, model, step)
+        _save_or_exit(kept := pickle.loads(early), step + 1)
+    save(store, model, 5)
+    _save_or_exit(kept, 6)
+    assert store.get(model, "w", "last")[0] == 6
+
+
+@pytest.mark.parametrize("has_saved", [False, True])
+def test_a_launchers_pickle_in_a_replaced_worker_saves_over_nobody(store, model, has_saved):
+    assert not CheckpointReader(store, model, "last").exists()
+    task = pickle.dumps((CheckpointReader(store, model, "last"), CheckpointWriter(store, model)))
+    (reader, woken), (_, live) = pickle.loads(task), pickle.loads(task)
+    if has_saved:
+        _save_or_exit(woken, 1)
+    else:
+        assert not reader.exists()
+    _save_or_exit(live, 1000)
+    with pytest.raises(SystemExit, match=str(REPLACED)):
+        _save_or_exit(woken, 2)
+    _save_or_exit(live, 1001)
+
+
+def test_a_pickle_that_looks_for_itself_may_go_back_to_an_old_checkpoint(cluster, store, model):
+    with reshard.connect(cluster.url) as launcher:
+        assert not CheckpointReader(launcher, model).exists()
+        save(store, model, 1)
+        reader, writer = pickle.loads(
+            pickle.dumps((CheckpointReader(launcher, model, 1), CheckpointWriter(launcher, model)))
+        )
+    with reshard.connect(cluster.url) as dead:
+        save(dead, model, 2)
+    dcp.load({"w": torch.tensor([0])}, storage_reader=reader)
+    _save_or_exit(writer, 3)
+
+
 def test_a_plain_pickle_of_a_replaced_trainers_writer_saves_over_nobody(cluster, store, model):
     with reshard.connect(cluster.url) as woken:
         assert not CheckpointReader(woken, model, "last").exists()
@@ -234,3 +272,23 @@ def test_a_trainer_that_was_paused_before_it_named_its_model_saves_over_nobody(c
         with suppress(reshard.Conflict):
             save(woken, model, 1001)
         assert live.get(model, "w", "last")[0] == 2000
+
+
+def test_but_a_standby_that_makes_the_same_calls_must_take_over(cluster, model):
+    with reshard.connect(cluster.url) as standby, reshard.connect(cluster.url) as dying:
+        save(dying, model, 1000)
+        load(standby, model)
+        save(dying, model, 2000)
+        save(standby, model, 1001)
+        assert standby.get(model, "w", "last")[0] == 1001
+
+
+@known_bug("first-save-of-a-woken-trainer", certain=True)
+def test_nor_does_one_that_never_looks_and_saves_only_through_plain_pickles(cluster, store, model):
+    with reshard.connect(cluster.url) as woken:
+        writer = pickle.dumps(CheckpointWriter(woken, model))
+        _save_or_exit(pickle.loads(writer), 1)
+        save(store, model, 1000)
+        with suppress(SystemExit):
+            _save_or_exit(pickle.loads(writer), 2)
+    assert store.get(model, "w", "last")[0] == 1000

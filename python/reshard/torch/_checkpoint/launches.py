@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import re
 import weakref
+from collections.abc import Iterable
 from contextlib import suppress
-from typing import NamedTuple
+from multiprocessing.reduction import ForkingPickler
+from typing import Any, NamedTuple
 
 import torch
 
@@ -18,6 +20,8 @@ RUN_PREFIX = "saves-of-"
 SAVERS_RUN = re.compile(RUN_PREFIX + "(launch-[0-9a-f]{32})")
 #: How many launches of its own failed first saves a store remembers.
 MAX_TRIES = 256
+#: How much of a launch's name, which is half of its digits, a store has in common with its plain pickles.
+KIN_CHARACTERS = len("launch-") + 16
 
 
 class SharedLaunch:
@@ -60,15 +64,48 @@ class Sight(NamedTuple):
     knows_up_to: int | None = None
 
 
-_sights: weakref.WeakKeyDictionary[Store, dict[str, Sight]] = weakref.WeakKeyDictionary()
+class Kin(NamedTuple):
+    """A plain pickle can't report its launch, so it and its original know each other's by how they begin."""
+
+    prefix: str
+    is_a_copy: bool
+
+    def among(self, launches: Iterable[str]) -> FirstLaunch | None:
+        return next((FirstLaunch(it) for it in launches if it.startswith(self.prefix)), None)
 
 
-def sights_of(store: Store) -> dict[str, Sight]:
-    return _sights.setdefault(store, {})
+class Sights:
+    """What a store knows of other trainers."""
+
+    def __init__(self, by_model: dict[str, Sight] | None = None, kin: Kin | None = None) -> None:
+        self.by_model = by_model or {}
+        self.kin = kin
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        self.kin = self.kin or Kin(draw_launch()[:KIN_CHARACTERS], is_a_copy=False)
+        return Sights, (self.by_model.copy(), self.kin._replace(is_a_copy=True))
+
+    def draw_launch(self) -> str:
+        prefix = self.kin.prefix if self.kin else ""
+        return prefix + draw_launch()[len(prefix) :]
+
+    def note_save(self, model: str, launch: str) -> Sight:
+        """It returns what the store knew before this first save."""
+        sight = self.by_model.get(model, Sight())
+        self.by_model[model] = sight._replace(own=(*sight.own, launch)[-MAX_TRIES:])
+        return sight
 
 
-def share_sights(store: Store, sights: dict[str, Sight]) -> None:
-    """A child's reader and writer each have a store. One fork or pickle gives both the same dict."""
+ForkingPickler.register(Sights, lambda it: (Sights, (it.by_model.copy(), it.kin)))
+_sights: weakref.WeakKeyDictionary[Store, Sights] = weakref.WeakKeyDictionary()
+
+
+def sights_of(store: Store) -> Sights:
+    return _sights.setdefault(store, Sights())
+
+
+def share_sights(store: Store, sights: Sights) -> None:
+    """A child's reader and writer each have a store. One fork or pickle gives both the same record."""
     _sights[store] = sights
 
 
@@ -76,7 +113,11 @@ def note_look(store: Store, model: str, timeout: float | None) -> frozenset[str]
     """Before a store chooses a checkpoint. It returns the trainer that has the model, if that matters."""
     if model in first_launches(store):
         return frozenset()
-    newest, sights = store._newest_launch(model, timeout), sights_of(store)
+    newest, record = store._newest_launch(model, timeout), sights_of(store)
+    if record.kin is not None and record.kin.is_a_copy:
+        # A copy that chooses a checkpoint is a trainer of its own, as each worker of a launcher is.
+        record.by_model, record.kin = {}, None
+    sights = record.by_model
     owner, sight = frozenset(filter(None, [newest])), sights.get(model, Sight())
     if sight.others is None and newest is None:
         latest = store.latest(model, timeout=timeout) or 0
@@ -88,7 +129,7 @@ def note_look(store: Store, model: str, timeout: float | None) -> frozenset[str]
 
 def note_load(store: Store, model: str, loaded: Info, owner: frozenset[str], timeout: float | None) -> None:
     """`owner` is from the look that chose the version. If that is the latest, the owner has none later."""
-    sights = sights_of(store)
+    sights = sights_of(store).by_model
     if (others := sights.get(model, Sight()).others) is None:
         return
     if saver := SAVERS_RUN.fullmatch(loaded.run):
@@ -98,16 +139,6 @@ def note_load(store: Store, model: str, loaded: Info, owner: frozenset[str], tim
     if (known := sights[model].knows_up_to) is not None and known < loaded.version:
         known = loaded.version
     sights[model] = sights[model]._replace(others=others, knows_up_to=known)
-
-
-def note_save(store: Store, model: str, launch: str) -> Sight:
-    """It returns what the store knew before this save."""
-    if model in first_launches(store):
-        return Sight()
-    sights = sights_of(store)
-    sight = sights.get(model, Sight())
-    sights[model] = sight._replace(own=(*sight.own, launch)[-MAX_TRIES:])
-    return sight
 
 
 def owner_of(store: Store, model: str, sight: Sight, timeout: float | None) -> frozenset[str]:

@@ -13,13 +13,12 @@ from torch.distributed.checkpoint.staging import AsyncStager
 
 from reshard import Store
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
-from reshard._native import draw_launch
 
 from .._saving import EarlierSaves
 from .._team import Team
 from . import outcomes, pipe
 from .calls import has_saving_process
-from .launches import SharedLaunch, Sight
+from .launches import Kin, SharedLaunch, Sight, Sights
 from .pairing import Entry
 from .staging import copy_sharding, is_plain_memory, sharding_of, snapshot, tensors_in
 from .turns import Turn
@@ -28,7 +27,9 @@ from .turns import Turn
 class Save:
     """It is made on the caller's thread, so saves are numbered and ordered as they were called."""
 
-    def __init__(self, model: Hashable, team: Team, pin: str | None, timeout: float | None) -> None:
+    def __init__(
+        self, model: Hashable, team: Team, pin: str | None, sights: Sights, timeout: float | None
+    ) -> None:
         self.pin, self._timeout = pin, timeout
         self.entry = Entry(model, team.members, pin)
         #: The writer's `meta` as it was when the save was called.
@@ -37,8 +38,9 @@ class Save:
         self.shared_launch: SharedLaunch | None = None
         #: What the caller's store saw when it resumed.
         self.sight = Sight()
+        self.kin: Kin | None = sights.kin
         #: Rank 0's is the save's.
-        self.launch = draw_launch()
+        self.launch = sights.draw_launch()
         self._model = model
         self._turn: Turn | None = None
         self._on_the_group: EarlierSaves | None = None

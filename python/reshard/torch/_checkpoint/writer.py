@@ -25,7 +25,7 @@ from .._team import Team, describe
 from . import pairing
 from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .items import to_shards
-from .launches import RUN_PREFIX, SharedLaunch, note_save, owner_of, shared_launch
+from .launches import RUN_PREFIX, SharedLaunch, owner_of, shared_launch
 from .link import Link
 from .saves import Save, StagedState, Staging
 from .staging import snapshot
@@ -199,11 +199,10 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     def _new_save(self, team: Team, checkpoint_id: str | None) -> Save:
         pin, self._here.next_pin = self._here.next_pin, None
-        save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, self._timeout)
-        if (store := self._link.opened()) is not None:
-            save.sight = note_save(store, self._name, save.launch)
-        else:
-            save.sight = self._link.inherited_sights().get(self._name, save.sight)
+        sights = self._link.sights()
+        save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, sights, self._timeout)
+        if self._name not in self._link.first_launches():
+            save.sight = sights.note_save(self._name, save.launch)
         save.shared_launch = self._link.shared_launch
         try:
             save.meta = json.loads(encode_meta(self._meta) or "null")
@@ -220,16 +219,22 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     def _past(self, save: Save) -> pairing.Past:
         shared = save.shared_launch.get() if save.shared_launch else None
-        if first := self._link.first_launches().get(self._name, shared):
+        first, sight, kin = self._link.first_launches().get(self._name, shared), save.sight, save.kin
+        if first and (kin is None or kin.is_a_copy):
             return pairing.Past(save.launch, first)
         try:
-            owner = owner_of(self._link.store(), self._name, save.sight, self._timeout)
+            owner = owner_of(self._link.store(), self._name, sight, self._timeout)
         except Error:
-            if save.sight.others is not None:
+            if first or sight.others is not None:
                 raise
             # A new run may take the model from anybody, and its opening reports a failure that lasts.
             owner = None
-        return pairing.Past(save.launch, None, save.sight, owner)
+        if kin is not None and (related := kin.among(owner or ())):
+            if not kin.is_a_copy:
+                return pairing.Past(save.launch, related)
+            # It takes over, since the other may be a copy in a worker that this one replaces.
+            sight = sight._replace(own=(*sight.own, related))
+        return pairing.Past(save.launch, first, sight, owner)
 
     def _share(self, shared: SharedLaunch, launch: str) -> None:
         """Of two children whose first saves overlap, the one that has lost the model may come here last."""
