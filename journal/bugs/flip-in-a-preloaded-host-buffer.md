@@ -17,7 +17,7 @@ A `Subscriber` staged a version for tensors on an accelerator. A bit flipped in 
 Buffers that have waited are summed before the upload: in the check of a later `apply`, and after a vote of several ranks. If a sum is wrong, the staged version is applied to them again, which pulls what it must.
 A reader that casts, or has had four dense versions in a row, has no sums for them, and always fills them again.
 
-With `RESHARD_ON_DEVICE=1` there are no host buffers. Steps that wait in the device's own memory aren't checked again.
+With `RESHARD_ON_DEVICE=1` there are no host buffers. What waits in the device's own memory has [a check of its own](flip-in-a-devices-lists.md).
 
 ## Test
 

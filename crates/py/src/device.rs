@@ -60,6 +60,10 @@ impl Device for TorchDevice {
         self.lend("run", batch).map(|bytes| totals(&bytes))
     }
 
+    fn are_sound(&self, batches: &[Self::Kept]) -> Result<bool> {
+        Ok(batches.is_empty() || self.call(|space| space.call_method1("are_sound", (batches,))?.extract())?)
+    }
+
     fn run_kept(&self, batches: &[Self::Kept]) -> Result<Vec<Vec<i64>>> {
         let found: Vec<PyBackedBytes> =
             self.call(|space| space.call_method1("run_kept", (batches,))?.extract())?;

@@ -40,6 +40,8 @@ class Kept(NamedTuple):
     lists: torch.Tensor
     ops: Sequence[Op]
     pieces: int
+    #: What `_checksum` gave for the lists on the host, if they are to wait on the device.
+    checksum: int | None = None
 
 
 def at_address(address: int, size: int, device: torch.device) -> torch.Tensor:
@@ -70,8 +72,17 @@ class Space:
 
     def keep(self, lent: Lent, ops: Sequence[Op], pieces: int) -> Kept | None:
         with self._workspace.working():
-            room = self._workspace.spare(lent[1])
-            return None if room is None else Kept(upload(on_host(lent), room), ops, pieces)
+            if (room := self._workspace.spare(lent[1])) is None:
+                return None
+            checksum = _checksum(on_host(lent), torch.empty(2, dtype=torch.int64, device="cpu"))
+            return Kept(upload(on_host(lent), room), ops, pieces, int(checksum))
+
+    def are_sound(self, batches: Sequence[Kept]) -> bool:
+        with self._workspace.turn, self._workspace.working():
+            sums = Scratch(self._workspace.scratch).take(torch.int64, len(batches), 2)
+            for batch, room in zip(batches, sums, strict=True):
+                _checksum(batch.lists, room)
+            return download(sums)[:, 0].tolist() == [it.checksum for it in batches]
 
     def run(self, lent: Lent, ops: Sequence[Op], pieces: int) -> bytes:
         with self._workspace.turn, self._workspace.working():
@@ -216,6 +227,13 @@ class _Runner:
                 values = narrow[:count].copy_(values.view(torch.float32))
                 values.view(torch.int16).masked_fill_(torch.ne(values, values, out=is_nan[:count]), BF16_NAN)
             _scatter(words, (some_starts, within), values.view(words.dtype), indices)
+
+
+def _checksum(lists: torch.Tensor, room: torch.Tensor) -> torch.Tensor:
+    """The wrapping sum of some bytes as words, which any flipped bit changes. It is the first of `room`."""
+    whole = len(lists) // room.itemsize * room.itemsize
+    room[1:].zero_().view(torch.uint8)[: len(lists) - whole].copy_(lists[whole:])
+    return torch.sum(lists[:whole].view(torch.int64), 0, out=room[0]).add_(room[1])
 
 
 def _tiles(memory: torch.Tensor, word_bytes: int, axes: Sequence[tuple[int, int]]) -> torch.Tensor:

@@ -211,6 +211,29 @@ def test_what_was_overwritten_after_staging_is_pulled_whole(pair, to_device, har
     assert pair.is_exact() and pair.subscriber.last_read.reason is None
 
 
+def flip_kept_lists(workspace, monkeypatch) -> None:
+    """Flip a bit in each batch that waits on the device. Running one could write anywhere, so that raises."""
+    flipped, run = [], _flat._Runner.run
+    for storage in workspace._spare:
+        lists = torch.empty(0, dtype=torch.uint8, device=storage.device).set_(storage)
+        lists[random.Random(len(flipped)).choice([-1, len(lists) // 2])] ^= 1
+        flipped.append(lists)
+
+    def unless_flipped(runner):
+        assert all(runner._batch.lists.data_ptr() != it.data_ptr() for it in flipped)
+        return run(runner)
+
+    assert flipped
+    monkeypatch.setattr(_flat._Runner, "run", unless_flipped)
+
+
+def test_lists_whose_bits_flip_on_the_device_are_made_again(pair, monkeypatch):
+    with pair.subscriber.stage(pair.step()) as staged:
+        flip_kept_lists(pair.subscriber._target._opened()[1].workspace, monkeypatch)
+        staged.apply()
+    assert pair.is_exact() and pair.subscriber.last_read.reason is None
+
+
 def test_steps_are_not_added_to_pieces_that_have_them(pair, store, model):
     with pair.subscriber.stage(pair.step()) as staged, Subscriber(store, model, pair.target) as other:
         other.fetch()

@@ -15,7 +15,7 @@ from reshard.torch._quantising.buffers import Extended
 
 from . import simulated_device
 from .ranks import noise, same_bits
-from .test_on_device import SEEDS, bits, change, random_strides, random_weights, simulated
+from .test_on_device import SEEDS, bits, change, flip_kept_lists, random_strides, random_weights, simulated
 
 
 @pytest.fixture(autouse=True)
@@ -94,6 +94,19 @@ def test_only_the_change_comes_down(store, model, trainer, monkeypatch, has_room
     assert (counts["down"] - before["down"]) / 2 < 0.065 * trainer.size
     assert (counts["up"] - before["up"]) / 2 == counts["pinned"] == 0 or not has_room
     assert has_room or counts["pinned"] == trainer.size
+
+
+def test_lists_whose_bits_flip_on_the_device_pack_no_version(store, model, trainer, monkeypatch):
+    # The snapshot has a check of its own, so it is kept out of the device's memory here.
+    monkeypatch.setattr(
+        _comparing.ComparingSpace,
+        "extent",
+        lambda _, size: _comparing.Extent(torch.empty(size, dtype=torch.uint8, pin_memory=True), True),
+    )
+    with Publisher(store, model, trainer.weights) as publisher:
+        trainer.step(publisher)
+        flip_kept_lists(publisher._binding.workspace, monkeypatch)
+        assert trainer.step(publisher) < 0.05
 
 
 @simulated

@@ -37,6 +37,9 @@ pub trait Device: Send + Sync {
     /// Runs a batch by way of the scratch memory, and gives its totals.
     fn run(&self, batch: &Batch) -> Result<Vec<i64>>;
 
+    /// Whether batches that it has kept are still as they were given. A flipped bit could send a write anywhere.
+    fn are_sound(&self, batches: &[Self::Kept]) -> Result<bool>;
+
     /// Runs batches that it has kept, and gives the totals of each.
     fn run_kept(&self, batches: &[Self::Kept]) -> Result<Vec<Vec<i64>>>;
 }
@@ -79,6 +82,11 @@ impl<D: Device> Summer<D> {
         })?;
         let (kept, pieces_of_kept) = kept.into_inner().into_iter().unzip();
         Ok(Self { empty, kept, pieces_of_kept, on_host: on_host.into_inner() })
+    }
+
+    /// It must be made again otherwise.
+    pub fn is_sound(&self, device: &D) -> Result<bool> {
+        device.are_sound(&self.kept)
     }
 
     pub fn run(&self, device: &D) -> Result<Vec<Sum>> {
@@ -144,8 +152,8 @@ impl<D: Device> DeviceMemory<D> {
         };
         let loaded = self.loaded.lock().take_if(|loaded| loaded.is_of(patches));
         match loaded.and_then(|loaded| loaded.kept).filter(|_| (0..found.len()).all(is_as_loaded)) {
-            Some(kept) => drop(self.device.run_kept(&kept)?),
-            None => self.batch_steps(pieces, patches, found, &run)?,
+            Some(kept) if self.device.are_sound(&kept)? => drop(self.device.run_kept(&kept)?),
+            _ => self.batch_steps(pieces, patches, found, &run)?,
         }
         let whole = patches.pieces.iter().enumerate().filter_map(|(piece, patch)| match patch {
             Patch::Whole(bytes) if found[piece] != patches.target[piece] => Some((piece, &bytes[..])),
@@ -158,8 +166,8 @@ impl<D: Device> DeviceMemory<D> {
         plan.check_device(&self.arrays)?;
         let mut known = self.summer.lock();
         let summer = match known.take().filter(|(id, _)| id == plan.id()) {
-            Some((_, summer)) => summer,
-            None => Summer::new(&self.device, |sink| {
+            Some((_, summer)) if summer.is_sound(&self.device)? => summer,
+            _ => Summer::new(&self.device, |sink| {
                 plan.batch_sums(&self.arrays, self.device.scratch_bytes(), sink)
             })?,
         };

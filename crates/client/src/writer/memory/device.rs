@@ -87,14 +87,19 @@ impl<D: Comparer> DeviceSource<D> {
     }
 
     fn program(&self, plan: &SnapshotPlan, load: Load) -> Result<Program<D>> {
+        self.summer(plan, &load).map(|summer| (load, summer))
+    }
+
+    fn summer(&self, plan: &SnapshotPlan, load: &Load) -> Result<Summer<D>> {
         let scratch_bytes = self.device.scratch_bytes();
-        let summer =
-            Summer::new(&self.device, |sink| plan.batch_packs(&load, &self.arrays, (scratch_bytes, sink)))?;
-        Ok((load, summer))
+        Summer::new(&self.device, |sink| plan.batch_packs(load, &self.arrays, (scratch_bytes, sink)))
     }
 
     /// Puts a load on the tray, and gives its sums.
-    fn run(&self, plan: &SnapshotPlan, (load, summer): &Program<D>) -> Result<Vec<Sum>> {
+    fn run(&self, plan: &SnapshotPlan, (load, summer): &mut Program<D>) -> Result<Vec<Sum>> {
+        if !summer.is_sound(&self.device)? {
+            *summer = self.summer(plan, load)?;
+        }
         let run = |batch: &Batch| self.device.run(batch).map(drop);
         plan.batch_fills(load, &self.arrays, (self.device.scratch_bytes(), &run))?;
         summer.run(&self.device)
@@ -242,7 +247,8 @@ impl<D: Comparer> WriterMemory for DeviceSnapshot<D> {
         };
         let made = programs.replicas.take().map_or_else(make, Ok)?;
         let programs = programs.replicas.insert(made);
-        let sums: Vec<_> = programs.iter().map(|program| source.run(plan, program)).collect::<Result<_>>()?;
+        let sums: Vec<_> =
+            programs.iter_mut().map(|program| source.run(plan, program)).collect::<Result<_>>()?;
         Ok(plan.replica_sums_from(programs.iter().map(|(load, _)| load), &sums.concat()))
     }
 
