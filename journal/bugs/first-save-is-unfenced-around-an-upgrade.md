@@ -19,11 +19,11 @@ Before the finish a client now remembers the launch that it continues. Otherwise
 
 One rule in the catalog for this and for [reopening](replaced-launch-reopens-after-finish.md) was rejected. A look before the finish can't ask the catalog for the owner, so an owner that is worked out afterwards could be a dead trainer of which the live one never heard.
 
-A woken trainer's later saves are [still not fenced](woken-trainer-from-before-finish-takes-the-model-back.md) then. Nor is a first save that is paused between its search and its opening, or whose successor's checkpoints are all gone.
+**Still open:** a woken trainer's later saves are [still not fenced](woken-trainer-from-before-finish-takes-the-model-back.md) then. Nor is a first save that is paused between its search and its opening, or whose successor's checkpoints are all gone.
 
 ## Test
 
-The last two tests in `python/tests/torch_sync/test_first_saves.py`, which stand in for the catalog's answer. The tester's script ran on a cluster that was upgraded from 0.5.
+The last five tests in `python/tests/torch_sync/test_first_saves.py`, which stand in for the catalog's answer. Three are expected to fail: the two gaps, and the refusal below. The tester's script ran on a cluster that was upgraded from 0.5.
 
 ## Cost
 

@@ -16,11 +16,14 @@ In a child, each reader and writer connects a store of its own, and each store k
 ## Fix
 
 The readers and writers that come from one store, by one fork or in one `multiprocessing` message, share that record.
-Those that come in separate messages, as in two tasks of a pool, don't. One record for each process would let a worker's old look refuse a trainer that has since loaded in another worker. Such a writer goes by its parent's looks, and without any it is [a trainer that never looked](first-save-of-a-woken-trainer.md).
+
+**Still open:** those that come in separate messages, as in two tasks of a pool, don't. One record for each process would let a worker's old look refuse a trainer that has since loaded in another worker. Such a writer goes by its parent's looks, and without any it is [a trainer that never looked](first-save-of-a-woken-trainer.md).
+A record in memory that the parent shares with all its children was weighed too, and not built. A launcher's children would pool their looks, so the replacement's load would let the replaced child save. Two tasks of one trainer
+and two trainers of one launcher look alike. Send the reader and the writer in one task, or load in the parent.
 
 ## Test
 
-The first two tests in `python/tests/torch_sync/test_first_saves.py`.
+The first two tests in `python/tests/torch_sync/test_first_saves.py`. The two after them are expected to fail.
 
 ## Cost
 
