@@ -8,7 +8,7 @@ from . import _native
 from ._arguments import TRANSFER_TIMEOUT, Deadline, Selector, flag, read_timeout, seconds, selector, text
 from ._closing import Closing
 from ._dtypes import numpy_dtype
-from ._errors import Full, InvalidArgument, NotFound
+from ._errors import Full, InvalidArgument, NotFound, Timeout
 from ._files import FILE_PREFIX
 from ._index import select
 from ._info import Info, _Tensors, describe
@@ -213,6 +213,12 @@ class Staged(Closing):
         """Release the version. Unfinished work is kept for a while, for a call that tries again."""
         self._native.unload(self._reader._arrays)
         self._native.close()
+
+    def _leave_vote(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
+        """Like `__exit__`. Ranks that poll would never all have a version at once if the first let it go."""
+        if isinstance(error, Timeout) or not isinstance(error, Exception | None):
+            self._native.set_aside()
+        self.close()
 
     def _check(self, timeout: float | None) -> _native.Checked:
         """The first step of `apply`, which does all that needs the network and leaves the arrays alone."""

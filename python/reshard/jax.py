@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from reshard import Commit, InvalidArgument, LastRead, Shard, Staged, Store, _native
 
+from ._arguments import read_timeout, selector
 from ._closing import Closing, ClosingAfterCommits
 from ._jax_votes import Calls
 
@@ -126,17 +127,26 @@ class Subscriber(Closing):
         found: list[Staged] = []
         arrays: list[jax.Array] = []
 
+        def keep(staged: Staged) -> Staged:
+            held.push(staged._leave_vote)
+            return staged
+
         def stage() -> int:
             staged = self._reader.stage(
                 version, after=after, changed_from=changed_from, lease=True, timeout=timeout
             )
-            found.append(held.enter_context(staged))
+            found.append(keep(staged))
             return staged.version
 
         def make_tree() -> None:
-            if (staged := found.pop()).version != number:
+            if (staged := found.pop()).version != number and after is not None:
+                # The next poll continues only work under its own selector.
                 staged.close()
-                staged = held.enter_context(self._reader.stage(number, lease=True, timeout=timeout))
+                which = selector(version, after, changed_from)
+                staged = keep(self._reader._stage(which, read_timeout(timeout, which), True, number))
+            if staged.version != number:
+                staged.close()
+                staged = keep(self._reader.stage(number, lease=True, timeout=timeout))
             staged.apply(timeout)
             # The next fetch overwrites the host's copies.
             arrays.extend(it.block_until_ready() for it in [leaf.upload() for leaf in self._leaves])

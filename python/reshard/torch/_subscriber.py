@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import torch.distributed as dist
 
-from reshard import InvalidArgument, LastRead, NotFound, Staged, Store, Timeout, _native
+from reshard import InvalidArgument, LastRead, NotFound, Staged, Store, _native
 from reshard._arguments import (
     TRANSFER_TIMEOUT,
     Choice,
@@ -54,13 +54,6 @@ class _Attempt(NamedTuple):
     staged: Staged
     #: What `Target.check_tensors` gave, if the version is about to be applied.
     checked: _native.Checked | None
-
-
-def _give_up(staged: Staged, _kind: object, error: BaseException | None, _traceback: object) -> None:
-    """Ranks that poll would never all have a version in the same call if the first to have it let it go."""
-    if isinstance(error, Timeout) or not isinstance(error, Exception):
-        staged._native.set_aside()
-    staged.close()
 
 
 class Subscriber(Closing):
@@ -222,7 +215,7 @@ class Subscriber(Closing):
                 deadline = Deadline(read_timeout(timeout, selector(**choice)), 0)
                 while True:
                     staged = self._target.stage(look, choice, deadline, lease, preferred)
-                    unless_returned.push(partial(_give_up, staged))
+                    unless_returned.push(staged._leave_vote)
                     if found := self._prepare(look, staged, deadline, applies=applies):
                         attempts.append(found)
                         return self._vote(found, asked)

@@ -43,6 +43,10 @@ def test_a_fetch_fails_in_both_processes_if_one_is_interrupted_late_or_paused(st
     assert all(map(has_passed, start_job("stranded.py")))
 
 
+def test_two_processes_that_poll_out_of_step_keep_what_they_have_staged(start_job):
+    assert all(map(has_passed, start_job("polling.py")))
+
+
 INTERRUPTED = """
 import itertools, sys, time
 from reshard import _jax_votes
