@@ -20,7 +20,7 @@ A host that was only cut off comes back, so the watch goes on after the workers 
 
 ## Test
 
-`python/tests/stacks/test_vllm_front_ends.py`.
+`python/tests/stacks/test_vllm_front_ends.py`. We also cut the link between a real front end and two headless engines, twice. The replica left the list after 30 s, and was back 2 s after the link.
 
 ## Cost
 
