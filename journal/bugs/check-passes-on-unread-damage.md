@@ -14,7 +14,18 @@ The check reports what the stores know. Such damage shows only to a read, and th
 
 ## Fix
 
-None. The check could have every version read back, as a pin has one. But probes and scripts call it every few seconds, and each call would then read every disk through.
+Open. An attempt had the check, once all else was healthy, ask for [a pin's read-back](../claims-on-pins.md) of every saved version. The test then passed. It was measured in a debug build on a busy machine, with two stores and 20 pinned sparse versions of 64 MiB:
+
+| | Seconds for each check | MiB that one store read, of the 113 on its disk |
+|---|---|---|
+| Without the read-back | 0.2 | 0 |
+| With it | 4.6 | 1,557 |
+
+Each version is read with all that it rests on, and again in every call. At that rate a store with 1 TB, read at 200 MB/s, would take 19 hours. Even one pass over each file would take 83 minutes. The manual's procedures wait for this check between their steps, and
+would time out on a sound cluster. Readers' credentials, which may run the check, may not ask for a read-back either. So the attempt was undone.
+
+Counting a recent read is what the scrub does already, and leaves the same gap. A check that resumes one pass over the files across its calls has not been tried.
+
 Before a planned loss, pinning a version again under the same name reads that version back and mends it.
 
 ## Test

@@ -106,7 +106,7 @@ impl Catalog {
         models.map(|(_, model)| self.counted_bytes(model, None)).fold(0, u64::saturating_add)
     }
 
-    /// What the system keeps for its own sake, for a lease, for saving or for an archive, goes by itself and doesn't count.
+    /// What the system keeps for its own sake, for a read, for saving or for an archive, goes by itself and doesn't count.
     fn counted_bytes(&self, model: &Model, coming: Option<Coming>) -> u64 {
         let retained = model.settings.retain as usize - usize::from(coming.is_some());
         let is_pinned = |number| {
@@ -116,8 +116,10 @@ impl Catalog {
                     && model.saving.heir_of(pin).is_none_or(|heir| heir == number)
             })
         };
+        let of_reads =
+            if self.feature_level() >= FeatureLevel::SECOND { Tenure::Hour } else { Tenure::Lease };
         let is_held = |number| {
-            let mut lasting = self.holds.values().filter(|hold| hold.tenure > Tenure::Lease);
+            let mut lasting = self.holds.values().filter(|hold| hold.tenure > of_reads);
             lasting.any(|hold| hold.version == number && hold.model == model.name)
         };
         let counts = |&(newer, it): &(usize, &Version)| {

@@ -68,7 +68,7 @@ fn every_way_out_that_the_refusal_names_works() {
 }
 
 #[test]
-fn a_hold_counts_and_a_lease_never_does() {
+fn only_a_hold_that_never_expires_counts() {
     for (tenure, fits) in [(Tenure::Lease, true), (Tenure::Hour, false), (Tenure::UntilClosed, false)] {
         let mut subject = Subject::at_its_quota();
         let (id, model, selector) = (HoldId(1), MODEL.into(), Selector::Number(1));
@@ -78,7 +78,7 @@ fn a_hold_counts_and_a_lease_never_does() {
         subject.remove(Some(1)).unwrap();
         assert!(subject.fits(), "an entry of the first level keeps its effect");
         let mut subject = subject.at_second_level();
-        assert_eq!(subject.fits(), fits);
+        assert_eq!(subject.fits(), tenure != Tenure::UntilClosed);
         subject.release(1);
         assert!(subject.fits());
     }
