@@ -52,7 +52,7 @@ class AdapterFiles(Closing):
 
     def __init__(self, store: Store, path: str, timeout: float | None) -> None:
         self.path = path
-        configs, tensors = _read(store, *version_at(path), timeout)
+        self.info, configs, tensors = _read(store, *version_at(path), timeout)
         config, self.base_config = configs[ONE_CONFIG], configs.get(BASE_CONFIG)
         try:
             self._settings = dict(json.loads(config))
@@ -97,7 +97,7 @@ class AdapterFiles(Closing):
 
 def _read(
     store: Store, model: str, number: int, timeout: float | None
-) -> tuple[dict[str, bytes], dict[str, torch.Tensor]]:
+) -> tuple[Info, dict[str, bytes], dict[str, torch.Tensor]]:
     info = store.info(model, number, timeout=timeout)
     if config_size(info) is None:
         raise InvalidArgument(
@@ -114,4 +114,4 @@ def _read(
     with store._unlisted_reader(model, [*configs.values(), *shards], timeout) as reader:
         reader.fetch(number, timeout=timeout)
     contents = {name: it.array.numpy().tobytes() for name, it in configs.items()}
-    return contents, {it.name: it.array for it in shards}
+    return info, contents, {it.name: it.array for it in shards}

@@ -10,6 +10,7 @@ from vllm.lora.peft_helper import PEFTHelper
 
 import reshard
 from reshard._engines.errand import Steps, aside
+from reshard._engines.fingerprint import fingerprint_of
 from reshard.torch._adapter_files import AdapterFiles, is_version
 
 from ._adapter_fit import check_adapter
@@ -120,6 +121,12 @@ class Adapters:
         request = copy.copy(request)
         with files.folder() as request.lora_path:
             return self._load_folder(request)
+
+
+def staged_fingerprint(worker: Any) -> str | None:
+    """That of the version which the worker is about to add, if an errand has fetched it."""
+    adapters: Adapters | None = vars(worker).get("_reshard_adapters")
+    return fingerprint_of(adapters._staged.info) if adapters and adapters._staged else None
 
 
 def adapters_of(worker: Any) -> Adapters:

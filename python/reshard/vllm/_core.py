@@ -113,8 +113,8 @@ class Updates:
         self._answered_at = 0.0
         #: The arguments of the last `reshard_rename`, which comes once a second, unless an update has since.
         self._named: list[Any] | None = None
-        #: The paths that each adapter's name has had, ending with its present one.
-        self._adapter_paths: dict[str, list[str]] = {}
+        #: The paths that each adapter's name has had, ending with its present one, and their fingerprints.
+        self._adapter_paths: dict[str, dict[str, set[str | None]]] = {}
         #: The calls that haven't ended, each with the future that the caller waits for.
         self._calls: deque[tuple[Iterator[float], Future[Any]]] = deque()
         #: A core in its caller's process makes no step during a call, so its calls just wait.
@@ -234,12 +234,18 @@ class Updates:
             self._relabel()
 
     def _add_adapter(self, call: functools.partial[Any], request: Any) -> Any:
-        """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's."""
-        paths, path = self._adapter_paths.get(request.lora_name, []), request.lora_path
-        if path in paths[:-1]:
+        """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's.
+
+        In another cluster, the same path is another version.
+        """
+        paths, path = self._adapter_paths.setdefault(request.lora_name, {}), request.lora_path
+        staged = set(self._ask("reshard_staged_adapter"))
+        is_present = list(paths.items())[-1:] == [(path, staged)] and None not in staged
+        if path in paths and not is_present:
             clear_caches(self._core)
         answers = call()
-        self._adapter_paths[request.lora_name] = [*(it for it in paths if it != path), path]
+        paths.pop(path, None)
+        paths[path] = staged
         return answers
 
     def _relabel(self) -> None:

@@ -17,7 +17,7 @@ from reshard._engines.errand import PATIENCE_S, Errand
 from reshard.serving import Update
 
 from . import _reload
-from ._adapters import adapters_of
+from ._adapters import adapters_of, staged_fingerprint
 from ._log import logger
 from ._patch import arguments_of, replace
 from ._ranks import of_all_ranks
@@ -44,6 +44,7 @@ def extend_worker() -> None:
     replace(Worker, "sleep", _sleep)
     replace(Worker, "wake_up", _wake_up)
     Worker.reshard_add_adapter = _add_adapter
+    Worker.reshard_staged_adapter = staged_fingerprint
     Worker.reshard_prepare_adapter = _prepare_adapter
     Worker.reshard_unprepare_adapter = lambda worker, it: adapters_of(worker).unprepare(LoRARequest(*it))
     Worker.reshard_format = lambda worker: worker.weight_transfer_engine.format()

@@ -113,19 +113,40 @@ def test_more_adapters_than_fit_in_memory_serve_while_the_cluster_is_away(server
     server.post("shutdown_weight_transfer_engine")
 
 
-def test_a_return_to_an_earlier_version_drops_what_was_cached_for_it(server, store, model):
-    def hits():
-        lines = requests.get(f"{server.url}/metrics").text.splitlines()
-        return sum(float(it.split()[-1]) for it in lines if it.startswith("vllm:prefix_cache_hits_total"))
+def hits(server):
+    lines = requests.get(f"{server.url}/metrics").text.splitlines()
+    return sum(float(it.split()[-1]) for it in lines if it.startswith("vllm:prefix_cache_hits_total"))
 
+
+def test_a_path_keeps_what_was_cached_for_it_only_while_it_is_the_same_version(
+    server, store, own_cluster, model
+):
+    with reshard.connect(own_cluster.url) as other:
+        assert (path := publish(store, model, lora(1))) == publish(other, model, lora(2))
+
+    def is_cached_after_a_load():
+        before = hits(server)
+        assert load(server, model, path) is None
+        answer(server, model)
+        return hits(server) > before
+
+    assert [is_cached_after_a_load() for _ in range(2)] == [False, True]
+    server.post("init_weight_transfer_engine", init_info={"model": model, "url": own_cluster.url})
+    try:
+        assert [is_cached_after_a_load() for _ in range(2)] == [False, True]
+    finally:
+        server.post("shutdown_weight_transfer_engine")
+
+
+def test_a_return_to_an_earlier_version_drops_what_was_cached_for_it(server, store, model):
     first, second = (publish(store, model, lora(seed)) for seed in (1, 2))
-    before = hits()
+    before = hits(server)
     for path in (first, second, first):
         assert load(server, model, path) is None
         answer(server, model)
-    assert hits() == before
+    assert hits(server) == before
     answer(server, model)
-    assert hits() > before
+    assert hits(server) > before
 
 
 def test_a_wrong_adapter_is_refused_and_the_old_one_serves_on(server, store, model):
