@@ -18,7 +18,7 @@ That fix was undone. Its successor stages the newer version whole, so that its `
 
 ## Test
 
-`test_a_loop_of_short_applies_gets_a_fresh_version_though_each_is_overtaken` in `python/tests/faults/test_polling.py`. Each round has a new version and an `apply` of 0 s, which can't pull.
+`test_a_loop_of_short_applies_gets_a_fresh_version_though_each_is_overtaken` in `python/tests/faults/test_polling.py`. Each round has a new version and an `apply` of 0 s, which can't pull. With the undone fix it gets no version in 20 rounds.
 
 ## Cost
 

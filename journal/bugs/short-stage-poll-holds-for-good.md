@@ -26,7 +26,17 @@ A call of 0 s can't hear an answer, so one of four things had to go:
 | **No call outlasts its timeout** | Chosen, for this step alone. Unlike [the earlier overruns](../watches.md), it comes once for each staged version. `fetch` and `lease=True` have no such step. |
 
 **Open:** a call that is cancelled in that step, or a `Subscriber.stage` whose ranks' vote times out, keeps its work with the lasting hold. That goes after 30 s without a call, but stays if the host vanishes first.
-Dropping such work would starve cancelled polls and slow ranks. The catalog has no command that lowers a tenure. A second hold that only the `Staged` owns would need none, and wasn't tried.
+Dropping such work would starve cancelled polls and slow ranks. The catalog has no command that lowers a tenure.
+
+A second hold that only the `Staged` owns needs none. It was built, passed the expected failure, and was undone. With 100 ms for each sync of the catalog's disk:
+
+| | Raising the tenure | A second hold |
+|---|---|---|
+| A lasting `stage` | 0.45 s | 0.68 s |
+| Polls that are cancelled after 50 ms | The fifth got the version. | None of 100 did. |
+
+That trades waste for a hang, and `status` shows two holds for each `Staged`. A cancelled call can't hear the grant, so the next one makes progress only if the lasting hold waits for it.
+The case of the vote has no such conflict, and a command that lowers a tenure would mend it.
 
 ## Test
 
