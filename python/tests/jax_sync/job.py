@@ -121,7 +121,12 @@ named = Subscriber(store, model, target, cast=True, name=f"process {process}")
 named.fetch(1)
 with mock.patch("jax.make_array_from_callback", side_effect=MemoryError), pytest.raises(MemoryError):
     named.fetch(2)
-assert store.wait_applied(model, 1, names=[f"process {process}"], timeout=120)
+assert store.wait_applied(model, 1, names=["process 0"], timeout=120)
+
+# Its processes are one reader.
+with pytest.raises(reshard.Timeout):
+    store.wait_applied(model, 1, count=2, match="process *", timeout=1)
+assert [it.name for it in store.readers(model) if it.name.startswith("process")] == ["process 0"]
 
 for like, message in (
     ({"a": 1.5}, "'a' is a float"),
