@@ -303,6 +303,15 @@ async fn a_version_is_not_confirmed_on_a_base_that_the_disk_has_spoiled_in_silen
 }
 
 #[tokio::test]
+async fn a_restarted_store_reads_a_version_back_for_a_pin_ahead_of_its_scrub() {
+    for is_harmed in [false, true] {
+        let rig = Rig::with_chain(2).await;
+        is_harmed.then(|| rig.harm_base());
+        assert_eq!(rig.restart().confirms_on(2, Occasion::Revert).await, !is_harmed);
+    }
+}
+
+#[tokio::test]
 async fn a_wrong_delta_with_a_right_checksum_is_not_confirmed_and_is_not_taken_again() {
     let rig = Rig::with_chain(1).await;
     rig.add(2, &bytes(5)).await;

@@ -86,3 +86,25 @@ def test_with_a_store_down_a_pin_moves_and_its_call_waits_for_a_second_copy(make
         moving.result()
     job.stores[1].stop()
     assert (job.store.get("m", "w", "prod", timeout=PATIENCE) == 1).all()
+
+
+def test_a_pin_is_set_at_once_and_returns_once_its_copies_are_in_two_racks(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    for host, rack in zip(cluster.of("store"), "aab", strict=True):
+        host.flags = ["--rack", rack]
+    store, away = cluster.up().connect(), cluster.hosts[3]
+    publish(store, "m", 1)
+    away.stop()
+
+    def waits_for_the_rack():
+        with pytest.raises(reshard.Timeout) as timeout:
+            store.pin("m", 1, "prod", move=True, timeout=2)
+        return "another rack" in str(timeout.value)
+
+    until(waits_for_the_rack, "a second copy in the rack that is left")
+    assert store.info("m", "prod", timeout=PATIENCE).version == 1
+    away.start()
+    store.pin("m", 1, "prod", timeout=PATIENCE)
+    for host in cluster.hosts[1:3]:
+        host.stop()
+    assert (store.get("m", "w", "prod", timeout=PATIENCE) == 1).all()

@@ -43,6 +43,9 @@ impl Verifier {
         let now = Instant::now();
         let states = extents.iter().map(|&(index, digest)| State { id: ExtentId { publish, index }, digest });
         let states = Vec::from_iter(states);
+        if occasion == Occasion::Revert {
+            self.settle_all(states.clone(), durability).await?;
+        }
         let mut chains = self.vouch_for_all(&states, durability)?;
         self.look_at(chains.iter().flat_map(Chain::copies).cloned().collect()).await?;
         if let (Occasion::SoleHolder, Some(chain)) = (occasion, chains.iter().find(|it| it.base.is_on_disk()))
@@ -73,6 +76,18 @@ impl Verifier {
     /// Has it confirm without reading anything back, for a disk that finds and mends its own damage.
     pub fn trust_disk(&self) {
         self.trusts_disk.store(true, Relaxed);
+    }
+
+    /// Reads the files that the scrub hasn't come to since the start. What is absent or damaged then isn't vouched for.
+    async fn settle_all(self: &Arc<Self>, states: Vec<State>, durability: Durability) -> Result<()> {
+        let settle = |state| async move {
+            match self.settle(state, durability, Check::Unchecked).await {
+                Err(Fault::Failed(error)) => Err(error),
+                _ => Ok(()),
+            }
+        };
+        self.chains.check_fit()?;
+        stream::iter(states).map(settle).buffer_unordered(CHAINS_AT_ONCE).boxed().try_collect().await
     }
 
     fn vouch_for_all(&self, states: &[State], durability: Durability) -> Result<Vec<Chain>> {
