@@ -14,13 +14,14 @@ The last two were built.
 | Only the publisher's own models yield | Another team's dead bucket or vanished reader would stop a trainer. |
 | Compare the version's size with the room | A sparse publish needs a small part of that, and would be refused though it fits. |
 | Compare only the refused extent with the room | A publish that is far too large would take one model after another. |
-| Each rank says how much it has yet to store, and the leader estimates what versions free | The catalog has no extent's length, and doesn't know where stores have compacted. [Three estimates](bugs/hopeless-publish-still-deletes-due-versions.md) deleted versions in vain. |
+| Each rank says how much it has yet to store, and the leader estimates what versions free | The catalog has no delta's length, and doesn't know where stores have compacted. [Three estimates](bugs/hopeless-publish-still-deletes-due-versions.md) deleted versions in vain. |
 | **Each rank lists its extents, and each store says what room it would have** | Every copy must find a place in a trial. |
 
 The leader orders the models: the publisher's, the others of its credential, and the rest from the largest down. It sends each store the publishes that would end with each of them.
 The store applies its own rules for freeing and compaction to a copy of its index, and answers with its room after each model. It reads and deletes no file.
 
-The first rank to ask knows only its own part, so nothing yields until each rank has asked or closed, for a minute at most. The leader then places all lacking copies on trial, each extent's on different hosts.
-The fewest models that make this succeed yield. Nothing more does for 5 s, while the stores free the room.
+The first rank to ask knows only its own part, so nothing yields until each rank has asked or closed, however long that takes. An import [lists all of its extents](bugs/versions-yield-to-a-hopeless-import.md) from the start.
+The leader then places the lacking copies on trial twice: those for the commit on the stores that have answered, and [those for the acknowledgement](bugs/versions-yield-to-a-publish-that-fits-only-one-rack.md) on all stores, where one that is away has any room.
+The fewest models that make both succeed yield. Nothing more does for 5 s, while the stores free the room.
 
 A store that doesn't answer the leader has no room in the trial, but the publish goes on waiting if that store could make the difference.

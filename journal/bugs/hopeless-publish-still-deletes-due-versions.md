@@ -18,16 +18,19 @@ The leader counted the room of the store that the writer couldn't reach. It [saw
 A rank names the hosts that don't answer it, and their room doesn't count. A third estimate of what versions free still counted a base on which a retained version rested, so the estimate is gone.
 [The stores now say what room they would have](../yielding-room.md), and the leader places every lacking copy on trial. Nothing yields unless all have a place.
 
+After a minute the leader used to go by the ranks that had asked, since the others would have failed after two. But no publish commits before its last rank, so waiting costs nothing.
+Now nothing yields until every rank has asked or closed, and the leader tells the early ones that this wait doesn't count.
+
 **Open:** versions must be deleted before the publish can use their room, so it can still fail afterwards:
 
-- A rank is over a minute late, and its part doesn't fit. Waiting longer would let a dead bucket fail the ranks that are on time.
-- Another publish takes the room, or the ranks spread their copies over uneven stores worse than the trial did.
-- Repair's extent is longer than its version's mean, or a store or rank still runs release 0.5.
+- A store that was away comes back without room for a copy that the acknowledgement needs. Waiting for it would let a lost rack and a dead bucket stop the trainer.
+- Another publish takes the room, or the ranks spread their copies over uneven stores worse than the trial did. The stores would have to reserve room for each copy.
+- A stored delta that repair must copy is longer than its version's share suggests, or a store or rank still runs release 0.5.
 
 ## Test
 
-`python/tests/faults/test_yielding.py` runs real nodes, and `crates/proto/tests/proto/room.rs` has the leader's rules. There, `nor_if_one_of_its_ranks_is_a_minute_late` is expected to fail.
+`python/tests/faults/test_yielding.py` runs real nodes, and `crates/proto/tests/proto/room.rs` has the leader's rules, with `nothing_yields_until_a_rank_that_is_minutes_late_has_asked`. There, `versions_stay_if_a_store_that_is_away_comes_back_without_room` is expected to fail.
 
 ## Cost
 
-A publish that finds the stores full has each asked one question. Its ranks wait for each other for up to a minute, where it was 4 s. The trial allows 4% and 20 KiB for each file, a little more than it takes, so a publish that would fill the last 1% may be refused.
+A publish that finds the stores full has each asked one question. Its ranks wait for each other without a limit, as they do for a commit, and the protocol has one more answer. The trial allows 4% and 20 KiB for each file, a little more than it takes, so a publish that would fill the last 1% may be refused.

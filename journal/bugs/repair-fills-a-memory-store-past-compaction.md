@@ -10,16 +10,16 @@ A model had `copies=3`, memory durability, sparse steps of 3.5 MiB and a dead bu
 
 ## Cause
 
-Not confirmed. Repair's deltas seem to bypass `make_room_in_memory` in `crates/store/src/compactor/room.rs`, and so take the room that compaction needs. The store's forecast supposes that compaction succeeds.
+A writer's delta must leave room for a base, or the store can never compact again. Repair's deltas bypassed that rule, `make_room_in_memory` in `crates/store/src/compactor/room.rs`. So the store refused the writer, and then took the same deltas from repair.
 
 ## Fix
 
-**Open.** Nothing has been tried.
+`copy_delta` in `crates/store/src/repairer/climb.rs` follows the same rule. Hand-overs go through it too.
 
 ## Test
 
-`test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills` in `python/tests/faults/test_yielding.py`, an expected failure.
+`test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills` in `python/tests/faults/test_yielding.py`.
 
 ## Cost
 
-None.
+Repair can't use the last extent's worth of a store's memory for deltas.

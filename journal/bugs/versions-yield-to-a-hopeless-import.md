@@ -10,20 +10,20 @@ A bucket was dead. An import of 800 MiB onto stores of 400 MiB deleted eight ver
 
 ## Cause
 
-A rank that [asks for room](../yielding-room.md) listed only the extents that it had been given. An import or a restore passes them on eight at a time.
-An import also has up to eight ranks, which get their extents in turn. The later ones never ask, so after a minute the leader goes by the first alone.
+A rank that [asked for room](../yielding-room.md) listed only the extents that it had been given. An import or a restore passes them on eight at a time.
+An import also has up to eight ranks, which get their extents in turn. The later ones never asked, so after a minute the leader went by the first alone.
 
 ## Fix
 
-**Open.** One attempt listed the unread extents from the start, for a layout with one rank. It missed that imports have several, changed nothing in the test, and was undone.
+The ranks of an import or a restore share one list, which has every extent from the start. Whichever rank asks sends all of it, and says that it speaks for the group.
+An earlier attempt listed the unread extents rank by rank. That changed nothing in the test, since the later ranks still never asked.
 
-Each rank would have to report its list whenever one of them asks, since the leader keeps what a rank last lacked until it closes.
-That would leave a model whose newest version has the same layout. The stores make its deltas, so nobody knows the size of an unread extent, and counting it as whole would refuse imports that fit.
+A trainer's rank had the same mistake while it was still copying its arrays. It now asks only once it has them all.
 
 ## Test
 
-`test_due_versions_stay_if_an_import_could_never_fit` in `python/tests/faults/test_yielding.py`, an expected failure. Restores share the code, and weren't run.
+`test_due_versions_stay_if_an_import_could_never_fit` in `python/tests/faults/test_yielding.py`, and `a_process_that_is_all_ranks_need_ask_only_once` in `crates/proto/tests/proto/room.rs`. Restores share the code, and weren't run.
 
 ## Cost
 
-None.
+The stores make an import's deltas, so nobody knows the size of an unread extent, and it counts as whole. On full stores, an import that would have fitted only as deltas, and only after others had yielded, raises `Full`.

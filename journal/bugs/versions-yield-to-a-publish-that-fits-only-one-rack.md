@@ -10,17 +10,18 @@ A bucket was dead. One rack had two stores of 24 MiB, and the other had one of 1
 
 ## Cause
 
-The [trial placement](../yielding-room.md) in `crates/proto/src/leader/fitting.rs` knows hosts, but no racks. Repair asks for the room of one mean extent, not of all that the version lacks.
+The [trial placement](../yielding-room.md) in `crates/proto/src/leader/fitting.rs` knew hosts, but no racks. Repair asked for the room of one mean extent, not of all that the version lacked.
 
 ## Fix
 
-**Open.** Nothing was built. A trial that demands a second rack would refuse a commit that readers get today, so a dead bucket and one small or absent rack would stop the trainer.
-For repair, the trial needs the lengths of all lacking extents, which the catalog doesn't have, and the room of every store in the rack.
+A second trial places every copy that an acknowledgement takes: as many as the model asks for, and not all in one rack. It includes the extents that are stored already but lack such a copy. Both trials must succeed, for a rank and for repair alike.
+
+This was first given up for two reasons, and neither held. The catalog does have the extents' lengths, in the layout, which the leader now decodes once. And an absent rack needn't stop the trainer: a store that is away counts as having room.
 
 ## Test
 
-`test_due_versions_stay_if_the_publish_could_never_have_a_copy_in_the_other_rack` in `python/tests/faults/test_yielding.py`, an expected failure.
+`test_due_versions_yield_only_to_a_publish_that_then_fits_in_both_racks` in `python/tests/faults/test_yielding.py`, and `a_delta_needs_room_for_its_third_copy_too` in `crates/proto/tests/proto/room.rs`.
 
 ## Cost
 
-None.
+On full stores, a publish that one rack is too small for raises `Full`, where readers used to get it. Repair that lacks room asks every store, not one.

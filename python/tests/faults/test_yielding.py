@@ -1,8 +1,9 @@
 """Versions that wait for a dead bucket, and another model's publishes that find the stores full."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
-from known import known_bug
 from safetensors.numpy import save_file
 
 import reshard
@@ -91,7 +92,6 @@ def test_nothing_yields_in_vain_before_an_upgrade_is_finished(make_cluster):
     assert "at feature level 1." in cluster.cli("upgrade").stdout
 
 
-@known_bug("versions-yield-to-a-hopeless-import")
 def test_due_versions_stay_if_an_import_could_never_fit(make_cluster, tmp_path):
     cluster = make_cluster(["voter", "store"], ["--disk", "448MiB"]).up()
     store, path, block = cluster.connect(), tmp_path / "m.safetensors", noise(32)
@@ -100,22 +100,41 @@ def test_due_versions_stay_if_an_import_could_never_fit(make_cluster, tmp_path):
     save_file({f"w{it}": block for it in range(15)}, path)
     assert "can't store two copies" in cluster.cli("import", "ours", path, timeout=PATIENCE).stderr
     assert store.versions("theirs") == [1, 2, 3]
+    save_file({f"w{it}": block for it in range(9)}, path)
+    assert "as version 1" in cluster.cli("import", "ours", path, timeout=PATIENCE).stdout
+    assert store.versions("theirs") == [3]
 
 
-@known_bug("versions-yield-to-a-publish-that-fits-only-one-rack")
-def test_due_versions_stay_if_the_publish_could_never_have_a_copy_in_the_other_rack(make_cluster):
+@pytest.mark.parametrize(("ranks", "first_rack_mib"), [(1, 24), (4, 24), (4, 64)])
+def test_due_versions_yield_only_to_a_publish_that_then_fits_in_both_racks(
+    make_cluster, ranks, first_rack_mib
+):
+    """With the larger first rack the commit needs no room, and it is repair that asks."""
     cluster = make_cluster(["catalog", "store", "store", "store"])
-    for host, rack, mib in zip(cluster.of("store"), "aab", [24, 24, 16], strict=True):
+    for host, rack, mib in zip(cluster.of("store"), "aab", [first_rack_mib] * 2 + [16], strict=True):
         host.flags = ["--rack", rack, "--disk", f"{mib}MiB"]
     store = cluster.up().connect()
     publish_three_due_versions(store, 4)
-    writer = store.writer("ours", [reshard.Shard("w", noise(14))])
-    with pytest.raises((reshard.Full, reshard.Timeout)):
-        writer.publish().wait(15)
-    assert store.versions("theirs") == [1, 2, 3]
+
+    def publish(mib: int, timeout: float) -> int:
+        def open_rank(rank):
+            shards = [reshard.Shard(f"w{rank}", array, shape=array.shape, offset=[0])]
+            return store.writer("ours", shards, rank=rank, world_size=ranks, launch=launch)
+
+        array, launch = noise(mib / ranks), store.launch()
+        writers = list(pool.map(open_rank, range(ranks)))
+        return [writer.publish(step=1) for writer in writers][0].wait(timeout)
+
+    with ThreadPoolExecutor(ranks) as pool:
+        with pytest.raises((reshard.Full, reshard.Timeout)):
+            publish(14, 15)
+        assert store.versions("theirs") == [1, 2, 3]
+        if store.versions("ours"):
+            store.remove_model("ours")
+        publish(10, PATIENCE)
+    assert store.versions("theirs") == [3]
 
 
-@known_bug("repair-fills-a-memory-store-past-compaction")
 def test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"])
     for host, mib in zip(cluster.of("store"), [40, 40, 16], strict=True):

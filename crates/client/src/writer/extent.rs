@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::{
-    ErrorKind, FeatureLevel, Result,
+    Result,
     timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
 };
 use reshard_proto::{
     Copies, Durability, ExtentId, Footprint, Place, Placed, PublishId,
-    message::{Base, CatalogRequest, CatalogResponse, Lack, Unstored},
+    message::{Base, Unstored},
     placement::{StoreEntry, Wish},
 };
 use reshard_session::Effort;
@@ -23,7 +23,7 @@ use super::{
     sealed::Sealed,
     snapshot::{Difference, Packed},
     takers::{Taker, Takers},
-    waiting::{Shortfall, Waiting},
+    waiting::Waiting,
 };
 
 /// A version with fewer extents than this commits too soon for an early report to gain anything.
@@ -119,7 +119,7 @@ impl Extent {
             let error = shortfall.error();
             self.note_copies(shortfall.holders.clone());
             let elapsed = began.elapsed();
-            let make_room = || self.ask_for_room(&shortfall, durability);
+            let make_room = || self.rank().ask_for_room(self.index(), durability, shortfall.silent_hosts());
             if !waiting.goes_on(&shortfall, elapsed)
                 && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, make_room())).await
             {
@@ -129,7 +129,7 @@ impl Extent {
             sleep(ROUND_PAUSE).await;
         }
         self.rank().session.note_success(Effort::Put(self.index()));
-        self.rank().outlook.lock().unstored.remove(&self.index());
+        self.rank().lacking.lock().extents.remove(&self.index());
         self.whole.release();
         Ok(takers)
     }
@@ -138,26 +138,10 @@ impl Extent {
     pub fn note_copies(&self, holders: Vec<String>) {
         let chain = self.offer.link.iter().flat_map(|link| &link.parent.holders).map(|holder| holder.id);
         let delta = self.offer.delta().map(|delta| (delta.len() as u32, chain.collect()));
-        let mut outlook = self.rank().outlook.lock();
-        let needed = if self.is_whole() { outlook.copies } else { Copies::TWO };
-        let copies = needed.count().saturating_sub(holders.len()) as u8;
-        outlook.unstored.insert(self.index(), Unstored { len: self.offer.seal.len, delta, holders, copies });
-    }
-
-    /// Tells the leader all that the rank lacks, and returns whether room may still come.
-    async fn ask_for_room(&self, shortfall: &Shortfall, durability: Durability) -> bool {
-        let rank = self.rank();
-        let lack = |extents| Lack { rank: rank.rank, durability, extents, silent: shortfall.silent_hosts() };
-        let all = lack(rank.outlook.lock().unstored.values().cloned().collect());
-        let may_be_old = *rank.session.feature_level().borrow() < FeatureLevel::SECOND;
-        match rank.session.call(&CatalogRequest::MakeRoom { group: rank.group, lack: all }).await {
-            // A leader of release 0.5 takes no long request.
-            Err(error) if may_be_old && error.kind == ErrorKind::InvalidArgument => {
-                let own = Vec::from_iter(rank.outlook.lock().unstored.get(&self.index()).cloned());
-                rank.make_room(lack(own)).await
-            }
-            response => response == Ok(CatalogResponse::RoomMayCome(true)),
-        }
+        let needed = if self.is_whole() { self.rank().outlook.lock().copies } else { Copies::TWO };
+        let (index, copies) = (self.index(), needed.count().saturating_sub(holders.len()) as u8);
+        let unstored = Unstored { index, len: self.offer.seal.len, delta, holders, copies };
+        self.rank().lacking.lock().extents.insert(index, unstored);
     }
 
     /// How long it should take, to judge by the last whole extents.

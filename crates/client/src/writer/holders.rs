@@ -51,8 +51,6 @@ pub(super) struct Outlook {
     pub needs_chains: bool,
     /// Where the leader wants chains to go on, by the extent's index.
     pub shifts: BTreeMap<u32, Shift>,
-    /// By index, the extents of the open publish that lack copies.
-    pub unstored: BTreeMap<u32, reshard_proto::message::Unstored>,
     /// How many versions in a row have equalled the one before, until that has been warned of.
     pub unchanged_versions: u32,
     /// When each store last failed this rank.
@@ -77,7 +75,6 @@ impl Outlook {
             pace: Pace::default(),
             needs_chains: false,
             shifts: BTreeMap::new(),
-            unstored: BTreeMap::new(),
             unchanged_versions: 0,
             failed: BTreeMap::new(),
             parents: BTreeMap::new(),

@@ -12,6 +12,7 @@ mod fate;
 mod fill;
 mod holders;
 mod inbox;
+mod lacking;
 mod memory;
 mod options;
 mod pace;

@@ -19,8 +19,8 @@ use reshard_session::{Session, expect, unexpected_answer};
 use tokio::time::timeout;
 
 use super::{
-    fate::Fate, holders::Outlook, options::WriterOptions, progress::Progress, saves::Saves, seat::Seat,
-    succession::LastWriter,
+    fate::Fate, holders::Outlook, lacking::Lacking, options::WriterOptions, progress::Progress, saves::Saves,
+    seat::Seat, succession::LastWriter,
 };
 use crate::Store;
 
@@ -49,6 +49,7 @@ pub(super) struct Rank {
     /// Shifts the model round the ring of stores, so that small models don't all land on the first.
     pub spread: u32,
     pub outlook: Mutex<Outlook>,
+    pub lacking: Arc<Mutex<Lacking>>,
     pub group: u64,
     pub seat: Arc<Seat>,
     pub first_launch: LaunchId,
@@ -151,6 +152,7 @@ impl Rank {
             hosts,
             spread: u32::from(checksum(model.as_bytes()) as u16),
             outlook: Mutex::new(Outlook::new(stores, durability, copies, predecessor)),
+            lacking: Arc::default(),
             group,
             seat,
             first_launch,
@@ -180,12 +182,6 @@ impl Rank {
     /// Keeps the first reason why this rank can't publish, for the other ranks and for later calls.
     pub fn fail(&self, error: &Error) {
         _ = self.failure.set(Error { message: format!("failed to publish ({error})"), ..*error });
-    }
-
-    /// Has silent leases yield to this rank's publish, and tells whether room may still come.
-    pub async fn make_room(&self, lack: reshard_proto::message::Lack) -> bool {
-        let response = self.session.call(&CatalogRequest::MakeRoom { group: self.group, lack }).await;
-        response == Ok(CatalogResponse::RoomMayCome(true))
     }
 
     /// Adds to `Full` who keeps old versions in silence. Only an operator can tell whether they are gone.

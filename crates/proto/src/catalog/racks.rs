@@ -62,12 +62,17 @@ impl Catalog {
             && self.name_of(publish).is_none_or(|(model, number)| !self.models[model].awaits_racks(*number))
     }
 
-    /// Whether all copies of an extent share a rack, although their site has another. Silent and full stores count too.
+    /// Whether all copies of an extent share a rack, although their site has another.
     pub(crate) fn is_crowded(&self, extents: &[Placed]) -> bool {
+        self.awaited_racks().is_some_and(|racks| extents.iter().any(|it| racks.are_in_one(&it.holders)))
+    }
+
+    /// The racks, if an acknowledgement waits for them. Silent and full stores count too.
+    pub(crate) fn awaited_racks(&self) -> Option<Racks> {
         if self.feature_level() < FeatureLevel::SECOND
             || self.stores.values().all(|it| it.place.rack.is_none())
         {
-            return false;
+            return None;
         }
         let entries = self.stores.iter().map(|(id, store)| StoreEntry {
             peer: Peer { id: *id, address: String::new() },
@@ -76,8 +81,7 @@ impl Catalog {
             alive: !store.draining,
             process: 0,
         });
-        let racks = Racks::new(&Stores(entries.collect()), |_| true);
-        extents.iter().any(|placed| racks.are_in_one(&placed.holders))
+        Some(Racks::new(&Stores(entries.collect()), |_| true))
     }
 
     /// Whether all holders share a rack, and the store is in another that could take a copy.

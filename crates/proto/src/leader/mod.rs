@@ -19,6 +19,7 @@ mod fitting;
 mod fleet;
 mod holds;
 mod keepers;
+mod lacking;
 mod levelling;
 mod manifests;
 mod metered;

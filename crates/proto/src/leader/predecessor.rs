@@ -52,12 +52,15 @@ pub(super) fn other_holders(catalog: &Catalog, extent: ExtentId) -> impl Iterato
 /// The same extent in the versions before this one, on which its delta may rest.
 pub(super) fn ancestors(catalog: &Catalog, extent: ExtentId) -> Vec<ExtentId> {
     let is_delta = catalog.placed(extent).is_some_and(|placed| placed.is_delta);
-    let Some(Chain { index, layout, model }) = Chain::of(catalog, extent).filter(|_| is_delta) else {
-        return Vec::new();
-    };
+    let chain = Chain::of(catalog, extent).filter(|_| is_delta);
+    chain.map_or_else(Vec::new, |it| earlier(catalog, (it.model, it.layout), extent))
+}
+
+/// The same, for an extent whose publish may still be open.
+pub(super) fn earlier(catalog: &Catalog, (model, layout): (&str, Hash), extent: ExtentId) -> Vec<ExtentId> {
     let infos = catalog.models[model].versions.values().rev().map(|version| &version.info);
     let earlier = infos.filter(|info| info.layout == layout && info.publish < extent.publish);
-    earlier.take(VERSIONS_SEARCHED).map(|info| ExtentId { publish: info.publish, index }).collect()
+    earlier.take(VERSIONS_SEARCHED).map(|info| ExtentId { publish: info.publish, ..extent }).collect()
 }
 
 /// The holders of the same extent in the model's newest version, if that has the same layout.

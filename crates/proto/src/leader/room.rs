@@ -1,7 +1,7 @@
 //! Having silent leases, and versions that only an archive keeps, yield their room to a publish or to repair.
 //!
 //! Yielding deletes versions. So the stores first say what room that would leave them, and nothing yields unless every copy
-//! then has a place. The publisher's own models go first. `journal/yielding-room.md` has the reasons.
+//! that an acknowledgement takes then has a place. The publisher's own models go first. `journal/yielding-room.md` has the reasons.
 
 use std::{
     cmp::Reverse,
@@ -12,19 +12,23 @@ use std::{
 use reshard_base::{FeatureLevel, NodeId, Result, Scope, timing::STORES_UNREACHABLE_FOR};
 
 use super::{
-    Action, Call, Pending, Step, fitting::fits, holds::Holds, nodes::Nodes, predecessor,
+    Action, Call, Pending, Step,
+    fitting::{Goal, fits},
+    holds::Holds,
+    lacking::{Lengths, Stored},
+    nodes::Nodes,
     publishing::Publishes,
 };
 use crate::{
-    Durability, ExtentId, HoldId, Peer, PublishId, Tenure, Time,
+    Copies, Durability, ExtentId, HoldId, Peer, PublishId, Tenure, Time,
     catalog::{Command, Version},
     message::{CatalogResponse, Deletions, Lack, Unstored},
 };
 
 /// How long the stores may take to free a version that has yielded, and to say so.
 const FREED_WITHIN: Duration = Duration::from_secs(5);
-/// How long the first rank that lacks room waits for the others to say what they lack: half of what it waits in all.
-const RANKS_ASK_WITHIN: Duration = Duration::from_secs(STORES_UNREACHABLE_FOR.as_secs() / 2);
+/// How long ranks of release 0.5, which don't say who they are, wait for the others: half of what they wait in all.
+const OLD_RANKS_ASK_WITHIN: Duration = Duration::from_secs(STORES_UNREACHABLE_FOR.as_secs() / 2);
 /// A rank that still lacks room asks again sooner than this.
 const LACK_LASTS: Duration = Duration::from_secs(8);
 /// So many models are tried one by one. Each further try doubles their number, which bounds the stores' work.
@@ -68,6 +72,14 @@ struct Inquiry {
     calls: Vec<Call>,
     /// What the one who began it lacks.
     lack: Lack,
+    /// The one store on which repair wants that.
+    target: Option<NodeId>,
+    /// What the publish's stored extents lack.
+    stored: Vec<Unstored>,
+    /// What its model asks for.
+    copies: Copies,
+    /// Whether some rank had yet to say what it lacks.
+    awaits_ranks: bool,
     /// In the order in which they would yield.
     models: Vec<(String, Surplus)>,
     /// How many of them have yielded after each round, from none on. One more round has all that goes later.
@@ -88,7 +100,17 @@ impl Inquiry {
         });
         let all = models.partition_point(|(_, it)| !it.now.is_empty());
         let counts = (0..=all).filter(|it| *it <= MODELS_TRIED_SINGLY || it.is_power_of_two() || *it == all);
-        Self { lack, models, counts: counts.collect(), ..Self::default() }
+        let copies = own.map(|model| step.catalog.copies(model)).unwrap_or_default();
+        Self { lack, copies, models, counts: counts.collect(), ..Self::default() }
+    }
+
+    fn ask_all(&mut self, step: &mut Step, nodes: &Nodes, claimant: Claimant) {
+        let catalog = step.catalog;
+        for (id, store) in &catalog.stores {
+            if !(store.draining || nodes.is_lost(step, *id) || self.lack.silent.contains(&store.host)) {
+                self.ask(step, nodes, claimant, *id);
+            }
+        }
     }
 
     fn ask(&mut self, step: &mut Step, nodes: &Nodes, claimant: Claimant, id: NodeId) {
@@ -118,13 +140,33 @@ impl Inquiry {
         self.room.iter().map(|(id, room)| (*id, room[round])).collect()
     }
 
+    /// Whether the publish could commit in this room, or repair could give each of its extents a second copy.
+    fn could_commit(&self, step: &Step, room: BTreeMap<NodeId, u64>, unstored: &[&Unstored]) -> bool {
+        let goal = (Goal::Commit, self.lack.durability);
+        let on_target = |id| room.range(id..=id).map(|(id, room)| (*id, *room)).collect();
+        self.target.is_none_or(|id| fits(step.catalog, on_target(id), &self.lack.extents, goal))
+            && fits(step.catalog, room, unstored.iter().copied().chain(&self.stored), goal)
+    }
+
+    /// Whether it could be acknowledged. A store that is away may come back with any room, and must stop no commit meanwhile.
+    fn could_be_acknowledged(&self, step: &Step, round: usize, unstored: &[&Unstored]) -> bool {
+        let open = step.catalog.stores.iter().filter(|(_, store)| !store.draining);
+        let room = open.map(|(id, _)| (*id, self.room.get(id).map_or(u64::MAX, |room| room[round])));
+        let racks = step.catalog.awaited_racks();
+        let goal = (Goal::Acknowledgement(self.copies.count(), racks.as_ref()), self.lack.durability);
+        fits(step.catalog, room.collect(), unstored.iter().copied().chain(&self.stored), goal)
+    }
+
     /// Has as few models yield as make room for these extents, and tells whether any did.
     fn yield_to(&self, step: &mut Step, holds: &Holds, extents: &[&Unstored]) -> bool {
         // A rank of release 0.5 lists no extents.
         let is_enough = |round: &usize| {
-            let gains = |room: &Vec<u64>| room[*round] > room[0] || room[0] == u64::MAX;
-            (extents.is_empty() || self.room.values().any(gains))
-                && fits(step.catalog, self.room_after(*round), extents.iter().copied(), self.lack.durability)
+            let gains = |(id, room): (&NodeId, &Vec<u64>)| {
+                self.target.is_none_or(|it| it == *id) && (room[*round] > room[0] || room[0] == u64::MAX)
+            };
+            (self.lack.extents.is_empty() || self.room.iter().any(gains))
+                && self.could_commit(step, self.room_after(*round), extents)
+                && self.could_be_acknowledged(step, *round, extents)
         };
         let Some(round) = (1..self.counts.len()).find(is_enough) else { return false };
         // A version may have been pinned or held while the stores were asked.
@@ -141,7 +183,10 @@ impl Inquiry {
     fn has_hope_for(&self, step: &Step, extents: Vec<&Unstored>) -> bool {
         let mut room = self.room_after(self.counts.len());
         room.extend(self.unknown.iter().map(|id| (*id, u64::MAX)));
-        fits(step.catalog, room, extents, self.lack.durability)
+        // What ends by itself makes room also for a publish to which nothing yields.
+        let may_end = self.models.iter().any(|(_, it)| !it.later.is_empty());
+        self.could_commit(step, room, &extents)
+            && (may_end || self.could_be_acknowledged(step, self.counts.len(), &extents))
     }
 }
 
@@ -152,6 +197,7 @@ pub(super) struct Room {
     inquiries: BTreeMap<Claimant, Inquiry>,
     /// Until then the room of what yielded last is on its way.
     freeing_until: Time,
+    lengths: Lengths,
 }
 
 impl Room {
@@ -182,20 +228,29 @@ impl Room {
         if inquiry.models.is_empty() {
             return reply(step, call, false);
         }
-        for (id, store) in &catalog.stores {
-            let Lack { extents, silent, .. } = &inquiry.lack;
-            if !(extents.is_empty()
-                || store.draining
-                || nodes.is_lost(step, *id)
-                || silent.contains(&store.host))
+        if let Some(need) = self.needs.get(&group) {
+            inquiry.awaits_ranks = !need.is_known;
+            if let Some(open) = publishes
+                .open_in(catalog, group)
+                .filter(|_| need.is_known && !inquiry.lack.extents.is_empty())
             {
-                inquiry.ask(step, nodes, claimant, *id);
+                let (sealed, publish) =
+                    (&catalog.groups[&group].sealed, PublishId { group, sequence: need.sequence });
+                let listed =
+                    BTreeSet::from_iter(need.by_rank.values().flat_map(|it| &it.1).map(|it| it.index));
+                let rest =
+                    open.extents.iter().map(|(index, it)| (*index, *it)).filter(|it| !listed.contains(&it.0));
+                let stored = Stored { step, nodes, publish, model: &sealed.model, layout: sealed.layout };
+                inquiry.stored = stored.lacking(&mut self.lengths, rest);
             }
+        }
+        if !inquiry.lack.extents.is_empty() {
+            inquiry.ask_all(step, nodes, claimant);
         }
         self.decide_if_answered(step, holds, claimant, inquiry);
     }
 
-    /// The same for a copy that repair can place nowhere. The catalog has no extent's length, so it goes by the mean.
+    /// The same for a copy that repair can place nowhere. All else that its version lacks must have a place too.
     pub fn make_for_copy(
         &mut self,
         step: &mut Step,
@@ -208,15 +263,20 @@ impl Room {
         let Some(Version { info, extents, .. }) = catalog.version_of(publish).filter(|_| is_idle) else {
             return;
         };
-        let has_chain = nodes.inventory(step, store).is_some_and(|has| {
-            predecessor::ancestors(catalog, extent).iter().any(|it| has.sound.contains(*it))
-        });
-        let bytes = info.stored_bytes().filter(|_| has_chain).map_or(info.bytes, |it| it.min(info.bytes));
-        let copy = Unstored { len: (bytes / extents.len() as u64) as u32, copies: 1, ..Unstored::default() };
+        let Some(model) = catalog.model_of(publish) else { return };
+        let stored = Stored { step, nodes, publish, model, layout: info.layout };
+        let Some(own) = stored.describe(&mut self.lengths, extent.index, &extents[extent.index as usize])
+        else {
+            return;
+        };
+        let len = own.delta.filter(|(_, chain)| chain.contains(&store)).map_or(own.len, |(len, _)| len);
+        let copy = Unstored { len, copies: 1, ..Unstored::default() };
         let lack = Lack { durability: info.durability, extents: vec![copy], ..Lack::default() };
-        let mut inquiry = Inquiry::new(step, holds, (catalog.model_of(publish), &Scope::ALL), lack);
+        let mut inquiry =
+            Inquiry { target: Some(store), ..Inquiry::new(step, holds, (Some(model), &Scope::ALL), lack) };
         if inquiry.counts.len() > 1 {
-            inquiry.ask(step, nodes, Claimant::Repair, store);
+            inquiry.stored = stored.lacking(&mut self.lengths, (0..).zip(extents.iter().copied()));
+            inquiry.ask_all(step, nodes, Claimant::Repair);
             self.decide_if_answered(step, holds, Claimant::Repair, inquiry);
         }
     }
@@ -251,12 +311,13 @@ impl Room {
         let need = if let Claimant::Group(id) = claimant { self.needs.get(&id) } else { None };
         let lacked_since = |since: Time| match need {
             Some(need) => need.by_rank.values().filter(|it| it.0 >= since).flat_map(|it| &it.1).collect(),
-            None => Vec::from_iter(&inquiry.lack.extents),
+            None => Vec::from_iter(inquiry.lack.extents.iter().filter(|_| inquiry.target.is_none())),
         };
         let is_wanted = claimant == Claimant::Repair || !inquiry.calls.is_empty();
+        let awaits_ranks = inquiry.awaits_ranks || need.is_some_and(|it| !it.is_known);
         if is_wanted
             && step.now >= self.freeing_until
-            && need.is_none_or(|it| it.is_known)
+            && !awaits_ranks
             && inquiry.yield_to(step, holds, &lacked_since(Time::ZERO))
         {
             self.freeing_until = step.now + FREED_WITHIN;
@@ -264,7 +325,12 @@ impl Room {
         // A rank that hasn't asked again may have found room since.
         let may_come = step.now < self.freeing_until
             || inquiry.has_hope_for(step, lacked_since(step.now.saturating_sub(LACK_LASTS)));
-        inquiry.calls.iter().for_each(|call| reply(step, *call, may_come));
+        // A rank of release 0.5 knows only the usual answer.
+        let response = match may_come && awaits_ranks && !inquiry.lack.extents.is_empty() {
+            true => CatalogResponse::RanksAwaited,
+            false => CatalogResponse::RoomMayCome(may_come),
+        };
+        inquiry.calls.iter().for_each(|call| step.reply(*call, Ok(response.clone())));
     }
 
     fn note_lack(&mut self, step: &Step, publishes: &Publishes, id: u64, lack: &Lack) {
@@ -276,11 +342,15 @@ impl Room {
         let (sequence, ranks) = (group.committed, 0..group.sealed.tokens.len() as u32);
         let new = Need { sequence, since: step.now, by_rank: BTreeMap::new(), is_known: false };
         let need = self.needs.entry(id).or_insert(new);
+        if lack.is_of_group {
+            need.by_rank.clear();
+        }
         need.by_rank.insert(lack.rank, (step.now, lack.extents.clone()));
         let open = publishes.open_in(step.catalog, id);
         let is_storing = |rank: &u32| ranks.contains(rank) && open.is_none_or(|it| !it.has_closed(*rank));
         need.by_rank.retain(|rank, _| is_storing(rank));
-        need.is_known = step.now >= need.since + RANKS_ASK_WITHIN
+        need.is_known = lack.is_of_group
+            || lack.extents.is_empty() && step.now >= need.since + OLD_RANKS_ASK_WITHIN
             || ranks.clone().filter(is_storing).all(|rank| need.by_rank.contains_key(&rank));
     }
 }

@@ -237,6 +237,8 @@ pub enum CatalogResponse {
     Holds(Vec<HoldStatus>),
     /// Whether the publish may yet fit, in room that is being freed or may soon be.
     RoomMayCome(bool),
+    /// The same as `RoomMayCome(true)`, while nothing yields because other ranks have yet to say what they lack.
+    RanksAwaited,
     Announced(Announcement),
     Upcoming(Hash),
     Layout(Bytes),
@@ -392,6 +394,9 @@ pub struct Lack {
     /// All that the rank has yet to store.
     #[serde(default)]
     pub extents: Vec<Unstored>,
+    /// Whether those include what the other ranks lack, since one process is all of them.
+    #[serde(default)]
+    pub is_of_group: bool,
     /// The hosts whose stores don't answer the rank, so that their room is of no use to it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub silent: Vec<String>,
@@ -400,6 +405,9 @@ pub struct Lack {
 /// An extent that lacks copies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unstored {
+    /// Its index in the layout.
+    #[serde(default)]
+    pub index: u32,
     /// Its length.
     pub len: u32,
     /// The length of its delta, and the stores that have what that rests on.

@@ -1,6 +1,7 @@
 //! What yields its room to a publish, and what room a drain may take.
 
 use reshard_base::{Error, ErrorKind, NodeId};
+use reshard_plan::{DType, Declaration, Layout, Shard};
 use reshard_proto::{
     ExtentId, FeatureLevel, FeatureLevels, Footprint, Inventory, Placed, PublishId, Standing,
     catalog::{ArchiveChange, Change, Command, Commit, NewGroup},
@@ -32,9 +33,12 @@ fn with_two_archives() -> Rig {
     let mut rig = Rig::new();
     let mut apply = |command| rig.catalog.apply(command).unwrap();
     apply(Command::RaiseLevel { to: FeatureLevel::SECOND });
+    let shards = [Shard::whole("w", DType::U8, &[MIB])];
+    let layout = Layout::seal(&[Declaration::new(&shards, &[], 1).unwrap()]).unwrap();
     for (id, model) in [(1, "a"), (2, "b")] {
-        let Command::OpenGroup { group, layout } = open(model, &[id, id]) else { unreachable!() };
-        apply(Command::OpenGroup { group: NewGroup { model: model.into(), bytes: MIB, ..group }, layout });
+        let Command::OpenGroup { group, .. } = open(model, &[id, id]) else { unreachable!() };
+        let group = NewGroup { model: model.into(), bytes: MIB, layout: layout.hash(), ..group };
+        apply(Command::OpenGroup { group, layout: layout.encode().into() });
         let archive =
             Some(ArchiveChange::Set { url: Some("s3://bucket/x".into()), series: id, every: Some(1) });
         let change = Change::Configure {
@@ -61,7 +65,7 @@ fn lack(rank: u32, extents: &[u32]) -> Lack {
 /// Gives the answer, and how many versions each model has then.
 fn ask(rig: &mut Rig, lack: Lack) -> (bool, [usize; 2]) {
     let may_come =
-        rig.ask(CatalogRequest::MakeRoom { group: 2, lack }) == Ok(CatalogResponse::RoomMayCome(true));
+        rig.ask(CatalogRequest::MakeRoom { group: 2, lack }).unwrap() != CatalogResponse::RoomMayCome(false);
     (may_come, ["a", "b"].map(|model| rig.catalog.models[model].versions.len()))
 }
 
@@ -124,16 +128,58 @@ fn versions_that_share_a_base_free_it_only_once() {
     assert_eq!(ask_alone(rig, lack(0, &[2])), (true, [1, 1]));
 }
 
+#[test]
+fn nothing_yields_until_a_rank_that_is_minutes_late_has_asked() {
+    for (mib, outcome) in [(2, (false, [2, 2])), (0, (true, [1, 1]))] {
+        let rig = &mut with_two_archives();
+        for _ in 0..60 {
+            rig.pass(5, &beats(0));
+            let answer = rig.ask(CatalogRequest::MakeRoom { group: 2, lack: lack(0, &[2]) });
+            assert_eq!(answer, Ok(CatalogResponse::RanksAwaited));
+        }
+        assert_eq!(ask(rig, lack(1, &[mib])), outcome);
+    }
+}
+
+#[test]
+fn a_process_that_is_all_ranks_need_ask_only_once() {
+    let all = Lack { is_of_group: true, ..lack(1, &[1]) };
+    assert_eq!(ask(&mut with_two_archives(), all), (true, [2, 1]));
+}
+
+#[test]
+fn a_delta_needs_room_for_its_third_copy_too() {
+    let rig = &mut with_three_copies();
+    assert_eq!(ask_alone(rig, sparse_lack()), (false, [2, 2]));
+    rig.room_without = |_, dead| Ok(dead.len() as u64 * MIB * 9 / 8);
+    assert_eq!(ask_alone(rig, sparse_lack()), (true, [2, 1]));
+}
+
 /// It is expected to fail: see `journal/bugs/hopeless-publish-still-deletes-due-versions.md`.
 #[test]
 #[should_panic(expected = "have yielded in vain")]
-fn nor_if_one_of_its_ranks_is_a_minute_late() {
-    let rig = &mut with_two_archives();
-    for _ in 0..14 {
-        rig.pass(5, &beats(0));
-        ask(rig, lack(0, &[2]));
-    }
-    assert_eq!(ask(rig, lack(1, &[2])).1, [2, 2], "they have yielded in vain");
+fn versions_stay_if_a_store_that_is_away_comes_back_without_room() {
+    let rig = &mut with_three_copies();
+    let silent = vec![rig.catalog.stores[&NodeId(3)].host.clone()];
+    ask(rig, lack(1, &[0]));
+    ask(rig, Lack { silent, ..sparse_lack() });
+    rig.pass(6, &beats(0));
+    assert_eq!(ask(rig, sparse_lack()).1, [2, 2], "they have yielded in vain");
+}
+
+fn with_three_copies() -> Rig {
+    let mut rig = with_two_archives();
+    let (retain, durability, archive) = Default::default();
+    let change = Change::Configure { model: "b".into(), retain, durability, copies: Some(3), archive };
+    rig.catalog.apply(Command::Change { request: 9.into(), change }).unwrap();
+    rig
+}
+
+/// A delta of 1 MiB, whose chain all three stores have.
+fn sparse_lack() -> Lack {
+    let mut own = lack(0, &[8]);
+    own.extents[0].delta = Some((1 << 20, [1, 2, 3].map(NodeId).into()));
+    own
 }
 
 #[test]
@@ -186,6 +232,7 @@ fn a_store_that_does_not_answer_the_leader_is_waited_for_only_if_its_room_is_nee
     assert_eq!(ask_alone(rig, lack(0, &[1])), (true, [1, 1]));
     let (other, mut own) = (&mut with_two_archives(), lack(0, &[8]));
     (other.room_without, own.extents[0].copies) = (rig.room_without, 1);
+    own.extents[0].holders = vec![other.catalog.stores[&NodeId(1)].host.clone()];
     assert_eq!(ask_alone(other, own), (true, [2, 2]));
 }
 
