@@ -27,7 +27,7 @@ impl ClusterStatus {
 
     /// Everything that weakens the cluster's promises, worst first. A stager that is gone weakens none.
     pub fn problems(&self) -> Vec<String> {
-        [self.obstacles_to_a_restart(), self.lacks_of_room()].concat()
+        [self.obstacles_to_a_restart(), Vec::from_iter(self.crowded_voters()), self.lacks_of_room()].concat()
     }
 
     /// The problems that another node's restart could make worse.
@@ -69,9 +69,7 @@ impl ClusterStatus {
             let count = self.copies_moving;
             problems.push(format!("{count} copies are moving between stores that have little room"));
         }
-        problems.extend(
-            [self.lack_of_hosts(), self.crowded_copies(), self.crowded_voters()].into_iter().flatten(),
-        );
+        problems.extend([self.lack_of_hosts(), self.crowded_copies()].into_iter().flatten());
         for store in self.nodes.iter().filter(|node| node.store) {
             problems.extend(
                 store.trouble().map(|what| format!("store {} at {} is {what}", store.id, store.address)),

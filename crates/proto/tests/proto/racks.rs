@@ -134,6 +134,7 @@ fn the_status_names_a_rack_with_most_voters_if_there_are_three_racks() {
         status.voters = (1..=3).map(|id| VoterStatus { id: NodeId(id), ..voter.clone() }).collect();
         let named = status.problems().iter().any(|it| it.starts_with(r#"rack "a" has 2 of the 3 voters"#));
         assert_eq!(named, is_named, "{racks:?}");
+        assert!(!status.obstacles_to_a_restart().iter().any(|it| it.starts_with("rack")), "no wait ends it");
     }
 }
 
