@@ -15,16 +15,19 @@ The same happens if a cleaner deletes the token while the node is down.
 
 ## Fix
 
-Open. Two ways were weighed, and neither was built:
+Each of two ways is unsound alone:
 
 - Speaking for the id that 0.5 would have had takes missing claims for deaths, which is [the loss that the token ended](cleaned-runtime-folder-ends-a-live-hold.md).
 - A claim that is already closed at the node's start proves nothing, since a copy of a machine has such claims for live holds.
 
-`reshard release` ends the hold.
+Together they are sound. A node now speaks for a hold whose claim it finds closed, if the hold has the id that 0.5 would have had in this very place: the same kernel, folder and address. That fixes the upgrade.
+
+**Open** after a cleaner has deleted the token. It may then have deleted a paused reader's claim on the same hold too, so a closed claim proves nothing. `reshard release` ends the hold.
 
 ## Test
 
-`test_a_hold_ends_if_its_reader_dies_while_its_node_gets_a_new_id` in `python/tests/faults/test_holds.py` is expected to fail.
+`a_claim_that_is_found_closed_ends_a_hold_only_if_its_taker_ran_in_this_place` in `crates/session/src/lease.rs`. The upgrade itself was run once on real nodes of 0.5, with and without the fix.
+For the cleaner, `test_a_hold_ends_if_its_reader_dies_while_its_node_gets_a_new_id` in `python/tests/faults/test_holds.py` is expected to fail.
 
 ## Cost
 
