@@ -16,14 +16,18 @@ That is inferred for the failed run: the kernel was evicting on that machine, ev
 
 ## Fix
 
-Open. Writing over the unreadable blocks would ruin the only log after a passing error, so nothing was built. The guide to disks says to remount.
+It was first left open, since writing over the unreadable blocks would ruin the only log after a passing error. But whether it would can be tried beforehand.
+Those blocks belong to the commit that failed, which nobody was told of, and ext4 reads a block again once it has been written.
 
-The tests that are about a failed sync alone now lock the log's pages in memory.
+So an opening that can't read some blocks of the database builds an image in memory, with zeros in their place. Only if that opens, passes its checks and has every commit that the voter has [counted](../knowing-a-copy.md) does it write the zeros.
+The count is synced before each acknowledgement. The watermark was the first idea, but it may lag after a power cut. A folder with no count, such as a copy, is left as it is.
+
+The tests that are about a failed sync alone lock the log's pages in memory.
 
 ## Test
 
-`test_the_only_voter_returns_though_its_stranded_pages_were_evicted` in `python/tests/faults/test_failed_syncs.py` is expected to fail.
+`test_the_only_voter_returns_though_its_stranded_pages_were_evicted` in `python/tests/faults/test_failed_syncs.py`, and `a_block_may_be_cleared_only_if_no_counted_commit_needs_it` in `crates/raft/src/storage/tests.rs`.
 
 ## Cost
 
-None.
+Such an opening has the database in memory twice. Other openings cost the same.

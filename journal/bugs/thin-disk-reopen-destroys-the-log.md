@@ -15,7 +15,7 @@ The tester tried only dropping the cache, after which the blocks gave EIO.
 The store doesn't have the mistake. It deletes a file whose sync fails, and a later process syncs each file, drops it from the cache and checks it before counting it. The small files are written anew under another name.
 
 **What remains.** If the kernel evicts such pages before they are written again, ext4 gave EIO for them, even to `cat`, until it was mounted again. The node [runs without its voter](thin-full-restart-keeps-the-store-down.md), and [takes the log from the others](unreadable-log-keeps-its-voter-out.md) if they have a leader.
-Writing zeros there would ruin a sound log after a passing error.
+It [writes zeros there](only-voters-evicted-log-needs-a-remount.md) only after a trial, since that could ruin a sound log after a passing error.
 
 **Test.** `test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache`, in `python/tests/faults/test_failed_syncs.py`. Its sync fails with ENOSPC. None that fails with EIO was tried.
 

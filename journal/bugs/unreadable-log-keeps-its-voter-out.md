@@ -15,7 +15,7 @@ ext4 [gives EIO for such pages](thin-disk-reopen-destroys-the-log.md). The node 
 ## Fix
 
 The node sets the log aside if a file of it can't be read, the disk takes a new file, and a leader answers without this voter. The last condition keeps voters that share a pool from all giving up
-logs that a remount would bring back. So a sole voter, or most voters together, still wait for the remount.
+logs that a remount would bring back. A log that [can spare those pages](only-voters-evicted-log-needs-a-remount.md) needs no leader.
 
 ## Test
 

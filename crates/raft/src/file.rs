@@ -18,7 +18,10 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, backends::FileBackend};
+use redb::{
+    Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, TableError,
+    backends::{FileBackend, InMemoryBackend},
+};
 use reshard_base::{Checksum, Context, Error, Result};
 use reshard_net::{is_damaged_metadata, replace_file, shown};
 use tokio_util::sync::CancellationToken;
@@ -85,7 +88,7 @@ impl Files {
             }
             create(dir)?;
         }
-        stranded::write_again(dir)?;
+        stranded::write_again(dir, |image| has_every_commit(dir, image))?;
         let origin = Origin::of(dir)?;
         let mut is_copy = origin == Origin::Copy;
         let database = Database::builder()
@@ -265,6 +268,26 @@ fn read(database: &Database) -> Result<(u64, bool, Records), Failure> {
         records.insert(key, bytes.to_vec());
     }
     Ok((field("commits")?, header.get("tail")?.is_some_and(|has| has.value() > 0), records))
+}
+
+/// Whether the log in `dir` would have every acknowledged commit, with this image for its database. Only the count proves
+/// that, since the watermark may lag.
+pub(crate) fn has_every_commit(dir: &Path, image: &[u8]) -> bool {
+    let Ok(Origin::Own(Some(counted))) = Origin::of(dir) else { return false };
+    let commits = without_panic(|| {
+        let backend = InMemoryBackend::new();
+        backend
+            .set_len(image.len() as u64)
+            .and_then(|()| backend.write(0, image))
+            .map_err(io::Error::from)?;
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(backend)?;
+        let (commits, has_tail, _) = read(&database)?;
+        Ok(commits + Tail::open(dir, has_tail, commits, false)?.len())
+    });
+    commits.is_ok_and(|commits| commits >= counted)
 }
 
 /// The last commit known to be synced. A power cut may leave this file in any state, which reads as 0.

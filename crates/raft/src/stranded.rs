@@ -2,6 +2,7 @@
 //!
 //! The kernel keeps such pages and marks them clean. They read as if they had been written, and later syncs succeed
 //! without them, also in another process. A log that was opened over them would lose them at the next reboot.
+//! Once the kernel has evicted them, ext4 gives errors for their blocks until those are written or it is mounted again.
 
 use std::{
     collections::BTreeMap,
@@ -28,7 +29,9 @@ use crate::{
 const SPAN_BYTES: NonZeroU64 = NonZeroU64::new(8 << 20).unwrap();
 
 /// Returns once the disk has what the log's files in `dir` read as. It writes nothing if no sync has failed.
-pub(crate) fn write_again(dir: &Path) -> Result<(), Failure> {
+///
+/// Blocks of the database that can't be read get zeros, if its bytes with those zeros are an image that `is_complete`.
+pub(crate) fn write_again(dir: &Path, is_complete: impl FnOnce(&[u8]) -> bool) -> Result<(), Failure> {
     let open = |name| File::options().read(true).write(true).open(dir.join(name));
     let database = open(DATABASE)?;
     // The database's own lock, since a running voter's newer bytes would be overwritten.
@@ -36,21 +39,47 @@ pub(crate) fn write_again(dir: &Path) -> Result<(), Failure> {
     if !lock.try_lock_range(Unbounded, Unbounded).map_err(io::Error::from)? {
         return Err(redb::Error::DatabaseAlreadyOpen.into());
     }
-    let written = write_file_again(&database).and_then(|()| match open(tail::FILE) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        tail => write_file_again(&tail?),
+    let written = write_file_again(&database).and_then(|is_readable| {
+        match open(tail::FILE) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            tail => _ = write_file_again(&tail?)?,
+        }
+        if is_readable { Ok(()) } else { blank_unreadable(&database, is_complete) }
     });
     lock.close().map_err(io::Error::from)?;
     Ok(written?)
 }
 
-fn write_file_again(file: &File) -> io::Result<()> {
+/// The error may be a passing one, so nothing is written unless the log is proven not to need those blocks.
+fn blank_unreadable(file: &File, is_complete: impl FnOnce(&[u8]) -> bool) -> io::Result<()> {
+    let (mut image, mut blanks) = (vec![0; file.metadata()?.len() as usize], Vec::new());
+    for (at, block) in (0..).step_by(BLOCK_BYTES).zip(image.chunks_mut(BLOCK_BYTES)) {
+        match read_aligned(file, at, block.len()) {
+            Ok(bytes) => block.copy_from_slice(&bytes),
+            Err(_) => blanks.push((at, block.len())),
+        }
+    }
+    if blanks.is_empty() || !is_complete(&image) {
+        return Ok(());
+    }
+    blanks.iter().try_for_each(|(at, len)| file.write_all_at(&[0; BLOCK_BYTES][..*len], *at))?;
+    file.sync_data()?;
+    tracing::warn!(
+        "{} blocks of {DATABASE} could not be read, and were cleared since no commit needs them",
+        blanks.len()
+    );
+    Ok(())
+}
+
+/// Tells whether all of the file could be read.
+fn write_file_again(file: &File) -> io::Result<bool> {
     // A voter that was killed may have written without syncing, and only clean pages leave the cache.
     file.sync_data()?;
-    let len = file.metadata()?.len();
+    let (len, mut is_readable) = (file.metadata()?.len(), true);
     for start in (0..len).step_by(SPAN_BYTES.get() as usize) {
         let span_len = SPAN_BYTES.get().min(len - start) as usize;
         let mut stranded = read_blocks(file, start, span_len);
+        is_readable &= stranded.len() == span_len.div_ceil(BLOCK_BYTES);
         let on_disk = read_from_the_disk(file, start, span_len)?;
         stranded.retain(|at, block| on_disk.get(at) != Some(block));
         if !stranded.is_empty() {
@@ -58,7 +87,7 @@ fn write_file_again(file: &File) -> io::Result<()> {
             file.sync_data()?;
         }
     }
-    Ok(())
+    Ok(is_readable)
 }
 
 /// Leaves the cache as it is, where the file system allows. If a stranded page left it and the process was then killed,

@@ -8,7 +8,6 @@ import signal
 from pathlib import Path
 
 import pytest
-from known import known_bug
 
 import reshard
 
@@ -136,6 +135,8 @@ def test_a_voter_whose_stranded_pages_were_evicted_returns_without_a_remount(mak
         with pytest.raises(OSError, match="Input/output error"):
             log.read()
     (cluster.folder / "pool/filler").unlink()
+    # Without this file nothing proves that the log can spare those pages, so it must come from the leader.
+    (voter.folder / "catalog/log.origin").unlink()
     cluster.up([voter])
     # The catalog now needs the voter that has returned.
     other.stop()
@@ -143,7 +144,6 @@ def test_a_voter_whose_stranded_pages_were_evicted_returns_without_a_remount(mak
 
 
 @needs_loop
-@known_bug("only-voters-evicted-log-needs-a-remount")
 def test_the_only_voter_returns_though_its_stranded_pages_were_evicted(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"])
     client, confirmed = fail_a_sync(cluster)
@@ -152,7 +152,8 @@ def test_the_only_voter_returns_though_its_stranded_pages_were_evicted(make_clus
     with (voter.folder / "catalog/log.redb").open("rb") as log:
         os.posix_fadvise(log.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     (cluster.folder / "pool/filler").unlink()
-    assert set(confirmed) <= set(client.info("m", 1, timeout=15).pins)
+    assert set(confirmed) <= set(client.info("m", 1, timeout=PATIENCE).pins)
+    assert "were cleared" in voter.log.read_text()
 
 
 @needs_loop

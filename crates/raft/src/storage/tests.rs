@@ -15,8 +15,9 @@ use tempfile::TempDir;
 use crate::{
     Machine,
     disk::{Change, Records},
-    file::{DATABASE, Failure, FileDisk, Files, HEADER, WATERMARK},
+    file::{DATABASE, Failure, FileDisk, Files, HEADER, WATERMARK, has_every_commit},
     machine::Applier,
+    origin::Count,
     storage::Storage,
     types::{Batch, Entry, Id, LeaderId, LogId, Membership, Types, Vote},
 };
@@ -176,6 +177,28 @@ fn a_flipped_bit_is_reported_or_harmless() {
     }
     println!("{reported} flips were reported, {would_roll_back} of them only by the watermark");
     assert!(would_roll_back > 0);
+}
+
+#[test]
+fn a_block_may_be_cleared_only_if_no_counted_commit_needs_it() {
+    let own = killed_after_two_commits();
+    let bytes = fs::read(own.path().join(DATABASE)).unwrap();
+    assert!(!has_every_commit(own.path(), &bytes), "nothing has been counted");
+    let spare_blocks = [2, 1].map(|counted| {
+        Count::start(own.path(), counted).unwrap();
+        let used = (0..bytes.len()).step_by(4096).filter(|at| bytes[*at..][..4096].iter().any(|it| *it != 0));
+        let is_spare = |at: &usize| {
+            let mut image = bytes.clone();
+            image[*at..][..4096].fill(0);
+            let dir = TempDir::new().unwrap();
+            fs::write(dir.path().join(DATABASE), &image).unwrap();
+            let is_whole = records(dir.path()).is_ok_and(|found| found.len() as u64 >= counted);
+            assert_eq!(has_every_commit(own.path(), &image), is_whole, "byte {at}");
+            is_whole
+        };
+        used.filter(is_spare).count()
+    });
+    assert!(spare_blocks[0] < spare_blocks[1], "the second commit has blocks of its own");
 }
 
 #[test]
