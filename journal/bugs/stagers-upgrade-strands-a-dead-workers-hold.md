@@ -27,6 +27,7 @@ Together they are sound. A node now speaks for a hold whose claim it finds close
 ## Test
 
 `a_claim_that_is_found_closed_ends_a_hold_only_if_its_taker_ran_in_this_place` in `crates/session/src/lease.rs`. The upgrade itself was run once on real nodes of 0.5, with and without the fix.
+A hold also stayed in a run in which the worker was killed just as its node stopped, probably after it had taken over the renewals and before it had a lifeline.
 For the cleaner, `test_a_hold_ends_if_its_reader_dies_while_its_node_gets_a_new_id` in `python/tests/faults/test_holds.py` is expected to fail.
 
 ## Cost
