@@ -123,7 +123,8 @@ def test_due_versions_yield_only_to_a_publish_that_then_fits_in_both_racks(
 
         array, launch = noise(mib / ranks), store.launch()
         writers = list(pool.map(open_rank, range(ranks)))
-        return [writer.publish(step=1) for writer in writers][0].wait(timeout)
+        commits = [writer.publish(step=1) for writer in writers]
+        return commits[0].wait(timeout)
 
     with ThreadPoolExecutor(ranks) as pool:
         with pytest.raises((reshard.Full, reshard.Timeout)):
