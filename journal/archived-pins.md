@@ -20,7 +20,20 @@ A change replaces those that its job had read. Two that differ, where neither jo
 | Another job has pinned [a version whose number the run has used again](bugs/pin-on-an-abandoned-run-renumbers-the-next-job.md) | That change doesn't count. |
 | A pin is on a version that isn't uploaded yet | The record has it on the last archived version that had it. |
 | A job leaves pins out, with `--newest-only` or an id | That is no change. It counts only for the versions that this job commits. |
+| A job sets an inherited pin where it is | That is [its own change](bugs/pin-moved-back-from-an-id-is-dropped.md). |
+| A majority is forced | [Every pin is a new change](bugs/force-rewinds-the-archives-record-of-pins.md), above all that were lost. |
 | No record follows a manifest, as in release 0.5 or after a kill | The manifest's own list counts. |
+
+## A record speaks for its lineage
+
+A record at first named only the version that its job had resumed, and spoke only for that series. So [a removal that led back to an earlier series](bugs/pin-is-lost-after-deleted-series-and-rm.md) lost what it had inherited.
+
+| Which versions does a record speak for? | Why not, or why |
+|---|---|
+| All that its job had seen | A job has seen the runs that it passed over, and would take their pins away. |
+| Those of which its series has a copy | It mends the pin that was lost. A pin that a deleted series removed would still come back, since no copy is made of an unpinned version. |
+| All, if each change carries what its author had read | No record would need to speak for another. But each pin would have a list of series, and unpins could never be forgotten. |
+| **Those through which its pins have come down** | Each job adds its version to the list of the cluster that committed it. Only this was built. |
 
 ## The options
 

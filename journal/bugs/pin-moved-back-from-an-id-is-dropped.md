@@ -14,15 +14,14 @@ That job began with `prod` on 2, and the catalog records no change if a pin stay
 
 ## Fix
 
-It is open. An `unpin` before the `pin` makes it a change.
+To set an inherited pin where it is makes it the job's own change. `job resume` sets only the pins that aren't in place, so its repeat changes nothing.
 
-We weighed counting every `pin` as a change, and didn't build it. `job resume` sets the inherited pins with the same command, and may repeat it.
-A job that only reads would then undo others' changes. The log would first have to tell the two apart.
+We had first thought that the log would need a second kind of `pin` to tell a resume from a user. It doesn't: a resume's pins are new to the model.
 
 ## Test
 
-`a_pin_that_a_job_sets_where_it_found_it_is_handed_on` in `crates/cli/tests/scenarios/resuming.rs`, which is expected to fail.
+`a_pin_that_a_job_sets_where_it_found_it_is_handed_on` in `crates/cli/tests/scenarios/resuming.rs`.
 
 ## Cost
 
-None.
+One record for each such pin. If another job moves that pin at the same time, the two now disagree, and the next job needs `--id`.

@@ -1,6 +1,9 @@
 //! Writing and reading the objects of one version. Whatever is read is checked before it is given out.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -103,6 +106,12 @@ impl Archived {
             Err(error) if error.kind != ErrorKind::Conflict => self.put(key, vec![bytes]).await?,
             replaced => replaced?.size,
         };
+        // A removal may have listed the copies before this one was there.
+        if let Some(origin) = manifest.origin
+            && self.bucket.head(&self.key.removal(origin)).await?.is_some()
+        {
+            self.put_mark(self.key.removal_in(self.key.series, origin)).await?;
+        }
         Ok(layout_bytes + table_bytes + manifest_bytes)
     }
 
@@ -123,13 +132,25 @@ impl Archived {
         self.read(key.to_string(), None, |bytes| decode(&bytes)).await
     }
 
-    /// Marks the version and all its copies as removed, so that only a restore that names one takes it.
+    /// Marks the version and all its copies as removed, so that only a restore that names one takes it. Each series that
+    /// may have a copy gets a mark, since any other may be deleted. No copy has a lower number than its original.
     pub async fn mark_removed(&self, origin: Option<ArchiveOrigin>) -> Result<()> {
-        let of_origin = origin.map(|it| [self.key.removal_here(it.into()), self.key.removal(it.into())]);
-        for key in of_origin.into_iter().flatten().chain([self.key.removal(self.key.as_origin())]) {
-            self.bucket.put(&key, "removed").await?;
+        let (own, origin) = (self.key.as_origin(), origin.map_or(self.key.as_origin(), Origin::from));
+        self.put_mark(self.key.removal(origin)).await?;
+        if own != origin {
+            self.put_mark(self.key.removal(own)).await?;
         }
-        Ok(())
+        let listed = self.bucket.list(&self.key.manifests_folder()).await?;
+        let copies =
+            listed.iter().filter_map(|it| Key::parse(&it.key)).filter(|it| it.number >= origin.version);
+        let mut series = BTreeSet::from_iter(copies.map(|it| it.series).chain([own.series]));
+        series.remove(&origin.series);
+        let marks = stream::iter(series).map(|it| self.put_mark(self.key.removal_in(it, origin)));
+        marks.buffered(LINKS_AT_ONCE).try_collect().await
+    }
+
+    async fn put_mark(&self, key: String) -> Result<()> {
+        self.bucket.put(&key, "removed").await
     }
 
     async fn put(&self, key: String, parts: Vec<Bytes>) -> Result<u64> {
@@ -158,12 +179,20 @@ impl Archived {
 
     /// Whether a publish whose extents have these digests has the version's bytes.
     pub async fn equals(&self, manifest: &Manifest, publish: PublishId, digests: &[Hash]) -> Result<bool> {
+        Ok(self.digests_as(manifest, publish).await? == digests)
+    }
+
+    /// The digests that the extents would have in this publish.
+    pub(crate) async fn digests_as(&self, manifest: &Manifest, publish: PublishId) -> Result<Vec<Hash>> {
         let objects = self.objects(manifest).await?;
         let digest = |(index, name)| async move {
             self.header(name).await.map(|header| header.digest_as(ExtentId { publish, index }))
         };
-        let own = stream::iter((0..).zip(objects.iter().copied())).map(digest).buffered(LINKS_AT_ONCE);
-        Ok(own.try_collect::<Vec<_>>().await? == digests)
+        stream::iter((0..).zip(objects.iter().copied()))
+            .map(digest)
+            .buffered(LINKS_AT_ONCE)
+            .try_collect()
+            .await
     }
 
     /// Reads only the names.

@@ -70,9 +70,14 @@ impl Key {
         format!("versions/{}/{series:016x}/{version:020}.removed", self.model_folder)
     }
 
-    /// The same mark in this series' folder, where it outlasts the origin's series.
-    pub fn removal_here(&self, Origin { series, version }: Origin) -> String {
-        format!("versions/{}/{:016x}/{version:020}-{series:016x}.removed", self.model_folder, self.series)
+    /// The same mark in the folder of an `other` series, where it outlasts the origin's.
+    pub fn removal_in(&self, other: u64, Origin { series, version }: Origin) -> String {
+        format!("versions/{}/{other:016x}/{version:020}-{series:016x}.removed", self.model_folder)
+    }
+
+    /// The folder of this model's manifests.
+    pub fn manifests_folder(&self) -> String {
+        format!("versions/{}", self.model_folder)
     }
 
     /// The model's folder and the version that a mark of either kind names.

@@ -144,8 +144,19 @@ impl<'a> Witnesses<'a> {
         let origin = self.entry.origin();
         let stands_in = !self.entry.is_copy() || self.records.len() == 1;
         series == origin.series
-            || record.resumed.is_some_and(|it| it.series == origin.series && it.version >= origin.version)
+            || record.lineage_before(origin).is_some()
             || (series == self.entry.version.key.series && stands_in)
+    }
+
+    /// The versions through which the pins have come down, up to this one. If they are too many, the last ones stay.
+    pub fn lineage(&self) -> Vec<Origin> {
+        let origin = self.entry.origin();
+        let earlier = self.records.iter().filter_map(|(series, record)| {
+            let has_committed = *series == origin.series || (self.is_own(*series) && !self.entry.is_copy());
+            record.lineage_before(origin).or(has_committed.then_some(&record.lineage[..]))
+        });
+        let earlier = earlier.max_by_key(|it| it.len()).unwrap_or_default();
+        [&earlier[earlier.len().saturating_sub(ArchiveDescent::MAX_SERIES - 1)..], &[origin]].concat()
     }
 
     /// The changes of a pin that no later one has replaced.

@@ -15,7 +15,8 @@ use crate::{
 pub(crate) struct Record {
     pub pins: BTreeMap<String, Change>,
     pub seen: BTreeMap<String, u64>,
-    pub resumed: Option<Origin>,
+    #[serde(default)]
+    pub lineage: Vec<Origin>,
     /// As in a manifest.
     pub follows: BTreeMap<String, u64>,
 }
@@ -30,7 +31,7 @@ pub(crate) struct Change {
 }
 
 impl Record {
-    pub fn new(PinRecord { pins, seen, resumed }: PinRecord, follows: &BTreeMap<u64, u64>) -> Self {
+    pub fn new(PinRecord { pins, seen, lineage }: PinRecord, follows: &BTreeMap<u64, u64>) -> Self {
         let stored = |ArchivedPin { version, series, change }| Change {
             to: version.map(Origin::from),
             series,
@@ -39,7 +40,7 @@ impl Record {
         Self {
             pins: pins.into_iter().map(|(name, pin)| (name, stored(pin))).collect(),
             seen: by_series_name(&seen),
-            resumed: resumed.map(Origin::from),
+            lineage: lineage.into_iter().map(Origin::from).collect(),
             follows: by_series_name(follows),
         }
     }
@@ -47,6 +48,12 @@ impl Record {
     /// Whether its job had read this change when it began.
     pub fn has_seen(&self, change: &Change) -> bool {
         self.seen.get(&series_name(change.series)).copied().unwrap_or(0) >= change.number
+    }
+
+    /// If its pins have come down from this version or a later one of its series: the versions that they had passed before.
+    pub fn lineage_before(&self, version: Origin) -> Option<&[Origin]> {
+        let is_it = |it: &Origin| it.series == version.series && it.version >= version.version;
+        Some(&self.lineage[..self.lineage.iter().position(is_it)?])
     }
 
     /// Whether this version was in the archive then.

@@ -66,11 +66,14 @@ impl Listing {
             true => self.find(model, &id.map_or(Choice::Newest, |id| Choice::Id(id.to_owned()))).await?,
             false => self.only(earlier_runs, model, "version from this job")?,
         };
-        let descent = ArchiveDescent { job, ..self.descent(&entry, self.known_leaves().await) };
+        let leaves = self.known_leaves().await;
+        let copies = leaves.iter().flatten().filter(|it| it.origin() == entry.origin());
+        let last_number = copies.map(|it| it.manifest.version).max();
+        let descent = ArchiveDescent { job, last_number, ..self.descent(&entry, leaves) };
         let witnesses = Witnesses::read(self, &entry).await?;
         let (mut changes, seen) = (witnesses.pins(self, id.is_some()).await?, witnesses.seen(self));
         changes.retain(|_, change| !is_newest_only || change.to == Some(entry.origin()));
-        let resumed = (!is_newest_only).then(|| entry.origin().into());
+        let lineage = witnesses.lineage().into_iter().filter(|_| !is_newest_only).map(Into::into).collect();
         let places = changes.iter().filter_map(|(pin, change)| Some((pin.clone(), change.to?))).collect();
         let mut resumption = self.with_pins(Restore { entry, pins: Vec::new(), descent }, places).await?;
 
@@ -78,7 +81,7 @@ impl Listing {
         // Any further pins count as the job's own changes.
         let pins =
             restored.take(ArchiveDescent::MAX_PINS).map(|pin| (pin.clone(), changes[pin].into())).collect();
-        resumption.newest.descent.pins = Some(PinRecord { pins, seen, resumed });
+        resumption.newest.descent.pins = Some(PinRecord { pins, seen, lineage });
         Ok(resumption)
     }
 

@@ -122,7 +122,12 @@ async fn restore_all(
         }
         let version = outcome?;
         for pin in pins {
-            store.move_pin(model, version, &pin, client.bulk_timeout()).await?;
+            // To set a pin again would make it this job's own change.
+            match store.info(model, Selector::Pin(pin.clone()), client.timeout()).await {
+                Ok(found) if found.version.number == version => {}
+                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+                _ => store.move_pin(model, version, &pin, client.bulk_timeout()).await?,
+            }
         }
         Result::Ok(())
     };

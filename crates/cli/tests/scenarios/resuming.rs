@@ -462,66 +462,107 @@ async fn a_second_resume_makes_no_older_version_the_latest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the pin has not moved back")]
 async fn a_pin_that_a_job_sets_where_it_found_it_is_handed_on() {
-    let _s3 = S3Server::for_this_test().expect("the pin has not moved back in the inner run");
+    let Some(_s3) = S3Server::for_this_test() else { return };
     let first = resumed(&[]).await;
     for version in 1..=2 {
         archive(&first, version).await;
         pin(&first, version, "prod").await;
     }
-    pin(&resumed_from(&listed(&first, "id")[0]).await, 1, "prod").await;
-    assert_eq!(pins_of(&resumed(&[]).await).await, json!({ "prod": 1 }), "the pin has not moved back");
+    let id = listed(&first, "id").remove(0);
+    let second = resumed_from(&id).await;
+    job(&second, "resume", &["--id", id.as_str().unwrap()]).ok();
+    job(&second, "finish", &["--keep-open"]).ok();
+    assert_eq!(pins_of(&resumed(&[]).await).await, json!({ "prod": 2 }), "a resume is no change");
+    pin(&second, 1, "prod").await;
+    assert_eq!(pins_of(&resumed(&[]).await).await, json!({ "prod": 1 }));
 }
 
-/// Open: `journal/bugs/deleted-marks-fork-the-archive.md`.
+/// Finishes a job, and gives the one series that it has begun.
+async fn finished(rig: Rig, known: &mut Vec<Value>) -> Value {
+    job(&rig, "finish", &[]).ok();
+    let objects = bucket().list("versions").await.unwrap();
+    let mut all = objects.iter().map(|it| Value::from(it.key.split('/').nth(2).unwrap()));
+    let series = all.find(|it| !known.contains(it)).unwrap();
+    known.push(series.clone());
+    series
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a removed version counts again")]
+async fn a_deleted_series_pins_and_unpins_outlast_the_removal_of_its_version() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let (first, known) = (resumed(&[]).await, &mut Vec::new());
+    archive(&first, 1).await;
+    pin(&first, 1, "candidate").await;
+    let first = finished(first, known).await;
+    let second = resumed(&[]).await;
+    archive(&second, 2).await;
+    pin(&second, 1, "prod").await;
+    run(&second, &["unpin", MODEL, "candidate"]).ok();
+    let second = finished(second, known).await;
+    finished(resumed(&[]).await, known).await;
+    delete_series(&second).await;
+    let remover = resumed(&[]).await;
+    run(&remover, &["rm", MODEL, "2"]).ok();
+    job(&remover, "finish", &[]).ok();
+    drop(remover);
+    assert_eq!(pins_of(&resumed(&[]).await).await, json!({ "prod": 1 }));
+    delete_series(&first).await;
+    assert_eq!(pins_of(&resumed(&[]).await).await, json!({ "prod": 1 }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_removal_outlasts_the_series_that_mark_it() {
-    let _s3 = S3Server::for_this_test().expect("a removed version counts again in the inner run");
-    let mut order = Vec::new();
-    for turn in 0..4 {
-        let rig = resumed(&[]).await;
-        if turn == 0 {
-            archive(&rig, 1).await;
-            archive(&rig, 2).await;
-        } else if turn == 2 {
-            run(&rig, &["archive", "wait", MODEL]).ok();
-            run(&rig, &["rm", MODEL, "2"]).ok();
-        }
-        job(&rig, "finish", &[]).ok();
-        for object in bucket().list("versions").await.unwrap() {
-            let series = Value::from(object.key.split('/').nth(2).unwrap());
-            order.extend((!order.contains(&series)).then_some(series));
-        }
-    }
-    delete_series(&order[0]).await;
-    delete_series(&order[2]).await;
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let (first, known) = (resumed(&[]).await, &mut Vec::new());
+    archive(&first, 1).await;
+    archive(&first, 2).await;
+    let (first, late) = (finished(first, known).await, Rig::launch(&[BOTH, STORE], &[]).await);
+    restore(&late, &[]).ok();
+    finished(resumed(&[]).await, known).await;
+    let remover = resumed(&[]).await;
+    run(&remover, &["rm", MODEL, "2"]).ok();
+    let remover = finished(remover, known).await;
+    // This copy goes up after the marks.
+    let late = finished(late, known).await;
+    finished(resumed(&[]).await, known).await;
+    delete_series(&first).await;
+    delete_series(&remover).await;
     let last = Rig::launch(&[BOTH, STORE], &[]).await;
-    assert_eq!(job(&last, "resume", &[]).code, Some(0), "a removed version counts again");
+    assert_newest(&last, 1).await;
+    delete_series(&known[1]).await;
+    delete_series(&known[4]).await;
+    assert_eq!((listed(&last, "series"), listed(&last, "removed")), (vec![late], vec![json!(true)]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a number is free again")]
 async fn a_job_goes_on_above_the_number_of_a_second_restore() {
-    let _s3 = S3Server::for_this_test().expect("a number is free again in the inner run");
+    let Some(_s3) = S3Server::for_this_test() else { return };
     archive(&resumed(&[]).await, 1).await;
     let second = resumed(&[]).await;
     assert_eq!(restore(&second, &[]).json()["version"], 2);
     job(&second, "finish", &[]).ok();
-    assert_eq!(resumed(&[]).await.latest().await, Some(2), "a number is free again");
+    drop(second);
+    let (third, numbering, reverting) = tokio::join!(resumed(&[]), resumed(&[]), resumed(&[]));
+    third.check(1, &weights(1)).await;
+    assert_eq!(third.publish(&weights(2)).await, Ok(3));
+    assert_eq!(run(&reverting, &["revert", MODEL, "1", "--json"]).json()["version"], 3);
+    // A number that the user gives is taken as it is.
+    assert_eq!(restore(&numbering, &["--version", "2"]).json()["version"], 2);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the archive has forked")]
-async fn a_job_that_could_not_record_its_restore_leaves_a_newest_version() {
-    let _s3 = S3Server::for_this_test().expect("the archive has forked in the inner run");
-    let first = resumed(&[]).await;
-    archive(&first, 1).await;
-    let earlier = bucket().list("versions").await.unwrap();
-    archive(&resumed(&[]).await, 2).await;
-    // The second job's manifests become those of release 0.5.
+/// Runs a job that publishes these seeds, and makes its manifests those of release 0.5.
+async fn job_without_a_descent(rig: Rig, seeds: &[u64], earlier: &[reshard_objects::Object]) {
+    for seed in seeds {
+        archive(&rig, *seed).await;
+    }
+    job(&rig, "finish", &[]).ok();
+    drop(rig);
     for object in bucket().list("versions").await.unwrap().iter().filter(|it| !earlier.contains(it)) {
+        if !object.key.ends_with(".json") {
+            bucket().delete(&object.key).await.unwrap();
+            continue;
+        }
         let mut stored: Value = serde_json::from_slice(&bucket().get(&object.key).await.unwrap()).unwrap();
         let added = ["follows", "copy_of", "origin", "was_newest", "model_pins", "pin_changes"];
         stored["manifest"].as_object_mut().unwrap().retain(|key, _| !added.contains(&key.as_str()));
@@ -529,6 +570,42 @@ async fn a_job_that_could_not_record_its_restore_leaves_a_newest_version() {
         stored["checksum"] = format!("{checksum:016x}").into();
         bucket().put(&object.key, stored.to_string()).await.unwrap();
     }
-    assert_eq!(listed(&first, "version"), [1, 1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_series_without_a_descent_follows_only_a_version_that_it_has_bit_for_bit() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    let list = async || bucket().list("versions").await.unwrap();
+    let mut known = listed(&first, "series");
+    for (seeds, newest) in [(&[][..], 1), (&[2], 2)] {
+        let earlier = list().await;
+        job_without_a_descent(resumed(&[]).await, seeds, &earlier).await;
+        assert_newest(&first, newest).await;
+        known.push(listed(&first, "series").into_iter().find(|it| !known.contains(it)).unwrap());
+        delete_series(known.last().unwrap()).await;
+    }
+    let earlier = list().await;
+    job_without_a_descent(archiving(&[BOTH, STORE], 1, &[]).await, &[3, 2], &earlier).await;
+    restore(&first, &["--as", "copy"]).fails(Conflict, &["--id"]);
+}
+
+/// Open: `journal/bugs/restore-before-the-upgrades-finish-forks-the-archive.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the archive has forked")]
+async fn a_job_that_could_not_record_its_restore_leaves_a_newest_version() {
+    let _s3 = S3Server::for_this_test().expect("the archive has forked in the inner run");
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    let earlier = bucket().list("versions").await.unwrap();
+    job_without_a_descent(resumed(&[]).await, &[2], &earlier).await;
+    // Release 0.5 doesn't archive the version that it has resumed.
+    for object in bucket().list("versions").await.unwrap().iter().filter(|it| !earlier.contains(it)) {
+        if object.key.contains("/00000000000000000001-") {
+            bucket().delete(&object.key).await.unwrap();
+        }
+    }
+    assert_eq!(listed(&first, "version"), [1, 2]);
     assert_eq!(restore(&first, &["--as", "copy"]).code, Some(0), "the archive has forked");
 }

@@ -175,7 +175,7 @@ impl Model {
             past.note_move(&pin, from);
         }
         let before = self.pins.insert(pin.clone(), number);
-        self.record_move(&pin, before.filter(|it| *it != number));
+        self.record_move(&pin, before);
         before
     }
 

@@ -26,14 +26,15 @@ impl PinLedger {
     pub(super) fn note_restore(&mut self, record: PinRecord, is_resume: bool) {
         if is_resume {
             self.record = record;
-        } else if self.record.resumed.is_none() {
+        } else if self.record.lineage.is_empty() {
             self.record.seen = record.seen;
         }
         self.changes += u64::from(!self.is_blank());
     }
 
     fn is_blank(&self) -> bool {
-        self.changes == 0 && self.record.pins.is_empty() && self.record.seen.values().all(|it| *it == 0)
+        let PinRecord { pins, seen, lineage } = &self.record;
+        self.changes == 0 && pins.is_empty() && lineage.is_empty() && seen.values().all(|it| *it == 0)
     }
 
     fn set(&mut self, pin: &str, version: Option<ArchiveOrigin>) {
@@ -41,6 +42,14 @@ impl PinLedger {
             self.changes += 1;
             let (series, change) = (self.series, self.changes);
             self.record.pins.insert(pin.to_owned(), ArchivedPin { version, series, change });
+        }
+    }
+
+    /// Makes an inherited pin this series' own change.
+    fn adopt(&mut self, pin: &str) {
+        if let Some(inherited) = self.record.pins.get_mut(pin).filter(|it| it.series != self.series) {
+            self.changes += 1;
+            (inherited.series, inherited.change) = (self.series, self.changes);
         }
     }
 
@@ -87,10 +96,15 @@ impl Model {
     }
 
     /// Records a pin that was set or removed. If the version that it came `from` is on its way up, its manifest may list
-    /// the pin, so a record must follow that.
+    /// the pin, so a record must follow that. A pin that is set where it was is a change too: others may have moved it.
     pub(super) fn record_move(&mut self, pin: &str, from: Option<u64>) {
+        let has_stayed = from.is_some() && from == self.pins.get(pin);
         let may_be_listed = from.is_some_and(|number| !self.is_in_bucket(number));
-        self.forebears.iter_mut().for_each(|it| it.pins.changes += u64::from(may_be_listed));
+        match &mut self.forebears {
+            Some(forebears) if has_stayed => forebears.pins.adopt(pin),
+            Some(forebears) => forebears.pins.changes += u64::from(may_be_listed),
+            None => {}
+        }
         self.record_pin(pin);
     }
 
@@ -125,6 +139,17 @@ impl Model {
 }
 
 impl Catalog {
+    /// Lost voters may have recorded later changes, and other jobs may have read them. So each pin is set anew, above those.
+    pub(super) fn restate_pins(&mut self) {
+        let floor = self.numbering.common_floor();
+        for ledger in self.models.values_mut().filter_map(|it| Some(&mut it.forebears.as_mut()?.pins)) {
+            ledger.changes = ledger.changes.max(floor).saturating_add(1);
+            for pin in ledger.record.pins.values_mut().filter(|it| it.version.is_some()) {
+                (pin.series, pin.change) = (ledger.series, ledger.changes);
+            }
+        }
+    }
+
     pub(super) fn note_recorded_pins(&mut self, name: &ManifestName, changes: u64) {
         let forebears = self.models.get_mut(&name.model).and_then(|model| model.forebears.as_mut());
         let Some(ledger) = forebears.map(|it| &mut it.pins).filter(|it| it.series == name.series) else {

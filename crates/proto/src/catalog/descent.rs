@@ -32,6 +32,9 @@ pub(super) struct Forebears {
     /// The pins that the model has inherited, with its own changes.
     #[serde(default)]
     pub pins: PinLedger,
+    /// The highest number that an earlier job has given to a version that was resumed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_number: Option<u64>,
 }
 
 /// The part of an [`ArchiveDescent`] that a version hands on to the next.
@@ -55,6 +58,7 @@ impl Model {
         if new.origin.is_none() {
             return;
         }
+        forebears.last_number = forebears.last_number.max(new.last_number.take());
         let is_resume = !std::mem::take(&mut new.keeps_job);
         if let Some(record) = new.pins.take() {
             forebears.pins.note_restore(record, is_resume);
@@ -81,6 +85,12 @@ impl Model {
             views.insert(number, view);
         }
         copies.extend(is_copy.then_some((number, new)));
+    }
+
+    /// The number of the next version, unless its writers give one. Numbers up to `floor` may have been lost.
+    pub(super) fn default_number(&self, floor: u64) -> u64 {
+        let inherited = self.forebears.as_ref().and_then(|it| it.last_number).unwrap_or(0);
+        self.latest.max(floor).max(inherited).saturating_add(1)
     }
 
     /// A version's origin, if that isn't in the present series.

@@ -30,6 +30,7 @@ impl Catalog {
         // Later launches may have been lost with the voters.
         self.newest_launches.clear();
         self.skip_lost_names(era);
+        self.restate_pins();
     }
 
     fn has_decided(&self, command: &Command) -> bool {

@@ -163,7 +163,7 @@ impl Model {
     /// Numbers up to `floor` may have been used by commits that were lost.
     pub(super) fn add(&mut self, group: &NewGroup, commit: Commit, floor: u64) -> Result<u64> {
         let (name, latest) = (&self.name, self.latest);
-        let number = commit.options.version.unwrap_or(latest.max(floor).saturating_add(1));
+        let number = commit.options.version.unwrap_or(self.default_number(floor));
         if latest < number && number <= floor {
             return Err(Error::conflict(format!(
                 "version {number} of model {name:?} may have named a commit that a forced majority has lost; \

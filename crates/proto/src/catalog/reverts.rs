@@ -61,7 +61,7 @@ impl Catalog {
     /// Makes the model's next version from the extents of `old`.
     pub(super) fn commit_again(&mut self, name: &str, old: &Version, time_ms: u64) -> Result<u64> {
         self.check_unfinished(name)?;
-        let number = self.next_number(name);
+        let number = self.models[name].default_number(self.numbering.floor(name));
         let kept_from = self.models[name].oldest_retained();
         let level = self.feature_level();
         let is_crowded = self.is_crowded(&old.extents);

@@ -52,8 +52,8 @@ pub struct PinRecord {
     pub pins: BTreeMap<String, ArchivedPin>,
     /// By series, the last change that the cluster had read when it began.
     pub seen: BTreeMap<u64, u64>,
-    /// The version with all of whose pins it began.
-    pub resumed: Option<ArchiveOrigin>,
+    /// The versions through which its pins have come down whole, oldest first. The last is the one that it resumed.
+    pub lineage: Vec<ArchiveOrigin>,
 }
 
 /// Where a version stands among those of other series.
@@ -81,6 +81,9 @@ pub struct ArchiveDescent {
     /// A hash of the URL of the archive that it is restored from. Only a commit has this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<Hash>,
+    /// The highest number under which the archive has the version. Only a commit has this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_number: Option<u64>,
 }
 
 impl ArchiveDescent {
@@ -91,9 +94,9 @@ impl ArchiveDescent {
 
     /// Whether it is within those limits.
     pub fn is_bounded(&self) -> bool {
-        let fit = |PinRecord { pins, seen, .. }: &PinRecord| {
+        let fit = |PinRecord { pins, seen, lineage }: &PinRecord| {
             pins.len() <= Self::MAX_PINS
-                && seen.len() <= Self::MAX_SERIES
+                && seen.len().max(lineage.len()) <= Self::MAX_SERIES
                 && pins.keys().all(|name| name.len() <= MAX_NAME_BYTES)
         };
         self.follows.len() <= Self::MAX_SERIES && self.pins.iter().all(fit)

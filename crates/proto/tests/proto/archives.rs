@@ -473,3 +473,24 @@ fn a_record_overrules_a_manifest_whose_pin_was_removed_while_it_went_up() {
     };
     assert!(Some(*changes) > *pin_changes && record.pins.is_empty());
 }
+
+#[test]
+fn a_force_records_its_pins_above_the_changes_that_it_has_lost() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    let last_record = |rig: &mut Rig| {
+        rig.tick(1);
+        match rig.upload_all().pop().map(|order| order.part) {
+            Some(ArchivePart::Pins { record, changes, .. }) => (record.pins["prod"], changes),
+            _ => panic!("no record goes up"),
+        }
+    };
+    rig.save_next(1, pinned("prod"));
+    let (kept, _) = last_record(&mut rig);
+    let survivor = rig.catalog.clone();
+    rig.make(Change::Unpin { model: MODEL.into(), name: "prod".into() }).unwrap();
+    let (_, lost) = last_record(&mut rig);
+    rig.catalog = survivor;
+    rig.catalog.force(reshard_base::Era { number: 1, forced_at_us: 0 }, []);
+    let (pin, changes) = last_record(&mut rig);
+    assert!(pin.version == kept.version && pin.change > lost && changes >= pin.change);
+}
