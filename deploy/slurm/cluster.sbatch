@@ -146,12 +146,13 @@ run_standby() {
 
 # The command may set an archive itself, and at the job's end no voter may be left to say so.
 look_for_archive() {
-    until reshard status --url-file "$pipes/url" --timeout 5 --json 2>/dev/null | tr -d ' \n' |
-        grep -F '"archives":[{' >/dev/null; do
-        [[ -e $pipes/ended ]] || read -rt 5
+    until [[ -s $pipes/url ]]; do
         [[ ! -e $pipes/ended ]] && kill -0 $$ || return
+        read -rt 1
     done
-    touch "$pipes/has-archive"
+    while [[ ! -e $pipes/ended ]] && kill -0 $$; do read -rt 1; done 2>/dev/null | {
+        reshard job watch --url-file "$pipes/url" >"$pipes/watch" && touch "$pipes/has-archive"
+    }
 }
 
 # Runs a function that reads the pipe of this name, from the pipe's first line on. It is an orphan, since Slurm may
@@ -240,6 +241,9 @@ main() {
     verdict=keep
     echo "$RESHARD_URL" >>"$pipes/url"
     echo 1<>"$pipes/standby.pipe"
+    echo 1<>"$pipes/archive.pipe"
+    SECONDS=0
+    until [[ -s $pipes/watch ]] || ((SECONDS > 60)); do sleep 0.05; done
     "$@" &
     command=$!
     set +m

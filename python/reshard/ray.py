@@ -1,14 +1,12 @@
 """A whole cluster inside one Ray job."""
 
 import contextlib
-import json
 import os
 import secrets
 import select
 import socket
 import subprocess
 import sys
-import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -22,7 +20,6 @@ _RESHARD = [sys.executable, "-P", "-m", "reshard"]
 _JOB = [*_RESHARD, "job"]
 _LOOK_EVERY_S = 0.5
 _TOKEN_WITHIN_S = 10
-_ASK_FOR_ARCHIVES_EVERY_S = 5
 #: Sockets take no infinite timeout.
 _LONGEST_WAIT_S = 10**6
 _FOLDERS_STAY = (
@@ -107,13 +104,13 @@ def _without_archive(environment: Mapping[str, str]) -> dict[str, str]:
     }
 
 
-def _look_for_archive(environment: Mapping[str, str], found: threading.Event, ended: threading.Event) -> None:
+def _watch_for_archive(environment: Mapping[str, str]) -> subprocess.Popen[bytes]:
     """The job may set an archive itself, and at its end no voter may be left to say so."""
-    command = [*_RESHARD, "status", "--json", f"--timeout={_ASK_FOR_ARCHIVES_EVERY_S}"]
-    while not found.is_set() and not ended.wait(_ASK_FOR_ARCHIVES_EVERY_S):
-        ran = subprocess.run(command, env=environment, capture_output=True)
-        if ran.returncode == 0 and json.loads(ran.stdout).get("archives"):
-            found.set()
+    pipe = subprocess.PIPE
+    watch = subprocess.Popen([*_JOB, "watch"], env=environment, stdin=pipe, stdout=pipe)
+    assert watch.stdout is not None
+    watch.stdout.readline()
+    return watch
 
 
 @contextlib.contextmanager
@@ -177,18 +174,18 @@ def cluster(
         own = {**_without_archive(os.environ), **settings, "RESHARD_URL": url}
         if archive:
             _run(["resume"], own)
-        has_archive, ended = threading.Event(), threading.Event()
-        looking = threading.Thread(target=_look_for_archive, args=(own, has_archive, ended), daemon=True)
-        looking.start()
+        watch = _watch_for_archive(own)
         verdict = b"keep"
         try:
             yield url
         finally:
             try:
-                ended.set()
-                looking.join()
-                is_archived = _run(["finish"], own) == 0
-                if has_archive.is_set() and not is_archived:
+                try:
+                    is_archived = _run(["finish"], own) == 0
+                finally:
+                    # A forked child may keep the pipe open.
+                    watch.communicate(b"\n")
+                if watch.returncode == 0 and not is_archived:
                     raise Unavailable("the job has set an archive, but too few voters answer to complete it")
             except BaseException as error:
                 error.add_note(_FOLDERS_STAY)

@@ -204,14 +204,16 @@ def test_a_job_whose_cluster_is_silent_keeps_its_folders():
     assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
 
 
-def fail_with_own_archive_and_no_voter(stop_at):
+@needs_slurm
+@isolated
+def test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers():
     slurm = Slurm(2)
     s3.start(GATEWAY)
     s3.make_bucket()
     script = f"""reshard configure {MODEL} --archive {s3.ARCHIVE}; touch configured
         until [[ -e go ]]; do sleep 0.1; done"""
     job = slurm.submit("cluster.sbatch", script, "--nodes=2", TMPDIR=os.getcwd())
-    until(f"{stop_at} exists", lambda: list(Path().glob(stop_at)))
+    until("the archive is set", Path("configured").exists)
     nodes = processes("node", "--advertise")
     run("kill", "-STOP", *nodes)
     Path("go").touch()
@@ -219,19 +221,6 @@ def fail_with_own_archive_and_no_voter(stop_at):
     run("kill", "-CONT", *nodes)
     assert slurm.finish(job)[0] == 5
     assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
-
-
-@needs_slurm
-@isolated
-def test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers():
-    fail_with_own_archive_and_no_voter(stop_at="tmp.*/has-archive")
-
-
-@known_bug("job-with-its-own-archive-succeeds-unarchived")
-@needs_slurm
-@isolated
-def test_a_job_fails_if_it_loses_its_voters_right_after_setting_an_archive():
-    fail_with_own_archive_and_no_voter(stop_at="configured")
 
 
 @known_bug("killed-exports-and-jobs-leave-files", certain=True)

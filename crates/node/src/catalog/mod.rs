@@ -47,12 +47,14 @@ use reshard_proto::{
 };
 use reshard_raft::{Frozen, Leadership, Machine, Saved};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session, patience_for};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::clients::Clients;
 
 /// How many stores a caller is told of, for the day that all voters have moved.
 const STORES_NAMED: usize = 4;
+/// The longest that an `AwaitArchive` waits. Its caller then finds out whether this voter still leads.
+const AWAITS_ARCHIVE_FOR: Duration = Duration::from_secs(2);
 
 /// The catalog, as Raft's state machine.
 #[derive(Default)]
@@ -131,6 +133,8 @@ pub(crate) struct CatalogServer {
     duplicate_ids: duplicate_ids::DuplicateIds,
     callbacks: Arc<callbacks::Callbacks>,
     witness: witness::Witness,
+    /// Told of each change of a model's settings, before its caller is.
+    configured: Notify,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -189,6 +193,7 @@ impl CatalogServer {
                 duplicate_ids,
                 callbacks,
                 witness,
+                configured: Notify::new(),
             },
             lead,
         )
@@ -334,7 +339,15 @@ impl CatalogServer {
             Ok(subjects) => subjects,
             Err(error) => return refused(error),
         };
-        if matches!(asked.request, CatalogRequest::ArchivedModels)
+        if matches!(asked.request, CatalogRequest::AwaitArchive) && self.leads() {
+            let configured = self.configured.notified();
+            if self.voter.read(Catalog::archived_models).is_empty() {
+                _ = connection
+                    .working(Box::pin(tokio::time::timeout(AWAITS_ARCHIVE_FOR, configured)))
+                    .await?;
+            }
+        }
+        if matches!(asked.request, CatalogRequest::ArchivedModels | CatalogRequest::AwaitArchive)
             && let models = self.voter.read(Catalog::archived_models)
             && !models.is_empty()
         {
@@ -375,7 +388,9 @@ impl CatalogServer {
         let direct = self.begins_direct_read(&request);
         let is_revert = matches!(request, CatalogRequest::Revert { .. } | CatalogRequest::Promote { .. });
         let keepalive = keepalive(&request).max(Duration::from_millis(keepalive_ms.unwrap_or(0).into()));
+        let configures = matches!(request, CatalogRequest::Change { change: Change::Configure { .. }, .. });
         let response = connection.working_at(keepalive, self.answer(call, request, access)).await;
+        configures.then(|| self.configured.notify_waiters());
         let response = response.inspect_err(|_| self.hang_up(call))?;
         if let Ok(CatalogResponse::Elsewhere(_)) = response {
             return Ok(self.elsewhere());

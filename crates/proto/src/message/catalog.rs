@@ -175,6 +175,8 @@ pub enum CatalogRequest {
     /// Has the holders read a version back, which has this pin or a claim to it. Answered with `Done`, also if the version is
     /// gone, or with `Unconfirmed`. It needs the second feature level.
     Verify { model: String, version: u64, pin: String },
+    /// `ArchivedModels`, once there is one or after a few seconds. It needs the second feature level.
+    AwaitArchive,
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
