@@ -198,7 +198,8 @@ is_cancelled() {
 use_grace() {
     local grace
     grace=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
-    while finish --keep-open >/dev/null; do sleep 2; done &
+    # Exit code 4 is for a version that a slow bucket has skipped.
+    while finish --keep-open >/dev/null || (($? == 4)); do sleep 2; done &
     sleep "$((grace > 10 ? grace - 5 : grace / 2))"
     kill -KILL -- "-$command" 2>/dev/null
 }

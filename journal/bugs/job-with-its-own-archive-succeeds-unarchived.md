@@ -14,14 +14,19 @@ Only the voters knew of that archive, and [a job with none must end well without
 
 ## Fix
 
-Slurm's script and Ray's driver ask for the status every 5 s, until they see an archive. If they have seen one, the job fails when `job finish` exits with 10.
+Slurm's script and Ray's driver run `reshard job watch` from before the command's start. Its request waits at the leader, which answers it as it answers the
+`configure`. If the watch has seen an archive, the job fails when `job finish` exits with 10.
 
-**What stays open.** A job still succeeds if it loses all voters between setting its first archive and the next look. A request that waits at a voter would narrow that gap, and hasn't been built. An archive that is named at the job's start has no gap.
+The first fix asked for the status every 5 s, and missed a job that lost its voters between two looks. A shorter period would only have made that rarer.
+
+**What stays open.** A watch that is cut off from the voters learns nothing. It can't fail the job for its blindness, since every job that loses its voters ends blind.
+The leader could refuse an archive until the watch has confirmed it, but a dead watch would then stop the job. That wasn't built. An archive that is named at the job's start has no gap.
 
 ## Test
 
-`test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers` in `python/tests/schedulers/test_finishing.py`. `test_a_job_fails_if_it_loses_its_voters_right_after_setting_an_archive` there is expected to fail.
+`test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers` in `python/tests/schedulers/test_finishing.py`, which stops the voters right after the `configure`.
+`test_a_job_fails_though_its_watch_has_missed_its_archive` there is expected to fail.
 
 ## Cost
 
-One `status` every 5 s in a job with no archive. A job that has removed its archive again also fails if no voter answers.
+A new request, `AwaitArchive`, at feature level 2, and one process for each job until it has an archive. A job that has removed its archive again also fails if no voter answers.

@@ -24,6 +24,7 @@ impl Store {
     }
 
     /// The same, but a no waits for a few seconds, in which it becomes a yes as soon as a model gets an archive.
+    /// Its no may be out of date too.
     pub async fn await_archive(&self, timeout: Duration) -> Result<bool> {
         let response = self.ask(CatalogRequest::AwaitArchive, timeout).await?;
         expect!(response, CatalogResponse::Names(models) => !models.is_empty())

@@ -107,9 +107,13 @@ async fn print_url(job: &Job, timeout: Duration) -> Result<()> {
     output::print(&admin.reveal())
 }
 
-async fn check_ready(job: &Job, admin: &Url) -> Result<()> {
+async fn connect(admin: &Url) -> Result<Store> {
     let options = ConnectOptions { url: Some(admin.reveal()), no_node: true, ..Default::default() };
-    let nodes = Store::connect(options, PROBE_TIME).await?.status(PROBE_TIME).await?.nodes;
+    Store::connect(options, PROBE_TIME).await
+}
+
+async fn check_ready(job: &Job, admin: &Url) -> Result<()> {
+    let nodes = connect(admin).await?.status(PROBE_TIME).await?.nodes;
     let is_ready = |host: &String| nodes.iter().any(|node| node.address == *host && node.alive && node.ready);
     match job.hosts.iter().find(|host| !is_ready(host)) {
         Some(host) => Err(Error::unavailable(format!("the node at {host} is not ready"))),

@@ -581,7 +581,9 @@ async fn a_series_without_a_descent_follows_only_a_version_that_it_has_bit_for_b
     let mut known = listed(&first, "series");
     for (seeds, newest) in [(&[][..], 1), (&[2], 2)] {
         let earlier = list().await;
-        job_without_a_descent(resumed(&[]).await, seeds, &earlier).await;
+        let rig = archiving(&[BOTH, STORE], 1, &[]).await;
+        restore(&rig, &[]).ok();
+        job_without_a_descent(rig, seeds, &earlier).await;
         assert_newest(&first, newest).await;
         known.push(listed(&first, "series").into_iter().find(|it| !known.contains(it)).unwrap());
         delete_series(known.last().unwrap()).await;
@@ -600,12 +602,6 @@ async fn a_job_that_could_not_record_its_restore_leaves_a_newest_version() {
     archive(&first, 1).await;
     let earlier = bucket().list("versions").await.unwrap();
     job_without_a_descent(resumed(&[]).await, &[2], &earlier).await;
-    // Release 0.5 doesn't archive the version that it has resumed.
-    for object in bucket().list("versions").await.unwrap().iter().filter(|it| !earlier.contains(it)) {
-        if object.key.contains("/00000000000000000001-") {
-            bucket().delete(&object.key).await.unwrap();
-        }
-    }
     assert_eq!(listed(&first, "version"), [1, 2]);
     assert_eq!(restore(&first, &["--as", "copy"]).code, Some(0), "the archive has forked");
 }

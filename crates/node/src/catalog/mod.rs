@@ -339,15 +339,16 @@ impl CatalogServer {
             Ok(subjects) => subjects,
             Err(error) => return refused(error),
         };
-        if matches!(asked.request, CatalogRequest::AwaitArchive) && self.leads() {
-            let configured = self.configured.notified();
+        let awaits = matches!(asked.request, CatalogRequest::AwaitArchive);
+        if awaits && self.leads() {
+            let configured = tokio::time::timeout(AWAITS_ARCHIVE_FOR, self.configured.notified());
             if self.voter.read(Catalog::archived_models).is_empty() {
-                _ = connection
-                    .working(Box::pin(tokio::time::timeout(AWAITS_ARCHIVE_FOR, configured)))
-                    .await?;
+                _ = connection.working(Box::pin(configured)).await?;
             }
+            let models = self.voter.read(Catalog::archived_models);
+            return Ok(CatalogReply::unstamped(Ok(CatalogResponse::Names(models)), Vec::new()));
         }
-        if matches!(asked.request, CatalogRequest::ArchivedModels | CatalogRequest::AwaitArchive)
+        if (awaits || matches!(asked.request, CatalogRequest::ArchivedModels))
             && let models = self.voter.read(Catalog::archived_models)
             && !models.is_empty()
         {

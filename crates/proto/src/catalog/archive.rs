@@ -230,11 +230,15 @@ impl Model {
     }
 
     /// Skips the versions that are too many to keep, and returns them. The oldest is being uploaded, so that one stays:
-    /// a slow bucket would otherwise never get a whole version.
+    /// a slow bucket would otherwise never get a whole version. Pushed ones count apart, so that no other displaces them.
     pub(super) fn bound_archive(&mut self) -> Vec<u64> {
-        let waiting = self.archive.iter().flat_map(|archive| &archive.waiting).copied();
-        let mut surplus = Vec::from_iter(waiting.filter(|number| !self.keeps(*number)).skip(1));
-        surplus.truncate((surplus.len() + 1).saturating_sub(MAX_KEPT_FOR_ARCHIVE));
+        let Some(Archive { waiting, unchecked, .. }) = &self.archive else { return Vec::new() };
+        let unkept = waiting.iter().copied().filter(|number| !self.keeps(*number)).skip(1);
+        let (mut pushed, mut surplus): (Vec<_>, Vec<_>) = unkept.partition(|it| unchecked.contains(it));
+        for numbers in [&mut pushed, &mut surplus] {
+            numbers.truncate((numbers.len() + 1).saturating_sub(MAX_KEPT_FOR_ARCHIVE));
+        }
+        surplus.extend(pushed);
         surplus.iter().for_each(|number| self.skip_archiving(*number, "the archive was too far behind"));
         surplus
     }

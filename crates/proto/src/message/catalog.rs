@@ -175,7 +175,7 @@ pub enum CatalogRequest {
     /// Has the holders read a version back, which has this pin or a claim to it. Answered with `Done`, also if the version is
     /// gone, or with `Unconfirmed`. It needs the second feature level.
     Verify { model: String, version: u64, pin: String },
-    /// `ArchivedModels`, once there is one or after a few seconds. It needs the second feature level.
+    /// `ArchivedModels`, once there is one or after a few seconds. No quorum confirms a no. It needs the second feature level.
     AwaitArchive,
 }
 

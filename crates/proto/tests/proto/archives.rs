@@ -494,3 +494,19 @@ fn a_force_records_its_pins_above_the_changes_that_it_has_lost() {
     let (pin, changes) = last_record(&mut rig);
     assert!(pin.version == kept.version && pin.change > lost && changes >= pin.change);
 }
+
+#[test]
+fn only_later_pushes_displace_a_pushed_version() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    let push = |rig: &mut Rig, version| rig.make(Change::Archive { model: MODEL.into(), version }).unwrap();
+    let waiting = |rig: &Rig| rig.catalog.models[MODEL].archive().unwrap().waiting.clone();
+    rig.save_next(2, PublishOptions::default());
+    push(&mut rig, 2);
+    rig.save_next(20, PublishOptions::default());
+    assert!(waiting(&rig).contains(&2) && !waiting(&rig).contains(&3));
+    for version in 23..50 {
+        rig.save_next(1, PublishOptions::default());
+        push(&mut rig, version);
+    }
+    assert!(waiting(&rig).len() <= 2 * reshard_proto::limits::MAX_KEPT_FOR_ARCHIVE);
+}
