@@ -151,7 +151,9 @@ look_for_archive() {
         read -rt 1
     done
     while [[ ! -e $pipes/ended ]] && kill -0 $$; do read -rt 1; done 2>/dev/null | {
-        reshard job watch --url-file "$pipes/url" >"$pipes/watch" && touch "$pipes/has-archive"
+        reshard job watch --url-file "$pipes/url" >"$pipes/watch"
+        # A watch that was killed rules nothing out.
+        (($? == 3)) || touch "$pipes/has-archive"
     }
 }
 

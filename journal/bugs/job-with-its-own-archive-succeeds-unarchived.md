@@ -15,7 +15,7 @@ Only the voters knew of that archive, and [a job with none must end well without
 ## Fix
 
 Slurm's script and Ray's driver run `reshard job watch` from before the command's start. Its request waits at the leader, which answers it as it answers the
-`configure`. If the watch has seen an archive, the job fails when `job finish` exits with 10.
+`configure`. If the watch has seen an archive, or was killed, the job fails when `job finish` exits with 10.
 
 The first fix asked for the status every 5 s, and missed a job that lost its voters between two looks. A shorter period would only have made that rarer.
 

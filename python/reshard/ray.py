@@ -28,6 +28,8 @@ _FOLDERS_STAY = (
 )
 #: The exit code of a `finish` that has found no archive, and can't rule one out.
 _ARCHIVES_UNKNOWN = 10
+#: That of a `watch` that has lasted to the end, and seen none.
+_NO_ARCHIVE_SEEN = 3
 _BY_EXIT_CODE = dict(
     enumerate([InvalidArgument, NotFound, Conflict, Unavailable, Timeout, Denied, Full, Lost], 2)
 )
@@ -185,7 +187,7 @@ def cluster(
                 finally:
                     # A forked child may keep the pipe open.
                     watch.communicate(b"\n")
-                if watch.returncode == 0 and not is_archived:
+                if watch.returncode != _NO_ARCHIVE_SEEN and not is_archived:
                     raise Unavailable("the job has set an archive, but too few voters answer to complete it")
             except BaseException as error:
                 error.add_note(_FOLDERS_STAY)

@@ -215,14 +215,14 @@ def fail_with_own_archive_and_no_voter(is_watch_blind):
     job = slurm.submit("cluster.sbatch", script, "--nodes=2", TMPDIR=os.getcwd())
     if is_watch_blind:
         until("the command runs", Path("started").exists)
-        run("kill", "-KILL", *processes("job", "watch"))
+        run("kill", "-STOP", *processes("job", "watch"))
         Path("blind").touch()
     until("the archive is set", Path("configured").exists)
     nodes = processes("node", "--advertise")
     run("kill", "-STOP", *nodes)
     Path("go").touch()
     until("the script ends its nodes", lambda: list(Path().glob("tmp.*/ended")))
-    run("kill", "-CONT", *nodes)
+    subprocess.run(["kill", "-CONT", *map(str, nodes + processes("job", "watch"))])
     assert slurm.finish(job)[0] == 5
     assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
 
