@@ -433,6 +433,8 @@ fn secret_model(seed: u64) -> Model {
 
 async fn learn(cluster: &Cluster, url_b: &str, view: Demand) -> Known {
     let (store, hold) = (cluster.store().await, HoldId(7));
+    // This model has no version, so nothing is sent to the bucket.
+    cluster.run(&["configure", &format!("{OTHER}-{SECRET}"), "--archive", "s3://bucket/prefix"]).ok();
     let info = store.info(OTHER, Selector::Latest, WAIT).await.unwrap();
     let session = session(url_b);
     let resolve =

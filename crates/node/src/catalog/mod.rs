@@ -339,8 +339,10 @@ impl CatalogServer {
             Ok(subjects) => subjects,
             Err(error) => return refused(error),
         };
-        let awaits = matches!(asked.request, CatalogRequest::AwaitArchive);
-        if awaits && self.leads() {
+        // A credential with a scope is refused below.
+        let asks_for_archives = !asked.access.scope.is_limited()
+            && matches!(asked.request, CatalogRequest::ArchivedModels | CatalogRequest::AwaitArchive);
+        if asks_for_archives && matches!(asked.request, CatalogRequest::AwaitArchive) && self.leads() {
             let configured = tokio::time::timeout(AWAITS_ARCHIVE_FOR, self.configured.notified());
             if self.voter.read(Catalog::archived_models).is_empty() {
                 _ = connection.working(Box::pin(configured)).await?;
@@ -348,7 +350,7 @@ impl CatalogServer {
             let models = self.voter.read(Catalog::archived_models);
             return Ok(CatalogReply::unstamped(Ok(CatalogResponse::Names(models)), Vec::new()));
         }
-        if (awaits || matches!(asked.request, CatalogRequest::ArchivedModels))
+        if asks_for_archives
             && let models = self.voter.read(Catalog::archived_models)
             && !models.is_empty()
         {
