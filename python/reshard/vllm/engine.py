@@ -109,6 +109,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     _loaded: int | None = None
     #: That of the loaded version.
     _fingerprint: str | None = None
+    #: The version that the last initialisation has looked up for the next update.
+    _announced: reshard.Info | None = None
     _load: Load | None = None
     #: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
     _known: dict[str, Form] | None = None
@@ -200,13 +202,13 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             store = yield from aside(lambda: reshard.connect(init.url))
             yield from self.disconnecting()
             self.listing.read((store, init.model))
-        self._session = store, replace(init, version=None)
+        self._session, self._announced = (store, replace(init, version=None)), None
         if self._follower:
             self._follower.ahead = init.ahead
         if init.version is None:
             return
         version = natural("version", init.version)
-        info = yield from aside(lambda: store.info(init.model, version))
+        self._announced = info = yield from aside(lambda: store.info(init.model, version))
         # An update that was left open keeps its buffers, and a sleeping model is planned for in its update.
         if self._pending is None and not self.is_asleep:
             yield from self._prepare(info)
@@ -318,7 +320,13 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._check_awake()
         deadline, follower = Deadline(init.timeout, TRANSFER_TIMEOUT), self._follower
         staged = (yield from aside(lambda: follower.freeze(version))) if follower else None
-        if staged is not None and fingerprint not in (None, fingerprint_of(staged)):
+        info, self._announced = self._announced, None
+        if staged is not None and fingerprint is None:
+            if info is None or info.version != version:
+                # The buffers took this version unasked, and it may be gone by now.
+                info = yield from aside(lambda: store.info(init.model, version, timeout=deadline.left()))
+            fingerprint = fingerprint_of(info)
+        if staged is not None and fingerprint != fingerprint_of(staged):
             yield from aside(self._drop_load())
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:

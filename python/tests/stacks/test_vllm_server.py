@@ -217,6 +217,16 @@ def test_a_missing_version_leaves_the_server_as_it_was(server, trainer, engine):
     assert server.checksums() == server.cold_start
 
 
+def test_so_does_one_that_was_removed_after_the_workers_had_staged_it(server, store, model, trainer, engine):
+    version = engine.send_weights()
+    trainer.load_state_dict(llama(2).state_dict())
+    store.remove(model, removed := engine.stage_weights())
+    server.post("start_weight_update")
+    with pytest.raises(requests.HTTPError):
+        server.post("update_weights", update_info={"version": removed})
+    assert server.version() == str(version)
+
+
 def test_the_server_works_on_after_each_kind_of_failed_call(server, model, trainer, engine):
     engine.send_weights()
     before = server.checksums()
