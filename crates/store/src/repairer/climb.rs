@@ -364,7 +364,11 @@ impl Repairer {
             return Err(Fault::Absent(format!("the same files have just failed to give {}", state.id)));
         }
         let copied = self.copy_whole(&rung.own, goal.durability, goal.insists, sources).await;
-        if matches!(copied, Err(Fault::Absent(_))) && sources.are_all_heard() {
+        // A hand-over hasn't tried everything.
+        if matches!(copied, Err(Fault::Absent(_)))
+            && sources.are_all_heard()
+            && sources.purpose == Purpose::Repair
+        {
             self.copying.note_defeat(state);
         }
         copied

@@ -19,7 +19,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{
     Repairer,
-    sources::{Sources, of_source},
+    sources::{Purpose, Sources, of_source},
 };
 use crate::{
     arrival::{Arrival, check_arrival},
@@ -68,6 +68,10 @@ impl Repairer {
         let is_pieced = fetched.is_none();
         let (seal, arrival) = match fetched {
             Some(whole) => whole,
+            // The writer has the bytes, and a search for every state of a lost chain would hold its commit up.
+            None if sources.purpose == Purpose::HandOver && own.whole != Condition::Damaged => {
+                return Err(self.chains.absent(own.state.id));
+            }
             None => self.piece_together(own.state, sources).await?,
         };
         let (len, copy) = (seal.len, ExtentCopy::of_whole(seal, arrival.buffer));
@@ -101,6 +105,7 @@ impl Repairer {
         sources: &mut Sources<'_>,
     ) -> Result<(Seal, Arrival), Fault> {
         let lacks = |part: &str| Fault::Absent(format!("no store that answers has {part} of {}", state.id));
+        tracing::info!(purpose = ?sources.purpose, "looking for the pieces of {}", state.id);
         let mut seal = self.chains.find_readable(state.id, state.digest).ok().map(|own| own.seal.clone());
         let mut outlines = Vec::new();
         for remains in sources.survey(state).await {

@@ -26,7 +26,7 @@ const MIN_BYTES_PER_S: f64 = 2e6;
 const SLICE_BYTES: usize = 128 << 10;
 
 /// Why a chain is copied.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
     /// The sources are the only way to the bytes, so the last one gets all the time that it needs.
     Repair,
@@ -41,7 +41,7 @@ pub(super) type Ancestries<'a> = BTreeMap<State, Vec<(&'a str, Ancestor)>>;
 pub(super) struct Sources<'a> {
     session: &'a Session,
     copying: &'a Copying,
-    purpose: Purpose,
+    pub purpose: Purpose,
     /// Those that haven't failed to answer, best first.
     answering: Vec<&'a str>,
     /// Why a store that may have had more didn't answer.
