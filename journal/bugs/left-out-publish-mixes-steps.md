@@ -37,7 +37,7 @@ their checks.
 ## Test
 
 `test_several_ranks_must_say_which_step_they_publish` in `python/tests/test_recovery.py`, and the mutant
-`chaos-publish-without-a-step`. The tests of ranks that reopen without steps were replaced by these.
+`publish-without-a-step`. The tests of ranks that reopen without steps were replaced by these.
 
 ## Cost
 

@@ -103,6 +103,29 @@ fn a_holder_that_returns_fills_its_gap_and_only_then_is_the_delta_freed() {
 }
 
 #[test]
+fn repair_asks_the_stand_in_of_the_version_before_too() {
+    let mut rig = with_stand_in();
+    rig.catalog.apply(register(4, 4)).unwrap();
+    let second = PublishId { sequence: 1, ..FIRST };
+    rig.send(receipt(second, 1, 4));
+    rig.confirm_all();
+    let later = ExtentId { publish: second, ..EXTENT };
+    let loose = Inventory { damaged: [later].into_iter().collect(), ..Default::default() };
+    // Store 2 has lost the chain. Store 1 is back with its base, but needs a delta from each stand-in.
+    let beats = [report(1, false), report(2, false), present().remove(1), heartbeat(4, 4, Some(loose))];
+    let order = (0..60).find_map(|_| {
+        rig.pass(1, &beats);
+        let order = rig.last_repair.take().filter(|order| order.id == later);
+        rig.asked_stores()
+            .into_iter()
+            .for_each(|store| rig.answer(store, Err(Error::unavailable("not yet"))));
+        order
+    });
+    let sources = order.expect("the later extent is repaired").sources;
+    assert!(["store3:7400", "store4:7400"].iter().all(|it| sources.contains(&it.to_string())), "{sources:?}");
+}
+
+#[test]
 fn a_stand_in_on_the_other_holders_host_does_not_count() {
     let mut rig = Rig::with_group(1);
     rig.catalog.apply(register(3, 2)).unwrap();
