@@ -204,7 +204,7 @@ impl Bucket {
                 let prefix = (!path.as_ref().is_empty()).then(|| format!("{path}/"));
                 self.store.list_paginated(prefix.as_deref(), options.clone()).await
             };
-            let page = self.request("list", folder, list).await?;
+            let page = self.request("list", folder, list).await.map_err(as_misaddressed)?;
             objects.extend(page.result.objects.into_iter().map(|meta| self.object(meta)));
             folders.extend(page.result.common_prefixes.iter().map(|path| self.location.key_of(path)));
             next.page_token = page.page_token;
@@ -353,6 +353,16 @@ impl Bucket {
             tag: meta.e_tag.map(quoted),
             written_at: Some(meta.last_modified.into()),
         }
+    }
+}
+
+/// An empty folder has an empty listing. A server that says "no such key" has taken the listing for a read of an object.
+fn as_misaddressed(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::NotFound => {
+            Error::invalid(format!("{}; the endpoint's URL must not name the bucket", error.message))
+        }
+        _ => error,
     }
 }
 

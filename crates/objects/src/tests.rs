@@ -143,6 +143,15 @@ async fn nothing_is_absent_on_a_gateways_word() {
     }
 }
 
+#[tokio::test]
+async fn a_listing_that_is_taken_for_a_key_proves_no_absence() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let endpoint = format!("{}/test", env::var("AWS_ENDPOINT_URL").unwrap());
+    let bucket = open("s3://test", &[("AWS_ENDPOINT_URL", &endpoint)]).unwrap();
+    let error = bucket.list("run").await.unwrap_err();
+    assert!(error.kind == ErrorKind::InvalidArgument && error.message.contains("endpoint"), "{error}");
+}
+
 #[test]
 fn wrong_variables_are_named_and_not_shown() {
     let keys = [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "hush")];
