@@ -13,7 +13,7 @@ Some trainers draw a launch at each opening. Their store names the first launch 
 | Opening | Continues the store's last launch |
 |---|---|
 | With `launch=`, or a `Publisher` with `relaunch=True` | Never |
-| A single rank without a launch, or JAX's `Publisher` | If its last writer's caller met a failure |
+| A single rank without a launch, or JAX's `Publisher` | Unless its last writer was closed or dropped with no error, before it heard that its group had ended |
 | The trainer's side of vLLM, TRL and verl, and a checkpoint's save | Always |
 
 ## Options
@@ -25,6 +25,7 @@ They were compared by reasoning, and only the rule above was built.
 | A code on the fenced group's error, on which loops stop | A paused trainer's group has often ended by silence before the next launch opens. |
 | Look for a later launch among the remembered groups | The catalog remembers 256, and other models' checkpoints push them out. |
 | Name the launch just before | An opening can succeed unheard, and its trainer would then be refused by its own launch. |
+| A single rank continues only after an error of its writer | This was the first rule. [A trainer also reopens after other errors](bugs/woken-single-rank-takes-the-model-back-after-a-wait.md). |
 | A single rank always continues | Two programs that publish to one model in turn would stop working. |
 
 Where the catalog knows no launch, after an upgrade or a forced majority, a launch that only opens again doesn't become the newest. It might be the woken one, and would

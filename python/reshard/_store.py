@@ -37,7 +37,7 @@ if TYPE_CHECKING:
 #: The first of a trainer's launches, which its later ones continue.
 FirstLaunch = NewType("FirstLaunch", str)
 #: What a new launch is to the store's last one. With a list, it takes over only from those trainers.
-Succession = Literal["takes over", "continues after a failure", "continues"] | FirstLaunch | list[str]
+Succession = Literal["takes over", "continues unless closed", "continues"] | FirstLaunch | list[str]
 
 
 class _SettingsPair(NamedTuple):

@@ -1,14 +1,32 @@
 """Writers that follow each other: which launch may open again, and what it remembers of its steps."""
 
+import contextlib
+import os
+import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from known import known_bug
 
 import reshard
 from reshard import Shard
 
 PATIENCE = 120
+CLOSES_AS_IT_WAKES = """
+import os, signal, sys, numpy, reshard
+store, shards = reshard.connect(sys.argv[1]), [reshard.Shard("w", numpy.zeros(1))]
+writer = store.writer(sys.argv[2], shards)
+print(writer.publish().wait(), flush=True)
+os.kill(os.getpid(), signal.SIGSTOP)
+writer.close()
+try:
+    store.writer(sys.argv[2], shards)
+except reshard.Conflict as error:
+    print(error.code)
+"""
 
 
 def open_all(store, model, launch, ranks=2):
@@ -52,6 +70,51 @@ def test_a_replaced_trainer_takes_the_model_back_only_with_a_new_launch(
 def test_single_ranks_that_meet_no_failure_may_take_turns(cluster, store, model):
     with reshard.connect(cluster.url) as other:
         assert [commit(open_all(it, model, None, 1), 0) for it in (store, other) * 2] == [1, 2, 3, 4]
+
+
+def keep_open(woken, model, replace):
+    old = open_all(woken, model, None, 1)
+    commit(old, 1)
+    return old, replace()
+
+
+def leave_by_an_error(woken, model, replace):
+    with contextlib.suppress(reshard.Timeout), open_all(woken, model, None, 1)[0] as old:
+        commit([old], 1)
+        woken.wait_applied(model, 1, count=1, timeout=0)
+    return old, replace()
+
+
+@pytest.mark.parametrize("go_on", [keep_open, leave_by_an_error])
+def test_a_single_rank_that_has_not_let_go_does_not_take_the_model_back(cluster, store, model, go_on):
+    with reshard.connect(cluster.url) as woken:
+        _old, live = go_on(woken, model, lambda: open_all(store, model, None, 1))
+        with pytest.raises(reshard.Conflict) as refusal:
+            open_all(woken, model, None, 1)
+        assert refusal.value.code == "launch_replaced"
+        assert commit(live, 1000) == 2
+
+
+@known_bug("woken-single-rank-takes-the-model-back-after-a-wait", certain=False)
+def test_a_single_rank_that_closes_as_it_wakes_does_not_take_the_model_back(cluster, store, model):
+    command = [sys.executable, "-c", CLOSES_AS_IT_WAKES, cluster.url, model]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as woken:
+        assert woken.stdout.readline() == "1\n"
+        os.waitid(os.P_PID, woken.pid, os.WSTOPPED)
+        try:
+            live = open_all(store, model, None, 1)
+            assert commit(live, 1000) == 2
+        finally:
+            woken.send_signal(signal.SIGCONT)
+        assert woken.stdout.readline() == "launch_replaced\n"
+
+
+def test_single_ranks_that_close_their_writers_may_take_turns(cluster, store, model):
+    with reshard.connect(cluster.url) as other:
+        for version, taker in enumerate((store, other) * 2, 1):
+            with open_all(taker, model, None, 1)[0] as writer:
+                writer.publish()
+            assert store.info(model).version == version
 
 
 def test_steps_that_a_closed_writer_refuses_count_too(store, model):

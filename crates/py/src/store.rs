@@ -35,7 +35,7 @@ impl Succession {
             Self::Named(name) => match name.as_str() {
                 "takes over" => Ok(client::Succession::TakesOver),
                 "continues" => Ok(client::Succession::Continues),
-                "continues after a failure" => Ok(client::Succession::ContinuesAfterFailure),
+                "continues unless closed" => Ok(client::Succession::ContinuesUnlessClosed),
                 first_launch => first_launch.parse().map(client::Succession::ContinuesFrom),
             },
             Self::TakesOverFrom(launches) => launches

@@ -91,6 +91,10 @@ impl Writer {
         self.tell(|writer| writer.note_lost_commit());
     }
 
+    fn note_failure(&self) {
+        self.tell(client::Writer::note_failure);
+    }
+
     fn abandon(&self, reason: String, code: &str) {
         let cause = Error::conflict(reason).with_code(reshard_client::ErrorCode::named(code));
         self.tell(move |writer| writer.abandon_for(&cause));

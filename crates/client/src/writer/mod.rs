@@ -55,6 +55,7 @@ pub use seat::StepLog;
 use seat::{Place, Seat};
 use snapshot::Snapshot;
 use steps::Given;
+use succession::Grip;
 pub(crate) use succession::LastWriters;
 pub use succession::Succession;
 use tokio::{
@@ -104,6 +105,8 @@ impl LaunchState {
 pub struct Writer<Memory = HostMemory> {
     launch: Launch,
     rank: Arc<Rank>,
+    /// Dropped before `jobs`, whose end makes the group end.
+    grip: Grip,
     /// `None` once the group is over for this rank.
     jobs: Option<mpsc::Sender<Job>>,
     /// `None` if this writer took over another's session.
@@ -161,8 +164,18 @@ impl<Memory: WriterMemory> Writer<Memory> {
                 .await?;
         let fill = Fill::start(&rank, &launch, memory.inlet());
         let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), store.session().delta, fill);
-        let has_launch = options.launch.is_some();
-        Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, has_launch, vouched: false })
+        let (has_launch, grip) = (options.launch.is_some(), Grip(Some(rank.clone())));
+        Ok(Self {
+            launch,
+            rank,
+            grip,
+            jobs: Some(jobs),
+            session,
+            snapshot,
+            last: None,
+            has_launch,
+            vouched: false,
+        })
     }
 
     /// Makes the next publish's step a mere label, which may repeat, fall or be left out. The group's count of its
@@ -315,6 +328,12 @@ impl<Memory: WriterMemory> Writer<Memory> {
         self.last.iter().for_each(|commit| commit.tell(true));
     }
 
+    /// Notes that an error makes the caller leave this writer, so that its next one doesn't take the model over.
+    #[doc(hidden)]
+    pub fn note_failure(&mut self) {
+        self.grip.0 = None;
+    }
+
     /// Ends the group in place of this rank's next publish. `reason` is shown to the others.
     pub fn abandon(&mut self, reason: &str) {
         self.abandon_for(&Error::conflict(reason));
@@ -338,12 +357,15 @@ impl<Memory: WriterMemory> Writer<Memory> {
 
     /// Waits until its versions are saved, and ends the group. It returns a failure that nobody has seen yet.
     pub async fn close(self, timeout: Duration) -> Result<()> {
-        let Self { jobs, session, last, rank, .. } = self;
+        let Self { jobs, session, last, rank, mut grip, .. } = self;
+        // A close that fails or is cancelled is no good end.
+        let held = grip.0.take();
         drop(jobs);
         let began = Instant::now();
         if let Some(commit) = last {
             commit.finish(timeout).await?;
         }
+        drop(Grip(held));
         // If the catalog can't be told, it notices by itself.
         if let Some(session) = session.filter(|_| !Vacancy::exists(&rank.session, &rank.seat)) {
             _ = after(timeout.saturating_sub(began.elapsed()), session).await;

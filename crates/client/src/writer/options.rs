@@ -41,7 +41,7 @@ impl Default for WriterOptions {
 
 impl WriterOptions {
     pub(super) fn succession(&self) -> Succession {
-        let default = self.launch.map_or(Succession::ContinuesAfterFailure, |_| Succession::TakesOver);
+        let default = self.launch.map_or(Succession::ContinuesUnlessClosed, |_| Succession::TakesOver);
         self.succession.clone().unwrap_or(default)
     }
 

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_proto::launch::LaunchId;
 
-use super::{fate::Fate, progress::Progress};
+use super::{fate::Fate, progress::Progress, rank::Rank};
 
 /// What a new launch is to the last one that its store was in. One that continues it is refused if another trainer has
 /// taken the model since.
@@ -18,12 +18,23 @@ pub enum Succession {
     TakesOver,
     /// It takes the model only from a trainer that had one of these first launches, or from nobody.
     TakesOverFrom(Vec<LaunchId>),
-    /// It continues a launch whose caller has met a failure, and otherwise takes over.
-    ContinuesAfterFailure,
+    /// It takes over if the last writer was closed or dropped in good order, and otherwise continues.
+    ContinuesUnlessClosed,
     /// It continues, if there is a launch to continue.
     Continues,
     /// It continues the writer that had this [first launch](super::Writer::first_launch), which may be another store's.
     ContinuesFrom(LaunchId),
+}
+
+/// Notes that a writer has let go of its model, if it is dropped while its group still stands.
+pub(super) struct Grip(pub Option<Arc<Rank>>);
+
+impl Drop for Grip {
+    fn drop(&mut self) {
+        if let Some(rank) = self.0.as_ref().filter(|rank| !rank.has_ended()) {
+            rank.progress.lock().let_go();
+        }
+    }
 }
 
 /// A store's last writers, by model and rank.
@@ -49,7 +60,7 @@ impl LastWriter {
         let mut group = self.group.lock();
         group.take_if(|(_, progress)| match succession {
             Succession::TakesOver | Succession::TakesOverFrom(_) => true,
-            Succession::ContinuesAfterFailure => !progress.lock().has_failed(),
+            Succession::ContinuesUnlessClosed => progress.lock().has_ended_well(),
             Succession::Continues | Succession::ContinuesFrom(_) => false,
         });
         match succession {

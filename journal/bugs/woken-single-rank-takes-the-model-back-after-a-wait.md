@@ -1,0 +1,31 @@
+# A woken single rank took its model back after an error that wasn't its writer's
+
+## Found by
+
+An independent tester of the core (a model).
+
+## How it showed
+
+A trainer of one rank, with no launch, had `wait_applied` inside the `try` of the guide's loop. It was paused in that wait, and replaced.
+It woke with a `Timeout`, opened a writer, and committed its old weights. The two trainers then took turns, or the live one got `"launch_replaced"` and stopped.
+
+## Cause
+
+[The rule](../replaced-launches.md) asked whether the last writer's caller had met a failure, but a writer knows only its own errors.
+That the writer was still open, and had been fenced, counted for nothing.
+
+## Fix
+
+The burden is the other way round. An opening continues its store's last launch unless the last writer was closed or dropped in good order:
+with no failure, not by an exception that left its `with`, and before it heard that its group had ended.
+
+One case is left. A trainer that closes or drops its writer by itself in the moment after it wakes, before the catalog's word has come, looks like a program that takes its turn.
+The catalog's answer to `Leave` could settle that for `close`, but not for a drop, whose `Leave` may cross the next program's opening. A trainer that gives a launch has no such gap.
+
+## Test
+
+`test_a_single_rank_that_has_not_let_go_does_not_take_the_model_back` in `python/tests/test_succession.py`. The test after it is the expected failure of the case that is left.
+
+## Cost
+
+A program that keeps its writer open while another takes the model needs `launch=store.launch()` to take it back.
