@@ -14,7 +14,8 @@ The engine's token and the follower's note changed in 0.6. Only the changelog sa
 
 ## Fix
 
-The guide says so too. An engine can't take a follower that has no token without opening its routes again.
+The guide says so too, and no other fix is possible. A follower of 0.5 has no token, so a new engine that took it would leave its routes open to everybody, which is the worse bug.
+A new follower that drove an old engine would vouch for a replica that lacks the checks on which readiness now rests. Both pairs fail at once, and load nothing.
 
 ## Test
 

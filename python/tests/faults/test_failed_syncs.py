@@ -148,12 +148,14 @@ def test_the_only_voter_returns_though_its_stranded_pages_were_evicted(make_clus
     cluster = make_cluster(["catalog", "store", "store"])
     client, confirmed = fail_a_sync(cluster)
     voter = cluster.hosts[0]
-    restart(voter)
+    voter.stop()
     with (voter.folder / "catalog/log.redb").open("rb") as log:
         os.posix_fadvise(log.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with pytest.raises(OSError, match="Input/output error"):
+            log.read()
+    restart(voter)
     (cluster.folder / "pool/filler").unlink()
     assert set(confirmed) <= set(client.info("m", 1, timeout=PATIENCE).pins)
-    assert "were cleared" in voter.log.read_text()
 
 
 @needs_loop

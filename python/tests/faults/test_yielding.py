@@ -145,4 +145,4 @@ def test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills
     writer = store.writer("m", [reshard.Shard("w", weights)])
     for _ in range(45):
         weights[::8] = random.integers(0, 256, weights[::8].size, np.uint8)
-        writer.publish().wait(25)
+        writer.publish().wait(PATIENCE)

@@ -160,7 +160,8 @@ fn run_again_in(namespace: &Namespace) -> Result<()> {
     }
     let output = String::from_utf8_lossy(&std::fs::read(&log)?).into_owned();
     let has_passed = process.exit_status().is_some_and(|status| status.success());
-    assert!(has_passed && output.contains(" 1 passed;"), "the test failed in its own network:\n{output}");
+    // In the panic's message, it would quote the words that a `should_panic` expects.
     print!("{output}");
+    assert!(has_passed && output.contains(" 1 passed;"), "the test failed in its own network, as printed");
     Ok(())
 }
