@@ -82,6 +82,25 @@ Sparse syncs take about as long as before, though `real-slice`'s pause is 15% lo
 Sparse syncs still take as long as in 0.5. `real-slice`'s first sync takes 8% longer. **A reader's pause in a first sync is three to eight times as long,** a figure that the earlier runs didn't record.
 The checks of memory are the likely cause, which wasn't traced.
 
+## With claims on pins
+
+7c11fdd7 adds claims on pins, ordered turns at a reader's memory and a lock for each extent that a writer stores, among other fixes. It was timed against 0.5 in the same way.
+
+| Workload | Figure | 0.5 | 7c11fdd7 |
+|---|---|---|---|
+| `real-slice` | Sync | 0.487, 0.527, 0.469 | 0.467, 0.512, 0.482 |
+| | Worst sync | 0.490, 0.555, 0.508 | 0.524, 0.551, 0.488 |
+| | Saved | 4.45, 5.12, 4.51 | 4.54, 4.63, 4.25 |
+| | Trainer blocked | 0.106, 0.122, 0.107 | 0.119, 0.127, 0.109 |
+| | Reader's pause | 0.135, 0.154, 0.131 | 0.138, 0.143, 0.136 |
+| `halvard-delta` | Sync | 0.851, 0.918, 0.876 | 0.903, 0.849, 0.875 |
+| | Worst sync | 0.937, 0.987, 0.901 | 0.971, 0.946, 0.989 |
+| | Saved | 0.581, 0.573, 0.597 | 0.662, 0.629, 0.681 |
+| | Trainer blocked | 0.018, 0.020, 0.019 | 0.022, 0.018, 0.024 |
+| | Reader's pause | 0.427, 0.405, 0.438 | 0.462, 0.425, 0.439 |
+
+Sparse syncs take as long as in 0.5. The scale model's saving takes 14% longer, beyond the old range, and its trainer is blocked for 3 ms more.
+
 ## An engine's pause
 
 Release 0.5 (2ff2d229) and 834d4ae7 ran in turn, three times each, on one VM of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
