@@ -2,6 +2,7 @@
 
 import multiprocessing
 import pickle
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
@@ -204,6 +205,20 @@ def test_each_plain_pickle_of_a_trainers_writer_may_save(store, model):
     for step in (1, 2):
         _save_or_exit(pickle.loads(pickle.dumps(CheckpointWriter(store, model))), step)
     assert store.get(model, "w", "last")[0] == 2
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_save_that_must_ask_who_has_the_model_outwaits_a_question(own_cluster, monkeypatch, is_first):
+    with reshard.connect(own_cluster.url) as store, ThreadPoolExecutor() as pool:
+        assert not CheckpointReader(store, "m", "last").exists()
+        if not is_first:
+            save(store, "m", 1)
+            pickle.dumps(CheckpointReader(store, "m", "last"))
+        with monkeypatch.context() as patch, own_cluster.paused():
+            patch.setattr("reshard._store.ASK_TIMEOUT", 0.05)
+            wait([saving := pool.submit(save, store, "m", 2)], timeout=1)
+        saving.result()
+        assert store.get("m", "w", "last")[0] == 2
 
 
 def test_a_trainer_saves_on_after_a_plain_pickle_has_made_its_first_save(store, model):

@@ -18,6 +18,7 @@ from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
 from reshard import Error, InvalidArgument, Shard, Store, Writer
+from reshard._arguments import TRANSFER_TIMEOUT, seconds
 from reshard._store import FirstLaunch
 from reshard._writer import encode_meta
 
@@ -222,10 +223,12 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         first, sight, kin = self._link.first_launches().get(self._name, shared), save.sight, save.kin
         if first and (kin is None or kin.is_a_copy):
             return pairing.Past(save.launch, first)
+        needs_answer = first or sight.others is not None
+        timeout = seconds(self._timeout, TRANSFER_TIMEOUT) if needs_answer else self._timeout
         try:
-            owner = owner_of(self._link.store(), self._name, sight, self._timeout)
+            owner = owner_of(self._link.store(), self._name, sight, timeout)
         except Error:
-            if first or sight.others is not None:
+            if needs_answer:
                 raise
             # A new run may take the model from anybody, and its opening reports a failure that lasts.
             owner = None
