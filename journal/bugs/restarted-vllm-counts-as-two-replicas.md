@@ -14,7 +14,7 @@ vLLM leaves its core and workers running, and a rank was listed for as long as i
 
 ## Fix
 
-From its first call on, a core keeps an idle connection to each of its front ends. Once all have closed, it has its workers disconnect from the cluster, after any update that was under way.
+From its first call on, a core keeps an idle connection to each of its front ends. Once all have closed, it has its workers leave the list of readers, after any update that was under way.
 
 Watching the core's parent was rejected. With several API servers, or on a headless node, the parent isn't the process that serves.
 

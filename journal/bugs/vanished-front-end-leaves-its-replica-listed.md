@@ -24,4 +24,4 @@ A host that was only cut off comes back, so the watch goes on after the workers 
 
 ## Cost
 
-A probe every 5 s. A replica whose core was cut off from all its front ends for 30 s is unlisted until its follower or trainer gives it a version again.
+A probe every 5 s. A replica whose core was cut off from all its front ends for 30 s is unlisted until [one is back](cut-between-front-end-and-core-ends-the-session.md).

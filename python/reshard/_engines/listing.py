@@ -21,7 +21,7 @@ class RankListing:
         self.id = group_name()
         self.ranks: list[str] = []
         self._name: str | None = None
-        self._is_followed = False
+        self._is_followed = self._is_hidden = False
         self._model: tuple[reshard.Store, str] | None = None
         self._version: int | None = None
         self._native: _native.Listing | None = None
@@ -40,16 +40,22 @@ class RankListing:
         self._model, self._version = model, None
         self._relist()
 
+    def hide(self, is_hidden: bool) -> None:
+        """A hidden rank isn't listed, but keeps its model and version."""
+        self._is_hidden = is_hidden
+        self._relist()
+
     def set(self, version: int | None) -> None:
         self._version = version
         if self._native is not None:
             self._native.set(version)
 
     def _relist(self) -> None:
-        if (wanted := (self._model, self._name, self._is_followed, self.ranks)) == self._listed_as:
+        wanted = self._model, self._name, self._is_followed, self.ranks, self._is_hidden
+        if wanted == self._listed_as:
             return
         self._native = self._listed_as = None
-        if self._model is not None and self.ranks:
+        if self._model is not None and self.ranks and not self._is_hidden:
             (store, model), ranks = self._model, self.ranks
             # Two replicas may have one name.
             group = int.from_bytes(hashlib.blake2b(ranks[0].encode(), digest_size=8).digest())

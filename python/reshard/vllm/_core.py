@@ -22,7 +22,7 @@ import reshard
 from reshard._engines.polling import pause_after
 
 from ._caches import clear_caches
-from ._front_ends import when_all_have_ended
+from ._front_ends import watch_front_ends
 from ._patch import arguments_of, replace
 
 #: The workers' calls that may wait for the cluster.
@@ -58,7 +58,7 @@ def _updates(core: Any) -> Updates:
     if "_reshard_updates" not in vars(core):
         core._reshard_updates = Updates(core)
         if isinstance(core, EngineCoreProc):
-            when_all_have_ended(core.addresses.outputs, core._reshard_updates.leave)
+            watch_front_ends(core.addresses.outputs, core._reshard_updates.note_front_ends)
     updates: Updates = core._reshard_updates
     return updates
 
@@ -99,7 +99,7 @@ class _Chore(functools.partial[None]):
 
 
 class Updates:
-    """One core's part in its workers' updates. But for `leave`, only the core's own thread uses it."""
+    """One core's part in its workers' updates. Only `note_front_ends` is for another thread."""
 
     def __init__(self, core: Any) -> None:
         self._core = core
@@ -123,15 +123,15 @@ class Updates:
             handle = core._handle_client_request
             core._handle_client_request = lambda kind, it: it() if type(it) is _Chore else handle(kind, it)
 
-    def leave(self) -> None:
-        """Have the workers disconnect from the cluster, after any call that could connect them again."""
+    def note_front_ends(self, has_any: bool) -> None:
+        """Have the workers leave the model's readers, or return, after any call that is under way."""
 
-        def disconnecting() -> Iterator[float]:
+        def telling() -> Iterator[float]:
             self._loaded = self._named = None
-            self._ask("reshard_leave")
+            self._ask("reshard_return" if has_any else "reshard_leave")
             yield from ()
 
-        self._between_steps(lambda: self._queue(disconnecting(), Future()))
+        self._between_steps(lambda: self._queue(telling(), Future()))
 
     def collective_rpc(self, call: functools.partial[Any]) -> Any:
         given = arguments_of(call)

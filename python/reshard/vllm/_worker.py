@@ -56,7 +56,8 @@ def extend_worker() -> None:
     Worker.reshard_loaded = lambda worker: worker.weight_transfer_engine.served()
     Worker.reshard_rank = lambda worker: worker.weight_transfer_engine.listing.id
     Worker.reshard_join = lambda worker, ranks: worker.weight_transfer_engine.listing.join(ranks)
-    Worker.reshard_leave = lambda worker: worker.weight_transfer_engine.shutdown()
+    Worker.reshard_leave = lambda worker: worker.weight_transfer_engine.leave()
+    Worker.reshard_return = lambda worker: worker.weight_transfer_engine.listing.hide(False)
     Worker.reshard_rename = _rename
     Worker.reshard_stage = _stage
     Worker.reshard_apply = _apply

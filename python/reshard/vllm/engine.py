@@ -191,6 +191,13 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self.errand = None
         self._detach()()
 
+    def leave(self) -> None:
+        """Be unlisted, and hold no version. The model stays known, since a front end may come back."""
+        self.listing.hide(True)
+        self._was_dropped |= self._pending is not None
+        self._release()
+        self._drop_load()()
+
     def initialising(self, init: InitInfo, *, is_followed: bool = False) -> Steps[None]:
         # This comes first, since what follows may fail on one rank alone.
         ranks = [it for _, it in sorted(of_all_ranks((dist.get_rank(), self.listing.id)))]

@@ -54,6 +54,19 @@ def test_every_engine_takes_a_version_and_forgets_the_images_it_has_seen(server,
     assert before[0] != after[0] == after[1] and answers(server) == after
 
 
+def test_workers_whose_server_was_only_cut_off_return_with_their_version(server, store, model, tmp_path):
+    engine = trainers.engine(0, server.url, model, llava(1, tmp_path))
+    (name,) = store.wait_applied(model, version := engine.send_weights(), count=1)
+    server.post_signed("collective_rpc", method="reshard_leave")
+    listed(store, model, {})
+    server.post_signed("collective_rpc", method="reshard_return")
+    listed(store, model, {name: version})
+    server.post("start_weight_update")
+    server.post("update_weights", update_info={"version": version})
+    server.post("finish_weight_update")
+    engine.shutdown()
+
+
 def test_workers_that_outlive_their_server_leave_the_list_of_readers(server, store, model, tmp_path):
     """It ends the server, so it must stay the last."""
     engine = trainers.engine(0, server.url, model, llava(1, tmp_path))

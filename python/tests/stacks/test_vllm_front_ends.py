@@ -14,7 +14,7 @@ subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 front_end, endings = zmq.Context().socket(zmq.PULL), queue.Queue()
 greetings = front_end.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED)
 front_end.bind(address := "tcp://127.0.0.1:5000")
-_front_ends.when_all_have_ended([address], lambda: endings.put(None))
+_front_ends.watch_front_ends([address], endings.put)
 for _ in range(2):
     recv_monitor_message(greetings)
     # Probes begin only once nothing is in flight.
@@ -22,8 +22,9 @@ for _ in range(2):
         pass
     assert endings.empty()
     subprocess.run(["ip", "link", "set", "lo", "down"], check=True)
-    endings.get()
+    assert endings.get() is False
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    assert endings.get() is True
 """
 
 
