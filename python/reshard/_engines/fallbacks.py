@@ -10,7 +10,8 @@ import functools
 import json
 import math
 import operator
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,8 @@ PACKAGE = Path(transformers.__file__).parent
 #: All families attend and rotate through these.
 SHARED_CODE = (PACKAGE / "masking_utils.py", PACKAGE / "modeling_rope_utils.py")
 MODELS_CODE = "modeling*.py"
+#: The files of a model whose classes came with its checkpoint.
+OWN_CODE = (MODELS_CODE, "configuration*.py")
 ARITHMETIC: dict[type, Callable[[Any, Any], object]] = {
     ast.Add: operator.add,
     ast.Sub: operator.sub,
@@ -34,7 +37,8 @@ ARITHMETIC: dict[type, Callable[[Any, Any], object]] = {
 class Fallbacks:
     """What the code of a model with these settings does. `own_code` is what came with its files."""
 
-    def __init__(self, settings: Mapping[str, Any], own_code: Iterable[str]) -> None:
+    def __init__(self, settings: Mapping[str, Any], own_code: Sequence[str]) -> None:
+        self._own_code = own_code
         self._code = [*map(_text_of, set(_code_of_families(settings))), *own_code]
 
     def is_like_none(self, name: str, settings: Mapping[str, object]) -> bool:
@@ -49,6 +53,7 @@ class Fallbacks:
         found = [it for code in codes if own in code for it in _look_ups(code).get(own, ())]
         if own == "partial_rotary_factor":
             found.append(ast.Constant(1.0))
+        found = found or _defaults_if_read(own, self._own_code)
         return not found or any(_gives(it, value, settings, prefix) for it in found)
 
 
@@ -62,11 +67,7 @@ def _are_implied(layer_types: object, settings: Mapping[str, object], prefix: st
 @functools.cache
 def _look_ups(code: str) -> dict[str, list[ast.expr | None]]:
     """By a setting's name, what stands in for it. None is for code that takes another way without it."""
-    try:
-        nodes = list(ast.walk(ast.parse(code)))
-    except SyntaxError:
-        # No model runs this file.
-        return {}
+    nodes = _nodes(code)
     otherwise = dict(_if_false(it) for it in nodes if isinstance(it, ast.IfExp))
     found: dict[str, list[ast.expr | None]] = {}
     for node in nodes:
@@ -76,6 +77,42 @@ def _look_ups(code: str) -> dict[str, list[ast.expr | None]]:
             case ast.Call(ast.Name("hasattr"), [owner, ast.Constant(str(name))]) if _is_config(owner):
                 found.setdefault(name, []).append(otherwise.get(node))
     return found
+
+
+def _defaults_if_read(name: str, codes: Sequence[str]) -> list[ast.expr | None]:
+    """What stands in for a setting that is read as `config.NAME`. The engine may run another class of config.
+
+    An attribute that has no default, and that the code sets itself, follows from other settings.
+    """
+    nodes = [it for code in codes if name in code for it in _nodes(code)]
+    uses = [it for it in nodes if isinstance(it, ast.Attribute) and it.attr == name and _is_config(it.value)]
+    if not any(isinstance(it.ctx, ast.Load) for it in uses):
+        return []
+    classes = (it for it in nodes if isinstance(it, ast.ClassDef) and it.name.endswith("Config"))
+    within = [it for kind in classes for it in ast.walk(kind)]
+    uses += [it for it in within if isinstance(it, ast.Attribute) and it.attr == name]
+    defaults = [default for it in within for own, default in _declared(it) if own == name]
+    return defaults or ([] if any(isinstance(it.ctx, ast.Store) for it in uses) else [None])
+
+
+def _declared(node: ast.AST) -> Iterator[tuple[str, ast.expr | None]]:
+    """The settings that a part of a class of config declares, with their defaults."""
+    match node:
+        case ast.AnnAssign(ast.Name(name), _, default):
+            yield name, default
+        case ast.Call(ast.Attribute(ast.Name("kwargs"), "get" | "pop"), [ast.Constant(str(name)), default]):
+            yield name, default
+        case ast.FunctionDef("__init__", given):
+            yield from zip_longest([it.arg for it in reversed(given.args)], reversed(given.defaults))
+            yield from zip([it.arg for it in given.kwonlyargs], given.kw_defaults, strict=True)
+
+
+def _nodes(code: str) -> list[ast.AST]:
+    try:
+        return list(ast.walk(ast.parse(code)))
+    except SyntaxError:
+        # No model runs this file.
+        return []
 
 
 def _if_false(choice: ast.IfExp) -> tuple[ast.expr, ast.expr]:

@@ -21,7 +21,7 @@ from reshard._info import file_size
 from reshard.torch._adapters import BASE_CONFIG
 from reshard.torch._pretrained import CONFIG
 
-from .fallbacks import MODELS_CODE, Fallbacks
+from .fallbacks import OWN_CODE, Fallbacks
 from .fingerprint import fingerprint_of
 from .forms import folder_of
 
@@ -64,7 +64,7 @@ class Settings:
         with contextlib.suppress(OSError, ValueError):
             folder = folder_of(checkpoint, revision)
             self._saved = _parsed((folder / CONFIG).read_bytes())
-            self._own_code = [it.read_text("utf-8") for it in folder.glob(MODELS_CODE)]
+            self._own_code = [it.read_text("utf-8") for kind in OWN_CODE for it in folder.glob(kind)]
         #: The last version that has passed, and its config and code.
         self._passed: tuple[str, int, str] | None = None
         self._passed_files: list[bytes] = []
@@ -78,7 +78,8 @@ class Settings:
         if self.has_passed(model, info):
             return
         sizes: dict[str, int] = getattr(info.tensors, "file_sizes", {})
-        names = [FILE_PREFIX + CONFIG, *fnmatch.filter(sizes, FILE_PREFIX + MODELS_CODE)]
+        code = (it for kind in OWN_CODE for it in fnmatch.filter(sizes, FILE_PREFIX + kind))
+        names = [FILE_PREFIX + CONFIG, *code]
         files = [reshard.Shard(it, np.empty(sizes[it], np.uint8)) for it in names]
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
         # A reader goes through the host's node, which may be all that an engine can reach.

@@ -2,6 +2,7 @@
 
 import copy
 import json
+from contextlib import nullcontext
 
 import pytest
 import torch
@@ -117,6 +118,28 @@ def test_the_code_that_a_version_brings_is_searched_too(store, model, tmp_path):
     check("getattr(config, 'gain', 3)")
     with pytest.raises(reshard.InvalidArgument, match=r"of another model.*gain=3"):
         check("getattr(config, 'gain', 1)")
+
+
+@pytest.mark.parametrize(
+    ("body", "refused"),
+    [
+        ("gain: float = 1.0", [3]),
+        ("def __init__(self, size, gain=1, other=3): self.gain = gain", [3]),
+        ("def __init__(self, *, gain=1): self.gain = gain", [3]),
+        ("def __init__(self, **kwargs): self.gain = kwargs.pop('gain', 1)", [3]),
+        ("pass", [1, 3]),
+        ("def __init__(self, size=1): self.gain = size * 3", []),
+    ],
+)
+def test_a_setting_that_it_reads_plainly_falls_back_on_its_class(store, model, tmp_path, body, refused):
+    (live := transformers.LlamaConfig()).save_pretrained(tmp_path)
+    settings = Settings(live, str(tmp_path), None)
+    code = {"modeling_own.py": "x *= self.config.gain", "configuration_own.py": f"class OwnConfig:\n {body}"}
+    for gain in (1, 3):
+        files = code | {"config.json": transformers.LlamaConfig(gain=gain, label=1).to_json_string()}
+        Publisher(store, model, {"weight": torch.ones(1)}, files=files).publish().wait()
+        with pytest.raises(reshard.InvalidArgument, match="gain=") if gain in refused else nullcontext():
+            settings.check(store, model, store.info(model), None)
 
 
 @known_bug("engine-serves-a-config-that-only-the-version-has", certain=True)
