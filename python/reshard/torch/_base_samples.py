@@ -8,7 +8,7 @@ import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, TypeAlias
 
 import torch
 
@@ -34,6 +34,8 @@ ADAPTED = ".base_layer."
 MAX_STRAY_POINTS = 3
 #: The most that JSON takes for a point, beside its indices.
 POINT_BYTES = len("[,-2.2250738585072014e-308],")
+#: By a tensor's name and shape, its values at some points.
+Samples: TypeAlias = dict[tuple[str, tuple[int, ...]], dict[tuple[int, ...], float]]
 
 
 def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | str]:
@@ -56,6 +58,11 @@ def resampled(scan: Scan, contents: bytes | str) -> bytes | str:
         if is_adapted and name in samples and tuple(samples[name][0]) == local.cut.shape:
             samples[name][1] = _diagonal(scan, local)
     return _written(samples)
+
+
+def has_left(scan: Scan, contents: bytes | str) -> bool | None:
+    """Whether a worker would take the base for another than that file's. A merged adapter hides that."""
+    return None if _is_merged(scan) else any(_differences(scan, _parsed(contents)))
 
 
 def _is_merged(scan: Scan) -> bool:
@@ -106,10 +113,7 @@ class BaseCheck:
 def _compare(scan: Scan, contents: bytes, version: str) -> set[str]:
     """It returns the keys of the tensors that it has compared."""
     try:
-        samples = {
-            (name, tuple(shape)): {tuple(map(int, point)): float(value) for point, value in values}
-            for name, (shape, values) in dict(json.loads(contents)).items()
-        }
+        samples = _parsed(contents)
     except (TypeError, ValueError) as error:
         raise InvalidArgument(f"{BASE_SAMPLES} of {version} has no samples of a base: {error}") from error
     if difference := next(_differences(scan, samples), None):
@@ -122,9 +126,14 @@ def _compare(scan: Scan, contents: bytes, version: str) -> set[str]:
     return {scan.fingerprint[at][0] for at in compared}
 
 
-def _differences(
-    scan: Scan, samples: dict[tuple[str, tuple[int, ...]], dict[tuple[int, ...], float]]
-) -> Iterator[str]:
+def _parsed(contents: bytes | str) -> Samples:
+    return {
+        (name, tuple(shape)): {tuple(map(int, point)): float(value) for point, value in values}
+        for name, (shape, values) in dict(json.loads(contents)).items()
+    }
+
+
+def _differences(scan: Scan, samples: Samples) -> Iterator[str]:
     """Merging an adapter and taking it out again moves a few elements far. Another base moves most of them.
 
     So the adapted weights of one name, in all layers together, differ only if most of their points do.

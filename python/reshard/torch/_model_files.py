@@ -11,7 +11,8 @@ import torch
 from reshard import InvalidArgument
 from reshard._files import FILE_PREFIX, file_shards
 
-from ._base_samples import BASE_SAMPLES, resampled
+from ._adapters import ONE_CONFIG
+from ._base_samples import BASE_SAMPLES, has_left, resampled
 from ._pretrained import CONFIG, GENERATION_CONFIG
 from ._state import Scan
 
@@ -20,6 +21,8 @@ from ._state import Scan
 ROOM_BYTES = 512
 #: Tells `reshard export` of stacked experts in FP8, whose scales transformers would drop.
 STACKS = "reshard_fp8_stacks.json"
+#: No hub allows this name, so a loader fails and quotes it. It fits in the room of a config's indentation.
+CHANGED_BASE = "<changed in training>"
 
 
 class ModelFiles:
@@ -38,10 +41,14 @@ class ModelFiles:
         self._settings: object = None
         self._quantisation: Mapping[str, Any] | None = None
         self._stacks: Mapping[str, Any] = {}
+        #: Those of the base that an adapter's config names, and whether the model's is now another.
+        self._first_samples: bytes | str | None = None
+        self._has_new_base = False
 
     def add_own(self, scan: Scan, dtype: torch.dtype | None) -> None:
         """Take the files of a model that is stored as `dtype`."""
         self._dtype, self._settings, self._own = dtype, scan.settings(), scan.files(dtype)
+        self._note_base(scan)
         self._write()
 
     def add_quantisation(
@@ -59,8 +66,15 @@ class ModelFiles:
             self.add_own(scan, self._dtype)
         elif (last := self._own.get(BASE_SAMPLES)) and (samples := resampled(scan, last)) != last:
             self._own[BASE_SAMPLES], has_changed = samples, True
+            self._note_base(scan)
             self._write()
         return has_changed
+
+    def _note_base(self, scan: Scan) -> None:
+        if self._first_samples is None:
+            self._first_samples = self._own.get(BASE_SAMPLES)
+        elif (is_new := has_left(scan, self._first_samples)) is not None:
+            self._has_new_base = is_new
 
     def family(self) -> str | None:
         """What transformers calls the model's kind, if its config is among the files."""
@@ -78,6 +92,10 @@ class ModelFiles:
 
     def _write(self) -> None:
         files = self._own | self._given
+        if self._has_new_base and ONE_CONFIG in self._own.keys() - self._given.keys():
+            # A loader would otherwise put the adapter on the base that the trainer began with.
+            unnamed = json.loads(files[ONE_CONFIG]) | {"base_model_name_or_path": CHANGED_BASE}
+            files[ONE_CONFIG] = json.dumps(unnamed, separators=(",", ":")).ljust(len(files[ONE_CONFIG]))
         if self._quantisation is not None and (config := self._config()) is not None:
             files[CONFIG] = json.dumps(config | {"quantization_config": self._quantisation}, indent=2) + "\n"
             if self._stacks:

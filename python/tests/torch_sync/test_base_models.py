@@ -1,6 +1,8 @@
 """An adapter's base model must be the trainer's, whichever Publisher has seen it change."""
 
+import json
 import subprocess
+from copy import deepcopy
 
 import peft
 import pytest
@@ -130,6 +132,26 @@ def _fold_shards(store, model):
 
 def test_so_does_a_sharded_one(ranks, model):
     ranks.run(_fold_shards, model)
+
+
+@pytest.mark.filterwarnings("ignore:Could not find a config")
+def test_an_adapter_names_its_base_only_while_it_has_that_one(store, model):
+    trainer = on_every_matrix(build("llama", 1), 8).bfloat16()
+    trainer.peft_config["default"].base_model_name_or_path = "."
+    publisher, first = Publisher(store, model, trainer, names="checkpoint"), deepcopy(trainer.state_dict())
+    folded = on_every_matrix(on_every_matrix(build("llama", 1), 8).merge_and_unload(), 8).state_dict()
+    for change, name in [
+        (trainer.merge_adapter, "."),
+        (trainer.unmerge_adapter, "."),
+        (lambda: trainer.load_state_dict(folded), "<changed in training>"),
+        (trainer.merge_adapter, "<changed in training>"),
+        (lambda: setattr(trainer.config, "label", 1), "<changed in training>"),
+        (trainer.unmerge_adapter, "<changed in training>"),
+        (lambda: trainer.load_state_dict(first), "."),
+    ]:
+        change()
+        with store.hold(model, publisher.publish().wait()) as held:
+            assert json.loads(held.files()["adapter_config.json"])["base_model_name_or_path"] == name
 
 
 def test_a_merged_adapter_hides_the_adapted_weights_only_until_a_publish_sees_them(store, model):
