@@ -1,26 +1,30 @@
-"""A model without plain shards, as TRL gathers it: its LoRA is merged in, and 4-bit weights are dequantised.
+"""A model without plain shards, as TRL gathers it: its LoRA is merged in, and its weights are dequantised.
 
-TRL's walk meets a tied weight once, whichever of its layers has an adapter, and passes over a LoRA's bias.
+TRL's walk meets a tied weight once, whichever of its layers has an adapter. It passes over a LoRA's bias
+and trainable tokens, takes 8-bit codes for values, and leaves a quantised `Conv1D` transposed.
 """
 
 from __future__ import annotations
 
 import copy
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import torch
-from accelerate.utils import is_peft_model
 from torch.distributed.tensor import DTensor
 from torch.nn import Module
+from transformers.pytorch_utils import Conv1D
+from trl.generation.vllm_generation import _merge_lora
 
 from reshard.torch import _names
 from reshard.torch._bare import Bare, _shallow_copy
-from reshard.torch._pretrained import config_files, model_within, ties
+from reshard.torch._pretrained import _has_adapter, config_files, model_within, ties
 
 #: What follows a layer's path in the key of a weight that an adapter adds to or replaces.
 ADAPTED = re.compile(r"\.(base_layer|modules_to_save)\.")
+BASE = ".base_layer."
 
 
 class Gathered:
@@ -29,17 +33,19 @@ class Gathered:
     def __init__(self, generation: Any) -> None:
         self._generation, model = generation, generation.model
         self._plain: Any = Bare(model_within(model), without=["_hf_peft_config_loaded"]).module
+        self._has_8_bits = getattr(self._plain, "is_loaded_in_8bit", False)
         #: If an adapter has undone the model's ties, the path of each tied key's layer.
         self._untied: dict[str, str] = {}
-        #: By a bias's key, the layer whose LoRA adds to it.
-        self._biased: dict[str, Any] = {}
+        #: By key, what is left to do to a tensor of TRL's walk.
+        self._amends: dict[str, Callable[[torch.Tensor], torch.Tensor]] = {}
         # Under FSDP1, TRL merges nothing, and engines refuse the adapter's tensors.
-        if is_peft_model(model) and generation._dist.fsdp_version != 1:
+        self._merges = _has_adapter(model) and generation._dist.fsdp_version != 1
+        if self._merges:
             self._survey(model)
 
     def files(self, dtype: torch.dtype) -> dict[str, bytes | str]:
         plain: Any = _shallow_copy(self._plain)
-        if getattr(plain, "is_loaded_in_4bit", False):
+        if getattr(plain, "is_loaded_in_4bit", False) or (self._merges and self._has_8_bits):
             plain.config = copy.copy(plain.config)
             del plain.config.quantization_config
         return config_files(plain, dtype, self._untied)
@@ -51,36 +57,69 @@ class Gathered:
         yield from generation._iter_named_params()
 
     def _survey(self, model: Module) -> None:
-        from reshard.torch._lora import _inside_any_wrapper
+        from ._peft_view import inside_any_wrapper, with_only_lora
 
         # This refuses the other kinds of adapter, which TRL would leave out.
-        bare = Bare(model, _inside_any_wrapper)
-        live = {
-            bare.key(_names.state_key(it)): it for it, _ in model.named_parameters(remove_duplicate=False)
-        }
-        paths = {key: ADAPTED.split(it)[0].removesuffix(".weight") for key, it in live.items() if key}
-        tied = sorted(paths.keys() & {*ties(self._plain), *ties(self._plain).values()})
+        bare = Bare(model, inside_any_wrapper)
+        every = (it for it, _ in model.named_parameters(remove_duplicate=False))
+        live = {key: it for it in every if (key := bare.key(_names.state_key(it)))}
+        tied = sorted(live.keys() & {*ties(self._plain), *ties(self._plain).values()})
         if any(ADAPTED.search(live[it]) for it in tied):
+            names = (it for it, _ in with_only_lora(model).named_parameters(remove_duplicate=False))
+            paths = {it.replace(BASE, "."): it.split(BASE)[0].removesuffix(".weight") for it in names}
             self._untied = {key: paths[key] for key in tied}
-        for key, path in paths.items():
-            if live[key].endswith(".base_layer.bias"):
-                self._biased[key] = model.get_submodule(path)
+        for key, name in live.items():
+            path, owner = name.rpartition(BASE)[0], model.get_submodule(name.rpartition(".")[0])
+            if name.endswith(".token_adapter.base_layer.weight"):
+                self._amends[key] = partial(self._with_tokens, model.get_submodule(path))
+            elif name.endswith(".base_layer.bias") and not path.endswith(".token_adapter"):
+                self._amends[key] = partial(self._with_bias, model.get_submodule(path))
+            elif self._has_8_bits and model.get_parameter(name).dtype == torch.int8:
+                self._amends[key] = partial(_from_8_bits, owner, model.get_submodule(path) if path else None)
+            elif name.endswith(".weight") and _was_conv1d(owner):
+                self._amends[key] = torch.t
 
     def _by_the_models_names(self) -> Iterator[tuple[str, torch.Tensor]]:
-        parts, seen = [_only(self._generation.model, it) for it in self._untied.values()], set()
-        for part in (*parts, self._generation.model):
+        model, seen = self._generation.model, set()
+        if self._merges:
+            from ._peft_view import with_only_lora
+
+            model = with_only_lora(model)
+        for part in (*(_only(model, it) for it in self._untied.values()), model):
             (generation := copy.copy(self._generation)).model = part
             for key, tensor in generation._iter_model_params():
                 if key not in seen:
                     seen.add(key)
-                    yield key, self._with_bias(self._biased[key], tensor) if key in self._biased else tensor
+                    yield key, self._amends[key](tensor) if key in self._amends else tensor
 
     def _with_bias(self, layer: Any, bias: torch.Tensor) -> torch.Tensor:
         for name in filter(layer.lora_bias.get, layer.active_adapters):
-            with self._generation._dist.gather_params([own := layer.lora_B[name].bias]):
-                whole = own.full_tensor() if isinstance(own, DTensor) else own
-                bias = (bias + whole.detach().to(bias.device) * layer.scaling[name]).to(bias.dtype)
+            own = self._whole(layer.lora_B[name].bias).to(bias.device)
+            bias = (bias + own * layer.scaling[name]).to(bias.dtype)
         return bias
+
+    def _with_tokens(self, layer: Any, weight: torch.Tensor) -> torch.Tensor:
+        for name in (it for it in layer.active_adapters if it in layer.trainable_tokens_delta):
+            rows = torch.tensor(layer.token_indices[name], device=weight.device)
+            weight = weight.index_copy(0, rows, self._whole(layer.trainable_tokens_delta[name]).to(weight))
+        return weight
+
+    def _whole(self, own: torch.Tensor) -> torch.Tensor:
+        with self._generation._dist.gather_params([own]):
+            return (own.full_tensor() if isinstance(own, DTensor) else own).detach().clone()
+
+
+def _from_8_bits(layer: Any, lora: Any, _: torch.Tensor) -> torch.Tensor:
+    """A layer's first forward pass moves the largest value of each row from its weight to its state."""
+    largest = layer.state.SCB if layer.weight.SCB is None else layer.weight.SCB
+    weight: torch.Tensor = layer.weight.data * largest[:, None] / 127
+    weight = weight if lora is None else _merge_lora(lora, weight)
+    return weight.t() if _was_conv1d(layer) else weight
+
+
+def _was_conv1d(layer: Module) -> bool:
+    """bitsandbytes has only linear layers, so transformers transposes GPT-2's matrices as it quantises."""
+    return issubclass(getattr(layer, "source_cls", Module), Conv1D)
 
 
 def _only(model: Module, path: str) -> Module:

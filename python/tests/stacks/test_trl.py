@@ -1,5 +1,6 @@
 """TRL's own trainers, against a real `vllm serve`."""
 
+import copy
 import re
 import subprocess
 import sys
@@ -12,7 +13,8 @@ import peft
 import pytest
 import torch
 from conftest import COMMAND
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoModelForCausalLM, AutoTokenizer, GPT2Config, GPT2LMHeadModel
+from transformers.pytorch_utils import Conv1D
 from trl.generation.vllm_client import VLLMClient
 from trl.generation.vllm_generation import VLLMGeneration
 from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient
@@ -141,6 +143,15 @@ def gathered(store, model, trainer) -> None:
     Publisher(store, model, source, **options).publish().wait()
 
 
+def under_another_name(base, lora):
+    return peft.get_peft_model(base, lora, "tutor")
+
+
+def by_transformers(base, lora):
+    base.add_adapter(lora)
+    return base
+
+
 @pytest.mark.parametrize(
     "lora",
     [
@@ -151,18 +162,58 @@ def gathered(store, model, trainer) -> None:
         {"target_modules": ["embed_tokens"], "ensure_weight_tying": True},
         {"target_modules": ["q_proj"], "modules_to_save": ["embed_tokens"]},
         {"target_modules": ["q_proj"], "modules_to_save": ["embed_tokens"], "ensure_weight_tying": True},
+        {"target_modules": ["q_proj"], "trainable_token_indices": [5, 17]},
     ],
 )
-def test_what_trl_gathers_computes_as_the_trainer_whatever_its_lora_adapts(store, model, tmp_path, lora):
+@pytest.mark.parametrize("adapt", [peft.get_peft_model, under_another_name, by_transformers])
+def test_what_trl_gathers_computes_as_the_trainer_whatever_its_lora_adapts(
+    store, model, tmp_path, lora, adapt
+):
     base = llama(0, tie_word_embeddings=True, attention_bias=True).float()
-    trainer, prompt = peft.get_peft_model(base, peft.LoraConfig(**lora)).eval(), torch.tensor([[5, 17, 400]])
+    exported = export_of_gathered(store, model, tmp_path, adapt(base, peft.LoraConfig(**lora)))
+    assert exported.config.tie_word_embeddings == ("lora_bias" in lora)
+
+
+def test_a_conv1d_that_quantising_has_made_a_linear_layer_is_transposed_back(store, model, tmp_path):
+    base = GPT2LMHeadModel(GPT2Config(vocab_size=512, n_layer=1, n_embd=16, n_head=2))
+    # As transformers does for bitsandbytes.
+    for path, old in [it for it in base.named_modules() if isinstance(it[1], Conv1D)]:
+        base.set_submodule(path, new := torch.nn.Linear(*old.weight.shape))
+        new.source_cls = Conv1D
+    trainer = peft.get_peft_model(base, peft.LoraConfig(target_modules=["c_proj"]))
+    export_of_gathered(store, model, tmp_path, trainer)
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_an_8_bit_base_is_dequantised(store, model, has_run):
+    lora = peft.LoraConfig(target_modules=["q_proj"], init_lora_weights=False)
+    trainer = peft.get_peft_model(base := llama(0).float(), lora)
+    expected = copy.deepcopy(trainer).merge_and_unload().state_dict()
+    base.is_loaded_in_8bit, base.config.quantization_config = True, {"load_in_8bit": True}
+    # As bitsandbytes keeps a layer.
+    for layer in ((attention := base.model.layers[0].self_attn).q_proj.base_layer, attention.k_proj):
+        largest = layer.weight.data.abs().amax(1)
+        codes = (layer.weight.data * 127 / largest[:, None]).round().to(torch.int8)
+        layer.weight = torch.nn.Parameter(codes, requires_grad=False)
+        layer.weight.SCB = None if has_run else largest
+        layer.state = SimpleNamespace(SCB=largest if has_run else None)
+    gathered(store, model, trainer)
+    for name in (f"model.layers.0.self_attn.{it}_proj.weight" for it in "qk"):
+        torch.testing.assert_close(torch.tensor(store.get(model, name)), expected[name], atol=2e-3, rtol=0)
+    with store.hold(model) as held:
+        assert b"quantization_config" not in held.files()["config.json"]
+
+
+def export_of_gathered(store, model, tmp_path, trainer):
+    """It must compute as the trainer does after a step."""
+    trainer, prompt = trainer.eval(), torch.tensor([[5, 17, 400]])
     for it in trainer.parameters():
         it.data += torch.randn_like(it) * 0.05 * it.requires_grad
     gathered(store, model, trainer)
     subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
     exported = AutoModelForCausalLM.from_pretrained(tmp_path)
     torch.testing.assert_close(exported(prompt).logits, trainer(prompt).logits, atol=1e-3, rtol=0)
-    assert exported.config.tie_word_embeddings == ("lora_bias" in lora)
+    return exported
 
 
 def test_an_adapter_that_trl_would_leave_out_is_refused(store, model):
