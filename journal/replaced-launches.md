@@ -13,7 +13,7 @@ Some trainers draw a launch at each opening. Their store names the first launch 
 | Opening | Continues the store's last launch |
 |---|---|
 | With `launch=`, or a `Publisher` with `relaunch=True` | Never |
-| A single rank without a launch, or JAX's `Publisher` | Unless its last writer was closed or dropped with no error, before it heard that its group had ended |
+| A single rank without a launch, or JAX's `Publisher` | Unless its last writer was closed or dropped with no error |
 | The trainer's side of vLLM, TRL and verl, and a checkpoint's save | Always |
 
 ## Options

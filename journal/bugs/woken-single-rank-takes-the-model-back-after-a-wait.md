@@ -17,10 +17,11 @@ That the writer was still open, and had been fenced, counted for nothing.
 ## Fix
 
 The burden is the other way round. An opening continues its store's last launch unless the last writer was closed or dropped in good order:
-with no failure, not by an exception that left its `with`, and before it heard that its group had ended.
+with no failure, and not by an exception that left its `with`.
 
-One case is left. A trainer that closes or drops its writer by itself in the moment after it wakes, before the catalog's word has come, looks like a program that takes its turn.
-The catalog's answer to `Leave` could settle that for `close`, but not for a drop, whose `Leave` may cross the next program's opening. A trainer that gives a launch has no such gap.
+**Open:** a woken trainer that closes or drops its writer with no error makes the same calls as a program that takes its turn.
+We tried to tell them apart by whether the writer had heard that its group had ended. That [refused programs that take turns](programs-that-close-after-each-turn-are-refused.md),
+and caught the woken trainer in only half of ten runs, so it was undone. A trainer that gives a launch has no such gap.
 
 ## Test
 

@@ -1,10 +1,6 @@
 """Writers that follow each other: which launch may open again, and what it remembers of its steps."""
 
 import contextlib
-import os
-import signal
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -15,18 +11,6 @@ import reshard
 from reshard import Shard
 
 PATIENCE = 120
-CLOSES_AS_IT_WAKES = """
-import os, signal, sys, numpy, reshard
-store, shards = reshard.connect(sys.argv[1]), [reshard.Shard("w", numpy.zeros(1))]
-writer = store.writer(sys.argv[2], shards)
-print(writer.publish().wait(), flush=True)
-os.kill(os.getpid(), signal.SIGSTOP)
-writer.close()
-try:
-    store.writer(sys.argv[2], shards)
-except reshard.Conflict as error:
-    print(error.code)
-"""
 
 
 def open_all(store, model, launch, ranks=2):
@@ -95,26 +79,31 @@ def test_a_single_rank_that_has_not_let_go_does_not_take_the_model_back(cluster,
         assert commit(live, 1000) == 2
 
 
-@known_bug("woken-single-rank-takes-the-model-back-after-a-wait", certain=False)
-def test_a_single_rank_that_closes_as_it_wakes_does_not_take_the_model_back(cluster, store, model):
-    command = [sys.executable, "-c", CLOSES_AS_IT_WAKES, cluster.url, model]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as woken:
-        assert woken.stdout.readline() == "1\n"
-        os.waitid(os.P_PID, woken.pid, os.WSTOPPED)
-        try:
-            live = open_all(store, model, None, 1)
-            assert commit(live, 1000) == 2
-        finally:
-            woken.send_signal(signal.SIGCONT)
-        assert woken.stdout.readline() == "launch_replaced\n"
+@known_bug("woken-single-rank-takes-the-model-back-after-a-wait", certain=True)
+def test_a_woken_single_rank_that_closes_does_not_take_the_model_back(cluster, store, model):
+    with reshard.connect(cluster.url) as woken:
+        (old,) = open_all(woken, model, None, 1)
+        commit([old], 1)
+        assert commit(open_all(store, model, None, 1), 1000) == 2
+        old.close()
+        with pytest.raises(reshard.Conflict):
+            open_all(woken, model, None, 1)
 
 
-def test_single_ranks_that_close_their_writers_may_take_turns(cluster, store, model):
-    with reshard.connect(cluster.url) as other:
-        for version, taker in enumerate((store, other) * 2, 1):
-            with open_all(taker, model, None, 1)[0] as writer:
-                writer.publish()
-            assert store.info(model).version == version
+def test_single_ranks_that_close_their_writers_may_take_turns(cluster, model):
+    def take_turns(first):
+        with reshard.connect(cluster.url) as store:
+            shards = [Shard("w", np.zeros(1 << 20))]
+            reader = store.reader(model, shards)
+            for version in range(first, 21, 2):
+                # That ends at the commit, while the other still waits for the saving.
+                if version > 1:
+                    reader.fetch(after=version - 2, timeout=PATIENCE)
+                with store.writer(model, shards) as writer:
+                    assert writer.publish().wait(PATIENCE) == version
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(take_turns, [1, 2]))
 
 
 def test_steps_that_a_closed_writer_refuses_count_too(store, model):

@@ -105,7 +105,6 @@ impl LaunchState {
 pub struct Writer<Memory = HostMemory> {
     launch: Launch,
     rank: Arc<Rank>,
-    /// Dropped before `jobs`, whose end makes the group end.
     grip: Grip,
     /// `None` once the group is over for this rank.
     jobs: Option<mpsc::Sender<Job>>,

@@ -19,7 +19,7 @@ pub(super) struct Progress {
     unconfirmed: Option<u64>,
     /// The last publish that the caller knows to have been skipped.
     told_of_skip: Option<u64>,
-    /// Whether the caller has closed or dropped the writer while its group stood.
+    /// Whether the caller has closed or dropped the writer, and not for an error.
     has_let_go: bool,
 }
 

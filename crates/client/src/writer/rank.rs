@@ -215,11 +215,6 @@ impl Rank {
         })
     }
 
-    /// Whether this rank has heard that the group has ended.
-    pub fn has_ended(&self) -> bool {
-        self.ended.get().is_some()
-    }
-
     /// Returns when the group has ended.
     pub async fn attend(&self) -> Error {
         loop {

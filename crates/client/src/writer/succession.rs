@@ -26,12 +26,12 @@ pub enum Succession {
     ContinuesFrom(LaunchId),
 }
 
-/// Notes that a writer has let go of its model, if it is dropped while its group still stands.
+/// Notes that a writer has let go of its model, when it is dropped.
 pub(super) struct Grip(pub Option<Arc<Rank>>);
 
 impl Drop for Grip {
     fn drop(&mut self) {
-        if let Some(rank) = self.0.as_ref().filter(|rank| !rank.has_ended()) {
+        if let Some(rank) = &self.0 {
             rank.progress.lock().let_go();
         }
     }
