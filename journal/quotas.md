@@ -28,7 +28,7 @@ The example is 140 GB with 2% changed and `retain` 4.
 The price is that a sparse job is charged for up to `retain` times what it uses.
 
 - **The count is taken after retention.** Otherwise a trainer at its quota could never publish the version that frees its oldest. A pin that the publish moves is counted where it will be.
-- **Holds count, and leases don't.** A forgotten hold fills a disk as a pin does. A lease comes and goes with a read, so it would make refusals random, and a dead worker's would last an hour. [The same goes for an export or a load](bugs/export-stops-a-trainer-that-just-fits-its-quota.md).
+- **Holds count, and leases don't.** A forgotten hold fills a disk as a pin does. A lease comes and goes with a read, so it would make refusals random, and a dead worker's would last an hour. [Exports and loads](bugs/export-stops-a-trainer-that-just-fits-its-quota.md) get one version for free. Leaving them all out [let a team fill the stores](bugs/silent-exports-let-a-team-fill-the-stores.md).
 - **What saving or an archive keeps doesn't count.** Both are bounded, and the team can't hurry them.
 - **A removed version counts while it is held.** At first it didn't, so that `rm` always worked as a way out, but [that passed any quota](bugs/held-and-removed-versions-escape-the-quota.md).
 - **Only publishes are refused.** A pin, a hold, a revert or a higher `retain` adds no byte, and is paid for at the next publish.

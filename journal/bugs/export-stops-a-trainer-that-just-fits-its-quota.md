@@ -14,14 +14,14 @@ The quota counted every hold that was more than a lease. An export and a checkpo
 
 ## Fix
 
-From feature level 2 a quota counts only the holds that never expire. The others come and go with a read, as leases do. Entries of level 1 keep their effect.
+From feature level 2, what only such holds keep doesn't count, up to the size of the model's newest version. A first fix had no such bound, and [let a team fill the stores](silent-exports-let-a-team-fill-the-stores.md). Entries of level 1 keep their effect.
 
 Giving the export a lease was the other way. A paused export could then lose its version to a publish that needs the room.
 
 ## Test
 
-`only_a_hold_that_never_expires_counts` in `crates/proto/tests/proto/catalog/quotas.rs`.
+`a_hold_that_never_expires_counts_and_one_export_doesnt` in `crates/proto/tests/proto/catalog/quotas.rs`.
 
 ## Cost
 
-A team can exceed its quota by the versions that it is exporting or loading, as by those that it reads. If such a process vanishes, that lasts for an hour, and its version doesn't yield to a publish.
+A team can exceed its quota by one version of each model. Slow exports of two versions at once still stop a trainer that just fits. If such a process vanishes, that lasts for an hour, and its version doesn't yield to a publish.

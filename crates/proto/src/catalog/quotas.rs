@@ -106,7 +106,8 @@ impl Catalog {
         models.map(|(_, model)| self.counted_bytes(model, None)).fold(0, u64::saturating_add)
     }
 
-    /// What the system keeps for its own sake, for a read, for saving or for an archive, goes by itself and doesn't count.
+    /// What the system keeps for its own sake, for a lease, for saving or for an archive, goes by itself and doesn't count.
+    /// Nor does what exports and loads keep, up to the size of the newest version.
     fn counted_bytes(&self, model: &Model, coming: Option<Coming>) -> u64 {
         let retained = model.settings.retain as usize - usize::from(coming.is_some());
         let is_pinned = |number| {
@@ -116,21 +117,28 @@ impl Catalog {
                     && model.saving.heir_of(pin).is_none_or(|heir| heir == number)
             })
         };
-        let of_reads =
-            if self.feature_level() >= FeatureLevel::SECOND { Tenure::Hour } else { Tenure::Lease };
-        let is_held = |number| {
-            let mut lasting = self.holds.values().filter(|hold| hold.tenure > of_reads);
+        let is_second = self.feature_level() >= FeatureLevel::SECOND;
+        let is_held = |number, above: Tenure| {
+            let mut lasting = self.holds.values().filter(|hold| hold.tenure > above);
             lasting.any(|hold| hold.version == number && hold.model == model.name)
         };
-        let counts = |&(newer, it): &(usize, &Version)| {
-            newer < retained || is_pinned(it.info.number) || it.holds > 0 && is_held(it.info.number)
+        let bytes_with_holds = |above: Tenure| {
+            let counts = |&(newer, it): &(usize, &Version)| {
+                newer < retained
+                    || is_pinned(it.info.number)
+                    || it.holds > 0 && is_held(it.info.number, above)
+            };
+            let visible = model.visible().rev().enumerate().filter(counts).map(|(_, it)| it);
+            let hidden = model
+                .versions
+                .values()
+                .filter(|it| it.removed && is_second && is_held(it.info.number, above));
+            let kept = visible.chain(hidden).map(|it| it.info.bytes);
+            kept.chain(coming.map(|it| it.bytes)).fold(0, u64::saturating_add)
         };
-        let visible = model.visible().rev().enumerate().filter(counts).map(|(_, it)| it);
-        let hidden = model.versions.values().filter(|it| {
-            it.removed && self.feature_level() >= FeatureLevel::SECOND && is_held(it.info.number)
-        });
-        let kept = visible.chain(hidden).map(|it| it.info.bytes);
-        kept.chain(coming.map(|it| it.bytes)).fold(0, u64::saturating_add)
+        let newest = coming.map(|it| it.bytes).or(model.visible().next_back().map(|it| it.info.bytes));
+        let allowance = newest.filter(|_| is_second).unwrap_or(0);
+        bytes_with_holds(Tenure::Lease).saturating_sub(allowance).max(bytes_with_holds(Tenure::Hour))
     }
 }
 

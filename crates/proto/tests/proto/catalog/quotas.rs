@@ -68,7 +68,7 @@ fn every_way_out_that_the_refusal_names_works() {
 }
 
 #[test]
-fn only_a_hold_that_never_expires_counts() {
+fn a_hold_that_never_expires_counts_and_one_export_doesnt() {
     for (tenure, fits) in [(Tenure::Lease, true), (Tenure::Hour, false), (Tenure::UntilClosed, false)] {
         let mut subject = Subject::at_its_quota();
         let (id, model, selector) = (HoldId(1), MODEL.into(), Selector::Number(1));
@@ -82,6 +82,23 @@ fn only_a_hold_that_never_expires_counts() {
         subject.release(1);
         assert!(subject.fits());
     }
+}
+
+#[test]
+fn exports_keep_at_most_one_version_beyond_a_quota() {
+    let mut subject = Subject::at_its_quota().at_second_level();
+    for number in [1, 2] {
+        let (id, model, selector) = (HoldId(number), MODEL.into(), Selector::Number(number));
+        let hold =
+            Command::Hold { id, model, selector, by_node: false, tenure: Tenure::Hour, credential: None };
+        subject.catalog.apply(hold).unwrap();
+    }
+    assert!(subject.fits());
+    assert!(!subject.fits());
+    subject.release(1);
+    assert!(subject.fits());
+    subject.remove(None).unwrap();
+    assert_eq!(subject.catalog.quotas_within(&Scope::ALL)[0].used_bytes, 8);
 }
 
 #[test]
