@@ -26,6 +26,18 @@ Other options, none of them built:
 | Read back first, then log the move only if the pin is unchanged | It mends the order, but a timeout still keeps nothing. And a trainer that moves the pin in each step would starve every rollback. |
 | Log the claim, and let the client log the verdict | After a timeout the version would be kept for ever, without its name. |
 
+## Moving back
+
+A move to the version that still has the pin calls the earlier moves off. At first it did that only after its own read-back, so [the mistaken version was released meanwhile](bugs/moving-back-still-releases-the-wrong-version.md).
+Ending them as it is logged would be the table's third row again: if the pinned version turns out to be lost, the sound one has been let go. So they are *held back*. They keep their versions, and the last that is ready gets the name if the move back fails.
+
+## The ends of a cluster
+
+A claim outlives its caller, so whatever ends or forks the log must deal with it. Both were missed at first.
+
+- [`job finish`](bugs/job-finish-drops-a-promised-move.md) waits for the claims that were logged before it.
+- [A force or a restore](bugs/force-lets-an-earlier-move-delete-the-pinned-version.md) can't know which claims a later call has ended, so it lets none take a name away.
+
 ## A rack that is away
 
 A trainer may move a pin in each step while no version can be acknowledged. If each claim kept its version, the disks would fill. Such claims used to be cancelled by the next one, which is the third row above in another form.

@@ -104,7 +104,7 @@ impl Store {
             outcome = outcome.and(self.wait_read_back(model, unsaved.version, FOREVER).await);
             due.extend(self.archiving(model, unsaved.version).await?.1.map(|_| unsaved.version));
         }
-        let ArchiveStatus { waiting, removals, .. } = self.archiving(model, 0).await?.0;
+        let ArchiveStatus { waiting, removals, .. } = self.pins_moved(model).await?;
         for version in waiting.into_iter().chain(due) {
             outcome = outcome.and(self.archived(model, version).await);
         }
@@ -115,6 +115,21 @@ impl Store {
             }
             self.pause_for_upload(status).await?;
         }
+    }
+
+    /// Waits for the moves of pins that have begun, which make their versions due.
+    async fn pins_moved(&self, model: &str) -> Result<ArchiveStatus> {
+        let mut status = self.archiving(model, 0).await?.0;
+        for version in status.awaiting_pins.clone() {
+            while status.awaiting_pins.contains(&version) {
+                status.trouble.get_or_insert_with(|| {
+                    format!("a pin moves to version {version} once the stores have read that back")
+                });
+                self.pause_for_upload(status).await?;
+                status = self.archiving(model, 0).await?.0;
+            }
+        }
+        Ok(status)
     }
 
     /// Waits until the bucket has the present pins, or until `version` isn't the one that a job would resume from. Pins may

@@ -1,5 +1,5 @@
 // For LD_PRELOAD. A sync sleeps for the milliseconds in the file $SLOW_FILE, and a write for a 20th of them.
-// A large read sleeps for those in $SLOW_FILE.reads.
+// A large read sleeps for those in $SLOW_FILE.reads, and waits while $SLOW_FILE.gate exists.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -20,6 +20,14 @@ static void nap(const char *suffix, int share) {
     errno = saved;
 }
 
+static void pass_gate(void) {
+    int saved = errno;
+    char path[4096];
+    snprintf(path, sizeof path, "%s.gate", getenv("SLOW_FILE"));
+    while (access(path, F_OK) == 0) usleep(10000);
+    errno = saved;
+}
+
 int fsync(int fd) {
     nap("", 1);
     return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(fd);
@@ -37,5 +45,6 @@ ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
 
 ssize_t pread64(int fd, void *bytes, size_t count, off64_t offset) {
     if (count > 65536) nap(".reads", 1);
+    if (count > 65536) pass_gate();
     return ((ssize_t(*)(int, void *, size_t, off64_t))dlsym(RTLD_NEXT, "pread64"))(fd, bytes, count, offset);
 }

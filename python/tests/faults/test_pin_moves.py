@@ -7,7 +7,7 @@ import pytest
 
 import reshard
 
-from .rig import PATIENCE, publish, until, within
+from .rig import PATIENCE, publish, until
 
 
 class Rollback:
@@ -45,7 +45,7 @@ def test_a_move_that_times_out_keeps_its_version_and_is_made_later(make_cluster,
             job.store.pin("m", 1, pin, move=True, timeout=1)
         return job.is_first_kept()
 
-    within(5, is_logged)
+    until(is_logged, "the move to be logged")
     job.store.configure("m", retain=1, timeout=PATIENCE)
     assert (job.store.versions("m"), job.pinned("prod")) == ([1, 2], 2)
     for host in job.cluster.hosts:

@@ -15,7 +15,7 @@ import reshard
 
 from . import client, s3
 from .client import MODEL
-from .network import GATEWAY, isolated, needs, processes, run, until
+from .network import GATEWAY, ROOT, isolated, needs, processes, run, until
 from .test_slurm import CLIENT, Slurm
 
 needs_slurm = needs("slurmctld", "slurmd", "sbatch", "munged", "weed")
@@ -53,6 +53,40 @@ def test_a_trainer_that_outlives_its_job_saves_nothing_more():
         run("reshard", "job", "finish")
         client.check(store, 1)
         assert s3.versions(MODEL) == store.versions(MODEL) == [1]
+
+
+@needs("weed")
+@isolated
+def test_the_next_job_gets_a_pin_whose_move_had_timed_out():
+    archive_only_the_last("127.0.0.1")
+    run("gcc", "-shared", "-fPIC", "-o", "slow.so", str(ROOT / "python/tests/faults/slowdisk.c"), "-ldl")
+    os.environ.update(LD_PRELOAD=os.path.abspath("slow.so"), SLOW_FILE=os.path.abspath("slow"))
+    with running() as cluster, reshard.connect(cluster.url) as store:
+        del os.environ["LD_PRELOAD"]
+        run("reshard", "job", "resume")
+        for step in 1, 2:
+            with store.writer(MODEL, [reshard.Shard("w", client.weights_at(step))]) as writer:
+                writer.publish().wait()
+        Path("slow.gate").touch()
+
+        def refusal(call):
+            with pytest.raises(reshard.Error) as raised:
+                call()
+            return str(raised.value)
+
+        def move():
+            store.pin(MODEL, 1, "best", move=True, timeout=1)
+
+        until("the move is logged", lambda: "the version is kept" in refusal(move))
+        with pytest.raises(reshard.Timeout):
+            store.wait_archived(MODEL, timeout=1)
+        finish = subprocess.Popen(["reshard", "job", "finish"])
+        until("the job has ended", lambda: "job finish" in refusal(lambda: store.unpin(MODEL, "none")))
+        Path("slow.gate").unlink()
+        assert finish.wait() == 0
+    with running() as cluster, reshard.connect(cluster.url) as store:
+        run("reshard", "job", "resume")
+        assert store.info(MODEL, "best").version == 1
 
 
 def stands_by(host):

@@ -104,6 +104,7 @@ impl Archive {
             skipped_count: self.skipped_count,
             skipped: self.skipped.iter().cloned().collect(),
             unrecorded_pins: None,
+            awaiting_pins: Vec::new(),
         }
     }
 

@@ -1,7 +1,8 @@
 //! The pins that versions are yet to get. `journal/claims-on-pins.md` has the reasons.
 //!
 //! A call that can't name its version at once logs a *claim*, which keeps the version. Claims to one pin are in the order of
-//! the log. One that is fulfilled ends those before it, and one that fails ends no other.
+//! the log. One that is fulfilled ends those before it, and one that fails ends no other. None takes the name from a
+//! version that has a later claim: it is *held back* until that one is decided.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -26,7 +27,8 @@ type Key = (u64, String);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Claim {
     turn: Turn,
-    /// The call since which it waits for a saved version to be read back. Without one, it waits for its version's saving.
+    /// The call since which it waits for a saved version to be read back. Without one, it waits for its version's saving,
+    /// or is held back.
     unchecked_since: Option<u64>,
     /// Whether a newer crowded version has a later claim. This one then keeps nothing, so a lost rack doesn't stop retention.
     is_overtaken: bool,
@@ -63,6 +65,12 @@ impl Saving {
     pub fn pins_for(&self, number: u64) -> impl Iterator<Item = &String> {
         let others = self.claims.waiting.range(on(number)).filter(|(_, claim)| !claim.is_overtaken);
         self.unsaved.get(&number).into_iter().flatten().chain(others.map(|((_, pin), _)| pin))
+    }
+
+    /// Every claim's version and pin.
+    pub fn claimed(&self) -> impl Iterator<Item = Key> {
+        let by_publish = self.unsaved.iter().filter_map(|(number, pin)| Some((*number, pin.clone()?)));
+        by_publish.chain(self.claims.waiting.keys().cloned())
     }
 
     /// The versions with a claim to this pin.
@@ -127,6 +135,11 @@ impl Model {
     /// Has a version get a pin once it is acknowledged, or, if it is already, once it has been read back again.
     pub(super) fn claim_pin(&mut self, number: u64, pin: String) -> Result<()> {
         self.resolve(&Selector::Number(number))?;
+        // Nothing would be left to decide, and a new claim would have a repeated call's read-back start over.
+        if self.pins.get(&pin) == Some(number) && self.kept_by(&pin).iter().all(|it| *it == number) {
+            self.set_pin(number, pin);
+            return Ok(());
+        }
         let is_acknowledged = self.is_acknowledged(number);
         let claims = &mut self.saving.claims;
         claims.forget_refusal(number, &pin);
@@ -158,10 +171,43 @@ impl Model {
 
     /// Returns the versions that the pin kept.
     fn fulfil(&mut self, number: u64, pin: String) -> Vec<u64> {
-        let (kept, turn) = (self.kept_by(&pin), self.saving.claims.waiting[&(number, pin.clone())].turn);
+        let (kept, waiting) = (self.kept_by(&pin), &mut self.saving.claims.waiting);
+        let claim = waiting.get_mut(&(number, pin.clone())).expect("only a claim is fulfilled");
+        claim.unchecked_since = None;
+        let turn = claim.turn;
+        let to_stay = self.pins.get(&pin).and_then(|holder| waiting.get(&(holder, pin.clone())));
+        if to_stay.is_some_and(|it| it.turn > turn) {
+            self.saving.note_overtaken(&pin);
+            return kept;
+        }
         self.saving.cancel_pin(&pin, ..=turn);
         self.insert_pin(pin, number);
         kept
+    }
+
+    /// Fulfils the last of the claims that were held back, if it no longer is. Returns the versions that the pin kept.
+    fn fulfil_held_back(&mut self, pin: String) -> Vec<u64> {
+        let is_ready =
+            |(_, it): &(Turn, u64)| self.is_acknowledged(*it) && self.unchecked_move(*it, &pin) == Ok(None);
+        let last = self.saving.heirs(&pin).filter(is_ready).max();
+        last.map(|(_, number)| self.fulfil(number, pin)).unwrap_or_default()
+    }
+
+    /// Has a claim give its version another name. A caller that waits for the first is told `refusal`.
+    pub(super) fn divert_claim(&mut self, key: Key, name: String, refusal: Error) {
+        let number = key.0;
+        if let Some(own) = self.saving.unsaved.get_mut(&number).and_then(Option::as_mut)
+            && *own == key.1
+        {
+            own.clone_from(&name);
+        }
+        let Some(claim) = self.saving.claims.waiting.get(&key).copied() else { return };
+        self.refuse_move(key, refusal);
+        if self.is_acknowledged(number) {
+            self.insert_pin(name, number);
+        } else {
+            self.saving.claims.waiting.insert((number, name), Claim { is_overtaken: false, ..claim });
+        }
     }
 
     fn refuse_move(&mut self, key: Key, refusal: Error) {
@@ -173,7 +219,7 @@ impl Model {
 }
 
 impl Catalog {
-    /// Decides a move, unless another call has since.
+    /// Decides a move, unless another call has since. The end of the job doesn't stop one that was logged before it.
     pub(super) fn settle_move(
         &mut self,
         name: &str,
@@ -181,14 +227,14 @@ impl Catalog {
         since: u64,
         loss: Option<Error>,
     ) -> Result<()> {
-        let (refusal, number) = (loss.or(self.check_unfinished(name).err()), key.0);
+        let (number, pin) = key.clone();
         self.edit(name, |model| {
-            if model.unchecked_move(number, &key.1) != Ok(Some(since)) {
+            if model.unchecked_move(number, &pin) != Ok(Some(since)) {
                 return Ok(Vec::new());
             }
-            let Some(refusal) = refusal else { return Ok(model.fulfil(number, key.1)) };
-            model.refuse_move(key, refusal);
-            Ok(vec![number])
+            let Some(loss) = loss else { return Ok(model.fulfil(number, pin)) };
+            model.refuse_move(key, loss);
+            Ok([vec![number], model.fulfil_held_back(pin)].concat())
         })
     }
 }

@@ -20,6 +20,7 @@ impl Catalog {
         }
         self.keep_holds(&supposed);
         self.keep_pinned(&supposed);
+        self.divert_claims(&supposed);
         let reason = Error::conflict(
             "a forced majority of the voters has ended this writer group, and its last publish may be lost or parked; \
              open a new writer",
@@ -94,14 +95,34 @@ impl Catalog {
     fn keep_pinned(&mut self, supposed: &Self) {
         for (name, model) in &mut self.models {
             let supposed = &supposed.models[name];
-            let moved = supposed.pins.by_name().iter().map(|(pin, number)| (*number, pin));
-            let is_in_doubt =
-                |(number, pin): &(u64, &String)| !matches!(model.unchecked_move(*number, pin), Ok(Some(_)));
-            for (number, pin) in Vec::from_iter(moved.chain(supposed.unchecked_moves().filter(is_in_doubt))) {
-                if model.pins.get(pin) != Some(number) && model.resolve(&Selector::Number(number)).is_ok() {
-                    let mut stand_in = format!("in-doubt.{number}.{pin}");
-                    stand_in.truncate(stand_in.floor_char_boundary(MAX_NAME_BYTES));
-                    model.insert_pin(stand_in, number);
+            let moved = supposed.pins.by_name().iter().map(|(pin, number)| (*number, pin.clone()));
+            let is_in_doubt = |(number, pin): &(u64, String)| {
+                supposed.is_acknowledged(*number)
+                    && !matches!(model.unchecked_move(*number, pin), Ok(Some(_)))
+            };
+            for (number, pin) in Vec::from_iter(moved.chain(supposed.saving.claimed().filter(is_in_doubt))) {
+                if model.pins.get(&pin) != Some(number) && model.resolve(&Selector::Number(number)).is_ok() {
+                    model.insert_pin(stand_in(number, &pin), number);
+                }
+            }
+        }
+    }
+
+    /// A later call may have ended any claim, in an entry that is in doubt or lost. So none takes its name from another
+    /// version. A name that no version has is left to the one that was last given it.
+    fn divert_claims(&mut self, supposed: &Self) {
+        for (name, model) in &mut self.models {
+            let supposed = &supposed.models[name];
+            for (number, pin) in Vec::from_iter(model.saving.claimed()) {
+                let last =
+                    supposed.saving.heir_of(&pin).or(supposed.pins.get(&pin)).or(model.saving.heir_of(&pin));
+                if model.pins.get(&pin).or(last) != Some(number) {
+                    let stand_in = stand_in(number, &pin);
+                    let refusal = Error::conflict(format!(
+                        "a forced majority of the voters has ended the move of pin {pin:?} to version {number} of model \
+                         {name:?}; move it again, and unpin {stand_in:?}"
+                    ));
+                    model.divert_claim((number, pin), stand_in, refusal);
                 }
             }
         }
@@ -125,4 +146,11 @@ impl Catalog {
         self.revoked.clear();
         self.warrants.clear();
     }
+}
+
+/// The pin that keeps a version to which `pin` may have moved.
+fn stand_in(number: u64, pin: &str) -> String {
+    let mut name = format!("in-doubt.{number}.{pin}");
+    name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+    name
 }

@@ -391,16 +391,18 @@ impl Model {
     fn check_pin_is_free(&self, number: u64, pin: &str) -> Result<()> {
         if let Some(other) = self.saving.heir_of(pin).or(self.pins.get(pin)).filter(|other| *other != number)
         {
-            let name = &self.name;
+            let is_moving =
+                self.pins.get(pin) != Some(other) && matches!(self.unchecked_move(other, pin), Ok(Some(_)));
+            let (name, place) = (&self.name, if is_moving { "moving to" } else { "on" });
             return Err(Error::conflict(format!(
-                "pin {pin:?} is on version {other} of model {name:?}; ask to move it, or unpin it first"
+                "pin {pin:?} is {place} version {other} of model {name:?}; ask to move it, or unpin it first"
             )));
         }
         Ok(())
     }
 
     /// Returns the version that had the pin. No version that is saved later takes it back.
-    fn set_pin(&mut self, number: u64, pin: String) -> Option<u64> {
+    pub(super) fn set_pin(&mut self, number: u64, pin: String) -> Option<u64> {
         self.saving.claims.forget_refusal(number, &pin);
         self.saving.cancel_pin(&pin, ..);
         self.insert_pin(pin, number)

@@ -433,11 +433,12 @@ impl Archiving {
 
     pub fn status_of(&self, step: &Step, name: &str, archive: &Archive) -> ArchiveStatus {
         let since = self.seen.get(name).and_then(|seen| seen.values().min());
-        let status = archive.status(name);
+        let (status, model) = (archive.status(name), step.catalog.models.get(name));
         ArchiveStatus {
             waited_ms: since.map_or(0, |since| step.now.saturating_sub(*since).as_millis() as u64),
             trouble: self.uploads.get(name).and_then(|upload| upload.trouble.clone()).or(status.trouble),
-            unrecorded_pins: step.catalog.models.get(name).and_then(Model::unrecorded_pins),
+            unrecorded_pins: model.and_then(Model::unrecorded_pins),
+            awaiting_pins: model.into_iter().flat_map(Model::unchecked_moves).map(|(it, _)| it).collect(),
             ..status
         }
     }

@@ -112,4 +112,7 @@ pub struct ArchiveStatus {
     /// If the bucket lacks changes of the model's pins: the number of the last that it has, and of the last of all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unrecorded_pins: Option<(u64, u64)>,
+    /// The versions that get a pin, and are due, once the stores have read them back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaiting_pins: Vec<u64>,
 }

@@ -50,10 +50,29 @@ fn find(test: impl Fn(&Promise) -> bool) -> Option<(usize, String, String, u64)>
 /// A pin moves when its version is saved in its racks, unless a later call has taken it since.
 pub(super) fn settle() {
     while let Some((turn, model, name, version)) =
-        find(|it| !it.is_unchecked && is_acknowledged(&it.model, it.version))
+        find(|it| !it.is_unchecked && is_acknowledged(&it.model, it.version) && !is_held_back(it))
     {
         put(&model, &name, Some(version), turn);
     }
+}
+
+/// Whether a later call that is yet to be decided has asked for the pin to stay where it is.
+fn is_held_back(promise: &Promise) -> bool {
+    let holder = place(&promise.model, &promise.name);
+    has_later(promise, |later| Some(later.version) == holder)
+}
+
+/// Whether a promise of the same pin that comes later in the log passes this test.
+fn has_later(Promise { model, name, version, .. }: &Promise, test: impl Fn(&Promise) -> bool) -> bool {
+    let world = world();
+    let promised = &world.judge.pins.borrow().promised;
+    let mut later = promised.iter().skip_while(|it| !it.is(model, name, *version)).skip(1);
+    later.any(|it| it.model == *model && it.name == *name && test(it))
+}
+
+/// The version that has this pin now.
+fn place(model: &str, name: &str) -> Option<u64> {
+    world().judge.pins.borrow().places.get(&(model.into(), name.into()))?.last()?.1
 }
 
 /// The leader has had a version read back for a move. That decides nothing if another call has since.
@@ -61,31 +80,38 @@ pub(super) fn checked(model: &str, name: &str, version: u64, is_lost: bool) {
     let Some((turn, ..)) = find(|it| it.is_unchecked && it.is(model, name, version)) else { return };
     match is_lost {
         true => _ = world().judge.pins.borrow_mut().promised.remove(turn),
-        false => put(model, name, Some(version), turn),
+        false => world().judge.pins.borrow_mut().promised[turn].is_unchecked = false,
     }
 }
 
-/// Comes before [`settle`]. A version that waits for a rack may be deleted once a later one is to get its pin.
+/// Comes before [`settle`]. A version that waits may be deleted once a newer one has been read back and has a later promise.
 pub(super) fn replaced(model: &str, version: u64) {
-    let world = world();
-    let promised = &mut world.judge.pins.borrow_mut().promised;
-    let newer = promised.iter().filter(|it| it.model == model && it.version > version);
-    let names = Vec::from_iter(newer.map(|it| it.name.clone()));
-    promised.retain(|it| it.is_unchecked || !names.iter().any(|name| it.is(model, name, version)));
+    let overtakes = |later: &Promise| later.version > version && is_read_back(model, later.version);
+    while let Some((turn, ..)) =
+        find(|it| it.model == model && it.version == version && !it.is_unchecked && has_later(it, overtakes))
+    {
+        world().judge.pins.borrow_mut().promised.remove(turn);
+    }
 }
 
-/// A move keeps its version from its first moment.
+/// A promise keeps its version from its first moment, unless that is lost or removed.
 pub(super) fn deleted(model: &str, version: u64) {
+    let is_withdrawn = super::committed(model, version)
+        .is_some_and(|it| it.hidden.is_some() || it.info.state == VersionState::Lost);
     let world = world();
     let promised = &mut world.judge.pins.borrow_mut().promised;
     for it in promised.extract_if(.., |it| it.model == model && it.version == version) {
-        require!(Deletion, !it.is_unchecked, "version {version} was deleted while {:?} moved to it", it.name);
+        let may_go = is_withdrawn && !it.is_unchecked;
+        require!(Deletion, may_go, "version {version} was deleted while {:?} moved to it", it.name);
     }
 }
 
-fn is_acknowledged(model: &str, version: u64) -> bool {
+fn is_read_back(model: &str, version: u64) -> bool {
     super::committed(model, version).is_some_and(|it| it.info.state == VersionState::Saved)
-        && !super::racks::is_waiting(model, version)
+}
+
+fn is_acknowledged(model: &str, version: u64) -> bool {
+    is_read_back(model, version) && !super::racks::is_waiting(model, version)
 }
 
 /// A user has pinned a version, or has moved a pin with no read-back.
@@ -99,7 +125,11 @@ pub(super) fn ask(model: &str, name: &str, version: u64, moves: bool) {
 
 /// A user has asked for a move.
 pub(super) fn claim(model: &str, name: &str, version: u64) {
-    promise(model, name, version, is_acknowledged(model, version));
+    let has_rival = |it: &Promise| it.model == model && it.name == name && it.version != version;
+    match place(model, name) == Some(version) && find(has_rival).is_none() {
+        true => set(model, name, Some(version)),
+        false => promise(model, name, version, is_acknowledged(model, version)),
+    }
 }
 
 pub(super) fn check_saved(model: &Model, VersionInfo { number, state, .. }: &VersionInfo) {

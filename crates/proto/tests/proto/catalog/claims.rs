@@ -32,6 +32,14 @@ impl Subject {
         self.catalog.apply(self.verdict(version, loss)).unwrap();
     }
 
+    fn force(&mut self, in_doubt: impl IntoIterator<Item = Command>) {
+        self.catalog.force(reshard_base::Era { number: 1, ..Default::default() }, in_doubt);
+    }
+
+    fn pins_on(&self, version: u64) -> String {
+        self.catalog.describe(MODEL, version).unwrap().version.pins.join(" ")
+    }
+
     fn state(&self) -> (Vec<u64>, Option<u64>) {
         (self.stored(), self.best())
     }
@@ -118,8 +126,56 @@ fn a_read_back_for_a_move_that_has_ended_decides_no_later_one() {
 fn a_force_keeps_the_version_of_a_move_in_doubt() {
     let mut subject = moving();
     let change = Change::ClaimPin { model: MODEL.into(), version: 3, name: "best".into() };
-    let era = reshard_base::Era { number: 1, ..Default::default() };
-    subject.catalog.force(era, [Command::Change { request: 99.into(), change }]);
-    let model = &subject.catalog.models[MODEL];
-    assert_eq!([1, 2, 3].map(|it| model.is_pinned(it)), [false, true, true]);
+    subject.force([Command::Change { request: 99.into(), change }]);
+    assert_eq!([2, 3].map(|it| subject.pins_on(it)), ["best", "in-doubt.3.best"]);
+}
+
+#[test]
+fn after_a_force_no_waiting_move_takes_a_pin_from_its_version() {
+    for has_logged_the_move_back in [true, false] {
+        let (mut subject, mut lost) = (moving(), moving());
+        let stale = subject.verdict(1, None);
+        lost.claim(2);
+        let change = Change::ClaimPin { model: MODEL.into(), version: 2, name: "best".into() };
+        let back = [Command::Change { request: 99.into(), change }, lost.verdict(2, None)];
+        subject.force(back.into_iter().filter(|_| has_logged_the_move_back));
+        subject.catalog.apply(stale).unwrap();
+        assert_eq!(subject.state(), (vec![1, 2, 3], Some(2)));
+        assert_eq!(subject.pins_on(1), "in-doubt.1.best");
+        assert_refused(subject.unchecked(1), Conflict, "a forced majority");
+    }
+}
+
+#[test]
+fn after_a_force_an_unsaved_version_gets_only_a_pin_that_is_free() {
+    for (pin, given) in [("best", "in-doubt.4.best"), ("new", "new")] {
+        let mut subject = moving();
+        subject.commit_unsaved(Some(pin));
+        subject.force([]);
+        subject.save(4);
+        assert_eq!([2, 4].map(|it| subject.pins_on(it)), ["best", given]);
+    }
+}
+
+#[test]
+fn a_move_back_holds_earlier_ones_back_and_ends_them_unless_it_fails() {
+    for (loss, state) in [(None, (vec![2, 4], Some(2))), (Some(Error::lost("rot")), (vec![4], Some(4)))] {
+        let mut subject = moving();
+        assert_refused(subject.pin(2, "best"), Conflict, "is moving to version 1");
+        subject.commit_unsaved(Some("best"));
+        subject.claim(2);
+        subject.settle(1, None);
+        subject.save(4);
+        assert_eq!(subject.state(), (vec![1, 2, 4], Some(2)));
+        subject.settle(2, loss);
+        assert_eq!(subject.state(), state);
+    }
+}
+
+#[test]
+fn repeating_a_move_that_was_made_starts_no_other() {
+    let mut subject = moving();
+    subject.settle(1, None);
+    subject.claim(1);
+    assert_eq!((subject.unchecked(1), subject.best()), (Ok(None), Some(1)));
 }
