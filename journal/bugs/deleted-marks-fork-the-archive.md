@@ -15,8 +15,8 @@ Only the version's own series and the one that removed it had the mark. The seco
 
 ## Fix
 
-Each series that may have a copy gets a mark of its own, so a copy can't outlast its mark. A removal lists the model's manifests after it has marked
-the origin, and a copy looks for the origin's mark after its manifest is up. So whichever comes second writes the mark.
+Each removal also gets a mark outside all series, so a copy can't outlast it. A first fix marked each series that might have a copy,
+and [starved the archive](removals-starve-the-archive.md).
 
 We weighed letting the later of two heads that supersede each other win. That ends the `Conflict`, but without the fourth job the removed version would still come back, in silence.
 
@@ -26,4 +26,4 @@ We weighed letting the later of two heads that supersede each other win. That en
 
 ## Cost
 
-A removal takes a listing, and one small object in each series that has reached its number. A copy's upload takes one more request.
+One more small object for each removal, which stays when its series is deleted.

@@ -15,7 +15,8 @@ A series' last record is the one with the most changes, and that count went back
 
 ## Fix
 
-A force raises the count into its era's band, as it does the version numbers, and records each pin as a new change.
+The first change of a pin after a force, or the first new version in the archive, raises the count into the era's band and records each pin as a new change.
+Doing so at the force itself [erased archived pins](force-erases-archived-pins.md).
 
 The count alone isn't enough. A job that had read a lost move would take the survivor's older change for replaced, and the next job would get neither.
 
@@ -25,4 +26,4 @@ The count alone isn't enough. A job that had read a lost move would take the sur
 
 ## Cost
 
-One record after each force. If another job had changed one of those pins, a resume from a version from before the force needs `--id`.
+One record after each force. If the forced cluster changes any pin, and another job had changed one of its pins, a resume from a version from before the force needs `--id`.

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import ray
 
@@ -106,13 +106,26 @@ def _without_archive(environment: Mapping[str, str]) -> dict[str, str]:
     }
 
 
-def _watch_for_archive(environment: Mapping[str, str]) -> subprocess.Popen[bytes]:
-    """The job may set an archive itself, and at its end no voter may be left to say so."""
-    pipe = subprocess.PIPE
-    watch = subprocess.Popen([*_JOB, "watch"], env=environment, stdin=pipe, stdout=pipe)
+def _watch_for_archive(environment: Mapping[str, str]) -> Callable[[], int]:
+    """The job may set an archive itself, and at its end no voter may be left to say so.
+
+    Calling the result ends the watch, and gives its exit code.
+    """
+    # Both ends stay open here, so a write raises no SIGPIPE if the watch has ended.
+    ends = os.pipe()
+    read_end, write_end = open(ends[0], "rb"), open(ends[1], "wb", buffering=0)  # noqa: SIM115
+    watch = subprocess.Popen([*_JOB, "watch"], env=environment, stdin=read_end, stdout=subprocess.PIPE)
     assert watch.stdout is not None
     watch.stdout.readline()
-    return watch
+
+    def end() -> int:
+        # A forked child may keep the pipe open.
+        with read_end, write_end:
+            write_end.write(b"\n")
+        watch.communicate()
+        return watch.returncode
+
+    return end
 
 
 @contextlib.contextmanager
@@ -176,7 +189,7 @@ def cluster(
         own = {**_without_archive(os.environ), **settings, "RESHARD_URL": url}
         if archive:
             _run(["resume"], own)
-        watch = _watch_for_archive(own)
+        end_watch = _watch_for_archive(own)
         verdict = b"keep"
         try:
             yield url
@@ -185,9 +198,8 @@ def cluster(
                 try:
                     is_archived = _run(["finish"], own) == 0
                 finally:
-                    # A forked child may keep the pipe open.
-                    watch.communicate(b"\n")
-                if watch.returncode != _NO_ARCHIVE_SEEN and not is_archived:
+                    watched = end_watch()
+                if watched != _NO_ARCHIVE_SEEN and not is_archived:
                     raise Unavailable("the job has set an archive, but too few voters answer to complete it")
             except BaseException as error:
                 error.add_note(_FOLDERS_STAY)

@@ -106,12 +106,6 @@ impl Archived {
             Err(error) if error.kind != ErrorKind::Conflict => self.put(key, vec![bytes]).await?,
             replaced => replaced?.size,
         };
-        // A removal may have listed the copies before this one was there.
-        if let Some(origin) = manifest.origin
-            && self.bucket.head(&self.key.removal(origin)).await?.is_some()
-        {
-            self.put_mark(self.key.removal_in(self.key.series, origin)).await?;
-        }
         Ok(layout_bytes + table_bytes + manifest_bytes)
     }
 
@@ -132,25 +126,15 @@ impl Archived {
         self.read(key.to_string(), None, |bytes| decode(&bytes)).await
     }
 
-    /// Marks the version and all its copies as removed, so that only a restore that names one takes it. Each series that
-    /// may have a copy gets a mark, since any other may be deleted. No copy has a lower number than its original.
+    /// Marks the version and all its copies as removed, so that only a restore that names one takes it.
     pub async fn mark_removed(&self, origin: Option<ArchiveOrigin>) -> Result<()> {
-        let (own, origin) = (self.key.as_origin(), origin.map_or(self.key.as_origin(), Origin::from));
-        self.put_mark(self.key.removal(origin)).await?;
-        if own != origin {
-            self.put_mark(self.key.removal(own)).await?;
+        let own = self.key.as_origin();
+        let origin = origin.map_or(own, Origin::from);
+        self.bucket.put(&self.key.lasting_removal(origin), "removed").await?;
+        for name in BTreeSet::from([origin, own]) {
+            self.bucket.put(&self.key.removal(name), "removed").await?;
         }
-        let listed = self.bucket.list(&self.key.manifests_folder()).await?;
-        let copies =
-            listed.iter().filter_map(|it| Key::parse(&it.key)).filter(|it| it.number >= origin.version);
-        let mut series = BTreeSet::from_iter(copies.map(|it| it.series).chain([own.series]));
-        series.remove(&origin.series);
-        let marks = stream::iter(series).map(|it| self.put_mark(self.key.removal_in(it, origin)));
-        marks.buffered(LINKS_AT_ONCE).try_collect().await
-    }
-
-    async fn put_mark(&self, key: String) -> Result<()> {
-        self.bucket.put(&key, "removed").await
+        Ok(())
     }
 
     async fn put(&self, key: String, parts: Vec<Bytes>) -> Result<u64> {

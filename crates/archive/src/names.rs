@@ -70,14 +70,9 @@ impl Key {
         format!("versions/{}/{series:016x}/{version:020}.removed", self.model_folder)
     }
 
-    /// The same mark in the folder of an `other` series, where it outlasts the origin's.
-    pub fn removal_in(&self, other: u64, Origin { series, version }: Origin) -> String {
-        format!("versions/{}/{other:016x}/{version:020}-{series:016x}.removed", self.model_folder)
-    }
-
-    /// The folder of this model's manifests.
-    pub fn manifests_folder(&self) -> String {
-        format!("versions/{}", self.model_folder)
+    /// The same mark outside all series' folders, since a copy of the version may outlast any of those.
+    pub fn lasting_removal(&self, Origin { series, version }: Origin) -> String {
+        format!("versions/{}/removed/{version:020}-{series:016x}.removed", self.model_folder)
     }
 
     /// The model's folder and the version that a mark of either kind names.

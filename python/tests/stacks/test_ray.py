@@ -108,5 +108,8 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
             client.check(store, 1)
             client.check(store, 2)
         assert len(list(Path("folders").iterdir())) == 2
+        broken_pipes = []
+        signal.signal(signal.SIGPIPE, lambda *_: broken_pipes.append(True))
+    assert not broken_pipes, "a driver with the default handler would have died"
     assert not [*Path("folders").iterdir(), *processes("reshard")]
     assert s3.versions(client.MODEL) == [1, 2]

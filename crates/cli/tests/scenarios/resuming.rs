@@ -483,7 +483,7 @@ async fn finished(rig: Rig, known: &mut Vec<Value>) -> Value {
     job(&rig, "finish", &[]).ok();
     let objects = bucket().list("versions").await.unwrap();
     let mut all = objects.iter().map(|it| Value::from(it.key.split('/').nth(2).unwrap()));
-    let series = all.find(|it| !known.contains(it)).unwrap();
+    let series = all.find(|it| it != "removed" && !known.contains(it)).unwrap();
     known.push(series.clone());
     series
 }
@@ -533,6 +533,19 @@ async fn a_removal_outlasts_the_series_that_mark_it() {
     delete_series(&known[1]).await;
     delete_series(&known[4]).await;
     assert_eq!((listed(&last, "series"), listed(&last, "removed")), (vec![late], vec![json!(true)]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_takes_no_listing() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let rig = resumed(&[]).await;
+    archive(&rig, 1).await;
+    archive(&rig, 2).await;
+    let before = s3.requests().len();
+    run(&rig, &["rm", MODEL, "1"]).ok();
+    run(&rig, &["archive", "wait", MODEL]).ok();
+    let methods = Vec::from_iter(s3.requests().into_iter().skip(before).map(|it| it.method.to_string()));
+    assert!(!methods.is_empty() && methods.iter().all(|it| it == "PUT"), "{methods:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,6 +19,18 @@ pub struct PinLedger {
     pub changes: u64,
     /// That of the last which is in the bucket.
     recorded: u64,
+    /// A force in this series, after which the cluster has neither changed a pin nor archived a new version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    force: Option<Force>,
+}
+
+/// The bucket may have a later record than a force's survivor, which speaks for versions that the survivor lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Force {
+    /// No lost change has a higher number.
+    floor: u64,
+    /// The model's latest version at the time.
+    latest: u64,
 }
 
 impl PinLedger {
@@ -56,6 +68,7 @@ impl PinLedger {
     /// The changes that haven't reached the old series become the new one's.
     fn begin_series(&mut self, series: u64) {
         let old = std::mem::replace(&mut self.series, series);
+        self.force = None;
         let pins = self.record.pins.values_mut();
         pins.filter(|it| it.series == old && it.change > self.recorded).for_each(|it| it.series = series);
         if old != 0 && self.record.seen.len() < ArchiveDescent::MAX_SERIES {
@@ -98,6 +111,7 @@ impl Model {
     /// Records a pin that was set or removed. If the version that it came `from` is on its way up, its manifest may list
     /// the pin, so a record must follow that. A pin that is set where it was is a change too: others may have moved it.
     pub(super) fn record_move(&mut self, pin: &str, from: Option<u64>) {
+        self.overrule_lost_changes(|_| true);
         let has_stayed = from.is_some() && from == self.pins.get(pin);
         let may_be_listed = from.is_some_and(|number| !self.is_in_bucket(number));
         match &mut self.forebears {
@@ -120,8 +134,24 @@ impl Model {
 
     /// The same for all pins, after the bucket has gained a version.
     pub(super) fn record_pins(&mut self) {
+        let newest = self.archive.as_ref().and_then(|it| it.newest());
+        self.overrule_lost_changes(|force| newest > Some(force.latest));
         for pin in Vec::from_iter(self.pins.by_name().keys().cloned()) {
             self.record_pin(&pin);
+        }
+    }
+
+    /// Lost voters may have recorded later changes, and other jobs may have read them. So each pin is set anew, above those.
+    /// A cluster from a backup has lost nothing of its own, since it gets a new series.
+    fn overrule_lost_changes(&mut self, is_due: impl FnOnce(&mut Force) -> bool) {
+        if self.archive.as_ref().is_some_and(|it| it.stopped_at.is_none())
+            && let Some(ledger) = self.forebears.as_mut().map(|it| &mut it.pins)
+            && let Some(force) = ledger.force.take_if(is_due)
+        {
+            ledger.changes = ledger.changes.max(force.floor).saturating_add(1);
+            for pin in ledger.record.pins.values_mut().filter(|it| it.version.is_some()) {
+                (pin.series, pin.change) = (ledger.series, ledger.changes);
+            }
         }
     }
 
@@ -139,13 +169,13 @@ impl Model {
 }
 
 impl Catalog {
-    /// Lost voters may have recorded later changes, and other jobs may have read them. So each pin is set anew, above those.
+    /// Has each model set its pins anew, but only once it goes on. Until then the bucket's last record stands.
     pub(super) fn restate_pins(&mut self) {
         let floor = self.numbering.common_floor();
-        for ledger in self.models.values_mut().filter_map(|it| Some(&mut it.forebears.as_mut()?.pins)) {
-            ledger.changes = ledger.changes.max(floor).saturating_add(1);
-            for pin in ledger.record.pins.values_mut().filter(|it| it.version.is_some()) {
-                (pin.series, pin.change) = (ledger.series, ledger.changes);
+        for model in self.models.values_mut() {
+            if let Some(ledger) = model.forebears.as_mut().map(|it| &mut it.pins) {
+                let latest = ledger.force.map_or(model.latest, |earlier| earlier.latest);
+                ledger.force = Some(Force { floor, latest });
             }
         }
     }

@@ -474,23 +474,65 @@ fn a_record_overrules_a_manifest_whose_pin_was_removed_while_it_went_up() {
     assert!(Some(*changes) > *pin_changes && record.pins.is_empty());
 }
 
+/// The last order that goes up is a record. Gives its `prod` and its count of changes.
+fn last_record(rig: &mut Rig) -> (reshard_proto::message::ArchivedPin, u64) {
+    rig.tick(1);
+    match rig.upload_all().pop().map(|order| order.part) {
+        Some(ArchivePart::Pins { record, changes, .. }) => (record.pins["prod"], changes),
+        _ => panic!("no record goes up"),
+    }
+}
+
+fn force(rig: &mut Rig) {
+    rig.catalog.force(reshard_base::Era { number: 1, forced_at_us: 0 }, []);
+}
+
+fn pin_first(rig: &mut Rig, name: &str) {
+    rig.make(Change::Pin { model: MODEL.into(), version: 1, name: name.into() }).unwrap();
+}
+
+#[test]
+fn a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, pinned("prod"));
+    let (_, before) = last_record(&mut rig);
+    rig.save_next(2, Default::default());
+    force(&mut rig);
+    rig.tick(1);
+    let orders = rig.upload_all();
+    assert!(orders.iter().any(|it| matches!(it.part, ArchivePart::Manifest { .. })));
+    assert!(!orders.iter().any(|it| matches!(it.part, ArchivePart::Pins { .. })));
+    rig.send(crate::rig::opening("b", 0, 1, 9));
+    let group = *rig.catalog.groups.keys().next_back().unwrap();
+    rig.send(closing(PublishId { group, ..FIRST }, 0, [1, 2], PublishOptions::default()));
+    rig.confirm_all();
+    assert!(last_record(&mut rig).0.change > before + 1000);
+}
+
+#[test]
+fn a_cluster_from_a_backup_claims_only_the_changes_of_pins_that_it_has_seen() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, pinned("prod"));
+    let (prod, changes) = last_record(&mut rig);
+    force(&mut rig);
+    rig.catalog.stop_archives();
+    pin_first(&mut rig, "eval");
+    rig.make(configure(URL, 1, 2)).unwrap();
+    let record = &rig.catalog.models[MODEL].pin_ledger().unwrap().record;
+    assert_eq!((record.pins["prod"], record.seen[&1]), (prod, changes + 1));
+}
+
 #[test]
 fn a_force_records_its_pins_above_the_changes_that_it_has_lost() {
     let mut rig = Rig::archiving_at_second_level(1);
-    let last_record = |rig: &mut Rig| {
-        rig.tick(1);
-        match rig.upload_all().pop().map(|order| order.part) {
-            Some(ArchivePart::Pins { record, changes, .. }) => (record.pins["prod"], changes),
-            _ => panic!("no record goes up"),
-        }
-    };
     rig.save_next(1, pinned("prod"));
     let (kept, _) = last_record(&mut rig);
     let survivor = rig.catalog.clone();
     rig.make(Change::Unpin { model: MODEL.into(), name: "prod".into() }).unwrap();
     let (_, lost) = last_record(&mut rig);
     rig.catalog = survivor;
-    rig.catalog.force(reshard_base::Era { number: 1, forced_at_us: 0 }, []);
+    force(&mut rig);
+    pin_first(&mut rig, "eval");
     let (pin, changes) = last_record(&mut rig);
     assert!(pin.version == kept.version && pin.change > lost && changes >= pin.change);
 }

@@ -1,0 +1,26 @@
+# A force made every later job fail with a conflict of pins
+
+## Found by
+
+An independent tester of the fixes to the archive (a model).
+
+## How it showed
+
+A job had moved a pin of a lasting cluster's model. That cluster was forced and changed nothing. Each later job failed with `Conflict`.
+
+## Cause
+
+The force [set all pins anew](force-erases-archived-pins.md), so two series had each changed that one.
+
+## Fix
+
+A force alone changes no pin.
+
+## Test
+
+`a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived` in `crates/proto/tests/proto/archives.rs`.
+
+## Cost
+
+The `Conflict` remains if the forced cluster then changes any pin, until it archives a new version. `--id` gets past it.
+The survivor can't tell which of its pins the lost voters had moved, so it must set them all.
