@@ -15,20 +15,18 @@ The log has no place for a descent at level 1. The missing record then passes fo
 
 ## Fix
 
-A series without a descent follows a rival if it has that version itself: the same number, run, step, meta, layout and checksums. If it has nothing later, it is only a copy.
-That covers a job of 0.5 that only reads, and a cluster that had its archive before the restore.
-
-**What stays open.** If only later versions were archived, as in a job of 0.5 that trains, the bucket has just what a run from scratch would leave. A job that starts with `--id` and publishes ends the conflict.
+It is open. A job that starts with `--id` and publishes ends the conflict.
 
 We wrote a rule by which such a series supersedes one that had ended before it began, by the stores' clocks, unless that has a higher number.
 We dropped it: a run from scratch would win in silence once its numbers had caught up, which is worse than this refusal.
-Refusing the restore would break what worked in 0.5. A note in the bucket would need a restore to write there, which 0.5 never will.
+Refusing the restore would break what worked in 0.5. A note in the bucket would need a restore to write there.
+
+We also let such a series follow a rival that it has itself, bit for bit. We undid that, since [the next job then lost pins in silence](pin-of-a-job-of-0-5-is-dropped.md).
 
 ## Test
 
-`a_series_without_a_descent_follows_only_a_version_that_it_has_bit_for_bit` in `crates/cli/tests/scenarios/resuming.rs`.
-`a_job_that_could_not_record_its_restore_leaves_a_newest_version` there is expected to fail.
+`a_job_that_could_not_record_its_restore_leaves_a_newest_version` in `crates/cli/tests/scenarios/resuming.rs`, which is expected to fail.
 
 ## Cost
 
-Such a rival takes one small read for each extent of both versions. The series hands on only its own pins, since it was given none.
+None.

@@ -163,20 +163,12 @@ impl Archived {
 
     /// Whether a publish whose extents have these digests has the version's bytes.
     pub async fn equals(&self, manifest: &Manifest, publish: PublishId, digests: &[Hash]) -> Result<bool> {
-        Ok(self.digests_as(manifest, publish).await? == digests)
-    }
-
-    /// The digests that the extents would have in this publish.
-    pub(crate) async fn digests_as(&self, manifest: &Manifest, publish: PublishId) -> Result<Vec<Hash>> {
         let objects = self.objects(manifest).await?;
         let digest = |(index, name)| async move {
             self.header(name).await.map(|header| header.digest_as(ExtentId { publish, index }))
         };
-        stream::iter((0..).zip(objects.iter().copied()))
-            .map(digest)
-            .buffered(LINKS_AT_ONCE)
-            .try_collect()
-            .await
+        let own = stream::iter((0..).zip(objects.iter().copied())).map(digest).buffered(LINKS_AT_ONCE);
+        Ok(own.try_collect::<Vec<_>>().await? == digests)
     }
 
     /// Reads only the names.

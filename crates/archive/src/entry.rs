@@ -1,7 +1,6 @@
 //! An archived version whose manifest has been read, and how it stands to another.
 
 use reshard_base::Result;
-use reshard_proto::PublishId;
 
 use crate::{Archived, Manifest, Origin, Pins, manifest::series_name};
 
@@ -52,13 +51,6 @@ impl Entry {
     pub(crate) fn supersedes(&self, other: Origin) -> bool {
         self.names().iter().any(|own| own.series == other.series && own.version > other.version)
             || (self.has_seen(other) && (!self.is_copy() || self.manifest.was_newest))
-    }
-
-    /// Whether the two agree in all that a restore keeps, down to their bytes.
-    pub(crate) async fn equals(&self, other: &Self) -> Result<bool> {
-        let (one, two, any) = (&self.manifest, &other.manifest, PublishId { group: 0, sequence: 0 });
-        Ok((&one.run, one.step, &one.meta, one.layout) == (&two.run, two.step, &two.meta, two.layout)
-            && self.version.equals(one, any, &other.version.digests_as(two, any).await?).await?)
     }
 
     /// How an error offers these to choose from.

@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use reshard_base::{ErrorKind, Result};
 
-use crate::{Archived, Entry, Listing, Origin};
+use crate::{Archived, Entry, Listing};
 
 /// How many series are looked at at a time.
 pub(crate) const SERIES_AT_ONCE: usize = 16;
@@ -87,29 +87,7 @@ impl Listing {
         let (leaves, others): (Vec<_>, Vec<_>) = versions.partition(|copies| copies.iter().all(is_leaf));
         // Series that contradict each other must not pass for an empty archive.
         let leaves = if leaves.is_empty() { others } else { leaves };
-        let leaves = leaves.iter().map(|copies| copies.iter().map(|it| it.entry.clone()).collect());
-        self.without_unrecorded_restores(leaves.collect()).await
-    }
-
-    /// A series that doesn't know its descent may still show it, by having a rival bit for bit under the same number.
-    async fn without_unrecorded_restores(&self, mut leaves: Vec<Vec<Entry>>) -> Result<Vec<Vec<Entry>>> {
-        let (unknown, known): (Vec<_>, Vec<_>) =
-            leaves.iter().map(|copies| &copies[0]).partition(|it| it.manifest.follows.is_none());
-        let mut superseded = Vec::new();
-        for (head, rival) in unknown.iter().flat_map(|head| known.iter().map(move |rival| (head, rival))) {
-            let place = Origin { series: head.version.key.series, version: rival.manifest.version };
-            let Some(twin) = self.versions.iter().find(|it| it.key.as_origin() == place) else { continue };
-            match async { Entry::read(twin).await?.equals(rival).await }.await {
-                Ok(true) if twin.key == head.version.key => superseded.push(head.origin()),
-                Ok(true) if twin.key < head.version.key => superseded.push(rival.origin()),
-                Err(error) if error.kind != ErrorKind::Lost => return Err(error),
-                _ => {}
-            }
-        }
-        if leaves.iter().any(|copies| !superseded.contains(&copies[0].origin())) {
-            leaves.retain(|copies| !superseded.contains(&copies[0].origin()));
-        }
-        Ok(leaves)
+        Ok(leaves.iter().map(|copies| copies.iter().map(|it| it.entry.clone()).collect()).collect())
     }
 
     /// Where the earlier runs of a job have ended. That is at most one version, unless two ran at once.

@@ -586,24 +586,15 @@ async fn job_without_a_descent(rig: Rig, seeds: &[u64], earlier: &[reshard_objec
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_series_without_a_descent_follows_only_a_version_that_it_has_bit_for_bit() {
+async fn the_pin_of_a_job_without_a_descent_is_not_dropped_in_silence() {
     let Some(_s3) = S3Server::for_this_test() else { return };
     let first = resumed(&[]).await;
     archive(&first, 1).await;
-    let list = async || bucket().list("versions").await.unwrap();
-    let mut known = listed(&first, "series");
-    for (seeds, newest) in [(&[][..], 1), (&[2], 2)] {
-        let earlier = list().await;
-        let rig = archiving(&[BOTH, STORE], 1, &[]).await;
-        restore(&rig, &[]).ok();
-        job_without_a_descent(rig, seeds, &earlier).await;
-        assert_newest(&first, newest).await;
-        known.push(listed(&first, "series").into_iter().find(|it| !known.contains(it)).unwrap());
-        delete_series(known.last().unwrap()).await;
-    }
-    let earlier = list().await;
-    job_without_a_descent(archiving(&[BOTH, STORE], 1, &[]).await, &[3, 2], &earlier).await;
-    restore(&first, &["--as", "copy"]).fails(Conflict, &["--id"]);
+    let earlier = bucket().list("versions").await.unwrap();
+    let second = resumed(&[]).await;
+    pin(&second, 1, "best").await;
+    job_without_a_descent(second, &[], &earlier).await;
+    job(&Rig::launch(&[BOTH, STORE], &[]).await, "resume", &[]).fails(Conflict, &["--id"]);
 }
 
 /// Open: `journal/bugs/restore-before-the-upgrades-finish-forks-the-archive.md`.
