@@ -24,4 +24,7 @@ The first rank to ask knows only its own part, so nothing yields until each rank
 The leader then places the lacking copies on trial twice: those for the commit on the stores that have answered, and [those for the acknowledgement](bugs/versions-yield-to-a-publish-that-fits-only-one-rack.md) on all stores, where one that is away has any room.
 The fewest models that make both succeed yield. Nothing more does for 5 s, while the stores free the room.
 
+The second trial and an import's unread extents at first guarded everything that yields. That was a wrong guess: it kept silent leases [at the cost of a trainer](bugs/full-rack-and-a-silent-lease-stop-the-trainer.md), and waiting versions [at the cost of a second copy](bugs/saved-version-keeps-one-copy-beside-due-versions.md).
+They now guard only versions that wait for a bucket, and not against repair of a lost copy.
+
 A store that doesn't answer the leader has no room in the trial, but the publish goes on waiting if that store could make the difference.

@@ -10,16 +10,18 @@ A model had `copies=3`, memory durability, sparse steps of 3.5 MiB and a dead bu
 
 ## Cause
 
-A writer's delta must leave room for a base, or the store can never compact again. Repair's deltas bypassed that rule, `make_room_in_memory` in `crates/store/src/compactor/room.rs`. So the store refused the writer, and then took the same deltas from repair.
+A writer's delta must leave room for a base, or the store can never compact again. Repair's deltas bypass that rule, `make_room_in_memory` in `crates/store/src/compactor/room.rs`. So the store refuses the writer, and then takes the same deltas from repair.
 
 ## Fix
 
-`copy_delta` in `crates/store/src/repairer/climb.rs` follows the same rule. Hand-overs go through it too.
+**Open.** One attempt had `copy_delta` in `crates/store/src/repairer/climb.rs` follow the same rule. That passed the test, but [a restarted store then never got its deltas back](restarted-memory-store-never-regains-its-deltas.md), which is worse, so it was undone.
+
+The rule could apply only to a third copy, but a restarted store would then never regain that. Whole extents would have to leave the same room, so that what a store once held always fits again. Neither was built.
 
 ## Test
 
-`test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills` in `python/tests/faults/test_yielding.py`.
+`test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills` in `python/tests/faults/test_yielding.py`, an expected failure.
 
 ## Cost
 
-Repair can't use the last extent's worth of a store's memory for deltas.
+None.

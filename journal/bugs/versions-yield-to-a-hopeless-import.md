@@ -26,4 +26,4 @@ A trainer's rank had the same mistake while it was still copying its arrays. It 
 
 ## Cost
 
-The stores make an import's deltas, so nobody knows the size of an unread extent, and it counts as whole. On full stores, an import that would have fitted only as deltas, and only after others had yielded, raises `Full`.
+The stores make an import's deltas, so nobody knows the size of an unread extent, and it counts as whole. On full stores, an import that would have fitted only as deltas, and only after versions that wait for a bucket had yielded, [raises `Full`](sparse-import-gets-full-beside-due-versions.md).

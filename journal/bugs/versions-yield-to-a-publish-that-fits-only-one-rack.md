@@ -14,7 +14,7 @@ The [trial placement](../yielding-room.md) in `crates/proto/src/leader/fitting.r
 
 ## Fix
 
-A second trial places every copy that an acknowledgement takes: as many as the model asks for, and not all in one rack. It includes the extents that are stored already but lack such a copy. Both trials must succeed, for a rank and for repair alike.
+A second trial places every copy that an acknowledgement takes: as many as the model asks for, and not all in one rack. It includes the extents that are stored already but lack such a copy. Both trials must succeed before versions that wait for a bucket yield. [Silent leases](full-rack-and-a-silent-lease-stop-the-trainer.md) and [repair of a lost copy](saved-version-keeps-one-copy-beside-due-versions.md) need only the first.
 
 This was first given up for two reasons, and neither held. The catalog does have the extents' lengths, in the layout, which the leader now decodes once. And an absent rack needn't stop the trainer: a store that is away counts as having room.
 
@@ -24,4 +24,4 @@ This was first given up for two reasons, and neither held. The catalog does have
 
 ## Cost
 
-On full stores, a publish that one rack is too small for raises `Full`, where readers used to get it. Repair that lacks room asks every store, not one.
+On full stores, a publish that one rack is too small for [raises `Full`](full-rack-and-a-dead-bucket-stop-the-trainer.md), where readers used to get it. Repair that lacks room asks every store, not one.

@@ -1,14 +1,16 @@
-"""Versions that wait for a dead bucket, and another model's publishes that find the stores full."""
+"""Versions that wait for a dead bucket or have a silent lease, and what finds the stores full."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from known import known_bug
 from safetensors.numpy import save_file
 
 import reshard
 
-from .rig import HERE, PATIENCE, shell
+from .rig import HERE, PATIENCE, Remote, shell, until
 
 MIB = 1 << 20
 #: The stores' limit, the gap between the bytes that change, and the MiB that can't fit and that then do.
@@ -136,6 +138,7 @@ def test_due_versions_yield_only_to_a_publish_that_then_fits_in_both_racks(
     assert store.versions("theirs") == [3]
 
 
+@known_bug("repair-fills-a-memory-store-past-compaction")
 def test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"])
     for host, mib in zip(cluster.of("store"), [40, 40, 16], strict=True):
@@ -145,4 +148,107 @@ def test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills
     writer = store.writer("m", [reshard.Shard("w", weights)])
     for _ in range(45):
         weights[::8] = random.integers(0, 256, weights[::8].size, np.uint8)
-        writer.publish().wait(PATIENCE)
+        writer.publish().wait(15)
+
+
+def publish_once(store: reshard.Store, model: str, array: np.ndarray) -> int:
+    with store.writer(model, [reshard.Shard("w", array)]) as writer:
+        return writer.publish().wait(PATIENCE)
+
+
+def commit_once(store: reshard.Store, model: str, array: np.ndarray) -> int:
+    """The writer stays open, since closing it would wait for the acknowledgement."""
+    writer = store.writer(model, [reshard.Shard("w", array)])
+    return writer.publish().wait(PATIENCE, saved=False)
+
+
+def leave_to_a_silent_lease(cluster, store: reshard.Store, mib: int) -> None:
+    """Version 1 of "theirs" is then kept by a paused worker alone."""
+    store.configure("theirs", retain=1)
+    publish_once(store, "theirs", noise(mib))
+    worker = Remote(cluster.of("bare")[0])
+    assert worker("store = reshard.connect(node=False)\nlease = store.lease('theirs', 1)\n0") == "0"
+    worker.process.send_signal(signal.SIGSTOP)
+    publish_once(store, "theirs", noise(0.01))
+    assert store.versions("theirs") == [1, 2]
+
+
+def with_a_small_rack(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store", "bare"])
+    for host, rack, mib in zip(cluster.of("store"), "aab", [24, 24, 16], strict=True):
+        host.flags = ["--rack", rack, "--disk", f"{mib}MiB"]
+    return cluster.up()
+
+
+def test_a_silent_lease_yields_to_a_publish_that_fits_only_one_rack(make_cluster):
+    cluster = with_a_small_rack(make_cluster)
+    store = cluster.connect()
+    leave_to_a_silent_lease(cluster, store, 12)
+    assert commit_once(store, "ours", noise(21)) == 1
+    assert store.versions("theirs") == [2]
+
+
+@known_bug("full-rack-and-a-dead-bucket-stop-the-trainer", certain=True)
+def test_a_publish_commits_though_a_rack_is_full_and_a_bucket_is_dead(make_cluster):
+    store = with_a_small_rack(make_cluster).connect()
+    publish_three_due_versions(store, 4)
+    assert commit_once(store, "ours", noise(21)) == 1
+
+
+@pytest.mark.parametrize(
+    "keeper",
+    [
+        "lease",
+        pytest.param("bucket", marks=known_bug("sparse-import-gets-full-beside-due-versions", certain=True)),
+    ],
+)
+def test_room_is_made_for_an_import_that_fits_only_as_deltas(make_cluster, tmp_path, keeper):
+    cluster = make_cluster(["voter", "store", "bare"], ["--disk", "256MiB"]).up()
+    store, path = cluster.connect(), tmp_path / "m.safetensors"
+    random, weights = np.random.default_rng(1), noise(140)
+
+    def import_next() -> None:
+        weights[::15] = random.integers(0, 256, weights[::15].size, np.uint8)
+        save_file({"w": weights}, path)
+        ran = cluster.cli("import", "ours", path, timeout=PATIENCE)
+        assert ran.returncode == 0, ran.stderr
+
+    import_next()
+    if keeper == "lease":
+        leave_to_a_silent_lease(cluster, store, 95)
+    else:
+        publish_three_due_versions(store, 31)
+    import_next()
+    assert len(store.versions("theirs")) == 1
+
+
+def test_due_versions_yield_to_a_second_copy_though_the_other_rack_is_too_small(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store", "store"])
+    for host, rack, mib in zip(cluster.of("store"), "aaab", [48, 48, 48, 6], strict=True):
+        host.flags = ["--rack", rack, "--disk", f"{mib}MiB"]
+    store = cluster.up(cluster.hosts[:4]).connect()
+    publish_once(store, "base", noise(16))
+    publish_three_due_versions(store, 14)
+    cluster.hosts[4].start()
+    until(lambda: len(cluster.status().get("nodes", ())) == 5, "the second rack")
+    cluster.hosts[1].stop()
+    until(lambda: store.versions("theirs") == [3], "the due versions to yield")
+    until(lambda: cluster.status().get("extents_with_one_copy") == 0, "second copies")
+
+
+def test_a_restarted_store_regains_the_deltas_that_its_memory_held(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"], ["--store-memory", "64MiB"]).up()
+    store, random, weights = cluster.connect(), np.random.default_rng(1), noise(16)
+    for model in "policy", "base":
+        store.configure(model, durability="memory", retain=3)
+    with store.writer("policy", [reshard.Shard("w", weights)]) as writer:
+        for _ in range(3):
+            weights[::100] = random.integers(0, 256, weights[::100].size, np.uint8)
+            writer.publish().wait(PATIENCE)
+    publish_once(store, "base", noise(46))
+    for host in cluster.of("store"):
+        host.stop()
+        until(lambda: not cluster.is_healthy(), "the store to be missed")
+        host.start()
+        until(lambda: cluster.cli("status", "--check-restart").returncode == 0, "second copies")
+    assert np.array_equal(store.get("policy", "w", version=3, timeout=PATIENCE), weights)

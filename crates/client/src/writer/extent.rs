@@ -140,7 +140,7 @@ impl Extent {
         let delta = self.offer.delta().map(|delta| (delta.len() as u32, chain.collect()));
         let needed = if self.is_whole() { self.rank().outlook.lock().copies } else { Copies::TWO };
         let (index, copies) = (self.index(), needed.count().saturating_sub(holders.len()) as u8);
-        let unstored = Unstored { index, len: self.offer.seal.len, delta, holders, copies };
+        let unstored = Unstored { index, len: self.offer.seal.len, delta, holders, copies, is_unread: false };
         self.rank().lacking.lock().extents.insert(index, unstored);
     }
 

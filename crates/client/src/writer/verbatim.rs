@@ -79,10 +79,15 @@ impl Feed {
         let mut rank = Rank::join(store, model, &place, true, seat.clone(), declared).await?;
         // A rank gives its own host's store a copy of each extent, which here would be the whole model.
         rank.host.clear();
-        // Nothing may yield its room to the few extents in hand, unless the rest would fit too. Those may all be whole.
+        // No version that waits for a bucket may yield to the few extents in hand, unless the rest would fit too.
         let copies = rank.outlook.lock().copies.count() as u8;
-        let unread =
-            |index| Unstored { index, len: layout.extent(index).len as u32, copies, ..Unstored::default() };
+        let unread = |index| Unstored {
+            index,
+            len: layout.extent(index).len as u32,
+            copies,
+            is_unread: true,
+            ..Unstored::default()
+        };
         lacking.lock().extents.extend(layout.extents_of(place.rank).map(|index| (index, unread(index))));
         rank.lacking = lacking;
         let (rank, (jobs, inbox)) = (Arc::new(rank), mpsc::channel(1));

@@ -57,7 +57,7 @@ impl Stored<'_> {
         let hosts = self.holders(index, placed).into_iter().filter_map(|id| step.catalog.stores.get(&id));
         let holders = Vec::from_iter(hosts.map(|store| store.host.clone()));
         let copies = Copies::TWO.count().saturating_sub(holders.len()) as u8;
-        Some(Unstored { index, len, delta, holders, copies })
+        Some(Unstored { index, len, delta, holders, copies, is_unread: false })
     }
 
     /// The holders that have their copy. The inventories know nothing of a publish that is open.

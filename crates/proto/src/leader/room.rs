@@ -1,7 +1,8 @@
 //! Having silent leases, and versions that only an archive keeps, yield their room to a publish or to repair.
 //!
 //! Yielding deletes versions. So the stores first say what room that would leave them, and nothing yields unless every copy
-//! that an acknowledgement takes then has a place. The publisher's own models go first. `journal/yielding-room.md` has the reasons.
+//! that a commit takes then has a place. Versions that wait for an archive yield only if that goes for the acknowledgement too.
+//! The publisher's own models go first. `journal/yielding-room.md` has the reasons.
 
 use std::{
     cmp::Reverse,
@@ -74,6 +75,8 @@ struct Inquiry {
     lack: Lack,
     /// The one store on which repair wants that.
     target: Option<NodeId>,
+    /// Whether repair replaces a lost copy, which is worth its room whatever else the version lacks.
+    replaces_copy: bool,
     /// What the publish's stored extents lack.
     stored: Vec<Unstored>,
     /// What its model asks for.
@@ -157,6 +160,29 @@ impl Inquiry {
         fits(step.catalog, room.collect(), unstored.iter().copied().chain(&self.stored), goal)
     }
 
+    /// Whether a version that waits for an archive goes by this round.
+    fn skips_archiving(&self, round: usize) -> bool {
+        let count = self.counts.get(round).copied().unwrap_or(self.models.len());
+        self.models[..count].iter().any(|(_, it)| it.has_archived)
+    }
+
+    /// Whether what goes by this round is worth giving up for so much room. A silent lease keeps nothing that was
+    /// promised, so it yields to whatever may then commit.
+    fn is_worth(
+        &self,
+        step: &Step,
+        round: usize,
+        room: BTreeMap<NodeId, u64>,
+        extents: &[&Unstored],
+    ) -> bool {
+        if self.skips_archiving(round) {
+            self.could_commit(step, room, extents)
+                && (self.replaces_copy || self.could_be_acknowledged(step, round, extents))
+        } else {
+            self.could_commit(step, room, &Vec::from_iter(extents.iter().copied().filter(|it| !it.is_unread)))
+        }
+    }
+
     /// Has as few models yield as make room for these extents, and tells whether any did.
     fn yield_to(&self, step: &mut Step, holds: &Holds, extents: &[&Unstored]) -> bool {
         // A rank of release 0.5 lists no extents.
@@ -165,8 +191,7 @@ impl Inquiry {
                 self.target.is_none_or(|it| it == *id) && (room[*round] > room[0] || room[0] == u64::MAX)
             };
             (self.lack.extents.is_empty() || self.room.iter().any(gains))
-                && self.could_commit(step, self.room_after(*round), extents)
-                && self.could_be_acknowledged(step, *round, extents)
+                && self.is_worth(step, *round, self.room_after(*round), extents)
         };
         let Some(round) = (1..self.counts.len()).find(is_enough) else { return false };
         // A version may have been pinned or held while the stores were asked.
@@ -181,12 +206,16 @@ impl Inquiry {
 
     /// Whether they could fit once all has gone that may, and all stores have answered.
     fn has_hope_for(&self, step: &Step, extents: Vec<&Unstored>) -> bool {
-        let mut room = self.room_after(self.counts.len());
-        room.extend(self.unknown.iter().map(|id| (*id, u64::MAX)));
+        let room_after = |round| {
+            let mut room = self.room_after(round);
+            room.extend(self.unknown.iter().map(|id| (*id, u64::MAX)));
+            room
+        };
+        let last = self.counts.len();
         // What ends by itself makes room also for a publish to which nothing yields.
         let may_end = self.models.iter().any(|(_, it)| !it.later.is_empty());
-        self.could_commit(step, room, &extents)
-            && (may_end || self.could_be_acknowledged(step, self.counts.len(), &extents))
+        may_end && self.could_commit(step, room_after(last), &extents)
+            || (1..=last).rev().any(|round| self.is_worth(step, round, room_after(round), &extents))
     }
 }
 
@@ -250,7 +279,8 @@ impl Room {
         self.decide_if_answered(step, holds, claimant, inquiry);
     }
 
-    /// The same for a copy that repair can place nowhere. All else that its version lacks must have a place too.
+    /// The same for a copy that repair can place nowhere. Unless it replaces a lost one, all else that its version lacks
+    /// must have a place too.
     pub fn make_for_copy(
         &mut self,
         step: &mut Step,
@@ -269,11 +299,16 @@ impl Room {
         else {
             return;
         };
+        let had = if catalog.is_acknowledged(publish) { catalog.copies(model) } else { Copies::TWO };
+        let replaces_copy = own.holders.len() < had.count();
         let len = own.delta.filter(|(_, chain)| chain.contains(&store)).map_or(own.len, |(len, _)| len);
         let copy = Unstored { len, copies: 1, ..Unstored::default() };
         let lack = Lack { durability: info.durability, extents: vec![copy], ..Lack::default() };
-        let mut inquiry =
-            Inquiry { target: Some(store), ..Inquiry::new(step, holds, (Some(model), &Scope::ALL), lack) };
+        let mut inquiry = Inquiry {
+            target: Some(store),
+            replaces_copy,
+            ..Inquiry::new(step, holds, (Some(model), &Scope::ALL), lack)
+        };
         if inquiry.counts.len() > 1 {
             inquiry.stored = stored.lacking(&mut self.lengths, (0..).zip(extents.iter().copied()));
             inquiry.ask_all(step, nodes, Claimant::Repair);

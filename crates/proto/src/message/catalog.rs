@@ -418,6 +418,9 @@ pub struct Unstored {
     pub holders: Vec<String>,
     /// How many more it needs.
     pub copies: u8,
+    /// Whether an import or a restore has yet to read it, so that nobody knows whether it will be a delta.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unread: bool,
 }
 
 /// A version and where its bytes are.
