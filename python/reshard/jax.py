@@ -86,7 +86,7 @@ class Subscriber(Closing):
 
     It keeps this process's shards in host memory, so only changes cross the network. With `cast`,
     f32, bf16 and f16 leaves may have another dtype than the stored one. The rest is as for `Store.reader`.
-    A job's processes are listed as one reader, under the `name` of process 0.
+    The processes that give the same `model` are listed as one reader, under the `name` of the first.
     """
 
     def __init__(
@@ -101,19 +101,20 @@ class Subscriber(Closing):
     ) -> None:
         self._structure, self._calls = jax.tree.structure(like), Calls()
 
-        def prepare(listed_as: str, group: int) -> None:
+        def prepare(rank: int, listed_as: str, group: int) -> None:
             leaves = _leaves(like, (jax.Array, jax.ShapeDtypeStruct))
             self._leaves = [_HostLeaf(key, it) for key, it in leaves.items()]
             shards = [it for leaf in self._leaves for it in leaf.shards(cast)]
             # The host's copies may have a version of which no tree could be made.
             self._reader = store._unlisted_reader(model, shards, timeout)
-            place = jax.process_index(), jax.process_count()
+            place = rank, len(peers)
             self._listing: _native.Listing | None = store._listing(model, listed_as, *place, timeout, group)
 
         with self._calls.call(timeout) as call:
             # Workers may have one name, so the list tells them apart by a number.
-            first = call.agree(lambda: (store._reader_name(name), secrets.randbits(64)))[0]
-            call.agree(lambda: prepare(*first), final=True)
+            notes = call.agree(lambda: (model, store._reader_name(name), secrets.randbits(64)))
+            peers = [process for process, note in enumerate(notes) if note[0] == model]
+            call.agree(lambda: prepare(peers.index(jax.process_index()), *notes[peers[0]][1:]), final=True)
 
     @property
     def last_read(self) -> LastRead | None:

@@ -128,6 +128,14 @@ with pytest.raises(reshard.Timeout):
     store.wait_applied(model, 1, count=2, match="process *", timeout=1)
 assert [it.name for it in store.readers(model) if it.name.startswith("process")] == ["process 0"]
 
+# A process that has a model to itself is that model's whole reader.
+store.writer(part := f"{model}-{process}", [reshard.Shard("w", np.ones(8, np.float32))]).publish().wait()
+with Subscriber(
+    store, part, {"w": jax.device_put(np.zeros(8, np.float32), jax.local_devices()[0])}, name=part
+) as own:
+    own.fetch()
+    assert store.wait_applied(part, 1, names=[part], timeout=60)
+
 for like, message in (
     ({"a": 1.5}, "'a' is a float"),
     ({"key": jax.random.key(0)}, "key_data"),
