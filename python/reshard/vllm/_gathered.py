@@ -54,6 +54,11 @@ class Gathered:
         """By the checkpoint's names."""
         generation = copy.copy(self._generation)
         generation._iter_model_params = self._by_the_models_names
+        conversions = getattr(self._plain, "_weight_conversions", None) or []
+        if any(map(_loads_codes, conversions)):
+            # TRL reverses what loading did. The walk has undone this step already, and it has no reverse.
+            generation.model = _shallow_copy(self._plain)
+            generation.model._weight_conversions = [it for it in conversions if not _loads_codes(it)]
         yield from generation._iter_named_params()
 
     def _survey(self, model: Module) -> None:
@@ -115,6 +120,11 @@ def _from_8_bits(layer: Any, lora: Any, _: torch.Tensor) -> torch.Tensor:
     weight: torch.Tensor = layer.weight.data * largest[:, None] / 127
     weight = weight if lora is None else _merge_lora(lora, weight)
     return weight.t() if _was_conv1d(layer) else weight
+
+
+def _loads_codes(conversion: object) -> bool:
+    """Whether it has read a checkpoint that bitsandbytes had quantised."""
+    return any(type(it).__module__.endswith(".bitsandbytes") for it in getattr(conversion, "operations", ()))
 
 
 def _was_conv1d(layer: Module) -> bool:

@@ -14,6 +14,8 @@ import pytest
 import torch
 from conftest import COMMAND
 from transformers import AutoModelForCausalLM, AutoTokenizer, GPT2Config, GPT2LMHeadModel
+from transformers.core_model_loading import WeightConverter
+from transformers.integrations.bitsandbytes import Bnb4bitDeserialize
 from transformers.pytorch_utils import Conv1D
 from trl.generation.vllm_client import VLLMClient
 from trl.generation.vllm_generation import VLLMGeneration
@@ -202,6 +204,17 @@ def test_an_8_bit_base_is_dequantised(store, model, has_run):
         torch.testing.assert_close(torch.tensor(store.get(model, name)), expected[name], atol=2e-3, rtol=0)
     with store.hold(model) as held:
         assert b"quantization_config" not in held.files()["config.json"]
+
+
+def test_a_base_that_was_saved_quantised_is_published(store, model, tmp_path):
+    base = llama(0).float()
+    # As transformers notes how it has loaded one.
+    base._weight_conversions = [
+        WeightConverter(["weight.absmax", "weight"], "weight", [Bnb4bitDeserialize(None)])
+    ]
+    trainer = peft.get_peft_model(base, peft.LoraConfig(target_modules=["q_proj"]))
+    export_of_gathered(store, model, tmp_path, trainer)
+    assert base._weight_conversions
 
 
 def export_of_gathered(store, model, tmp_path, trainer):
