@@ -40,7 +40,7 @@ Samples: TypeAlias = dict[tuple[str, tuple[int, ...]], dict[tuple[int, ...], flo
 
 def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | str]:
     """For each tensor, its shape, and points and values along the diagonal of this rank's first box."""
-    base, is_merged = set(base_positions(scan, published)), _is_merged(scan)
+    base, is_merged = set(base_positions(scan, published)), has_merged_adapter(scan)
     samples = {
         name: (local.cut.shape, [] if is_adapted and is_merged else _diagonal(scan, local))
         for name, local, is_adapted in _comparable(scan)
@@ -51,7 +51,7 @@ def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | st
 
 def resampled(scan: Scan, contents: bytes | str) -> bytes | str:
     """That file with the adapted weights as they are now. A merged adapter hides them, so they then stay."""
-    if _is_merged(scan):
+    if has_merged_adapter(scan):
         return contents
     samples = json.loads(contents)
     for name, local, is_adapted in _comparable(scan):
@@ -60,12 +60,12 @@ def resampled(scan: Scan, contents: bytes | str) -> bytes | str:
     return _written(samples)
 
 
-def has_left(scan: Scan, contents: bytes | str) -> bool | None:
-    """Whether a worker would take the base for another than that file's. A merged adapter hides that."""
-    return None if _is_merged(scan) else any(_differences(scan, _parsed(contents)))
+def has_left(scan: Scan, contents: bytes | str) -> bool:
+    """Whether a worker would take the base for another than that file's."""
+    return any(_differences(scan, _parsed(contents)))
 
 
-def _is_merged(scan: Scan) -> bool:
+def has_merged_adapter(scan: Scan) -> bool:
     assert scan.live is not None
     return any(vars(it).get("merged_adapters") for it in scan.live.modules())
 

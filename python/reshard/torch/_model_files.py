@@ -12,7 +12,7 @@ from reshard import InvalidArgument
 from reshard._files import FILE_PREFIX, file_shards
 
 from ._adapters import ONE_CONFIG
-from ._base_samples import BASE_SAMPLES, has_left, resampled
+from ._base_samples import BASE_SAMPLES, has_left, has_merged_adapter, resampled
 from ._pretrained import CONFIG, GENERATION_CONFIG
 from ._state import Scan
 
@@ -71,10 +71,13 @@ class ModelFiles:
         return has_changed
 
     def _note_base(self, scan: Scan) -> None:
+        # A merged adapter hides the base.
+        if BASE_SAMPLES not in self._own or has_merged_adapter(scan):
+            return
         if self._first_samples is None:
-            self._first_samples = self._own.get(BASE_SAMPLES)
-        elif (is_new := has_left(scan, self._first_samples)) is not None:
-            self._has_new_base = is_new
+            self._first_samples = self._own[BASE_SAMPLES]
+        else:
+            self._has_new_base = has_left(scan, self._first_samples)
 
     def family(self) -> str | None:
         """What transformers calls the model's kind, if its config is among the files."""

@@ -154,6 +154,35 @@ def test_an_adapter_names_its_base_only_while_it_has_that_one(store, model):
             assert json.loads(held.files()["adapter_config.json"])["base_model_name_or_path"] == name
 
 
+def base_named_after_a_fold(store, model, *, opens_merged=False, publishes_merged=False, share=1.0):
+    trainer = on_every_matrix(build("llama", 1), 8)
+    trainer.peft_config["default"].base_model_name_or_path = "."
+    if opens_merged:
+        trainer.merge_adapter()
+    publisher = Publisher(store, model, trainer, names="checkpoint")
+    if opens_merged:
+        trainer.unmerge_adapter()
+    publisher.publish().wait()
+    for layer in (it for it in trainer.modules() if isinstance(it, peft.tuners.lora.Linear)):
+        layer.base_layer.weight.data *= 1 + share
+    if publishes_merged:
+        trainer.merge_adapter()
+    with store.hold(model, publisher.publish().wait()) as held:
+        return json.loads(held.files()["adapter_config.json"])["base_model_name_or_path"]
+
+
+@pytest.mark.filterwarnings("ignore:Could not find a config")
+def test_a_publisher_that_was_made_with_the_adapter_merged_notes_a_later_fold(store, model):
+    assert base_named_after_a_fold(store, model, opens_merged=True) == "<changed in training>"
+
+
+@known_bug("fold-is-missed", certain=True)
+@pytest.mark.filterwarnings("ignore:Could not find a config")
+@pytest.mark.parametrize("fold", [{"publishes_merged": True}, {"share": 0.005}])
+def test_a_fold_is_noted_though_it_is_hidden_or_small(store, model, fold):
+    assert base_named_after_a_fold(store, model, **fold) == "<changed in training>"
+
+
 def test_a_merged_adapter_hides_the_adapted_weights_only_until_a_publish_sees_them(store, model):
     (trainer := on_every_matrix(build("llama", 1), 8)).merge_adapter()
     publisher = Publisher(store, model, trainer, names="checkpoint")
