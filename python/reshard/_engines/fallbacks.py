@@ -91,7 +91,7 @@ def _defaults_if_read(name: str, codes: Sequence[str]) -> list[ast.expr | None]:
     classes = (it for it in nodes if isinstance(it, ast.ClassDef) and it.name.endswith("Config"))
     within = [it for kind in classes for it in ast.walk(kind)]
     uses += [it for it in within if isinstance(it, ast.Attribute) and it.attr == name]
-    defaults = [default for it in within for own, default in _declared(it) if own == name]
+    defaults = [_plain(default, nodes) for it in within for own, default in _declared(it) if own == name]
     return defaults or ([] if any(isinstance(it.ctx, ast.Store) for it in uses) else [None])
 
 
@@ -105,6 +105,31 @@ def _declared(node: ast.AST) -> Iterator[tuple[str, ast.expr | None]]:
         case ast.FunctionDef("__init__", given):
             yield from zip_longest([it.arg for it in reversed(given.args)], reversed(given.defaults))
             yield from zip([it.arg for it in given.kwonlyargs], given.kw_defaults, strict=True)
+
+
+def _plain(default: ast.expr | None, nodes: Sequence[ast.AST]) -> ast.expr | None:
+    """A default without the `field` around it, or the value of the module's constant that it names."""
+    match default:
+        case ast.Call(ast.Name("field") | ast.Attribute(_, "field"), [], options):
+            return _plain(
+                next((it.value for it in options if str(it.arg).startswith("default")), None), nodes
+            )
+        case ast.Lambda(_, body):
+            return _plain(body, nodes)
+        case ast.Name("list"):
+            return ast.List([], ast.Load())
+        case ast.Name(name):
+            lines = (line for it in nodes if isinstance(it, ast.Module) for line in it.body)
+            values = {ast.dump(it): it for line in lines if (it := _assigned(line, name))}
+            return next(iter(values.values())) if len(values) == 1 else None
+    return default
+
+
+def _assigned(line: ast.stmt, name: str) -> ast.expr | None:
+    match line:
+        case ast.Assign([ast.Name(own)], value) | ast.AnnAssign(ast.Name(own), _, value) if own == name:
+            return value
+    return None
 
 
 def _nodes(code: str) -> list[ast.AST]:
@@ -136,6 +161,8 @@ def _gives(fallback: ast.expr | None, value: object, settings: Mapping[str, obje
                 return settings[prefix + name]
             case ast.BinOp(left, sign, right):
                 return ARITHMETIC[type(sign)](worked_out(left), worked_out(right))
+            case ast.Call(ast.Name("float"), [ast.Constant(str(text))]) | ast.Attribute(_, "inf" as text):
+                return float(text)
         return json.loads(json.dumps(ast.literal_eval(node)))
 
     try:
