@@ -1,6 +1,6 @@
 """A model without plain shards, as TRL gathers it: its LoRA is merged in, and its weights are dequantised.
 
-TRL's walk meets a tied weight once, whichever of its layers has an adapter. It passes over a LoRA's bias
+TRL's walk meets a shared weight once, whichever of its layers has an adapter. It passes over a LoRA's bias
 and trainable tokens, takes 8-bit codes for values, and leaves a quantised `Conv1D` transposed.
 """
 
@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import copy
 import re
+from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
@@ -34,8 +35,10 @@ class Gathered:
         self._generation, model = generation, generation.model
         self._plain: Any = Bare(model_within(model), without=["_hf_peft_config_loaded"]).module
         self._has_8_bits = getattr(self._plain, "is_loaded_in_8bit", False)
-        #: If an adapter has undone the model's ties, the path of each tied key's layer.
-        self._untied: dict[str, str] = {}
+        #: The model's tied keys, if an adapter has undone its ties.
+        self._untied: list[str] = []
+        #: The paths of the layers that share a weight, and yet each have their own in a version.
+        self._apart: list[str] = []
         #: By key, what is left to do to a tensor of TRL's walk.
         self._amends: dict[str, Callable[[torch.Tensor], torch.Tensor]] = {}
         # Under FSDP1, TRL merges nothing, and engines refuse the adapter's tensors.
@@ -70,9 +73,14 @@ class Gathered:
         live = {key: it for it in every if (key := bare.key(_names.state_key(it)))}
         tied = sorted(live.keys() & {*ties(self._plain), *ties(self._plain).values()})
         if any(ADAPTED.search(live[it]) for it in tied):
-            names = (it for it, _ in with_only_lora(model).named_parameters(remove_duplicate=False))
-            paths = {it.replace(BASE, "."): it.split(BASE)[0].removesuffix(".weight") for it in names}
-            self._untied = {key: paths[key] for key in tied}
+            self._untied = tied
+        uses = Counter(id(model.get_parameter(it)) for it in live.values())
+        shared = [
+            key for key, it in live.items() if uses[id(model.get_parameter(it))] > 1 and key not in tied
+        ]
+        names = (it for it, _ in with_only_lora(model).named_parameters(remove_duplicate=False))
+        paths = {it.replace(BASE, "."): it.split(BASE)[0].removesuffix(".weight") for it in names}
+        self._apart = [paths[key] for key in self._untied + shared]
         for key, name in live.items():
             path, owner = name.rpartition(BASE)[0], model.get_submodule(name.rpartition(".")[0])
             if name.endswith(".token_adapter.base_layer.weight"):
@@ -90,7 +98,7 @@ class Gathered:
             from ._peft_view import with_only_lora
 
             model = with_only_lora(model)
-        for part in (*(_only(model, it) for it in self._untied.values()), model):
+        for part in (*(_only(model, it) for it in self._apart), model):
             (generation := copy.copy(self._generation)).model = part
             for key, tensor in generation._iter_model_params():
                 if key not in seen:

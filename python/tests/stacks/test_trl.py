@@ -176,6 +176,13 @@ def test_what_trl_gathers_computes_as_the_trainer_whatever_its_lora_adapts(
     assert exported.config.tie_word_embeddings == ("lora_bias" in lora)
 
 
+@pytest.mark.parametrize("is_tied", [False, True])
+def test_layers_that_a_lora_replicates_are_all_gathered(store, model, tmp_path, is_tied):
+    base = llama(0, tie_word_embeddings=is_tied, attention_bias=True).float()
+    lora = peft.LoraConfig(target_modules=["q_proj"], layer_replication=[[0, 1], [0, 1]])
+    export_of_gathered(store, model, tmp_path, peft.get_peft_model(base, lora))
+
+
 def test_a_conv1d_that_quantising_has_made_a_linear_layer_is_transposed_back(store, model, tmp_path):
     base = GPT2LMHeadModel(GPT2Config(vocab_size=512, n_layer=1, n_embd=16, n_head=2))
     # As transformers does for bitsandbytes.
