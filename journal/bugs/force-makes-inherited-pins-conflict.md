@@ -19,6 +19,7 @@ A force alone changes no pin.
 ## Test
 
 `a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived` in `crates/proto/tests/proto/archives.rs`.
+`a_forced_cluster_that_sets_one_pin_changes_no_other` is the expected failure of what remains.
 
 ## Cost
 

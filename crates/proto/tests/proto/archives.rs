@@ -509,6 +509,18 @@ fn a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived() {
     assert!(last_record(&mut rig).0.change > before + 1000);
 }
 
+/// An open bug, which `journal/bugs/force-makes-inherited-pins-conflict.md` describes.
+#[test]
+#[should_panic(expected = "passes for changed")]
+fn a_forced_cluster_that_sets_one_pin_changes_no_other() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, pinned("prod"));
+    let (before, _) = last_record(&mut rig);
+    force(&mut rig);
+    pin_first(&mut rig, "eval");
+    assert_eq!(last_record(&mut rig).0, before, "a pin that nobody has touched passes for changed");
+}
+
 #[test]
 fn a_cluster_from_a_backup_claims_only_the_changes_of_pins_that_it_has_seen() {
     let mut rig = Rig::archiving_at_second_level(1);
