@@ -111,7 +111,9 @@ impl Model {
     /// Records a pin that was set or removed. If the version that it came `from` is on its way up, its manifest may list
     /// the pin, so a record must follow that. A pin that is set where it was is a change too: others may have moved it.
     pub(super) fn record_move(&mut self, pin: &str, from: Option<u64>) {
-        self.overrule_lost_changes(|_| true);
+        if self.force_that_stands().is_some() {
+            return;
+        }
         let has_stayed = from.is_some() && from == self.pins.get(pin);
         let may_be_listed = from.is_some_and(|number| !self.is_in_bucket(number));
         match &mut self.forebears {
@@ -134,19 +136,36 @@ impl Model {
 
     /// The same for all pins, after the bucket has gained a version.
     pub(super) fn record_pins(&mut self) {
-        let newest = self.archive.as_ref().and_then(|it| it.newest());
-        self.overrule_lost_changes(|force| newest > Some(force.latest));
+        if let Some(force) = self.force_that_stands() {
+            if self.archive.as_ref().and_then(|it| it.newest()) <= Some(force.latest) {
+                return;
+            }
+            self.overrule_lost_changes();
+        }
         for pin in Vec::from_iter(self.pins.by_name().keys().cloned()) {
             self.record_pin(&pin);
         }
     }
 
-    /// Lost voters may have recorded later changes, and other jobs may have read them. So each pin is set anew, above those.
+    /// A caller has changed this pin, so a forced cluster has gone on.
+    pub(super) fn note_pin_call(&mut self, pin: &str) {
+        if self.force_that_stands().is_some() {
+            self.overrule_lost_changes();
+            self.record_pin(pin);
+            self.record_pins();
+        }
+    }
+
+    /// While there is one, the record doesn't change: the bucket may have lost changes under the next numbers.
     /// A cluster from a backup has lost nothing of its own, since it gets a new series.
-    fn overrule_lost_changes(&mut self, is_due: impl FnOnce(&mut Force) -> bool) {
-        if self.archive.as_ref().is_some_and(|it| it.stopped_at.is_none())
-            && let Some(ledger) = self.forebears.as_mut().map(|it| &mut it.pins)
-            && let Some(force) = ledger.force.take_if(is_due)
+    fn force_that_stands(&self) -> Option<Force> {
+        self.pin_ledger()?.force.filter(|_| self.archive.as_ref().is_some_and(|it| it.stopped_at.is_none()))
+    }
+
+    /// Lost voters may have recorded later changes, and other jobs may have read them. So each pin is set anew, above those.
+    fn overrule_lost_changes(&mut self) {
+        if let Some(ledger) = self.forebears.as_mut().map(|it| &mut it.pins)
+            && let Some(force) = ledger.force.take()
         {
             ledger.changes = ledger.changes.max(force.floor).saturating_add(1);
             for pin in ledger.record.pins.values_mut().filter(|it| it.version.is_some()) {

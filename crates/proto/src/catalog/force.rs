@@ -11,6 +11,8 @@ impl Catalog {
     /// The log went on with the commands `in_doubt`. The lost voters may have committed them, or others in their place.
     pub fn force(&mut self, era: Era, in_doubt: impl IntoIterator<Item = Command>) {
         let mut supposed = self.clone();
+        // The pins that the force itself gives must not reach the archive's record.
+        self.restate_pins();
         for command in in_doubt {
             // A retry changes nothing, and a command that is refused here would have been refused by any voter.
             let is_retry = supposed.has_decided(&command);

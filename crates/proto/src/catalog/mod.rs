@@ -526,17 +526,17 @@ impl Catalog {
         match change {
             Change::Pin { model, version, name } => {
                 check_pin(&name)?;
-                self.edit(&model, |model| model.pin(version, name, level).map(|()| None))?;
+                self.edit_pin(&model, name, |model, name| model.pin(version, name, level).map(|()| None))?;
             }
             Change::MovePin { model, version, name } => {
                 check_pin(&name)?;
-                self.edit(&model, |model| model.move_pin(version, name, level))?;
+                self.edit_pin(&model, name, |model, name| model.move_pin(version, name, level))?;
             }
             Change::ClaimPin { model, version, name } => {
                 check_pin(&name)?;
-                self.edit(&model, |model| model.claim_pin(version, name).map(|()| None))?;
+                self.edit_pin(&model, name, |model, name| model.claim_pin(version, name).map(|()| None))?;
             }
-            Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name))?,
+            Change::Unpin { model, name } => self.edit_pin(&model, name, |model, name| model.unpin(&name))?,
             Change::Discard { model, publish } => self.discard(&model, publish)?,
             Change::Remove { model, version } => {
                 version.map_or_else(|| self.check_none_parked(&model), |_| Ok(()))?;
@@ -605,6 +605,16 @@ impl Catalog {
         let doubtful = edit(self.models.get_mut(name).ok_or_else(|| no_model(name))?)?;
         self.collect(name, doubtful);
         Ok(())
+    }
+
+    /// [`Self::edit`], for a call that changes one pin.
+    fn edit_pin<Numbers: IntoIterator<Item = u64>>(
+        &mut self,
+        name: &str,
+        pin: String,
+        edit: impl FnOnce(&mut Model, String) -> Result<Numbers>,
+    ) -> Result<()> {
+        self.edit(name, |model| edit(model, pin.clone()).inspect(|_| model.note_pin_call(&pin)))
     }
 
     /// Deletes those of the model's `doubtful` versions that nothing keeps.

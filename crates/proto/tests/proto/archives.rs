@@ -2,8 +2,8 @@
 
 use reshard_base::{Error, ErrorKind::*, Hash, Result, Scope};
 use reshard_proto::{
-    ArchiveStatus, ExtentId, FeatureLevel, FeatureLevels, PublishId, PublishOptions,
-    catalog::{ArchiveChange, Change, Command, Outcome},
+    ArchiveStatus, ExtentId, FeatureLevel, FeatureLevels, PublishId, PublishOptions, Selector, VersionState,
+    catalog::{ArchiveChange, Change, Command, Commit, Outcome},
     leader::Event,
     message::{ArchiveOrder, ArchivePart, CatalogRequest, CatalogResponse, Uploaded},
 };
@@ -507,6 +507,30 @@ fn a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived() {
     rig.send(closing(PublishId { group, ..FIRST }, 0, [1, 2], PublishOptions::default()));
     rig.confirm_all();
     assert!(last_record(&mut rig).0.change > before + 1000);
+}
+
+#[test]
+fn the_pins_that_a_force_gives_by_itself_leave_the_record_alone() {
+    for is_saved in [true, false] {
+        let mut rig = Rig::archiving_at_second_level(1);
+        rig.save_next(1, pinned("prod"));
+        rig.save_next(is_saved.into(), Default::default());
+        rig.upload_all();
+        let publish = PublishId { sequence: 1, ..FIRST };
+        if is_saved {
+            rig.make(Change::ClaimPin { model: MODEL.into(), version: 2, name: "prod".into() }).unwrap();
+        } else {
+            let commit = crate::catalog::commit(1, 1);
+            let unsaved = Commit { options: pinned("prod"), state: VersionState::Committed, ..commit };
+            rig.catalog.apply(Command::Commit(unsaved)).unwrap();
+        }
+        let changes = |rig: &Rig| rig.catalog.models[MODEL].pin_ledger().unwrap().changes;
+        let before = changes(&rig);
+        force(&mut rig);
+        rig.catalog.apply(Command::Save(vec![publish])).unwrap();
+        assert_eq!(rig.catalog.models[MODEL].resolve(&Selector::Pin("in-doubt.2.prod".into())), Ok(2));
+        assert_eq!(changes(&rig), before, "saved: {is_saved}");
+    }
 }
 
 /// An open bug, which `journal/bugs/force-makes-inherited-pins-conflict.md` describes.
