@@ -55,6 +55,17 @@ fn a_version_in_two_racks_lets_the_last_acknowledged_one_go() {
     assert_eq!((subject.stored(), is_acknowledged(&subject, 2)), (vec![3], true));
 }
 
+/// An open bug, which `journal/bugs/wait-returns-before-its-pin-moves.md` describes.
+#[test]
+#[should_panic(expected = "before its pin has moved")]
+fn a_deleted_version_is_acknowledged_only_once_its_pin_has_moved_on() {
+    let mut subject = with_racks();
+    (2..=3).for_each(|_| _ = subject.publish(pinned()).unwrap());
+    subject.catalog.apply(Command::Commit(Commit { extents: vec![placed([1, 3])], ..commit(1, 3) })).unwrap();
+    assert_eq!((subject.stored(), subject.best()), (vec![3, 4], None));
+    assert!(!is_acknowledged(&subject, 2), "version 2 is acknowledged before its pin has moved");
+}
+
 #[test]
 fn a_rack_that_is_removed_no_longer_counts() {
     let mut subject = with_racks();
