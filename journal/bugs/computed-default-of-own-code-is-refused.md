@@ -14,19 +14,14 @@ It came with [counting plain reads](engine-ignores-a-setting-that-the-versions-c
 
 ## Fix
 
-It now works out those three forms too.
+At first the engine worked out those three forms too, and still refused a call's result or an imported constant. Now [the trainer runs its class, and lists the defaults](../own-code-of-a-version.md).
 
-| Option | Verdict |
-|---|---|
-| Undo that change, or pass a default that isn't known | A version with another value would be served wrongly, which is worse than a refusal. |
-| Run the version's class | An engine must not run code that a version brings. |
-
-**Still open:** any other default, such as a call's result or an imported constant, is refused until the engine's config has the setting too.
+The engine must have started from a checkpoint with that code. One of a plain Llama refuses such a version whatever its settings, since [it may compute otherwise](engine-ignores-a-setting-that-the-versions-code-reads.md).
 
 ## Test
 
-`test_a_default_need_not_be_a_literal` in `python/tests/stacks/test_fleet_settings.py`. Its last case is the expected failure.
+`test_a_setting_counts_unless_it_is_at_its_classs_default` in `python/tests/stacks/test_fleet_own_code.py`.
 
 ## Cost
 
-None.
+An import that lacks the trainer's list is refused for a default that isn't a literal, until the engine's config has the setting too.

@@ -14,16 +14,14 @@ A model's own class of config declared `gain`, and its code read `self.config.ga
 
 ## Fix
 
-In a model's own code, a plain read counts too. Its fallback is the default in `configuration*.py`. An attribute that has no default, and that the code sets itself, follows from other settings and doesn't count.
+At first a plain read counted too, unless the setting had its class's default. That left a default such as `gain=3`, with which the engine's code doesn't compute.
 
-Counting every plain read was rejected. A trainer publishes all its class's defaults, so an engine that runs the same checkpoint with its built-in code would refuse sound versions.
-
-**Still open:** the engine can't tell whether its own code computes as the version's does with that default.
+Now [an engine takes only code that its checkpoint has](../own-code-of-a-version.md), and any setting that this code names counts unless it is at its default.
 
 ## Test
 
-`test_a_setting_that_it_reads_plainly_falls_back_on_its_class` in `python/tests/stacks/test_fleet_settings.py`.
+`test_the_engines_checkpoint_must_have_the_versions_code` in `python/tests/stacks/test_fleet_own_code.py`.
 
 ## Cost
 
-A version's `configuration*.py` files are read too. A setting that defaults to `None` and is then worked out is refused, until the engine's config has it too.
+An engine of a plain checkpoint refuses a version with remote code, even if that computes alike.

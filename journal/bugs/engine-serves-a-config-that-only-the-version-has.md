@@ -24,7 +24,7 @@ At first any `hasattr` counted. Between transformers 5.18 and 5.27 that refused 
 Now the code is parsed. A fallback is `getattr`'s default, or the other arm of a conditional expression on `hasattr`. Arithmetic on other settings is worked out, and any other fallback equals nothing.
 Between those two releases, that refuses no more of 710 classes' default configs than literals alone did.
 
-A model whose class came with its checkpoint has its code among the version's files, so that is searched too.
+A model whose class came with its checkpoint has its code among the version's files, and [has a rule of its own](../own-code-of-a-version.md).
 
 **Still open:** a setting that only code which neither the engine nor the version has looks for, such as a newer transformers. To the engine it is the same as a trainer's label.
 We tried a trainer of transformers 5.27 against engines of 5.18, on 707 classes' default configs:
@@ -45,4 +45,4 @@ The last two also need a new file in every version, which an imported checkpoint
 
 ## Cost
 
-A version's `modeling*.py` files are read with its config. A few source files are searched whenever a version has a new config. A setting that equals a fallback which can't be worked out is refused, until the engine's config has it too.
+A version's Python files are read with its config. A few source files are searched whenever a version has a new config. A setting that equals a fallback which can't be worked out is refused, until the engine's config has it too.

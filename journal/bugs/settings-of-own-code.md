@@ -18,20 +18,12 @@ The engine [searches the code](engine-ignores-a-setting-that-the-versions-code-r
 
 ## Fix
 
-**Open.** These options were weighed, and none was built.
-
-| Option | Verdict |
-|---|---|
-| Teach the search each form | It has been widened before, and its last widening [refused sound versions](computed-default-of-own-code-is-refused.md). Python has no end of forms. |
-| Count every setting that only the version has | A trainer publishes all its class's defaults, so an engine with built-in code for the same checkpoint would refuse sound versions. |
-| Run the version's class | An engine must not run code that a version brings. |
-
-An engine that starts from an export of the trainer's model has all its settings, and compares them.
+[The rule has changed](../own-code-of-a-version.md). A setting counts if the code spells its name in any way, unless the trainer's class has it as its default. The search for plain reads is gone.
 
 ## Test
 
-`test_a_setting_counts_however_the_versions_code_reads_it` in `python/tests/stacks/test_fleet_settings.py` is the expected failure.
+`test_a_setting_counts_unless_it_is_at_its_classs_default` in `python/tests/stacks/test_fleet_own_code.py`.
 
 ## Cost
 
-None.
+A version with remote code has one more small file.

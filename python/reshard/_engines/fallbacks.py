@@ -10,7 +10,7 @@ import functools
 import json
 import math
 import operator
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from itertools import zip_longest
 from pathlib import Path
 from typing import Any
@@ -22,8 +22,6 @@ PACKAGE = Path(transformers.__file__).parent
 #: All families attend and rotate through these.
 SHARED_CODE = (PACKAGE / "masking_utils.py", PACKAGE / "modeling_rope_utils.py")
 MODELS_CODE = "modeling*.py"
-#: The files of a model whose classes came with its checkpoint.
-OWN_CODE = (MODELS_CODE, "configuration*.py")
 ARITHMETIC: dict[type, Callable[[Any, Any], object]] = {
     ast.Add: operator.add,
     ast.Sub: operator.sub,
@@ -35,14 +33,16 @@ ARITHMETIC: dict[type, Callable[[Any, Any], object]] = {
 
 
 class Fallbacks:
-    """What the code of a model with these settings does. `own_code` is what came with its files."""
+    """What transformers' code for a model with these settings does."""
 
-    def __init__(self, settings: Mapping[str, Any], own_code: Sequence[str]) -> None:
-        self._own_code = own_code
-        self._code = [*map(_text_of, set(_code_of_families(settings))), *own_code]
+    def __init__(self, settings: Mapping[str, Any]) -> None:
+        self._code = [*map(_text_of, set(_code_of_families(settings)))]
 
-    def is_like_none(self, name: str, settings: Mapping[str, object]) -> bool:
-        """Whether the model computes alike without one of its settings, which go by their dotted names."""
+    def is_like_none(self, name: str, settings: Mapping[str, object]) -> bool | None:
+        """Whether the model computes alike without one of its settings, which go by their dotted names.
+
+        It is None if the code doesn't look for that one.
+        """
         value, own = settings[name], name.rpartition(".")[2]
         # The first is worked out from other sizes, and shows in the tensors.
         if own == "head_dim" or value is None:
@@ -53,8 +53,25 @@ class Fallbacks:
         found = [it for code in codes if own in code for it in _look_ups(code).get(own, ())]
         if own == "partial_rotary_factor":
             found.append(ast.Constant(1.0))
-        found = found or _defaults_if_read(own, self._own_code)
-        return not found or any(_gives(it, value, settings, prefix) for it in found)
+        return any(_gives(it, value, settings, prefix) for it in found) if found else None
+
+
+def falls_back_on(code: str, name: str, settings: Mapping[str, object]) -> bool:
+    """Whether this code is seen to take a setting's value where the config lacks it."""
+    own = name.rpartition(".")[2]
+    return any(
+        _gives(it, settings[name], settings, name.removesuffix(own)) for it in _look_ups(code).get(own, ())
+    )
+
+
+def declares(code: str, name: str, settings: Mapping[str, object]) -> bool:
+    """Whether a class of config in this code is seen to have a setting's value as its default."""
+    own = name.rpartition(".")[2]
+    classes = (it for it in nodes_of(code) if isinstance(it, ast.ClassDef) and it.name.endswith("Config"))
+    declared = (it for kind in classes for node in ast.walk(kind) for it in _declared(node))
+    return any(
+        _gives(it, settings[name], settings, name.removesuffix(own)) for at, it in declared if at == own
+    )
 
 
 def _are_implied(layer_types: object, settings: Mapping[str, object], prefix: str) -> bool:
@@ -67,7 +84,7 @@ def _are_implied(layer_types: object, settings: Mapping[str, object], prefix: st
 @functools.cache
 def _look_ups(code: str) -> dict[str, list[ast.expr | None]]:
     """By a setting's name, what stands in for it. None is for code that takes another way without it."""
-    nodes = _nodes(code)
+    nodes = nodes_of(code)
     otherwise = dict(_if_false(it) for it in nodes if isinstance(it, ast.IfExp))
     found: dict[str, list[ast.expr | None]] = {}
     for node in nodes:
@@ -77,22 +94,6 @@ def _look_ups(code: str) -> dict[str, list[ast.expr | None]]:
             case ast.Call(ast.Name("hasattr"), [owner, ast.Constant(str(name))]) if _is_config(owner):
                 found.setdefault(name, []).append(otherwise.get(node))
     return found
-
-
-def _defaults_if_read(name: str, codes: Sequence[str]) -> list[ast.expr | None]:
-    """What stands in for a setting that is read as `config.NAME`. The engine may run another class of config.
-
-    An attribute that has no default, and that the code sets itself, follows from other settings.
-    """
-    nodes = [it for code in codes if name in code for it in _nodes(code)]
-    uses = [it for it in nodes if isinstance(it, ast.Attribute) and it.attr == name and _is_config(it.value)]
-    if not any(isinstance(it.ctx, ast.Load) for it in uses):
-        return []
-    classes = (it for it in nodes if isinstance(it, ast.ClassDef) and it.name.endswith("Config"))
-    within = [it for kind in classes for it in ast.walk(kind)]
-    uses += [it for it in within if isinstance(it, ast.Attribute) and it.attr == name]
-    defaults = [_plain(default, nodes) for it in within for own, default in _declared(it) if own == name]
-    return defaults or ([] if any(isinstance(it.ctx, ast.Store) for it in uses) else [None])
 
 
 def _declared(node: ast.AST) -> Iterator[tuple[str, ast.expr | None]]:
@@ -107,32 +108,7 @@ def _declared(node: ast.AST) -> Iterator[tuple[str, ast.expr | None]]:
             yield from zip([it.arg for it in given.kwonlyargs], given.kw_defaults, strict=True)
 
 
-def _plain(default: ast.expr | None, nodes: Sequence[ast.AST]) -> ast.expr | None:
-    """A default without the `field` around it, or the value of the module's constant that it names."""
-    match default:
-        case ast.Call(ast.Name("field") | ast.Attribute(_, "field"), [], options):
-            return _plain(
-                next((it.value for it in options if str(it.arg).startswith("default")), None), nodes
-            )
-        case ast.Lambda(_, body):
-            return _plain(body, nodes)
-        case ast.Name("list"):
-            return ast.List([], ast.Load())
-        case ast.Name(name):
-            lines = (line for it in nodes if isinstance(it, ast.Module) for line in it.body)
-            values = {ast.dump(it): it for line in lines if (it := _assigned(line, name))}
-            return next(iter(values.values())) if len(values) == 1 else None
-    return default
-
-
-def _assigned(line: ast.stmt, name: str) -> ast.expr | None:
-    match line:
-        case ast.Assign([ast.Name(own)], value) | ast.AnnAssign(ast.Name(own), _, value) if own == name:
-            return value
-    return None
-
-
-def _nodes(code: str) -> list[ast.AST]:
+def nodes_of(code: str) -> list[ast.AST]:
     try:
         return list(ast.walk(ast.parse(code)))
     except SyntaxError:

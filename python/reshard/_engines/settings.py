@@ -7,7 +7,8 @@ import copy
 import fnmatch
 import json
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -19,11 +20,13 @@ from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
 from reshard.torch._adapters import BASE_CONFIG
+from reshard.torch._own_defaults import OWN_DEFAULTS
 from reshard.torch._pretrained import CONFIG
 
-from .fallbacks import OWN_CODE, Fallbacks
+from .fallbacks import Fallbacks
 from .fingerprint import fingerprint_of
 from .forms import folder_of
+from .own_code import CODE, OwnCode
 
 #: An update may be waiting for the thread that looks ahead.
 LOOK_AHEAD_S = 2.0
@@ -59,15 +62,17 @@ class Settings:
     def __init__(self, live: Any, checkpoint: str, revision: str | None) -> None:
         self._live = live
         self._saved: dict[str, Any] | None = None
-        self._own_code: list[str] = []
+        self._own_code = OwnCode({})
         # A later export may replace these files. Some formats of checkpoint have none.
         with contextlib.suppress(OSError, ValueError):
             folder = folder_of(checkpoint, revision)
             self._saved = _parsed((folder / CONFIG).read_bytes())
-            self._own_code = [it.read_text("utf-8") for kind in OWN_CODE for it in folder.glob(kind)]
+            self._own_code = OwnCode.among(
+                {it.name: it.read_bytes() for it in folder.glob(CODE)}, self._saved
+            )
         #: The last version that has passed, and its config and code.
         self._passed: tuple[str, int, str] | None = None
-        self._passed_files: list[bytes] = []
+        self._passed_files: dict[str, bytes] = {}
 
     def has_passed(self, model: str, info: reshard.Info) -> bool:
         """Whether `check` has nothing left to do. It never waits."""
@@ -78,7 +83,7 @@ class Settings:
         if self.has_passed(model, info):
             return
         sizes: dict[str, int] = getattr(info.tensors, "file_sizes", {})
-        code = (it for kind in OWN_CODE for it in fnmatch.filter(sizes, FILE_PREFIX + kind))
+        code = (it for kind in (CODE, OWN_DEFAULTS) for it in fnmatch.filter(sizes, FILE_PREFIX + kind))
         names = [FILE_PREFIX + CONFIG, *code]
         files = [reshard.Shard(it, np.empty(sizes[it], np.uint8)) for it in names]
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
@@ -88,8 +93,9 @@ class Settings:
             reader.stage(info.version, lease=True, timeout=deadline.left()) as staged,
         ):
             staged.apply(deadline.left())
-        if (contents := [it.array.tobytes() for it in files]) != self._passed_files:
-            self._compare(contents[0], info.version, [it.decode(errors="replace") for it in contents[1:]])
+        contents = {it.name.removeprefix(FILE_PREFIX): it.array.tobytes() for it in files}
+        if contents != self._passed_files:
+            self._compare(contents[CONFIG], info.version, contents)
         self._passed, self._passed_files = (model, info.version, fingerprint_of(info)), contents
 
     def look_ahead(self, store: reshard.Store, model: str, info: reshard.Info) -> None:
@@ -101,17 +107,19 @@ class Settings:
         """Refuse an adapter whose base model had this config, if that computes otherwise."""
         self._refuse_others(contents, BASE_CONFIG, f"adapter {path}", "train it on the engine's base model")
 
-    def _compare(self, contents: bytes, version: int, code: Sequence[str] = ()) -> None:
-        """`code` is the model's own, if the version has that."""
+    def _compare(self, contents: bytes, version: int, files: Mapping[str, bytes] | None = None) -> None:
+        """`files` have the model's own code, if the version has that."""
         self._refuse_others(
-            contents, CONFIG, f"version {version}", "start the engine from this version's export", code
+            contents, CONFIG, f"version {version}", "start the engine from this version's export", files
         )
 
     def _refuse_others(
-        self, contents: bytes, file: str, owner: str, advice: str, code: Sequence[str] = ()
+        self, contents: bytes, file: str, owner: str, advice: str, files: Mapping[str, bytes] | None = None
     ) -> None:
         try:
-            difference = next(self._differences(_parsed(contents), code), None)
+            code = _own_code(files or {}, given := _parsed(contents))
+            difference = next(self._differences(given, code.beside(self._own_code)), None)
+            stranger = next(code.strangers(given, self._own_code, self._saved or {}, vars(self._live)), None)
         except Exception as error:
             # Each class of config has checks of its own.
             raise reshard.InvalidArgument(f"the engine can't read {file} of {owner}: {error!r}") from error
@@ -121,15 +129,19 @@ class Settings:
                 f"{owner} is of another model: its {file} has {name}={theirs!r}, and the engine's has "
                 f"{ours!r}; {advice}"
             )
+        if stranger is not None:
+            raise reshard.InvalidArgument(
+                f"{owner} is of another model: it computes with its own {stranger}, and the engine's "
+                f"checkpoint doesn't have that code; {advice}"
+            )
 
-    def _differences(
-        self, given: dict[str, Any], given_code: Sequence[str]
-    ) -> Iterator[tuple[str, object, object]]:
+    def _differences(self, given: dict[str, Any], code: OwnCode) -> Iterator[tuple[str, object, object]]:
         if "model_type" not in given:
             return
         live, saved = self._live, self._saved or self._live.to_dict()
         # Either side may be only the other's language model.
         if _kind(given) not in (live.model_type, _kind(saved)):
+            code = code.within("text_config") if given.get("text_config") else code
             given, live = given.get("text_config") or given, live.get_text_config()
             saved = saved.get("text_config") or (saved if live is self._live else live.to_dict())
         if _kind(given) not in (live.model_type, _kind(saved)):
@@ -138,8 +150,10 @@ class Settings:
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
         theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
         others = _flat(live.to_dict()), _after_a_trainer(saved, type(live))
-        either, code = first | theirs, Fallbacks(given, [*self._own_code, *given_code])
-        lone = {name for name in theirs.keys() ^ first.keys() if _counts_alone(name, either, code)}
+        either, fallbacks = first | theirs, Fallbacks(given)
+        lone = {
+            it for it in theirs.keys() ^ first.keys() if _counts_alone(it, either, theirs, fallbacks, code)
+        }
         for name in sorted(theirs.keys() & first.keys() | lone):
             if theirs.get(name) not in (first.get(name), *(it[name] for it in others if name in it)):
                 yield name, theirs.get(name), first.get(name)
@@ -148,6 +162,11 @@ class Settings:
 def _parsed(contents: bytes) -> Any:
     """transformers writes a float that JSON lacks, such as infinity, as an object."""
     return json.loads(contents, object_hook=lambda it: float(it["__float__"]) if "__float__" in it else it)
+
+
+def _own_code(files: Mapping[str, bytes], config: Mapping[str, Any]) -> OwnCode:
+    code = OwnCode.among(files, config)
+    return replace(code, defaults=_flat(_parsed(files[OWN_DEFAULTS]))) if OWN_DEFAULTS in files else code
 
 
 def _after_a_trainer(saved: dict[str, Any], engines_class: Any) -> dict[str, object]:
@@ -165,9 +184,15 @@ def _kind(settings: Mapping[str, Any]) -> object:
     return settings.get("model_type")
 
 
-def _counts_alone(name: str, settings: Mapping[str, object], code: Fallbacks) -> bool:
+def _counts_alone(
+    name: str, settings: Mapping[str, object], given: Container[str], fallbacks: Fallbacks, code: OwnCode
+) -> bool:
     """Whether a model computes otherwise with this setting than without. Its class has no default for it."""
-    return bool(OPTIONAL_FOR_ROPE.search(name)) or not code.is_like_none(name, settings)
+    if OPTIONAL_FOR_ROPE.search(name):
+        return True
+    if (is_like_none := fallbacks.is_like_none(name, settings)) is not None:
+        return not is_like_none
+    return "rope_parameters." not in name and code.minds(name, settings, is_added=name in given)
 
 
 def _is_unused(name: object, settings: Mapping[Any, Any]) -> bool:

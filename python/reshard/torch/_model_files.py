@@ -13,6 +13,7 @@ from reshard._files import FILE_PREFIX, file_shards
 
 from ._adapters import ONE_CONFIG
 from ._base_samples import BASE_SAMPLES, has_left, has_merged_adapter, resampled
+from ._own_defaults import OWN_DEFAULTS
 from ._pretrained import CONFIG, GENERATION_CONFIG
 from ._state import Scan
 
@@ -103,7 +104,7 @@ class ModelFiles:
             files[CONFIG] = json.dumps(config | {"quantization_config": self._quantisation}, indent=2) + "\n"
             if self._stacks:
                 files[STACKS] = json.dumps(self._stacks)
-        for name in self._own.keys() & {CONFIG, GENERATION_CONFIG} - self._given.keys():
+        for name in sorted(self._own.keys() & {CONFIG, GENERATION_CONFIG, OWN_DEFAULTS} - self._given.keys()):
             files[name] = self._padded(name, files[name])
         self.shards = file_shards(files)
 

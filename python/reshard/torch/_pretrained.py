@@ -16,6 +16,7 @@ import torch
 from reshard import InvalidArgument
 
 from ._adapters import BASE_CONFIG, ONE_CONFIG, Adapters
+from ._own_defaults import OWN_DEFAULTS, own_defaults
 from ._tracing import Computes, StandIn, inputs_of
 
 #: What PEFT's files put before a model's keys.
@@ -135,7 +136,10 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
     if _unties(model, adapted):
         for it in (config, config.get_text_config()):
             it.tie_word_embeddings = False
-    files = _own_code(model, config) | {CONFIG: config.to_json_string()}
+    files = (code := _own_code(model, config)) | {CONFIG: config.to_json_string()}
+    if code:
+        # It may grow as far as the config.
+        files[OWN_DEFAULTS] = own_defaults(config).ljust(len(files[CONFIG]))
     if model.can_generate():
         generation = copy.copy(model.generation_config)
         # Saving drops this setting, and loading refuses a file that has it.

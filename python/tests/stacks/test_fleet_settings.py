@@ -128,10 +128,11 @@ def test_the_code_that_a_version_brings_is_searched_too(store, model, tmp_path):
         ("def __init__(self, *, gain=1): self.gain = gain", [3]),
         ("def __init__(self, **kwargs): self.gain = kwargs.pop('gain', 1)", [3]),
         ("pass", [1, 3]),
-        ("def __init__(self, size=1): self.gain = size * 3", []),
+        ("def __init__(self, size=1): self.gain = size * 3", [1, 3]),
+        ("gain: float = float('inf')", [1, 3]),
     ],
 )
-def test_a_setting_that_it_reads_plainly_falls_back_on_its_class(store, model, tmp_path, body, refused):
+def test_an_imported_setting_falls_back_on_what_its_class_declares(store, model, tmp_path, body, refused):
     (live := transformers.LlamaConfig()).save_pretrained(tmp_path)
     settings = Settings(live, str(tmp_path), None)
     code = {"modeling_own.py": "x *= self.config.gain", "configuration_own.py": f"class OwnConfig:\n {body}"}
@@ -140,53 +141,6 @@ def test_a_setting_that_it_reads_plainly_falls_back_on_its_class(store, model, t
         Publisher(store, model, {"weight": torch.ones(1)}, files=files).publish().wait()
         with pytest.raises(reshard.InvalidArgument, match="gain=") if gain in refused else nullcontext():
             settings.check(store, model, store.info(model), None)
-
-
-def check_own(store, model, tmp_path, body, read="gain", **given):
-    """A plain Llama's engine checks a version that has its own classes."""
-    (live := transformers.LlamaConfig()).save_pretrained(tmp_path)
-    files = {
-        "config.json": transformers.LlamaConfig(**given).to_json_string(),
-        "configuration_own.py": f"GAIN = 2\nclass OwnConfig:\n {body}",
-        "modeling_own.py": f"x *= self.config.{read}",
-    }
-    Publisher(store, model, {"weight": torch.ones(1)}, files=files).publish().wait()
-    Settings(live, str(tmp_path), None).check(store, model, store.info(model), None)
-
-
-@pytest.mark.parametrize(
-    ("default", "value"),
-    [
-        ("float('inf')", float("inf")),
-        ("math.inf", float("inf")),
-        ("GAIN", 2),
-        ("field(default=GAIN)", 2),
-        ("field(default_factory=lambda: [1, 2])", [1, 2]),
-        ("dataclasses.field(default_factory=list)", []),
-        pytest.param(
-            "max(1, 2)", 2, marks=known_bug("computed-default-of-own-code-is-refused", certain=True)
-        ),
-    ],
-)
-def test_a_default_need_not_be_a_literal(store, model, tmp_path, default, value):
-    with pytest.raises(reshard.InvalidArgument, match="gain=3"):
-        check_own(store, model, tmp_path, f"gain: Any = {default}", gain=3)
-    check_own(store, model, tmp_path, f"gain: Any = {default}", gain=value)
-
-
-@known_bug("settings-of-own-code", certain=True)
-@pytest.mark.parametrize(
-    ("line", "read", "given"),
-    [
-        ("self.width = width; self.gain = 1 / width", "gain", {"width": 0.5, "gain": 2}),
-        ("self.head = head or {'gain': 1}", "head['gain']", {"head": {"gain": 2}}),
-        ("self.gain = kwargs.pop('gain') if 'gain' in kwargs else 1", "gain", {"gain": 2}),
-    ],
-)
-def test_a_setting_counts_however_the_versions_code_reads_it(store, model, tmp_path, line, read, given):
-    body = f"def __init__(self, width=1, head=None, **kwargs): {line}"
-    with pytest.raises(reshard.InvalidArgument, match="of another model"):
-        check_own(store, model, tmp_path, body, read, **given)
 
 
 @known_bug("engine-serves-a-config-that-only-the-version-has", certain=True)

@@ -1,0 +1,104 @@
+"""The code that comes with a model's files. An engine reads it, and never runs what a version brings."""
+
+from __future__ import annotations
+
+import ast
+import functools
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, replace
+from typing import Any
+
+from .fallbacks import declares, falls_back_on, nodes_of
+
+CODE = "*.py"
+OF_CONFIG, OF_MODEL = "configuration", "modeling"
+
+
+@dataclass(frozen=True)
+class OwnCode:
+    #: Their text, by name.
+    files: Mapping[str, str]
+    #: By dotted names, the settings that the trainer's class of config fills in, if the trainer has said.
+    defaults: Mapping[str, object] | None = None
+
+    @staticmethod
+    def among(files: Mapping[str, bytes], config: Mapping[str, Any]) -> OwnCode:
+        """A checkpoint may also have scripts, which its classes don't import."""
+        usual = (it for it in files if it.startswith((OF_CONFIG, OF_MODEL)) and it.endswith(".py"))
+        wanted, found = [*usual, *map(_file_of, _classes(config))], {}
+        for name in wanted:
+            if name in files and name not in found:
+                found[name] = files[name].decode(errors="replace")
+                wanted += map(_file_of, re.findall(r"from +\.(?: +import +)?(\w+)", found[name]))
+        return OwnCode(found)
+
+    def beside(self, other: OwnCode) -> OwnCode:
+        return replace(self, files={**other.files, **self.files})
+
+    def within(self, part: str) -> OwnCode:
+        """For the settings of one part of the model."""
+        paths = ((name.partition("."), it) for name, it in (self.defaults or {}).items())
+        inner = {name: it for (outer, _, name), it in paths if outer == part}
+        return self if self.defaults is None else replace(self, defaults=inner)
+
+    def strangers(self, config: Mapping[str, Any], ours: OwnCode, *our_configs: Any) -> Iterator[str]:
+        """The classes and files that the engine's checkpoint lacks. Its host may have none of the files."""
+        known = {name for it in our_configs for name in _classes(it)}
+        if classes := [it for it in _classes(config) if _file_of(it) in self.files]:
+            yield from (it for it in classes if it not in known)
+            yield from (name for name, it in self.files.items() if ours.files.get(name, it) != it)
+
+    def minds(self, name: str, settings: Mapping[str, object], *, is_added: bool) -> bool:
+        """Whether the code may compute otherwise for a setting that a version has added, or has dropped."""
+        configs = [it for file, it in self.files.items() if file.startswith(OF_CONFIG)]
+        models = [it for file, it in self.files.items() if not file.startswith(OF_CONFIG)]
+        # A class of config may take a setting in, and keep it under another name, which is compared.
+        if not (is_added and _spell(configs, name)) and (
+            not _spell(models, name) or any(falls_back_on(it, name, settings) for it in models)
+        ):
+            return False
+        if not is_added:
+            return True
+        if not _spell(configs, name) and _is_written(models, name.rpartition(".")[2]):
+            return False
+        if self.defaults is None:
+            return not any(declares(it, name, settings) for it in self.files.values())
+        return name not in self.defaults or self.defaults[name] != settings[name]
+
+
+def _spell(codes: Iterable[str], name: str) -> bool:
+    """However code reads a setting, it spells its name, or that of a dict which has it."""
+    *outer, own = name.split(".")
+    names = {own, *(it for it in outer if not it.endswith("config"))}
+    return any(names & _words(it) for it in codes)
+
+
+@functools.cache
+def _words(code: str) -> set[str]:
+    words = set()
+    for node in nodes_of(code):
+        match node:
+            case (
+                ast.Attribute(_, word)
+                | ast.Constant(str(word))
+                | ast.arg(word)
+                | ast.AnnAssign(ast.Name(word))
+            ):
+                words.add(word)
+    return words
+
+
+def _is_written(codes: Iterable[str], name: str) -> bool:
+    """Whether the model puts a setting into its config. To ask if it is there already, it would quote it."""
+    code, word = "\n".join(codes), re.escape(name)
+    return bool(re.search(rf"config\.{word} *=[^=]", code)) and not re.search(f"[\"']{word}[\"']", code)
+
+
+def _classes(config: Mapping[str, Any]) -> list[str]:
+    """One from another repository is called "team/repository--module.Class"."""
+    return [it.rpartition("--")[2] for it in (config.get("auto_map") or {}).values() if isinstance(it, str)]
+
+
+def _file_of(name: str) -> str:
+    return f"{name.partition('.')[0]}.py"

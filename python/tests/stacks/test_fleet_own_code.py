@@ -1,0 +1,153 @@
+"""An engine never runs a version's own code, and must not take a version for which that matters."""
+
+import json
+import shutil
+import sys
+
+import pytest
+import transformers
+
+import reshard
+from reshard._engines.settings import Settings
+from reshard.torch import Publisher
+
+from .models import llama
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+CONFIG = """from dataclasses import field
+from math import e
+from transformers import LlamaConfig
+class OwnConfig(LlamaConfig):
+    {}
+"""
+MODEL = """from transformers import LlamaForCausalLM
+from .configuration_own import OwnConfig
+from .scaling import scaled
+class Own(LlamaForCausalLM):
+    config_class = OwnConfig
+    def __init__(self, config):
+        # A step of the model has a label.
+        config.heads_size = config.hidden_size
+        super().__init__(config)
+    def forward(self, *arguments, **keywords):
+        return scaled(super().forward(*arguments, **keywords), self.config)
+"""
+SCALING = "def scaled(result, config):\n    result.logits *= {}\n    return result\n"
+CLASSES = {"AutoConfig": "configuration_own.OwnConfig", "AutoModelForCausalLM": "modeling_own.Own"}
+INIT = "def __init__(self, {}**kwargs):\n        {}\n        super().__init__(**kwargs)".format
+
+
+@pytest.fixture
+def checkpoint(tmp_path, monkeypatch):
+    """It makes one whose config has none of its own class's settings."""
+    monkeypatch.setattr(transformers.dynamic_module_utils, "HF_MODULES_CACHE", str(tmp_path / "modules"))
+    monkeypatch.syspath_prepend(tmp_path / "modules")
+
+    def make(body="pass", factor="1"):
+        (plain := llama(0)).config.auto_map = CLASSES
+        plain.save_pretrained(folder := tmp_path / tmp_path.name)
+        (folder / "configuration_own.py").write_text(CONFIG.format(body))
+        (folder / "modeling_own.py").write_text(MODEL)
+        (folder / "scaling.py").write_text(SCALING.format(factor))
+        (folder / "train.py").write_text("print(config.step)")
+        return folder
+
+    yield make
+    # The package would go on looking in this test's folder.
+    sys.modules.pop("transformers_modules", None)
+
+
+def engine_of(folder, *, runs_it=False):
+    return Settings(
+        transformers.AutoConfig.from_pretrained(folder, trust_remote_code=runs_it), str(folder), None
+    )
+
+
+def trainer_of(folder, **changes):
+    config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=True)
+    config = type(config).from_dict(json.loads((folder / "config.json").read_text()) | changes)
+    return transformers.AutoModelForCausalLM.from_pretrained(folder, config=config, trust_remote_code=True)
+
+
+def check(engine, store, model, trainer):
+    Publisher(store, model, trainer, names="checkpoint").publish().wait()
+    engine.check(store, model, store.info(model), None)
+
+
+@pytest.mark.parametrize(
+    ("body", "factor", "change"),
+    [
+        (INIT("gain=1, ", "self.gain = gain"), "config.gain", {"gain": 3}),
+        (INIT("width=1, ", "self.width, self.gain = width, 1 / width"), "config.gain", {"width": 0.5}),
+        (INIT("width=1, ", "self.gain = 1 / width"), "config.gain", {"width": 0.5}),
+        (
+            INIT("head=None, ", "self.head = head or {'gain': 1}"),
+            "config.head['gain']",
+            {"head": {"gain": 2}},
+        ),
+        (
+            INIT("head=(), ", "self.head = dict(a=1, b=1) | dict(head)"),
+            "max(config.head.values())",
+            {"head": {"b": 2}},
+        ),
+        (INIT("", "self.gain = kwargs.pop('gain') if 'gain' in kwargs else 1"), "config.gain", {"gain": 2}),
+        (INIT("gain=max(0, 1), ", "self.gain = gain"), "config.gain", {"gain": 2}),
+        (INIT("gain=e / e, ", "self.gain = gain"), "getattr(config, 'gain', 2)", {"gain": 2}),
+        (INIT("cap=float('inf'), ", "self.cap = cap"), "min(1, config.cap)", {"cap": 0.5}),
+        ("gains: list = field(default_factory=lambda: [1, 1])", "config.gains[0]", {"gains": [2, 1]}),
+        ("pass", "config.to_dict().get('gain', 1)", {"gain": 2}),
+    ],
+)
+def test_a_setting_counts_unless_it_is_at_its_classs_default(store, model, checkpoint, body, factor, change):
+    folder = checkpoint(body, factor)
+    for engine in (engine_of(folder), engine_of(folder, runs_it=True)):
+        check(engine, store, model, trainer_of(folder, step=7, label="ours"))
+        with pytest.raises(reshard.InvalidArgument, match=r"of another model.*config\.json has"):
+            check(engine, store, model, trainer_of(folder, **change))
+
+
+def test_so_does_one_that_the_trainer_changes_or_drops_between_two_publishes(store, model, checkpoint):
+    folder = checkpoint(INIT("gain=1, ", "self.gain = gain"), "config.gain * vars(config).get('boost', 1)")
+    (folder / "config.json").write_text(
+        json.dumps(json.loads((folder / "config.json").read_text()) | {"boost": 2})
+    )
+    engine, publisher = (
+        engine_of(folder),
+        Publisher(store, model, trainer := trainer_of(folder), names="checkpoint"),
+    )
+
+    def publish():
+        engine.check(store, model, store.info(model, publisher.publish().wait()), None)
+
+    trainer.config.gain = 3
+    with pytest.raises(reshard.InvalidArgument, match="gain=3"):
+        publish()
+    trainer.config.gain = 1
+    publish()
+    del trainer.config.boost
+    with pytest.raises(reshard.InvalidArgument, match="boost=None"):
+        publish()
+
+
+def test_the_engines_checkpoint_must_have_the_versions_code(store, model, checkpoint, tmp_path):
+    trainer = trainer_of(folder := checkpoint(INIT("gain=3, ", "self.gain = gain"), "config.gain"))
+    llama(0).save_pretrained(plain := tmp_path / "plain")
+    with pytest.raises(
+        reshard.InvalidArgument, match=r"of another model.*its own configuration_own\.OwnConfig"
+    ):
+        check(engine_of(plain), store, model, trainer)
+
+    # An engine with built-in code takes no code from the hub.
+    shutil.copy(folder / "config.json", plain)
+    check(engine_of(plain), store, model, trainer)
+
+    (folder / "scaling.py").write_text(SCALING.format(1))
+    with pytest.raises(reshard.InvalidArgument, match=r"of another model.*its own scaling\.py"):
+        check(engine_of(folder), store, model, trainer)
+
+
+def test_a_trainer_may_use_built_in_code_for_the_engines_checkpoint(store, model, checkpoint):
+    folder = checkpoint(INIT("gain=max(0, 1), ", "self.gain = gain"), "config.gain")
+    for engine in (engine_of(folder), engine_of(folder, runs_it=True)):
+        check(engine, store, model, transformers.LlamaForCausalLM.from_pretrained(folder))
