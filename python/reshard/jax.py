@@ -113,7 +113,7 @@ class Subscriber(Closing):
         with self._calls.call(timeout) as call:
             # Workers may have one name, so the list tells them apart by a number.
             notes = call.agree(lambda: (model, store._reader_name(name), secrets.randbits(64)))
-            peers = [process for process, note in enumerate(notes) if note[0] == model]
+            self._peers = peers = [process for process, note in enumerate(notes) if note[0] == model]
             call.agree(lambda: prepare(peers.index(jax.process_index()), *notes[peers[0]][1:]), final=True)
 
     @property
@@ -131,7 +131,7 @@ class Subscriber(Closing):
     ) -> tuple[int, Any]:
         """Return a version's number and a new tree. It takes the arguments of `Reader.fetch`.
 
-        All processes get the same version, or else all raise.
+        The processes that read one model get the same version, or else all processes raise.
         """
         found: list[Staged] = []
         arrays: list[jax.Array] = []
@@ -161,7 +161,8 @@ class Subscriber(Closing):
             arrays.extend(it.block_until_ready() for it in [leaf.upload() for leaf in self._leaves])
 
         with ExitStack() as held, self._calls.call(timeout) as call:
-            number = max(call.agree(stage))
+            numbers = call.agree(stage)
+            number = max(numbers[it] for it in self._peers)
             # Whoever found that version holds it until the others have it too.
             call.agree(make_tree, final=True)
         if self._listing is not None:

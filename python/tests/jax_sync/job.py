@@ -129,12 +129,13 @@ with pytest.raises(reshard.Timeout):
 assert [it.name for it in store.readers(model) if it.name.startswith("process")] == ["process 0"]
 
 # A process that has a model to itself is that model's whole reader.
-store.writer(part := f"{model}-{process}", [reshard.Shard("w", np.ones(8, np.float32))]).publish().wait()
+with store.writer(part := f"{model}-{process}", [reshard.Shard("w", np.ones(8, np.float32))]) as writer:
+    store.pin(part, [writer.publish().wait() for _ in range(2)][process], "live")
 with Subscriber(
     store, part, {"w": jax.device_put(np.zeros(8, np.float32), jax.local_devices()[0])}, name=part
 ) as own:
-    own.fetch()
-    assert store.wait_applied(part, 1, names=[part], timeout=60)
+    assert own.fetch("live")[0] == process + 1
+    assert store.wait_applied(part, process + 1, names=[part], timeout=60)
 
 for like, message in (
     ({"a": 1.5}, "'a' is a float"),
