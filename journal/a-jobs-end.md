@@ -31,7 +31,8 @@ leaves its folders, each with a `job.env` from which the node starts again.
 | Who ends a job whose first host is lost? | Slurm, without `--no-kill` | Not built: the loss of any host would end the job. |
 | | The first host that Slurm still lists | Built, and undone: it deleted a live job's versions [with `--batch`](bugs/live-job-is-taken-over.md), and [when only slurmd had died](bugs/slurmd-crash-ends-a-live-job.md). |
 | | The user, or the time limit | Built next. The job kept its hosts, and archived nothing more. |
-| | A host that listens for the script, and only archives and cancels | Chosen. No other host can tell that the command has ended, so [none deletes anything](bugs/slurm-job-hangs-after-losing-its-first-host.md). |
+| | One host that listens for the script, and only archives and cancels | Built. It could be lost with the first, and a shutdown of the first killed its step. |
+| | Every other host listens, in a step that has no `srun` | Chosen. No other host can tell that the command has ended, so [none deletes anything](bugs/slurm-job-hangs-after-losing-its-first-host.md). |
 
 A node at first got SIGINT for its clean stop. Under Ray it never stopped, since it had inherited a worker's mask of signals, and under Slurm a warning by SIGINT stopped it. Now the end of its own input does.
 
@@ -39,4 +40,4 @@ The script at first answered signals inside its traps. Cancelled jobs then hung 
 
 ## Cost
 
-A folder that stays has the job's key, in a file of mode 600, and somebody must delete it. Slurm's first host runs one `srun` for each host. That has run with four hosts at most.
+A folder that stays has the job's key, in a file of mode 600, and somebody must delete it. Slurm's first host runs one `srun` and one `sattach` for each host. That has run with 15 hosts at most.

@@ -42,27 +42,28 @@ run_host() {
     done
 }
 
-# Slurm lets a job run on without this script's host. So another host listens for the script, and cancels the job if
+# Slurm lets a job run on without this script's host. So every other host listens for the script, and cancels the job if
 # the script is silent and Slurm has given up its host too. It archives what it can, but deletes nothing.
 stand_by() {
-    local scripts_host=$1 hosts=("${@:2}") line is_lost newest has_tried=''
+    local scripts_host=$1 index=$2 line is_lost patience=10 has_tried=''
     while true; do
-        if read -rt 10 line; then
+        if read -rt "$patience" line; then
             [[ $line != end ]] || return
-            export RESHARD_URL=$line
-            has_tried=''
+            RESHARD_URL=$line patience=10 has_tried=''
             continue
         fi
-        (($? > 128)) || sleep 10
+        (($? > 128)) || sleep "$patience"
+        # All of a large job's hosts would otherwise keep asking Slurm at once.
+        patience=$((10 + index))
         is_down "$scripts_host" && is_lost=yes || is_lost=''
-        ! is_over || return
-        # If only this step has died, the script has started another.
-        newest=$(squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' |
-            sed -n "s/^$job_id\.\([0-9]*\) reshard-standby$/\1/p" | sort -n | tail -n 1) || continue
-        ((newest <= SLURM_STEP_ID)) || return
+        # Slurm may be unable to end this step on a host that it has given up.
+        ! is_over && ! is_down "$SLURMD_NODENAME" || return
+        [[ -n $is_lost || -n $RESHARD_URL && -z $has_tried ]] || continue
+        # A shutdown of the script's host kills all nodes. One that still runs keeps this one out.
+        if [[ -n $RESHARD_URL ]]; then reshard job node --index "$index" --again </dev/null & fi
         if [[ -n $is_lost ]]; then
             give_up "$scripts_host"
-        elif [[ -n ${RESHARD_URL-} && -z $has_tried ]]; then
+        else
             # If that host is rebooting, Slurm will end the job by itself.
             archive_without_script </dev/null &
             has_tried=yes
@@ -84,11 +85,7 @@ is_down() {
 }
 
 archive_without_script() {
-    local index deadline=$((SECONDS + 60))
-    # A shutdown of the script's host kills all nodes. One that still runs keeps this one out.
-    for index in "${!hosts[@]}"; do
-        on_host "${hosts[index]}" reshard job node --index "$index" --again </dev/null &>/dev/null &
-    done
+    local deadline=$((SECONDS + 60))
     until reshard status &>/dev/null; do
         # The hosts that are left may be too few to elect a leader.
         ((SECONDS < deadline)) || { echo "Too few nodes answer to archive anything." && return; }
@@ -102,9 +99,10 @@ give_up() {
     # The job's output went through the lost host.
     log=$(scontrol show job "$job_id" | sed -n 's/^ *StdErr=//p')
     [[ ! -w $log ]] || exec &>>"$log"
-    echo "The job has lost its script's host, $1, and will be cancelled. Its folders stay in ${RESHARD_JOB_DIR:-/var/tmp}."
-    [[ -z ${RESHARD_URL-} ]] || archive_without_script
-    is_over || scancel "$job_id"
+    echo "The job has lost its script's host, $1, and will be cancelled. The folder on $SLURMD_NODENAME stays in ${RESHARD_JOB_DIR:-/var/tmp}."
+    [[ -z $RESHARD_URL ]] || archive_without_script </dev/null
+    # The script may have been heard again meanwhile.
+    read -rt 1 || is_over || scancel "$job_id"
 }
 
 # Prints a line every 2 s, which is the URL once the command has started.
@@ -116,31 +114,66 @@ beat() {
     echo end
 }
 
-# The last host is the least likely to share this one's rack. If its step dies, the one before it is next.
+# Starts a host's listener, and sets `step`. A shutdown of this host kills every step that has an srun here. So this
+# step's srun gets SIGKILL, which it can't pass on, and the listener lasts until it ends or the job does.
+start_listener() {
+    local said=$pipes/step$1 group
+    # shellcheck disable=SC2016
+    local listener='trap "" $0 PIPE {34..64}
+        echo "$SLURM_STEP_ID"
+        stand_by "$@" &>/dev/null
+        [[ -z $(jobs -p) ]] || kill -KILL 0'
+    : >"$said"
+    set -m
+    (
+        beat | RESHARD_URL=$(<"$pipes/url") on_host "${hosts[$1]}" --job-name=reshard-standby --mpi=none \
+            bash -c "$listener" "${warnings[*]}" "$SLURMD_NODENAME" "$1" >"$said"
+    ) &
+    group=$!
+    set +m
+    disown
+    while [[ ! -s $said ]] && kill -0 -- "-$group" 2>/dev/null; do sleep 0.2; done
+    # srun has a child that would kill the step if it outlived srun.
+    kill -STOP -- "-$group" 2>/dev/null && kill -KILL -- "-$group"
+    step=$(awk '{ print $NF }' "$said")
+}
+
+# Unlike srun, sattach leaves the step alone when it is killed.
+talk_to_listener() {
+    local line link tries
+    exec {line}> >(exec sattach "$SLURM_JOB_ID.$step" &>/dev/null)
+    link=$!
+    beat >&"$line"
+    # A host that is lost never answers.
+    for ((tries = 0; tries < 25; tries++)); do kill -0 "$link" && sleep 0.2; done
+    # It would pass on the end of its input, and the listener would never hear another line.
+    kill -KILL "$link"
+    wait "$link"
+    exec {line}>&-
+} 2>/dev/null
+
 run_standby() {
-    local index period=1
-    export -f on_host ask_slurm is_over is_down archive_without_script stand_by give_up
+    local step='' steps pause=0
+    [[ ${hosts[$1]} != "$SLURMD_NODENAME" ]] || return
+    trap : PIPE
+    export -f ask_slurm is_over is_down archive_without_script stand_by give_up
     # Slurm's variables for these may be those of the job that has submitted this one.
     until job_id=$(ask_slurm JobArrayID) && job_run=$(ask_slurm RestartCnt); do
         [[ ! -e $pipes/ended ]] && kill -0 $$ && sleep 1 || return
     done
     export job_id job_run
-    # The listener is an orphan, since a shutdown of this host kills every step. It must hold none of the step's own
-    # streams, or Slurm would drain its host for a step that can't be killed.
-    # shellcheck disable=SC2016
-    local step='trap "" $0 PIPE {34..64}
-        cat | setsid --fork bash -o pipefail -c "stand_by $*; kill -KILL 0" &>/dev/null'
-    while true; do
-        SECONDS=0
-        for ((index = ${#hosts[@]} - 1; index >= 0; index--)); do
-            [[ ! -e $pipes/ended ]] && kill -0 $$ || return
-            [[ ${hosts[index]} == "$SLURMD_NODENAME" ]] || is_down "${hosts[index]}" ||
-                beat | on_host "${hosts[index]}" --job-name=reshard-standby \
-                    bash -c "$step" "${warnings[*]}" "$SLURMD_NODENAME" "${hosts[@]}"
-        done
-        # A job may have only so many steps. If they keep dying, they slow down to one a minute at most.
-        while ((SECONDS < period)) && [[ ! -e $pipes/ended ]] && kill -0 $$; do read -rt 1; done
-        period=$((period < 60 * (${#hosts[@]} - 1) ? 2 * period : period))
+    while [[ ! -e $pipes/ended ]] && kill -0 $$ && ! is_down "${hosts[$1]}"; do
+        if [[ -n $step ]] && steps=$(squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format=%i); then
+            grep -qFx "$job_id.$step" <<<"$steps" || step=''
+        fi
+        if [[ -z $step ]]; then
+            # A job may have only so many steps.
+            read -rt "$pause"
+            pause=$((pause < 300 ? 2 * pause + 1 : pause))
+            [[ -e $pipes/ended ]] || start_listener "$1"
+        fi
+        [[ -z $step ]] || talk_to_listener
+        [[ -e $pipes/ended ]] || read -rt 1
     done
 }
 
@@ -162,7 +195,7 @@ start_apart() {
 
 tell_hosts() {
     local pipe
-    for pipe in "$pipes"/*.pipe; do
+    for pipe in "$pipes/${2-}"*.pipe; do
         [[ ! -p $pipe ]] || echo "$1" 1<>"$pipe"
     done
 }
@@ -225,12 +258,16 @@ main() {
     RESHARD_URL=$(reshard job url) || exit
     export RESHARD_URL
     unset RESHARD_JOB_SECRET
-    [[ -z ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]] || reshard job resume || exit
+    if [[ -n ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]]; then
+        reshard job resume || exit
+        # A job that the command submits would inherit these, and go back to the same versions.
+        unset RESHARD_JOB_IDS
+    fi
 
     ((${#warned[@]} == 0)) || exit $((128 + $(kill -l "${warned[0]}")))
     verdict=keep
     echo "$RESHARD_URL" >>"$pipes/url"
-    echo 1<>"$pipes/standby.pipe"
+    tell_hosts '' standby
     "$@" &
     command=$!
     set +m
@@ -269,7 +306,9 @@ unset RESHARD_SOCKET RESHARD_URL
 # Each host has a pipe here, from which its node hears `delete` or `keep`. Nothing else ends a node.
 pipes=$(mktemp -d)
 touch "$pipes/url"
-for index in "${!hosts[@]}"; do start_apart "$index" run_host "$index"; done
-start_apart standby run_standby
+for index in "${!hosts[@]}"; do
+    start_apart "$index" run_host "$index"
+    start_apart "standby$index" run_standby "$index"
+done
 # `main` adopts what the command leaves in the background, which Slurm might otherwise never signal.
 exec reshard job adopt "$BASH" -- "${BASH_SOURCE[0]}" --pipes "$pipes" "$@"

@@ -14,16 +14,16 @@ Each `srun` answers SIGTERM by killing its step, and `--no-kill` keeps the job. 
 
 ## Fix
 
-The listener that [ends a job without its script](slurm-job-hangs-after-losing-its-first-host.md) is an orphan, and so outlives its step under `proctrack/linuxproc`. It starts the nodes again on their folders, archives, and cancels the job. At first it kept its step's output open, and Slurm drained the host with "Kill task failed".
+The steps that [end a job without its script](slurm-job-hangs-after-losing-its-first-host.md) have no `srun`. The script kills it with SIGKILL as soon as the step runs, and then writes to the step through `sattach`, whose end leaves a step alone. The listeners start the nodes again on their folders, archive, and cancel the job.
+
+The first fix made the listener an orphan of its step. That holds under `proctrack/linuxproc`, but `proctrack/cgroup` kills a step's orphans, and the job still hung there. At first the orphan also kept its step's output open, and Slurm drained the host with "Kill task failed".
 
 Two voters of three that start again elect no leader without the third. So a job of fewer than five hosts is cancelled after 60 s, with its last versions in its folders.
 
-**What stays open.** `proctrack/cgroup` should kill the listener with its step, and the job would then hang as before. That hasn't been run.
-
 ## Test
 
-`test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_only_slurm_says_so` in `python/tests/schedulers/test_finishing.py`.
+`test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_only_slurm_says_so` in `python/tests/schedulers/test_finishing.py`, which kills the steps' orphans itself. It has also passed under `proctrack/cgroup`, which the tests don't use, since cgroups outlast their namespaces.
 
 ## Cost
 
-The listener may outlive the job by about 10 s, or by the rest of its wait for an upload.
+The script needs `sattach`, which comes with `srun`. A job's end takes about 2 s longer, while Slurm tries to reach the dead `srun`.

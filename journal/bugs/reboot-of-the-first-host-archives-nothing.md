@@ -14,7 +14,7 @@ The shutdown had killed all nodes. The listener started them again only once Slu
 
 ## Fix
 
-It starts them whenever the script falls silent. A node that still runs keeps the new one out.
+Each host's listener starts its node whenever the script falls silent. A node that still runs keeps the new one out.
 
 ## Test
 
@@ -22,4 +22,4 @@ It starts them whenever the script falls silent. A node that still runs keeps th
 
 ## Cost
 
-One step for each host at each silence. If a live script is silent while one of its nodes is down, the listener's node may take that folder, which then stays after the job.
+If a live script is silent while one of its nodes is down, the listener's node may take that folder, which then stays after the job.

@@ -14,7 +14,7 @@ The script tried hosts that were down, and doubled its pause after each.
 
 ## Fix
 
-It skips the hosts that Slurm has taken from the job, and pauses only after it has tried all others. The time that their steps have run counts towards the pause.
+At first it skipped the hosts that Slurm had taken from the job. Now [every host stands by](slurm-job-hangs-after-losing-its-first-host.md) from the start.
 
 ## Test
 
@@ -22,4 +22,4 @@ It skips the hosts that Slurm has taken from the job, and pauses only after it h
 
 ## Cost
 
-One `squeue` for each host that is tried.
+One more step for each host.

@@ -1,10 +1,10 @@
 """A job deletes its folders only if all that it has saved is archived."""
 
+import contextlib
 import os
 import secrets
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -89,10 +89,32 @@ def test_the_next_job_gets_a_pin_whose_move_had_timed_out():
         assert store.info(MODEL, "best").version == 1
 
 
-def stands_by(host):
-    """Whether a job's URL has reached its listener on this host. The lines before it are empty."""
-    counts = [Path(f"/proc/{it}/io").read_text().split() for it in host.processes("cat")]
-    return any(int(it[it.index("wchar:") + 1]) > 100 for it in counts)
+def bytes_heard(host):
+    """About how many this host's listener has had from its script, since bash reads them one by one."""
+    listeners = host.processes("-c", "HUP INT QUIT USR1 USR2 ALRM TERM XCPU")
+    try:
+        counts = [Path(f"/proc/{it}/io").read_text().split() for it in listeners]
+    except OSError:
+        return 0
+    return sum(int(it[it.index("syscr:") + 1]) for it in counts)
+
+
+def stand_by(*hosts):
+    """Whether their listeners have lost their sruns and have the job's URL. The lines before it are empty."""
+    return all(bytes_heard(it) > 100 for it in hosts) and not processes("--job-name=reshard-standby")
+
+
+def shut_down(first, script, others):
+    """It gives the script no time to answer. Each step ends with its orphans, as under `proctrack/cgroup`."""
+    nodes = [it for host in others for it in host.processes("--advertise")]
+    first.send(signal.SIGSTOP, script)
+    first.send(signal.SIGTERM, "srun")
+    first.send(signal.SIGTERM, "sattach")
+    until("that has killed the nodes", lambda: not set(nodes) & set(processes("--advertise")))
+    for process in [it for host in others for it in host.processes("-c")]:
+        with contextlib.suppress(OSError):
+            if "\nPPid:\t1\n" in Path(f"/proc/{process}/status").read_text():
+                os.kill(process, signal.SIGKILL)
 
 
 def running_jobs():
@@ -116,19 +138,17 @@ def test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_on
         for it, url in zip(["-whost[0-2]", "-whost[3-6] -N4", "-whost[7-11] -N5"], archives, strict=True)
     ]
     until("the jobs have published", lambda: len(list(Path().glob("published?"))) == 3)
-    until("their last hosts stand by", lambda: all(stands_by(hosts[it]) for it in (2, 6, 11)))
+    until("their other hosts stand by", lambda: stand_by(*hosts[1:3], *hosts[4:7], *hosts[8:]))
     hosts[0].send(signal.SIGKILL, "slurmd", "-D")
-    hosts[6].lose_power()
-    call_down("host[0,6]")
+    call_down("host0")
+    # The script must get through to its listeners again, even from a host that is down.
+    hosts[0].send(signal.SIGKILL, "sattach")
 
-    # This shutdown gives the script no time to answer.
-    hosts[7].send(signal.SIGSTOP, script)
-    hosts[7].send(signal.SIGTERM, "srun")
-    until("that has killed the nodes", lambda: not any(host.processes("--advertise") for host in hosts[7:]))
-    hosts[7].lose_power()
-    until("another host stands by for the lost one", lambda: stands_by(hosts[5]))
     hosts[3].lose_power()
-    call_down("host[3,7]")
+    hosts[6].lose_power()
+    shut_down(hosts[7], script, hosts[8:])
+    hosts[7].lose_power()
+    call_down("host[3,6,7]")
 
     until("the jobs without a script have ended", lambda: running_jobs() <= {live})
     assert running_jobs() == {live}
@@ -149,13 +169,13 @@ def test_a_job_without_an_archive_ends_with_its_first_host_but_not_if_only_slurm
     live = slurm.submit("cluster.sbatch", script, "-whost[0-2]")
     slurm.submit("cluster.sbatch", "sleep infinity", "-whost[3-5]")
     until("the job has published", Path("published").exists)
-    until("the last hosts stand by", lambda: stands_by(hosts[2]) and stands_by(hosts[5]))
+    until("the other hosts stand by", lambda: stand_by(*hosts[1:3], *hosts[4:]))
     hosts[0].send(signal.SIGKILL, "slurmd", "-D")
     hosts[3].lose_power()
     call_down("host[0,3]")
-    # Nothing must happen to the live job, so there is no condition for that.
-    quiet_until = time.monotonic() + 15
-    until("the other job has ended", lambda: running_jobs() <= {live} and time.monotonic() > quiet_until)
+    until("the other job has ended", lambda: running_jobs() <= {live})
+    heard = {it: bytes_heard(it) for it in hosts[1:3]}
+    until("the live script is still heard", lambda: all(bytes_heard(it) > heard[it] for it in heard))
     assert running_jobs() == {live}
     assert all(list(hosts[it].root.glob("var/tmp/*/job.env")) for it in (0, 1, 2, 4, 5))
     Path("go").touch()
@@ -165,42 +185,46 @@ def test_a_job_without_an_archive_ends_with_its_first_host_but_not_if_only_slurm
 @needs_slurm
 @isolated
 def test_a_job_is_archived_after_a_lost_rack_and_a_shutdown_that_slurm_has_not_noticed():
-    # With a pause that doubles for each lost host, these ten would outlast `until`.
     slurm = Slurm(15)
     hosts = slurm.hosts
     archive_only_the_last(GATEWAY)
     script = f"{CLIENT} publish 1; touch published; sleep infinity"
     job = slurm.submit("cluster.sbatch", script, "-N15", RESHARD_JOB_STORES="3")
-    until("the job has published", lambda: Path("published").exists() and stands_by(hosts[14]))
+    until("the job has published", lambda: Path("published").exists() and stand_by(*hosts[1:]))
     for host in hosts[5:]:
         host.lose_power()
     call_down("host[5-14]")
-    until("another host stands by", lambda: stands_by(hosts[4]))
     hosts[0].send(signal.SIGSTOP, script)
     hosts[0].send(signal.SIGKILL, "slurmd", "-D")
     # Every voter's address then refuses connections.
     hosts[0].send(signal.SIGTERM, "srun")
+    hosts[0].send(signal.SIGTERM, "sattach")
     hosts[0].send(signal.SIGKILL, "reshard")
     until("the version is archived", lambda: s3.versions(MODEL) == [1])
     assert running_jobs() == {job}
     assert all(list(host.root.glob("var/tmp/*/job.env")) for host in hosts[:5])
 
 
-@known_bug("slurm-job-hangs-after-losing-its-first-host")
 @needs_slurm
 @isolated
 def test_something_ends_a_job_that_loses_its_first_and_last_hosts_at_once():
-    slurm = Slurm()
-    first, _, last = slurm.hosts
-    slurm.submit("cluster.sbatch", "sleep infinity")
-    until("the last host stands by", lambda: stands_by(last))
+    slurm = Slurm(4)
+    first, second, third, last = slurm.hosts
+    slurm.submit("cluster.sbatch", "sleep infinity", "-N4")
+    until("the other hosts stand by", lambda: stand_by(second, third, last))
+    # A listener whose step is killed must come back.
+    steps = dict(it.split() for it in run("squeue", "--steps", "-h", "--format=%j@%N %i").splitlines())
+    for name in "host1", "host2":
+        run("scancel", "--signal=KILL", steps[f"reshard-standby@{name}"])
+    old = set(steps.values())
+    until(
+        "two have started", lambda: len({*run("squeue", "--steps", "-h", "--format=%i").split()} - old) == 2
+    )
+    until("they stand by", lambda: stand_by(second, third))
     first.lose_power()
     last.lose_power()
-    call_down("host[0,2]")
-    deadline = time.monotonic() + 15
-    while running_jobs():
-        assert time.monotonic() < deadline, "the job keeps its other host"
-        time.sleep(0.2)
+    call_down("host[0,3]")
+    until("the job has let its other hosts go", lambda: not running_jobs())
 
 
 @needs_slurm

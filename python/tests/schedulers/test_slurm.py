@@ -1,5 +1,6 @@
 """The jobs of `deploy/slurm`, under a real Slurm with a few hosts."""
 
+import json
 import os
 import signal
 import subprocess
@@ -88,12 +89,15 @@ def test_a_job_brings_a_cluster_that_outlives_a_crash_and_leaves_nothing():
     assert s3.versions(client.MODEL) == [2]
     assert not slurm.leftovers()
 
+    (archived,) = json.loads(run("reshard", "archive", "ls", s3.ARCHIVE, "--json"))
     job = slurm.submit(
         "cluster.sbatch",
-        f"{CLIENT} check 2; {CLIENT} publish 3; touch third; sleep infinity",
+        f"env >variables; {CLIENT} check 2; {CLIENT} publish 3; touch third; sleep infinity",
         RESHARD_JOB_ARCHIVE_EVERY="0",
+        RESHARD_JOB_IDS=archived["id"],
     )
     until("the next job has published", Path("third").exists)
+    assert "RESHARD_JOB_IDS" not in Path("variables").read_text(), "a job that it submits would go back"
     run("scancel", job)
     slurm.finish(job)
     assert s3.versions(client.MODEL) == [2, 3]
