@@ -43,6 +43,21 @@ A claim outlives its caller, so whatever ends or forks the log must deal with it
 A trainer may move a pin in each step while no version can be acknowledged. If each claim kept its version, the disks would fill. Such claims used to be cancelled by the next one, which is the third row above in another form.
 Now a claim only stops keeping its version once a newer one that has been read back has a later claim. If its version is still there when it is acknowledged, it gets the name.
 
+## A claim without a version
+
+At first an overtaken claim went with its version, so [its caller was answered before the pin had moved](bugs/wait-returns-before-its-pin-moves.md).
+
+| Option | Why not, or why |
+|---|---|
+| A deleted version waits while any later one that awaits a rack has a claim | One that was acknowledged long ago would wait again in each outage. |
+| One entry for each pin, with the range of its deleted versions | The same, within the range. And a loss would make every version in it too old to tell. |
+| Keep 256 claims, and refuse to answer for older ones | A trainer that pins each step of a long outage couldn't close, though nothing was lost. |
+| **Keep 256 claims for each pin, and merge the oldest into a range** | Only this was built. A range waits for its last claim. If that fails, its versions are too old to tell. |
+
+Such an *orphan* ends like any claim, when a later call decides on the pin. If no later claim is left, it fails, and its version is lost. A force that diverts the later claims does that too.
+
+A move that is held back still returns once its version is sound. The later move back has then taken its place, unless that fails.
+
 ## Stores that are down
 
 The read-back used to pass over a store that was [down](bugs/pin-returns-while-no-store-has-a-copy.md) or [slow](bugs/pin-ignores-damage-that-a-slow-disk-reports.md), since waiting would let one sick disk stop every rollback. That took the name's move and the call's return for one moment. They are now two:

@@ -15,17 +15,17 @@ An [overtaken claim](../claims-on-pins.md) goes with its version. `awaits_racks`
 
 ## Fix
 
-Open. Two ways were weighed, and neither was built:
+The claim outlives its version, as an [orphan](../claims-on-pins.md#a-claim-without-a-version). The version isn't acknowledged until a later call has decided on the pin.
+If all later claims fail, as when version 3 is lost, version 2 is lost too: it never was in two racks, and the pin stays on 1.
 
-- A deleted version could wait while any later version that awaits racks has a claim. But a version that was acknowledged and deleted long before would then wait again in each outage.
-- The claim could outlive its version, until the one that overtook it is decided. That is exact, and the next thing to try. It needs a bound, since a trainer may pin every step of a long outage.
-
-Nobody has tried what happens if version 3 is then lost. The pin might stay on 1.
+An acknowledged version whose claim was held back by a move back could be overtaken as well, after its caller had been answered. Now it can't.
 
 ## Test
 
-`a_deleted_version_is_acknowledged_only_once_its_pin_has_moved_on` in `crates/proto/tests/proto/catalog/racks.rs` is expected to fail.
+`a_deleted_version_is_acknowledged_only_once_its_pin_has_moved_on` and the four after it in `crates/proto/tests/proto/catalog/racks.rs`.
+The simulation plays both ends in `a_deleted_version_waits_for_the_later_move_of_its_pin_and_is_lost_with_it`.
+Its judge had copied the product's rule for deleted versions. It now judges what writers and movers are told, and compares all pins after each entry.
 
 ## Cost
 
-None.
+An optional field in the catalog, with at most 256 entries for each pin that waits for a rack. Such a wait lasts until repair has reached the version that gets the pin.

@@ -159,9 +159,13 @@ impl Job {
     }
 
     pub async fn publish(&mut self) -> Commit {
+        self.publish_with(PublishOptions::default()).await
+    }
+
+    pub async fn publish_with(&mut self, options: PublishOptions) -> Commit {
         self.content.step += 1;
         let (array, meta) = (self.content.bytes(&ALL), Some(self.content.meta()));
-        let options = PublishOptions { meta, ..Default::default() };
+        let options = PublishOptions { meta, ..options };
         self.writer
             .publish(&Sources::contiguous([&array[..]]), options, DEADLINE)
             .await

@@ -52,7 +52,9 @@ pub async fn promote(model: &'static str) {
             sleep_ms(0..4000).await;
             let version = judge::order::newest_seen(model).saturating_sub(below(4) as u64);
             if chance(0.5) {
-                _ = store.move_pin(model, version, SERVED, DEADLINE).await;
+                let question = Question::new(model);
+                let answer = store.move_pin(model, version, SERVED, DEADLINE).await;
+                judge::pins::answered(question, SERVED, version, &answer);
                 continue;
             }
             let question = judge::reverting::asked(model, version);

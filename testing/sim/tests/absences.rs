@@ -96,6 +96,11 @@ fn a_version_that_loses_its_copies_while_it_waits_for_a_rack_is_called_lost() {
 }
 
 #[test]
+fn a_deleted_version_waits_for_the_later_move_of_its_pin_and_is_lost_with_it() {
+    [false, true].into_iter().for_each(|is_lost| play_in_racks(RackStory::PinIsOvertaken { is_lost }));
+}
+
+#[test]
 fn copies_from_before_the_racks_were_named_are_moved_apart() {
     play_in_racks(RackStory::NamedUnderATrainer);
 }

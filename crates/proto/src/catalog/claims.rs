@@ -12,14 +12,14 @@ use std::{
 use reshard_base::{Error, Result, wire::is_default};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Model, saving::Saving};
-use crate::Selector;
+use super::{Catalog, Model, orphans::Orphan, saving::Saving};
+use crate::{PublishId, Selector};
 
 /// How many of a model's refused moves are remembered, for callers that ask late.
 const REFUSALS_KEPT: usize = 256;
 
 /// A claim's place in the log: the model's latest version then, and the number of the call. A publish has 0 for that.
-type Turn = (u64, u64);
+pub(super) type Turn = (u64, u64);
 
 /// A version's number, and a pin.
 type Key = (u64, String);
@@ -30,7 +30,8 @@ struct Claim {
     /// The call since which it waits for a saved version to be read back. Without one, it waits for its version's saving,
     /// or is held back.
     unchecked_since: Option<u64>,
-    /// Whether a newer crowded version has a later claim. This one then keeps nothing, so a lost rack doesn't stop retention.
+    /// Whether its version isn't acknowledged, and a newer crowded one has a later claim. This one then keeps nothing, so a
+    /// lost rack doesn't stop retention.
     is_overtaken: bool,
 }
 
@@ -92,6 +93,7 @@ impl Saving {
         for (number, name) in &mut self.unsaved {
             name.take_if(|name| name == pin && turns.contains(&(*number, 0)));
         }
+        self.orphans.cancel(pin, &turns);
     }
 
     /// Ends a version's claims, and returns their pins.
@@ -102,10 +104,26 @@ impl Saving {
         pins
     }
 
+    /// Has the claims of a crowded version outlive it.
+    pub fn orphan_claims(&mut self, number: u64, publish: PublishId) {
+        for ((_, pin), claim) in self.claims.waiting.range(on(number)) {
+            self.orphans.add(pin, claim.turn, number, publish);
+        }
+    }
+
+    /// Ends the orphans that no later claim is left to end, and returns them with their pins.
+    pub fn take_failed_orphans(&mut self) -> Vec<(String, Orphan)> {
+        let mut orphans = std::mem::take(&mut self.orphans);
+        let failed = orphans.take_failed(|pin| self.heirs(pin).map(|(turn, _)| turn).max());
+        self.orphans = orphans;
+        failed
+    }
+
     fn note_overtaken(&mut self, pin: &str) {
         let mut last_of_newer = None;
         for ((number, _), claim) in self.claims.waiting.iter_mut().rev().filter(|((_, it), _)| it == pin) {
-            claim.is_overtaken = claim.unchecked_since.is_none() && Some(claim.turn) < last_of_newer;
+            let is_acknowledged = !self.crowded.contains(number) && !self.unsaved.contains_key(number);
+            claim.is_overtaken = !is_acknowledged && Some(claim.turn) < last_of_newer;
             last_of_newer = last_of_newer.max(self.crowded.contains(number).then_some(claim.turn));
         }
     }

@@ -127,6 +127,7 @@ impl Catalog {
                     model.divert_claim((number, pin), stand_in, refusal);
                 }
             }
+            model.settle_superseded();
         }
     }
 

@@ -16,6 +16,7 @@ mod holds;
 mod launches;
 mod model;
 mod numbering;
+mod orphans;
 mod parked;
 mod past;
 mod pins;

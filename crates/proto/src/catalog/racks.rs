@@ -12,10 +12,12 @@ use crate::{
 };
 
 impl Model {
-    /// Whether a version is crowded. One that retention has deleted meanwhile stays so until a later one is acknowledged.
+    /// Whether a version is crowded. One that retention has deleted meanwhile stays so until a later one is acknowledged,
+    /// and until its claims to pins have ended.
     pub fn awaits_racks(&self, number: u64) -> bool {
         match self.versions.contains_key(&number) {
             true => self.saving.crowded.contains(&number),
+            false if self.saving.orphans.cover(number) => true,
             false => {
                 self.saving.crowded.last() > Some(&number)
                     && self.acknowledged().next_back().is_none_or(|newest| newest.info.number < number)

@@ -8,7 +8,7 @@ use std::{
 use reshard_base::{Error, ErrorCode, Result, wire::is_default};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Model, Version, claims::Claims};
+use super::{Catalog, Model, Version, claims::Claims, orphans::Orphans};
 use crate::{
     PublishId, Selector, VersionState, limits::MAX_UNSAVED_VERSIONS, message::Trail,
     sizing::max_unsaved_bytes,
@@ -55,6 +55,9 @@ pub(super) struct Saving {
     /// The last ones that retention deleted while they were crowded. A later version decides what their writers are told.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     superseded: BTreeMap<u64, PublishId>,
+    /// The claims of such versions. A later call for the pin decides too.
+    #[serde(default, skip_serializing_if = "Orphans::is_empty")]
+    pub orphans: Orphans,
     /// The last versions that were saved after their commit. Retention may delete one in the very entry that saves it.
     #[serde(default)]
     saved: VecDeque<u64>,
@@ -72,10 +75,11 @@ impl Saving {
     }
 
     pub fn note_deleted(&mut self, version: &Version) {
-        self.take_pins(version.info.number);
         if self.crowded.remove(&version.info.number) {
             self.superseded.insert(version.info.number, maker_of(version));
+            self.orphan_claims(version.info.number, maker_of(version));
         }
+        self.take_pins(version.info.number);
         // One more than `losses` holds, so that their loss moves `forgotten` past those that are dropped here.
         if self.superseded.len() > OUTCOMES_KEPT + 1 {
             self.superseded.pop_first();
@@ -85,6 +89,33 @@ impl Saving {
     /// Whether this version may have dropped out of `losses`.
     fn may_have_forgotten(&self, number: u64) -> bool {
         self.forgotten.is_some() && self.losses.iter().any(|loss| loss.number > number)
+    }
+
+    /// Records the loss of a version that is gone, unless it is known. The oldest are forgotten first.
+    fn insert_loss(&mut self, loss: Loss) {
+        if self.losses.iter().all(|known| known.number != loss.number) {
+            let place = self.losses.iter().take_while(|known| known.number < loss.number).count();
+            self.losses.insert(place, loss);
+        }
+    }
+
+    /// Loses the versions whose pins neither they nor a later call will move.
+    fn lose_failed_orphans(&mut self) {
+        for (pin, orphan) in self.take_failed_orphans() {
+            let (numbers, mut publish) = (orphan.numbers(), orphan.publish);
+            self.superseded.retain(|number, _| !numbers.contains(number));
+            // Of those that were merged, only the last is known to have had a claim. The others are too old to tell.
+            if numbers.start() < numbers.end() {
+                self.saved.retain(|number| !numbers.contains(number));
+                self.forgotten = self.forgotten.max(Some(publish));
+                publish = PublishId::default();
+            }
+            let reason = format!(
+                "it never reached a second rack, and the later move of pin {pin:?} that replaced it has failed"
+            );
+            self.insert_loss(Loss { number: *numbers.end(), publish, reason });
+        }
+        self.forget_old_losses();
     }
 
     fn forget_old_losses(&mut self) {
@@ -208,8 +239,10 @@ impl Model {
         self.saving.forget_old_losses();
     }
 
-    /// A version that was deleted while crowded is acknowledged with a later one, and lost once no later one waits.
+    /// A version that was deleted while crowded is acknowledged with a later one, and lost once no later one waits. One
+    /// that had a claim is also lost if that fails.
     pub(super) fn settle_superseded(&mut self) {
+        self.saving.lose_failed_orphans();
         if self.saving.superseded.is_empty() {
             return;
         }
@@ -218,9 +251,7 @@ impl Model {
         saving.superseded = saving.superseded.split_off(&acknowledged);
         for (number, publish) in saving.superseded.split_off(saving.crowded.last().unwrap_or(&0)) {
             let reason = "it never reached a second rack, and the versions that replaced it were removed";
-            // The oldest are forgotten first.
-            let place = saving.losses.iter().take_while(|loss| loss.number < number).count();
-            saving.losses.insert(place, Loss { number, publish, reason: reason.into() });
+            saving.insert_loss(Loss { number, publish, reason: reason.into() });
         }
         saving.forget_old_losses();
     }
@@ -278,10 +309,11 @@ impl Catalog {
         let lost = losses.by_ref().take(MAX_UNSAVED_VERSIONS + 1).cloned().collect();
         let last_unlisted = losses.map(|loss| loss.publish).chain(model.saving.forgotten).max();
         let from = last_unlisted.filter(|it| it.group >= id).map_or(0, |it| it.min(end).sequence + 1);
-        let Saving { unsaved, crowded, .. } = &model.saving;
+        let Saving { unsaved, crowded, orphans, .. } = &model.saving;
         // No list has the crowded versions that were deleted.
-        if !crowded.is_empty() {
-            let newest = model.acknowledged().next_back().map(|version| version.info.publish);
+        if !crowded.is_empty() || !orphans.is_empty() {
+            let below = orphans.first().unwrap_or(u64::MAX);
+            let newest = model.acknowledged().rfind(|it| it.info.number < below).map(|it| it.info.publish);
             end.sequence = newest.filter(|it| it.group == id).map_or(0, |it| it.sequence + 1);
         }
         Trail { from, end, unsaved: unsaved.keys().chain(crowded).copied().collect(), lost }

@@ -139,7 +139,7 @@ pub(super) fn applied(before: &Catalog, command: &Command, outcome: &Result<Outc
         (Command::SettleMove { model, version, pin, since, loss }, _)
             if before.models[model].unchecked_move(*version, pin) == Ok(Some(*since)) =>
         {
-            pins::checked(model, pin, *version, loss.is_some())
+            pins::checked(model, pin, &before.models[model].versions[version], loss.is_some())
         }
         (Command::Lose { publish, .. }, _) => super::racks::lost(before, *publish),
         (Command::Yield(leases), _) => note("leases yield", leases),

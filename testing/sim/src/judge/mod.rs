@@ -14,7 +14,7 @@ pub mod copies;
 pub mod deletion;
 mod joining;
 pub mod order;
-mod pins;
+pub mod pins;
 pub mod progress;
 pub mod racks;
 pub mod reading;
@@ -162,9 +162,6 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
         settled_by(command, version).inspect(|it| leaves_window(model, it, version.info.state));
     }
     racks::settle(before, after);
-    versions(before)
-        .filter(is_deleted)
-        .for_each(|(model, version)| pins::replaced(model, version.info.number));
     pins::settle();
     for (model, version) in versions(before).filter(is_deleted) {
         note("version deleted", (model, version.info.number));
@@ -172,6 +169,8 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
         deletion::deleted(model, &version.info, after);
         hide(model, Some(version.info.number));
     }
+    pins::lose_orphans();
+    pins::compare(after);
 }
 
 fn appears(model: &str, version: &Version, command: &Command, before: &Catalog) {
@@ -224,7 +223,11 @@ fn leaves_window(model: &str, version: &Version, before: VersionState) {
 /// A rank was told whether its version is saved.
 pub fn told_of_saving(model: &str, number: u64, outcome: &Result<()>) {
     match outcome {
-        Ok(()) => saving::acknowledged(model, number),
+        Ok(()) => {
+            saving::acknowledged(model, number);
+            racks::acknowledged(model, number);
+            pins::acknowledged(model, number);
+        }
         Err(error) if error.kind == ErrorKind::Timeout => {}
         Err(error) => refusals::saving_failed(model, number, error),
     }

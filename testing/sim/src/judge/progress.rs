@@ -11,7 +11,7 @@ use reshard_proto::{
 use reshard_session::Session;
 use tokio::time::{sleep, timeout};
 
-use super::{Promise, broken, deletion, order, recovery, reverting, saving, window};
+use super::{Promise, broken, deletion, order, pins, recovery, reverting, saving, window};
 use crate::{
     network::MAX_DELAY_MS,
     operator::{self, SERVED},
@@ -61,6 +61,7 @@ pub async fn check() {
     .await;
     // Before new versions come, since they make every store report again.
     copies_return().await;
+    eventually(Promise::Progress, async || pins::undecided()).await;
     join_all(MODELS.map(|model| launch_succeeds(Launch::new(model, None)))).await;
     eventually(Promise::Progress, async || {
         world.machines.iter().enumerate().find_map(|(index, machine)| {

@@ -20,6 +20,8 @@ pub(super) struct Record {
     threes: BTreeMap<String, Time>,
     /// The versions that are read back, and wait for a second rack or for a later version that has one. By model and number.
     waiting: BTreeSet<(String, u64)>,
+    /// Those, and the ones that the last entry has deleted within one rack.
+    crowded: BTreeSet<(String, u64)>,
 }
 
 pub(super) fn applied(before: &Catalog, after: &Catalog) {
@@ -82,6 +84,7 @@ pub(super) fn settle(before: &Catalog, after: &Catalog) {
             || !later.any(|it| is_saved(model, it) && !crowded.contains(&(model.clone(), it)))
     });
     world().judge.racks.borrow_mut().waiting = waiting;
+    world().judge.racks.borrow_mut().crowded = crowded;
     for (model, version) in super::versions(after) {
         let (number, waits) = (version.info.number, is_waiting(model, version.info.number));
         let flaw = if waits { "is acknowledged within one rack" } else { "waits for a rack in vain" };
@@ -96,6 +99,16 @@ pub(super) fn make_wait(model: &str, number: u64) {
 
 pub fn is_waiting(model: &str, number: u64) -> bool {
     world().judge.racks.borrow().waiting.contains(&(model.into(), number))
+}
+
+/// Whether a version that was there before the last entry has its own copies in one rack.
+pub(super) fn is_crowded(model: &str, number: u64) -> bool {
+    world().judge.racks.borrow().crowded.contains(&(model.into(), number))
+}
+
+/// A caller is told that a version is saved only once it is in two racks, or is deleted and a later one is.
+pub(super) fn acknowledged(model: &str, number: u64) {
+    require!(Saving, !is_waiting(model, number), "version {number} was acknowledged within one rack");
 }
 
 /// A version that is removed while it waits for a rack was never acknowledged, so it is lost. So are the deleted ones

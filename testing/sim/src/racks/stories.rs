@@ -6,7 +6,7 @@ use reshard_base::{
     ErrorKind,
     timing::{HOLDER_LATE_AT_LEAST, STORE_LOST_AFTER},
 };
-use reshard_proto::VersionState;
+use reshard_proto::{PublishOptions, VersionState};
 use tokio::time::sleep;
 
 use super::{name_rack, store_hosts, stores_in};
@@ -17,6 +17,7 @@ use crate::{
     drills::MODEL,
     faults,
     judge::{
+        self,
         progress::eventually,
         racks::{is_waiting, misplaced},
         saving::{self, machine_of},
@@ -32,6 +33,7 @@ pub enum RackStory {
     RackIsCutOff { copies: u32 },
     RackReturnsLate,
     OnlyRackLosesItsFiles,
+    PinIsOvertaken { is_lost: bool },
     NamedUnderATrainer,
     ThirdHolderIsAway,
     CopiesChange,
@@ -53,6 +55,7 @@ impl RackStory {
             Self::RackIsCutOff { copies } => outlast_a_rack(job, copies).await,
             Self::RackReturnsLate => take_a_rack_back(job).await,
             Self::OnlyRackLosesItsFiles => lose_the_only_rack(job).await,
+            Self::PinIsOvertaken { is_lost } => overtake_a_pin(job, is_lost).await,
             Self::NamedUnderATrainer => name_racks_late(job).await,
             Self::ThirdHolderIsAway => outlast_a_third_holder(job).await,
             Self::CopiesChange => change_copies(job).await,
@@ -121,18 +124,45 @@ async fn lose_the_only_rack(job: &mut Job) {
         (!is_waiting(MODEL, number)).then(|| "it waits for no rack".into())
     })
     .await;
-    for store in stores_in("a") {
-        faults::crash(store, false);
-        saving::count_losses(store, || world().machines[store].disk.borrow_mut().lose_files(Kind::Any, 1.0));
-    }
-    saving::note_split();
-    stores_in("a").into_iter().for_each(node::start);
+    wipe_the_only_rack();
     world().network.edit_cuts(Vec::clear);
     let outcome = commit.wait(4 * STORE_LOST_AFTER).await;
     check(
         outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::Lost),
         &format!("its writer heard {outcome:?}"),
     );
+}
+
+fn wipe_the_only_rack() {
+    for store in stores_in("a") {
+        faults::crash(store, false);
+        saving::count_losses(store, || world().machines[store].disk.borrow_mut().lose_files(Kind::Any, 1.0));
+    }
+    saving::note_split();
+    stores_in("a").into_iter().for_each(node::start);
+}
+
+/// Two versions claim one pin, so retention deletes the first. A later one, which has no pin, is the first in two racks.
+async fn overtake_a_pin(job: &mut Job, is_lost: bool) {
+    cut_a_rack_off(job, 2).await;
+    sleep(2 * STORE_LOST_AFTER).await;
+    let pinned = || PublishOptions { pin: Some("best".into()), move_pin: true, ..Default::default() };
+    let first = job.publish_with(pinned()).await;
+    let number = first.wait_committed(DEADLINE).await.expect("one rack has enough stores");
+    job.publish_with(pinned()).await;
+    while world().log.borrow().catalog.models[MODEL].versions.contains_key(&number) {
+        job.commit().await;
+    }
+    sleep(Duration::from_secs(4)).await;
+    is_lost.then(wipe_the_only_rack);
+    world().network.edit_cuts(Vec::clear);
+    let wait = async {
+        let outcome = first.wait(4 * STORE_LOST_AFTER).await.map(drop);
+        judge::told_of_saving(MODEL, number, &outcome);
+        outcome.err().map(|error| error.kind)
+    };
+    let (failure, _) = futures::join!(wait, job.commit());
+    check(failure == is_lost.then_some(ErrorKind::Lost), &format!("its writer heard {failure:?}"));
 }
 
 async fn outlast_a_rack(job: &mut Job, copies: u32) {

@@ -28,11 +28,11 @@ impl Subject {
         Command::SettleMove { model: MODEL.into(), version, pin: "best".into(), since, loss }
     }
 
-    fn settle(&mut self, version: u64, loss: Option<Error>) {
+    pub(super) fn settle(&mut self, version: u64, loss: Option<Error>) {
         self.catalog.apply(self.verdict(version, loss)).unwrap();
     }
 
-    fn force(&mut self, in_doubt: impl IntoIterator<Item = Command>) {
+    pub(super) fn force(&mut self, in_doubt: impl IntoIterator<Item = Command>) {
         self.catalog.force(reshard_base::Era { number: 1, ..Default::default() }, in_doubt);
     }
 

@@ -55,15 +55,108 @@ fn a_version_in_two_racks_lets_the_last_acknowledged_one_go() {
     assert_eq!((subject.stored(), is_acknowledged(&subject, 2)), (vec![3], true));
 }
 
-/// An open bug, which `journal/bugs/wait-returns-before-its-pin-moves.md` describes.
-#[test]
-#[should_panic(expected = "before its pin has moved")]
-fn a_deleted_version_is_acknowledged_only_once_its_pin_has_moved_on() {
+/// Each version from 2 to `last` claims the pin. The one after them doesn't, and is in two racks.
+fn overtaken(last: u64) -> Subject {
     let mut subject = with_racks();
-    (2..=3).for_each(|_| _ = subject.publish(pinned()).unwrap());
-    subject.catalog.apply(Command::Commit(Commit { extents: vec![placed([1, 3])], ..commit(1, 3) })).unwrap();
-    assert_eq!((subject.stored(), subject.best()), (vec![3, 4], None));
-    assert!(!is_acknowledged(&subject, 2), "version 2 is acknowledged before its pin has moved");
+    (2..=last).for_each(|_| _ = subject.publish(pinned()).unwrap());
+    let spread = Commit { extents: vec![placed([1, 3])], ..commit(1, last) };
+    subject.catalog.apply(Command::Commit(spread)).unwrap();
+    assert_eq!((subject.stored(), subject.best()), (vec![last, last + 1], None));
+    subject
+}
+
+fn repair(subject: &mut Subject, number: u64) {
+    let extent = ExtentId { publish: PublishId { group: 1, sequence: number - 1 }, index: 0 };
+    subject.catalog.apply(Command::Move { extent, from: NodeId(2), to: NodeId(3) }).unwrap();
+}
+
+fn lose(subject: &mut Subject, number: u64) {
+    let publish = PublishId { group: 1, sequence: number - 1 };
+    subject.catalog.apply(Command::Lose { publish, reason: "it is gone".into() }).unwrap();
+}
+
+#[test]
+fn a_deleted_version_is_acknowledged_only_once_its_pin_has_moved_on() {
+    let ends: [fn(&mut Subject, u64); 3] = [
+        repair,
+        |subject, _| _ = subject.unpin("best").unwrap(),
+        |subject, last| {
+            subject.claim(last + 1);
+            subject.settle(last + 1, None);
+        },
+    ];
+    for (last, end) in [3, 600].into_iter().flat_map(|last| ends.map(|end| (last, end))) {
+        let mut subject = overtaken(last);
+        for number in 2..=last {
+            assert!(!is_acknowledged(&subject, number), "{number} is acknowledged before its pin has moved");
+            assert_eq!(subject.catalog.is_saved(MODEL, number, None), Ok(false));
+        }
+        assert_eq!([1, last + 1].map(|it| subject.is_saved(it)), [Ok(true), Ok(true)]);
+        assert_eq!(Catalog::from_stored(&subject.catalog.to_stored()).as_ref(), Ok(&subject.catalog));
+        end(&mut subject, last);
+        assert!((2..=last).all(|number| is_acknowledged(&subject, number)));
+    }
+}
+
+#[test]
+fn a_deleted_version_is_lost_if_no_later_move_of_its_pin_is_made() {
+    let ends: [fn(&mut Subject, u64); 2] = [lose, |subject, last| {
+        let change = Change::ClaimPin { model: MODEL.into(), version: last + 1, name: "best".into() };
+        subject.force([Command::Change { request: 99_999.into(), change }]);
+    }];
+    for (last, end) in [3, 258, 259, 600].into_iter().flat_map(|last| ends.map(|end| (last, end))) {
+        let mut subject = overtaken(last);
+        end(&mut subject, last);
+        assert_refused(subject.is_saved(last - 1), Lost, "the later move of pin \"best\"");
+        let trail = subject.catalog.trail(1);
+        for number in 2..last {
+            assert!(subject.is_saved(number).is_err(), "{number}");
+            let by_number = subject.catalog.is_saved(MODEL, number, None).unwrap_err();
+            assert!([Lost, Conflict].contains(&by_number.kind), "{by_number}");
+            assert_ne!(trail.outcome(number, PublishId { group: 1, sequence: number - 1 }), Some(Ok(())));
+        }
+        assert_eq!((subject.is_saved(last + 1), subject.best()), (Ok(true), None));
+    }
+}
+
+#[test]
+fn a_deleted_version_waits_for_any_later_move_and_for_no_earlier_one() {
+    let mut subject = overtaken(3);
+    subject.claim(4);
+    lose(&mut subject, 3);
+    assert!(!is_acknowledged(&subject, 2));
+    subject.settle(4, None);
+    assert!(is_acknowledged(&subject, 2));
+
+    let mut subject = with_racks();
+    subject.publish(Default::default()).unwrap();
+    subject.pin(2, "other").unwrap();
+    subject.claim(2);
+    (3..=4).for_each(|_| _ = subject.publish(pinned()).unwrap());
+    repair(&mut subject, 2);
+    assert_eq!((subject.stored(), subject.best()), (vec![2, 4], Some(2)));
+    lose(&mut subject, 4);
+    assert_refused(subject.is_saved(3), Lost, "never reached a second rack");
+}
+
+#[test]
+fn an_acknowledged_version_whose_move_is_held_back_is_never_overtaken() {
+    let mut subject = with_racks();
+    subject.pin(1, "best").unwrap();
+    subject.publish(pinned()).unwrap();
+    subject.claim(1);
+    repair(&mut subject, 2);
+    subject.catalog.apply(Command::Commit(Commit { extents: vec![placed([1, 3])], ..commit(1, 2) })).unwrap();
+    subject.publish(pinned()).unwrap();
+    subject.settle(1, Some(Error::lost("rot")));
+    lose(&mut subject, 4);
+    assert_eq!((is_acknowledged(&subject, 2), subject.best()), (true, Some(2)));
+}
+
+#[test]
+fn a_long_outage_with_a_pin_at_each_step_takes_no_more_room() {
+    let [short, long] = [600, 3000].map(|last| overtaken(last).catalog.to_stored().len());
+    assert!(long <= short + short / 10, "{short} {long}");
 }
 
 #[test]
