@@ -25,7 +25,7 @@ The leader notes each chain that repair takes from an absent store. When that st
 A job that needs only deltas doesn't give way, and sixteen run at a time. A fill doesn't wait for any of this: it asks its own store to catch up, which refuses if it has no base.
 
 When one of two racks returns, every extent has both copies in the other. Repair leaves those chains to levelling, since it would copy them whole to the emptiest store.
-A rack's stores don't return in the same second, and at first the earliest got every chain. So repair also gives the others 20 s to follow.
+A rack's stores don't return in the same second, and at first the earliest got every chain. So repair also gives the others 20 s to follow. After that it leaves only the chains [that levelling is really returning](bugs/returned-rack-waits-a-minute-for-its-copies.md).
 
 The note is soft state. After an election the store frees its files, and ordinary levelling takes over.
 

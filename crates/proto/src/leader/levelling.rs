@@ -193,10 +193,12 @@ impl Levelling {
         series.evictions.undone_by(extent.index, series.plans.get(&extent.index)?.shift)
     }
 
-    /// Whether one of these holders should soon give the extent's chain back to a store that was away.
+    /// Whether one of these holders is giving the extent's chain back to a store that was away, or may be about to.
     pub fn is_claimed(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: [NodeId; 2]) -> bool {
         let series = step.catalog.model_of(extent.publish).and_then(|model| self.series.get(model));
-        series.is_some_and(|series| series.evictions.is_claimed(step, nodes, extent.index, holders))
+        let is_planned = self.returns_since(step.catalog, extent).is_some()
+            && self.shift(step.catalog, extent).is_some_and(|shift| holders.contains(&shift.from));
+        is_planned || series.is_some_and(|it| it.evictions.is_awaited(step, nodes, extent.index, holders))
     }
 
     /// Keeps a store from freeing the chains that it is about to get back, unless it needs the room.

@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, ErrorKind::*, NodeId, Result};
 use reshard_proto::{
-    ExtentId, Place, PublishId, VersionState, VoterStatus,
+    ExtentId, Inventory, Place, PublishId, Standing, VersionState, VoterStatus,
     catalog::{Change, Command, RequestId},
     leader::Event,
     limits::MAX_UNSAVED_VERSIONS,
@@ -244,5 +244,33 @@ fn a_slow_holder_keeps_its_copy_where_any_other_store_is_in_the_other_rack() {
         rig.read_back(1, &[]);
         rig.pass(8, beats);
         assert_eq!(rig.asked_stores(), asked);
+    }
+}
+
+#[test]
+fn repair_leaves_a_chain_to_a_store_that_is_back_only_if_levelling_returns_it() {
+    // Store 2 has the chain's base, and store 4 is in its rack.
+    for (is_short, asked) in [(false, 2), (true, 4)] {
+        let mut beats = beats(&["a", "b", "a", "b"]);
+        let rig = &mut Rig::with_group(1);
+        rig.pass(1, &beats);
+        let CatalogRequest::Receipt(mut receipt) = receipt_on([1, 2].into()) else { unreachable!() };
+        receipt.extents[0].1.is_delta = true;
+        rig.send(CatalogRequest::Receipt(receipt));
+        rig.confirm_all();
+        state_after(rig, 3, &beats);
+        rig.pass(22, &[beats[0].clone(), beats[2].clone()]);
+        rig.answer(3, Ok(()));
+        for (store, beat) in (1..).zip(&mut beats) {
+            let CatalogRequest::Heartbeat(beat) = beat else { unreachable!() };
+            let sound = (store % 2 == 1).then_some(ExtentId { publish: FIRST, index: 0 });
+            beat.inventory = Some(Inventory { sound: sound.into_iter().collect(), ..Default::default() });
+            let (is_short, room_bytes) = (is_short && store == 2, 1 << 20);
+            beat.standing = Standing { is_short, room_bytes, ..Default::default() }.into();
+        }
+        rig.pass(23, &beats);
+        assert_eq!(rig.asked_stores(), [asked]);
+        rig.answer(asked, Ok(()));
+        assert_eq!(rig.status().extents_sharing_a_rack, 0);
     }
 }

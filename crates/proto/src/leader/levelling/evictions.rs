@@ -53,15 +53,14 @@ impl Evictions {
         self.0.values().any(|loss| loss.back_since.is_some())
     }
 
-    /// Whether a store that has lost this chain to one of these `heirs` is back, or may be about to follow one that is.
-    pub fn is_claimed(&self, step: &Step, nodes: &Nodes, index: u32, heirs: [NodeId; 2]) -> bool {
+    /// Whether a store that has lost this chain to one of these `heirs` has just come back, or may follow one that has.
+    pub fn is_awaited(&self, step: &Step, nodes: &Nodes, index: u32, heirs: [NodeId; 2]) -> bool {
         let is_just_back = |(store, loss): (&NodeId, &Loss)| {
             nodes.is_storing(step, *store)
                 && loss.back_since.is_none_or(|since| step.now < since + STORE_LOST_AFTER)
         };
-        let mut losers =
-            self.0.iter().filter(|(_, loss)| loss.heirs.get(&index).is_some_and(|it| heirs.contains(it)));
-        losers.any(|(store, _)| nodes.is_storing(step, *store) || self.0.iter().any(is_just_back))
+        self.0.values().any(|loss| loss.heirs.get(&index).is_some_and(|it| heirs.contains(it)))
+            && self.0.iter().any(is_just_back)
     }
 
     /// If this shift gives a chain back, since when its store has been there for it.
