@@ -17,8 +17,8 @@ The last two were built.
 | Each rank says how much it has yet to store, and the leader estimates what versions free | The catalog has no delta's length, and doesn't know where stores have compacted. [Three estimates](bugs/hopeless-publish-still-deletes-due-versions.md) deleted versions in vain. |
 | **Each rank lists its extents, and each store says what room it would have** | Every copy must find a place in a trial. |
 
-The leader orders the models: the publisher's, the others of its credential, and the rest from the largest down. It sends each store the publishes that would end with each of them.
-The store applies its own rules for freeing and compaction to a copy of its index, and answers with its room after each model. It reads and deletes no file.
+The leader orders the models: the publisher's, the others of its credential, and the rest from the largest down. Each model's silent leases come [before its waiting versions](bugs/tiny-due-version-shields-a-silent-lease.md). It sends each store the publishes that would end with each step.
+The store applies its own rules for freeing and compaction to a copy of its index, and answers with its room after each step. It reads and deletes no file.
 
 The first rank to ask knows only its own part, so nothing yields until each rank has asked or closed, however long that takes. An import [lists all of its extents](bugs/versions-yield-to-a-hopeless-import.md) from the start.
 The leader then places the lacking copies on trial twice: those for the commit on the stores that have answered, and [those for the acknowledgement](bugs/versions-yield-to-a-publish-that-fits-only-one-rack.md) on all stores, where one that is away has any room.

@@ -27,6 +27,12 @@ Now nothing yields until every rank has asked or closed, and the leader tells th
 - Another publish takes the room, or the ranks spread their copies over uneven stores worse than the trial did. The stores would have to reserve room for each copy.
 - A stored delta that repair must copy is longer than its version's share suggests, or a store or rank still runs release 0.5.
 
+**The first case has no fix within the promises.** While the store is away, the leader can't tell a run in which it comes back with room from one in which it doesn't, and must act alike in both.
+If it keeps the versions, a dead bucket and a lost store stop the trainer in the first run. If it deletes them, that was in vain in the second. The room that the store last reported doesn't settle it: the store may come back wiped, or with another `--disk`.
+Going by that report would also refuse publishes whenever a full rack is down, which [had to be undone for leases](full-rack-and-a-silent-lease-stop-the-trainer.md) when the rack was up. The versions themselves can't be kept until the outcome is known, since the publish needs their room.
+
+The second case could be fixed, and no fix was built. Every store would have to keep room for named copies across its own restart and an election, and ranks would have to put each copy where the trial did. A reservation for a rank that dies would then refuse others.
+
 ## Test
 
 `python/tests/faults/test_yielding.py` runs real nodes, and `crates/proto/tests/proto/room.rs` has the leader's rules, with `nothing_yields_until_a_rank_that_is_minutes_late_has_asked`. There, `versions_stay_if_a_store_that_is_away_comes_back_without_room` is expected to fail.

@@ -34,7 +34,7 @@ def noise(mib: float) -> np.ndarray:
     return np.random.default_rng(0).integers(0, 256, int(mib * MIB), np.uint8)
 
 
-def publish_three_due_versions(store: reshard.Store, mib: int) -> None:
+def publish_three_due_versions(store: reshard.Store, mib: float) -> None:
     store.configure("theirs", retain=1, archive="s3://bucket/theirs", archive_every=1)
     random, weights = np.random.default_rng(1), noise(mib)
     with store.writer("theirs", [reshard.Shard("w", weights)]) as writer:
@@ -138,7 +138,6 @@ def test_due_versions_yield_only_to_a_publish_that_then_fits_in_both_racks(
     assert store.versions("theirs") == [3]
 
 
-@known_bug("repair-fills-a-memory-store-past-compaction")
 def test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"])
     for host, mib in zip(cluster.of("store"), [40, 40, 16], strict=True):
@@ -199,6 +198,7 @@ def test_a_publish_commits_though_a_rack_is_full_and_a_bucket_is_dead(make_clust
     "keeper",
     [
         "lease",
+        "lease beside tiny due versions",
         pytest.param("bucket", marks=known_bug("sparse-import-gets-full-beside-due-versions", certain=True)),
     ],
 )
@@ -214,12 +214,15 @@ def test_room_is_made_for_an_import_that_fits_only_as_deltas(make_cluster, tmp_p
         assert ran.returncode == 0, ran.stderr
 
     import_next()
-    if keeper == "lease":
-        leave_to_a_silent_lease(cluster, store, 95)
-    else:
+    if keeper == "bucket":
         publish_three_due_versions(store, 31)
+    else:
+        leave_to_a_silent_lease(cluster, store, 95)
+    if keeper == "lease beside tiny due versions":
+        publish_three_due_versions(store, 0.01)
+    before = store.versions("theirs")
     import_next()
-    assert len(store.versions("theirs")) == 1
+    assert store.versions("theirs") == ([3] if keeper == "bucket" else before[1:])
 
 
 def test_due_versions_yield_to_a_second_copy_though_the_other_rack_is_too_small(make_cluster):

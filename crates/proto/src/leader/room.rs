@@ -32,12 +32,20 @@ const FREED_WITHIN: Duration = Duration::from_secs(5);
 const OLD_RANKS_ASK_WITHIN: Duration = Duration::from_secs(STORES_UNREACHABLE_FOR.as_secs() / 2);
 /// A rank that still lacks room asks again sooner than this.
 const LACK_LASTS: Duration = Duration::from_secs(8);
-/// So many models are tried one by one. Each further try doubles their number, which bounds the stores' work.
-const MODELS_TRIED_SINGLY: usize = 8;
+/// So many lots are tried one by one. Each further try doubles their number, which bounds the stores' work.
+const LOTS_TRIED_SINGLY: usize = 8;
 /// More stores than have, or are to get, any one extent.
 const MAX_STORES_NAMED: usize = 8;
 
-/// What could go of one model.
+/// Some of a model's versions, which yield together.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Lot {
+    model: String,
+    /// Whether these are the ones that wait for its archive. The others go first, and under a looser rule.
+    is_due: bool,
+}
+
+/// What could go of one lot.
 #[derive(Debug, Default)]
 struct Surplus {
     leases: Vec<HoldId>,
@@ -84,7 +92,7 @@ struct Inquiry {
     /// Whether some rank had yet to say what it lacks.
     awaits_ranks: bool,
     /// In the order in which they would yield.
-    models: Vec<(String, Surplus)>,
+    lots: Vec<(Lot, Surplus)>,
     /// How many of them have yielded after each round, from none on. One more round has all that goes later.
     counts: Vec<usize>,
     awaited: BTreeSet<NodeId>,
@@ -96,15 +104,15 @@ struct Inquiry {
 
 impl Inquiry {
     fn new(step: &Step, holds: &Holds, (own, scope): (Option<&str>, &Scope), lack: Lack) -> Self {
-        let mut models =
-            Vec::from_iter(surplus(step, holds).into_iter().map(|(name, it)| (name.to_owned(), it)));
-        models.sort_by_cached_key(|(name, it)| {
-            (it.now.is_empty(), Some(name.as_str()) != own, !scope.has(name), Reverse(it.bytes))
+        let (mut lots, mut bytes) = (Vec::from_iter(surplus(step, holds)), BTreeMap::<_, u64>::new());
+        lots.iter().for_each(|(lot, it)| *bytes.entry(lot.model.clone()).or_default() += it.bytes);
+        lots.sort_by_cached_key(|(Lot { model, .. }, it)| {
+            (it.now.is_empty(), Some(model.as_str()) != own, !scope.has(model), Reverse(bytes[model]))
         });
-        let all = models.partition_point(|(_, it)| !it.now.is_empty());
-        let counts = (0..=all).filter(|it| *it <= MODELS_TRIED_SINGLY || it.is_power_of_two() || *it == all);
+        let all = lots.partition_point(|(_, it)| !it.now.is_empty());
+        let counts = (0..=all).filter(|it| *it <= LOTS_TRIED_SINGLY || it.is_power_of_two() || *it == all);
         let copies = own.map(|model| step.catalog.copies(model)).unwrap_or_default();
-        Self { lack, copies, models, counts: counts.collect(), ..Self::default() }
+        Self { lack, copies, lots, counts: counts.collect(), ..Self::default() }
     }
 
     fn ask_all(&mut self, step: &mut Step, nodes: &Nodes, claimant: Claimant) {
@@ -124,8 +132,8 @@ impl Inquiry {
         }
         let spans = [0].iter().chain(&self.counts).zip(&self.counts);
         let now = spans
-            .map(|(from, to)| self.models[*from..*to].iter().flat_map(|(_, it)| &it.now).copied().collect());
-        let later = self.models.iter().flat_map(|(_, it)| &it.later).copied().collect();
+            .map(|(from, to)| self.lots[*from..*to].iter().flat_map(|(_, it)| &it.now).copied().collect());
+        let later = self.lots.iter().flat_map(|(_, it)| &it.later).copied().collect();
         let continued = self.lack.extents.iter().filter(|it| it.delta.iter().any(|(_, on)| on.contains(&id)));
         let transfers = self.lack.extents.iter().map(|it| it.delta.as_ref().map_or(it.len, |(len, _)| *len));
         let deletions = Deletions {
@@ -162,8 +170,8 @@ impl Inquiry {
 
     /// Whether a version that waits for an archive goes by this round.
     fn skips_archiving(&self, round: usize) -> bool {
-        let count = self.counts.get(round).copied().unwrap_or(self.models.len());
-        self.models[..count].iter().any(|(_, it)| it.has_archived)
+        let count = self.counts.get(round).copied().unwrap_or(self.lots.len());
+        self.lots[..count].iter().any(|(_, it)| it.has_archived)
     }
 
     /// Whether what goes by this round is worth giving up for so much room. A silent lease keeps nothing that was
@@ -179,11 +187,16 @@ impl Inquiry {
             self.could_commit(step, room, extents)
                 && (self.replaces_copy || self.could_be_acknowledged(step, round, extents))
         } else {
-            self.could_commit(step, room, &Vec::from_iter(extents.iter().copied().filter(|it| !it.is_unread)))
+            self.may_commit(step, room, extents)
         }
     }
 
-    /// Has as few models yield as make room for these extents, and tells whether any did.
+    /// Whether it could commit, if the extents that an import has yet to read turn out to be short deltas.
+    fn may_commit(&self, step: &Step, room: BTreeMap<NodeId, u64>, extents: &[&Unstored]) -> bool {
+        self.could_commit(step, room, &Vec::from_iter(extents.iter().copied().filter(|it| !it.is_unread)))
+    }
+
+    /// Has as few lots yield as make room for these extents, and tells whether any did.
     fn yield_to(&self, step: &mut Step, holds: &Holds, extents: &[&Unstored]) -> bool {
         // A rank of release 0.5 lists no extents.
         let is_enough = |round: &usize| {
@@ -196,12 +209,12 @@ impl Inquiry {
         let Some(round) = (1..self.counts.len()).find(is_enough) else { return false };
         // A version may have been pinned or held while the stores were asked.
         let mut present = surplus(step, holds);
-        let models = self.models[..self.counts[round]].iter().map(|(name, asked)| {
-            present.remove_entry(name.as_str()).filter(|(_, it)| {
+        let lots = self.lots[..self.counts[round]].iter().map(|(lot, asked)| {
+            present.remove_entry(lot).filter(|(_, it)| {
                 asked.now.difference(&it.now).all(|publish| step.catalog.version_of(*publish).is_none())
             })
         });
-        models.collect::<Option<Vec<_>>>().map(|models| give_up(step, &models)).is_some()
+        lots.collect::<Option<Vec<_>>>().map(|lots| give_up(step, &lots)).is_some()
     }
 
     /// Whether they could fit once all has gone that may, and all stores have answered.
@@ -213,8 +226,8 @@ impl Inquiry {
         };
         let last = self.counts.len();
         // What ends by itself makes room also for a publish to which nothing yields.
-        let may_end = self.models.iter().any(|(_, it)| !it.later.is_empty());
-        may_end && self.could_commit(step, room_after(last), &extents)
+        let may_end = self.lots.iter().any(|(_, it)| !it.later.is_empty());
+        may_end && self.may_commit(step, room_after(last), &extents)
             || (1..=last).rev().any(|round| self.is_worth(step, round, room_after(round), &extents))
     }
 }
@@ -230,7 +243,7 @@ pub(super) struct Room {
 }
 
 impl Room {
-    /// Has as few models yield as are enough, and tells the caller whether its publish should go on waiting.
+    /// Has as few lots yield as are enough, and tells the caller whether its publish should go on waiting.
     pub fn make(
         &mut self,
         step: &mut Step,
@@ -254,7 +267,7 @@ impl Room {
         }
         let own = catalog.groups.get(&group).map(|it| it.sealed.model.as_str());
         let mut inquiry = Inquiry { calls: vec![call], ..Inquiry::new(step, holds, (own, scope), lack) };
-        if inquiry.models.is_empty() {
+        if inquiry.lots.is_empty() {
             return reply(step, call, false);
         }
         if let Some(need) = self.needs.get(&group) {
@@ -402,8 +415,8 @@ fn reply(step: &mut Step, call: Call, may_come: bool) {
     step.reply(call, Ok(CatalogResponse::RoomMayCome(may_come)));
 }
 
-/// By model, the versions that only leases, the archive or saving keep.
-fn surplus<'a>(step: &Step<'a>, holds: &Holds) -> BTreeMap<&'a str, Surplus> {
+/// The versions that only leases, the archive or saving keep.
+fn surplus(step: &Step, holds: &Holds) -> BTreeMap<Lot, Surplus> {
     let (catalog, mut versions) = (step.catalog, BTreeMap::<_, Vec<_>>::new());
     for (name, model) in &catalog.models {
         let numbers = model.kept_only_for_archive().chain(model.kept_only_for_saving());
@@ -416,11 +429,18 @@ fn surplus<'a>(step: &Step<'a>, holds: &Holds) -> BTreeMap<&'a str, Surplus> {
         }
     }
     versions.retain(|_, ids| ids.iter().all(|id| catalog.holds[id].tenure == Tenure::Lease));
-    let mut models = BTreeMap::<_, Surplus>::new();
+    // By publish, so that a revert is in its original's lot.
+    let due = catalog
+        .models
+        .values()
+        .flat_map(|model| model.kept_only_for_archive().map(|number| model.versions[&number].info.publish));
+    let (due, mut lots) = (BTreeSet::from_iter(due), BTreeMap::<_, Surplus>::new());
     for (&(name, number), leases) in &versions {
-        let (model, surplus) = (&catalog.models[name], models.entry(name).or_default());
+        let model = &catalog.models[name];
         let may_yield = !model.keeps(number) && leases.iter().all(|id| holds.is_silent(step, *id));
         let info = &model.versions[&number].info;
+        let surplus =
+            lots.entry(Lot { model: name.into(), is_due: due.contains(&info.publish) }).or_default();
         if may_yield {
             surplus.leases.extend(leases);
             surplus.has_archived |= model.kept_only_for_archive().any(|kept| kept == number);
@@ -431,14 +451,15 @@ fn surplus<'a>(step: &Step<'a>, holds: &Holds) -> BTreeMap<&'a str, Surplus> {
         }
     }
     // A revert shares its original's publish, which ends only with the last of them.
-    for (name, Surplus { now, later, .. }) in &mut models {
+    for (Lot { model, .. }, Surplus { now, later, .. }) in &mut lots {
+        let name = model.as_str();
         let kept =
-            catalog.models[*name].versions.iter().filter(|(it, _)| !versions.contains_key(&(name, **it)));
+            catalog.models[name].versions.iter().filter(|(it, _)| !versions.contains_key(&(name, **it)));
         let kept = BTreeSet::from_iter(kept.map(|(_, it)| it.info.publish));
         now.retain(|it| !kept.contains(it) && !later.contains(it));
         later.retain(|it| !kept.contains(it));
     }
-    models
+    lots
 }
 
 pub(super) fn room_of(step: &Step, nodes: &Nodes, store: NodeId, durability: Durability) -> u64 {
@@ -449,13 +470,13 @@ pub(super) fn room_of(step: &Step, nodes: &Nodes, store: NodeId, durability: Dur
     room.unwrap_or(u64::MAX)
 }
 
-fn give_up(step: &mut Step, models: &[(&str, Surplus)]) {
-    let leases = Vec::from_iter(models.iter().flat_map(|(_, it)| &it.leases).copied());
+fn give_up(step: &mut Step, lots: &[(Lot, Surplus)]) {
+    let leases = Vec::from_iter(lots.iter().flat_map(|(_, it)| &it.leases).copied());
     if !leases.is_empty() {
         step.propose(Pending::Nothing, Command::Yield(leases));
     }
     let archived =
-        Vec::from_iter(models.iter().filter(|(_, it)| it.has_archived).map(|(name, _)| name.to_string()));
+        Vec::from_iter(lots.iter().filter(|(_, it)| it.has_archived).map(|(lot, _)| lot.model.clone()));
     if !archived.is_empty() {
         let is_known = step.catalog.feature_level() >= FeatureLevel::SECOND;
         step.propose(
