@@ -58,3 +58,46 @@ pub(crate) async fn read_whole(
     }
     Ok(Resident::new(seal.clone(), buffer.into()))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use reshard_memory::Budget;
+    use reshard_net::{Address, Endpoint, Lane, Url};
+    use reshard_plan::{DType, Declaration, Shard};
+    use reshard_proto::ExtentId;
+
+    use super::*;
+
+    /// Owners and keepers check their bytes again when they serve them, but a rescue doesn't.
+    #[tokio::test]
+    async fn an_extent_that_its_sender_has_damaged_is_refused() {
+        let sound = vec![7; CHUNK_BYTES + 100];
+        let shards = [Shard::whole("w", DType::U8, &[sound.len() as u64])];
+        let layout = Layout::seal(&[Declaration::new(&shards, &[], 1).unwrap()]).unwrap();
+        let seal = Seal::of(ExtentId { publish: Default::default(), index: 0 }, &sound);
+        let extent = Located { index: 0, digest: seal.digest(), sources: Vec::new(), is_delta: false };
+        let pool = Pool::new(Budget::new("a test", u64::MAX), false);
+        let endpoint = Endpoint::new(&Url::create(vec![], false)).unwrap();
+        let listener = endpoint.listen(&Address::Tcp("127.0.0.1:0".into())).await.unwrap();
+        for flip in [0, 1] {
+            let mut bytes = sound.clone();
+            bytes[CHUNK_BYTES + 50] ^= flip;
+            let send = async {
+                let mut connection = listener.accept().await?.greet().await?.establish().await?;
+                connection.send_with(&(), &bytes).await.map(|()| connection)
+            };
+            let read = async {
+                let mut connection =
+                    endpoint.connect(&listener.address(), Lane::Data, Duration::from_secs(60)).await?;
+                connection.recv::<()>().await?;
+                read_whole(&mut connection, (&layout, &extent), &seal, &pool).await
+            };
+            let (sent, read) = tokio::join!(send, read);
+            sent.unwrap();
+            let refusal = Error::unavailable("the extent's checksum is wrong");
+            assert_eq!(read.map(|it| *it == *sound), if flip == 0 { Ok(true) } else { Err(refusal) });
+        }
+    }
+}

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -175,6 +176,27 @@ def test_a_flip_in_a_mirror_is_not_handed_on_to_the_next_version(make_cluster):
     job.weights[:, 0] = 0
     assert worker(f"reader.fetch({job.publish()})") == "2"
     assert worker(f"(out == {WEIGHTS.format(1)})[:, 1:].all() and not out[:, 0].any()") == "True"
+
+
+def test_a_flip_in_a_mirror_that_moves_to_a_new_layout_costs_only_its_piece(make_cluster):
+    job = Job(make_cluster)
+    worker = job.worker(job.hosts[2], "mirror=True")
+    assert worker("reader.fetch()") == "1"
+    job.flip(worker.process)
+    job.writer.close()
+    job.weights[:, 0] = 0
+
+    def publish(rank):
+        shard = reshard.Shard("w", job.weights[256 * rank :][:256], (256 * rank, 0), shape=job.weights.shape)
+        with job.store.writer("m", [shard], rank=rank, world_size=8, launch=launch) as writer:
+            writer.publish(step=1).wait(PATIENCE)
+
+    launch = job.store.launch()
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(publish, range(8)))
+    assert worker("reader.fetch(2)") == "2"
+    assert worker(f"(out == {WEIGHTS.format(1)})[:, 1:].all() and not out[:, 0].any()") == "True"
+    assert 1 / 8 <= float(worker("reader.last_read.received_bytes / out.nbytes")) < 1 / 2
 
 
 @pytest.mark.parametrize("version", [1, 2], ids=["whole", "sparse"])

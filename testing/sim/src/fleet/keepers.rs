@@ -386,17 +386,21 @@ fn damage_just_after_a_check_reaches_nobody() {
 
 #[test]
 fn a_piece_that_is_pulled_whole_has_no_damage() {
-    run_fleet(far_away(4, 1), 0, async |fleet| {
-        fleet.warm(0..4).await;
-        fleet.publish(1.0).await;
-        fleet.restart_and_read(0..4).await;
-        fleet.damage_keepers(0..4);
-        let eighth = fleet.plan.model_bytes() as usize / 8;
-        for (host, worker) in fleet.workers.iter().enumerate() {
-            worker.lock().await.as_mut().expect("it has joined").array[host * eighth..][..eighth].fill(0);
-        }
-        fleet.read(0..4, Selector::Latest).await;
-    });
+    for plan in [at_home(5, 1), far_away(5, 1)] {
+        run_fleet(plan, 0, async |fleet| {
+            fleet.warm(0..4).await;
+            fleet.publish(SPARSE).await;
+            // The keepers rebuild the version for this joiner. Otherwise the rebuilding would find the damage.
+            fleet.restart_and_read(4..5).await;
+            let quarter = fleet.plan.model_bytes() as usize / 4;
+            for (host, worker) in fleet.workers[..4].iter().enumerate() {
+                fleet.damage_keepers(0..4);
+                worker.lock().await.as_mut().expect("it has joined").array[host * quarter..][..quarter]
+                    .fill(0);
+                fleet.read([host], Selector::Latest).await;
+            }
+        });
+    }
 }
 
 #[test]
