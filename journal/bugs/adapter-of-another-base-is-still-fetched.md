@@ -17,7 +17,7 @@ A trainer merged one LoRA and made a new one on the same layers. A strict worker
 Each fetch samples the worker's base, and compares again if that has changed.
 
 The adapted weights are sampled too. Merging and unmerging, as for generating, rounds them, so no bound on one element or one tensor will do: in a simulation in bf16, 1,000 rounds moved single elements by 12% of their tensor's largest sample.
-So the weights of one name, such as `q_proj`, are judged over all layers. They differ if most of their points, and more than three, are off by over 1/128 of their tensor's largest sample.
+So in 16 bits the weights of one name, such as `q_proj`, are judged over all layers. They differ if most of their points, and more than three, are off by over 1/128 of their tensor's largest sample.
 
 | The adapter's size against the weights' | Points off once it is merged (mean) | After 1,000 merges and unmerges (worst of 100) | After 10,000 |
 |---|---|---|---|
@@ -29,11 +29,13 @@ So the weights of one name, such as `q_proj`, are judged over all layers. They d
 
 These are from normally distributed weights in 24 layers, and an adapter that changes slowly.
 
-**Still open:** a worker misses a merged adapter of under about 2%, or in at most half of the layers. The adapted weights aren't sampled while the adapter is merged.
+If both sides have a weight in 32 bits, merging hardly wears it. It is then judged by itself, and differs if most of its points are off by more than a rounding to bf16. [A merged LoRA is subtracted](fold-is-missed.md).
+
+**Still open:** in 16 bits, a worker misses an earlier adapter of under about 2%, or in at most half of the layers. [No tighter threshold tells that from wear](fold-is-missed.md). The adapted weights aren't sampled under a merged adapter that is sharded, on a tied weight, or of another kind.
 
 ## Test
 
-`test_a_worker_refuses_a_base_that_has_an_earlier_adapter_merged_in` and the one after it, in `python/tests/torch_sync/test_base_models.py`. Its case of a change of 0.8% is an expected failure.
+`test_a_worker_refuses_a_base_that_has_an_earlier_adapter_merged_in` and the three after it, in `python/tests/torch_sync/test_base_models.py`. Its case of a change of 0.8% in bf16 is an expected failure.
 
 ## Cost
 

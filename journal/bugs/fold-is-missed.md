@@ -11,8 +11,8 @@ After [a fold](folded-adapters-export-is-another-model.md), `AutoPeftModel` load
 | Case | Its logits were off by | State |
 |---|---|---|
 | The `Publisher` was made while the adapter was merged. | 0.6 to 0.7 | Fixed |
-| The version was published with the adapter merged. | 0.6 to 0.7 | Open |
-| The fold changed the weights by 0.5%. | 0.07 | Open |
+| The version was published with the adapter merged. | 0.6 to 0.7 | Fixed for a plain LoRA that isn't sharded |
+| The fold changed the weights by 0.5%. | 0.07 | Fixed for weights in 32 bits |
 
 ## Cause
 
@@ -20,19 +20,29 @@ A merged adapter hides the adapted weights. In the first case the `Publisher` ke
 
 ## Fix
 
-The first samples are now those that it first takes with the adapter unmerged.
+The first samples of each tensor are those that the `Publisher` first gets. It subtracts a merged LoRA from them: one row of B times one column of A for each point.
+The allowance for merging and unmerging now depends on the bits in which that is done. In 32 bits a tensor differs if most of its points are off by more than a rounding to bf16.
 
-**Still open:** a fold that the `Publisher` hasn't yet seen unmerged, or that came before it first saw the adapter unmerged, and a small one. These options were weighed, and neither was built.
+**Still open:** a merged adapter that is sharded, on a tied weight, or of another kind. Rank 0 samples alone, so it can't gather A. And a small fold in 16 bits.
 
-| Option | Verdict |
-|---|---|
-| Name no base while the adapter is merged | Sound exports of trainers that never fold would stop loading. |
-| Take any change for a fold | So would those of a trainer that merges and unmerges in bf16. |
+For that one we hoped that merging and unmerging moves an element by a few units in the last place at most, and few elements at all. It doesn't: once the adapter changes between rounds, the errors add up.
+We simulated PEFT's arithmetic on 20,000 normal weights in bf16, with an adapter that moves by 3% of its size in each round. These shares of the points were off:
+
+| Change | At all | By 1/512 of the largest sample | By 1/256 | By 1/128, which is the rule |
+|---|---|---|---|---|
+| A fold of 0.5% | 68% | 48% | 23% | 2% |
+| A fold of 1% | 82% | 72% | 52% | 19% |
+| 1,000 rounds with an adapter of 1% | 51% | 27% | 13% | 0% |
+| 1,000 rounds with one of 30% | 72% | 61% | 46% | 27% |
+| 10,000 rounds with one of 10% | 71% | 62% | 47% | 29% |
+
+At each threshold some wear looks like more than the fold of 0.5%, and a tighter one would refuse trainers that only merge for generating.
+Correlating the change with the last adapter wasn't built. A worker has never seen that adapter, and nor has a `Publisher` that publishes once for each fold.
 
 ## Test
 
-`test_a_publisher_that_was_made_with_the_adapter_merged_notes_a_later_fold` in `python/tests/torch_sync/test_base_models.py`. `test_a_fold_is_noted_though_it_is_hidden_or_small` there is the expected failure.
+`test_a_fold_is_noted_though_it_is_hidden_or_small` and the one before it, in `python/tests/torch_sync/test_base_models.py`. Its small fold in bf16 is the expected failure.
 
 ## Cost
 
-None.
+A publish with a merged adapter samples as one without does, and also reads eight rows and columns of each layer's LoRA.

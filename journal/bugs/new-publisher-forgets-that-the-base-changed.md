@@ -24,10 +24,13 @@ The version has eight values from rank 0's part of each of the base's tensors, a
 
 A worker misses a change of under 0.8%, or of a few elements. Quantised weights aren't compared, and those that the adapter would be merged into [only roughly](adapter-of-another-base-is-still-fetched.md).
 
-**Still open:** PEFT's loader of an export knows nothing of the samples, and vLLM's base changes by design. Both take an adapter whose base had changed before any `Publisher` saw it.
+A loader of the export goes by the base that `adapter_config.json` names. So a `Publisher` also compares its samples with that checkpoint's files, if its host has them, and [takes the name out](folded-adapters-export-is-another-model.md) if they differ.
+We saved and loaded tiny models of about 280 families. None was taken for changed, and about 250 had tensors that could be compared by their names.
+
+**Still open:** PEFT's loader knows nothing of the samples if it is given a base, or if the trainer's host lacks the named one's safetensors files. And vLLM's base changes by design.
 
 Putting the changed buffers into the adapter's file was tried. PEFT loads them, and then computes as the trainer. But they overwrite the base, so `disable_adapter()` and every other adapter on it then answer wrongly.
-Nor can a `Publisher` tell which tensors to add, or when to refuse: a base that has changed is in the same state as one that was loaded so, and only the loader knows which base it will use.
+Nor can a `Publisher` tell when to refuse: only the loader knows which base it will use.
 vLLM could compare the samples with its checkpoint's files until its first update. That was not built.
 
 ## Test
@@ -37,3 +40,4 @@ vLLM could compare the samples with its checkpoint's files until its first updat
 ## Cost
 
 A version has about 250 bytes more for each tensor of the base. A worker compares them once, and again if they or its own base change. One that means to use another base needs `strict=False`.
+A new `Publisher` reads eight elements of each tensor from the base's files.

@@ -171,7 +171,7 @@ class Adapters:
     def check_base(self, active: Any) -> None:
         """Refuse base weights that nobody else can get from the base model and the `active` config."""
         for key, config in self._configs.items():
-            change = _change_of_base(_settings(config))
+            change = change_of_base(_settings(config))
             if change is not None and not (config is active and change in REPEATABLE):
                 raise InvalidArgument(
                     f"adapter {key!r} has changed the base weights by {INITIALISATION}={change!r}, so the "
@@ -317,14 +317,14 @@ def _computed_with(settings: Mapping[str, Any], *, has_base: bool) -> dict[str, 
     """The settings that decide the model's outputs. Those that are off are left out."""
     ignored = {*LABELS, *OF_TRAINING, *OF_TENSORS, *OF_BASE_WEIGHTS, INITIALISATION, OTHER_INITIALISATION}
     kept = {name: it for name, it in settings.items() if name not in ignored and "dropout" not in name}
-    if not has_base and (change := _change_of_base(settings)) is not None:
+    if not has_base and (change := change_of_base(settings)) is not None:
         kept |= {INITIALISATION: change} | {name: settings.get(name) for name in OF_BASE_WEIGHTS}
     # A layer gets the first of a pattern's entries that matches it, so their order counts.
     in_order = {name for name, it in kept.items() if name.endswith("_pattern") and isinstance(it, dict)}
     return {name: list(it.items()) if name in in_order else it for name, it in kept.items() if it}
 
 
-def _change_of_base(settings: Mapping[str, Any]) -> str | None:
+def change_of_base(settings: Mapping[str, Any]) -> str | None:
     way = str(settings.get(INITIALISATION, True)).lower()
     return None if way in KEEP_THE_BASE else way
 

@@ -2,13 +2,9 @@
 
 from __future__ import annotations
 
-import functools
-import json
 import math
-import re
-from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from typing import Any, TypeAlias
+from typing import NamedTuple
 
 import torch
 
@@ -18,76 +14,67 @@ from . import _names
 from ._base_model import base_positions, spread_sample
 from ._boxes import Box
 from ._devices import refuse_unmapped
-from ._dtypes import CASTABLE
-from ._state import Local, Scan
+from ._merged import Merged
+from ._sampled import (
+    BASE_SAMPLES,
+    COMPARABLE,
+    POINTS_PER_TENSOR,
+    Point,
+    Sample,
+    Samples,
+    differences,
+    parsed,
+    written,
+)
+from ._state import Entry, Local, Scan
 from ._values import is_direct
 
-BASE_SAMPLES = "base_samples.json"
-POINTS_PER_TENSOR = 8
-#: Either side may have rounded its base to bf16 or f16.
-RELATIVE_ERROR, ABSOLUTE_ERROR = 2**-7, 2**-23
-#: Quantised weights are codes, which say nothing by themselves. A batch norm counts its steps in an int64.
-COMPARABLE = (*CASTABLE, torch.float64, torch.int64)
 #: In the key of each weight that an adapter would be merged into.
 ADAPTED = ".base_layer."
-#: So few of those weights' points may differ by chance.
-MAX_STRAY_POINTS = 3
-#: The most that JSON takes for a point, beside its indices.
-POINT_BYTES = len("[,-2.2250738585072014e-308],")
-#: By a tensor's name and shape, its values at some points.
-Samples: TypeAlias = dict[tuple[str, tuple[int, ...]], dict[tuple[int, ...], float]]
+
+
+class _Tensor(NamedTuple):
+    key: str
+    #: The one that it has without PEFT.
+    name: str
+    local: Local
+    #: As for a `Sample`.
+    bits: int
 
 
 def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | str]:
     """For each tensor, its shape, and points and values along the diagonal of this rank's first box."""
-    base, is_merged = set(base_positions(scan, published)), has_merged_adapter(scan)
+    base, merged = set(base_positions(scan, published)), Merged(scan, entries := Scan.entries(scan))
     samples = {
-        name: (local.cut.shape, [] if is_adapted and is_merged else _diagonal(scan, local))
-        for name, local, is_adapted in _comparable(scan)
-        if local.position in base or (is_adapted and local.position not in published)
+        it.name: _sample(scan, it, merged) or Sample(it.local.cut.shape, {}, it.bits)
+        for it in _comparable(scan, entries)
+        if it.local.position in base or (it.bits and it.local.position not in published)
     }
-    return {BASE_SAMPLES: _written(samples)} if samples else {}
+    return {BASE_SAMPLES: written(samples)} if samples else {}
 
 
 def resampled(scan: Scan, contents: bytes | str) -> bytes | str:
-    """That file with the adapted weights as they are now. A merged adapter hides them, so they then stay."""
-    if has_merged_adapter(scan):
-        return contents
-    samples = json.loads(contents)
-    for name, local, is_adapted in _comparable(scan):
-        if is_adapted and name in samples and tuple(samples[name][0]) == local.cut.shape:
-            samples[name][1] = _diagonal(scan, local)
-    return _written(samples)
+    """That file with the adapted weights as they are now. Those that a merged adapter hides stay."""
+    samples, merged = parsed(contents), Merged(scan, entries := Scan.entries(scan))
+    for it in _comparable(scan, entries):
+        if it.bits and (last := samples.get(it.name)) and last.shape == it.local.cut.shape:
+            samples[it.name] = _sample(scan, it, merged) or last
+    return written(samples)
 
 
-def has_left(scan: Scan, contents: bytes | str) -> bool:
-    """Whether a worker would take the base for another than that file's."""
-    return any(_differences(scan, _parsed(contents)))
-
-
-def has_merged_adapter(scan: Scan) -> bool:
-    assert scan.live is not None
-    return any(vars(it).get("merged_adapters") for it in scan.live.modules())
-
-
-def _diagonal(scan: Scan, local: Local) -> list[tuple[tuple[int, ...], float]]:
-    box = local.cut.boxes[0]
+def _sample(scan: Scan, tensor: _Tensor, merged: Merged) -> Sample | None:
+    """It has the values that unmerging would leave, or is None if a merged adapter hides those."""
+    (position, cut), bits = tensor.local, tensor.bits
     shares = ((it + 0.5) / POINTS_PER_TENSOR for it in range(POINTS_PER_TENSOR))
-    axes = list(zip(box.offset, box.size, strict=True))
+    axes = list(zip(cut.boxes[0].offset, cut.boxes[0].size, strict=True))
     points = sorted({tuple(start + int(it * size) for start, size in axes) for it in shares})
-    return [
-        it for it in _values_at(scan.tensors[local.position], box, points).items() if math.isfinite(it[1])
-    ]
-
-
-def _written(samples: Mapping[str, Sequence[Any]]) -> str:
-    """A writer's files keep their sizes, so this one has room for any values."""
-    text = functools.partial(json.dumps, separators=(",", ":"))
-    longest = (
-        len(text({name: (shape, [])})) + POINTS_PER_TENSOR * (len(text(shape)) + POINT_BYTES)
-        for name, (shape, _) in samples.items()
-    )
-    return text(samples).ljust(sum(longest))
+    values = _values_at(scan.tensors[position], cut.boxes[0], points)
+    if bits and merged:
+        if (added := merged.added(tensor.key, list(values))) is None:
+            return None
+        values = {at: it - more for (at, it), more in zip(values.items(), added[0], strict=True)}
+        bits = min(bits, added[1])
+    return Sample(cut.shape, {at: it for at, it in values.items() if math.isfinite(it)}, bits)
 
 
 class BaseCheck:
@@ -113,66 +100,38 @@ class BaseCheck:
 def _compare(scan: Scan, contents: bytes, version: str) -> set[str]:
     """It returns the keys of the tensors that it has compared."""
     try:
-        samples = _parsed(contents)
+        samples = parsed(contents)
     except (TypeError, ValueError) as error:
         raise InvalidArgument(f"{BASE_SAMPLES} of {version} has no samples of a base: {error}") from error
-    if difference := next(_differences(scan, samples), None):
+    ours: Samples = {}
+    keys = set()
+    for _, name, (at, cut), bits in _comparable(scan, Scan.entries(scan)):
+        if name in samples and samples[name].shape == cut.shape:
+            keys.add(scan.fingerprint[at][0])
+            values = ours.setdefault(name, Sample(cut.shape, {}, bits)).values
+            for box in cut.boxes:
+                values |= _values_at(scan.tensors[at], box, list(samples[name].values))
+    if difference := next(differences(samples, ours), None):
         raise InvalidArgument(
             f"the adapter of {version} was trained on another base model, whose {difference}; load that "
             "base first, list what training changes in modules_to_save, or give strict=False if the "
             "bases are meant to differ"
         )
-    compared = (at for name, (at, cut), _ in _comparable(scan) if (name, cut.shape) in samples)
-    return {scan.fingerprint[at][0] for at in compared}
+    return keys
 
 
-def _parsed(contents: bytes | str) -> Samples:
-    return {
-        (name, tuple(shape)): {tuple(map(int, point)): float(value) for point, value in values}
-        for name, (shape, values) in dict(json.loads(contents)).items()
-    }
-
-
-def _differences(scan: Scan, samples: Samples) -> Iterator[str]:
-    """Merging an adapter and taking it out again moves a few elements far. Another base moves most of them.
-
-    So the adapted weights of one name, in all layers together, differ only if most of their points do.
-    """
-    compared: Counter[str] = Counter()
-    moved: defaultdict[str, list[str]] = defaultdict(list)
-    for name, (at, cut), is_adapted in _comparable(scan):
-        theirs, tensor = samples.get((name, cut.shape), {}), scan.tensors[at]
-        relative, absolute = RELATIVE_ERROR if tensor.is_floating_point() else 0, ABSOLUTE_ERROR
-        if is_adapted:
-            absolute += relative * max(map(abs, theirs.values()), default=0)
-        kind = re.sub(r"\.\d+\.", ".", name)
-        for point, ours in (it for box in cut.boxes for it in _values_at(tensor, box, list(theirs)).items()):
-            compared[kind] += is_adapted
-            is_close = math.isclose(ours, theirs[point], rel_tol=relative, abs_tol=absolute)
-            if is_close or (math.isinf(ours) and abs(theirs[point]) > torch.finfo(tensor.dtype).max):
-                continue
-            text = f"{name!r} has {theirs[point]:.5g} at {list(point)}, where the target's has {ours:.5g}"
-            if is_adapted:
-                moved[kind].append(text)
-            else:
-                yield text
-    yield from (it[0] for kind, it in moved.items() if len(it) > max(compared[kind] / 2, MAX_STRAY_POINTS))
-
-
-def _comparable(scan: Scan) -> Iterator[tuple[str, Local, bool]]:
-    """This rank's tensors, by the names that they have without PEFT, and whether each is adapted."""
-    entries = Scan.entries(scan)
+def _comparable(scan: Scan, entries: Mapping[str, Entry]) -> Iterator[_Tensor]:
+    """This rank's tensors."""
     for key, name in _names.unwrapped(entries, scan.live).items():
         # An adapter replaces such a module, which may be a head that each process has drawn at random.
         for local in () if ".original_module." in key else entries[key].locals:
             tensor = scan.tensors[local.position]
             if local.cut.boxes and tensor.dtype in COMPARABLE and is_direct(tensor):
-                yield name.removeprefix("base_model.model.").replace(ADAPTED, "."), local, ADAPTED in key
+                bare = name.removeprefix("base_model.model.").replace(ADAPTED, ".")
+                yield _Tensor(key, bare, local, 8 * tensor.element_size() if ADAPTED in key else 0)
 
 
-def _values_at(
-    tensor: torch.Tensor, box: Box, points: Sequence[tuple[int, ...]]
-) -> dict[tuple[int, ...], float]:
+def _values_at(tensor: torch.Tensor, box: Box, points: Sequence[Point]) -> dict[Point, float]:
     """The values at those points of the whole tensor that lie in the box."""
     axes = [range(start, start + size) for start, size in zip(box.offset, box.size, strict=True)]
     inside = [it for it in points if len(it) == len(axes) and all(map(range.__contains__, axes, it))]

@@ -11,10 +11,11 @@ import torch
 from reshard import InvalidArgument
 from reshard._files import FILE_PREFIX, file_shards
 
-from ._adapters import ONE_CONFIG
-from ._base_samples import BASE_SAMPLES, has_left, has_merged_adapter, resampled
+from ._adapters import ONE_CONFIG, change_of_base
+from ._base_samples import resampled
 from ._own_defaults import OWN_DEFAULTS
 from ._pretrained import CONFIG, GENERATION_CONFIG
+from ._sampled import BASE_SAMPLES, Samples, differences, parsed
 from ._state import Scan
 
 #: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
@@ -43,13 +44,13 @@ class ModelFiles:
         self._quantisation: Mapping[str, Any] | None = None
         self._stacks: Mapping[str, Any] = {}
         #: Those of the base that an adapter's config names, and whether the model's is now another.
-        self._first_samples: bytes | str | None = None
+        self._named_base: Samples = {}
         self._has_new_base = False
 
     def add_own(self, scan: Scan, dtype: torch.dtype | None) -> None:
         """Take the files of a model that is stored as `dtype`."""
         self._dtype, self._settings, self._own = dtype, scan.settings(), scan.files(dtype)
-        self._note_base(scan)
+        self._note_base()
         self._write()
 
     def add_quantisation(
@@ -67,18 +68,24 @@ class ModelFiles:
             self.add_own(scan, self._dtype)
         elif (last := self._own.get(BASE_SAMPLES)) and (samples := resampled(scan, last)) != last:
             self._own[BASE_SAMPLES], has_changed = samples, True
-            self._note_base(scan)
+            self._note_base()
             self._write()
         return has_changed
 
-    def _note_base(self, scan: Scan) -> None:
-        # A merged adapter hides the base.
-        if BASE_SAMPLES not in self._own or has_merged_adapter(scan):
+    def _note_base(self) -> None:
+        """The base that the config names is as its files have it, or else as the trainer first had it."""
+        if BASE_SAMPLES not in self._own:
             return
-        if self._first_samples is None:
-            self._first_samples = self._own[BASE_SAMPLES]
-        else:
-            self._has_new_base = has_left(scan, self._first_samples)
+        samples, config = parsed(self._own[BASE_SAMPLES]), json.loads(self._own[ONE_CONFIG])
+        new = {name: it for name, it in samples.items() if it.values and name not in self._named_base}
+        self._named_base |= new
+        # A loader repeats what an initialisation has done to the adapted weights.
+        as_loaded = {name: it for name, it in new.items() if not (it.bits and change_of_base(config))}
+        if as_loaded and (checkpoint := config.get("base_model_name_or_path")):
+            from ._saved_base import saved_like
+
+            self._named_base |= saved_like(as_loaded, str(checkpoint), config.get("revision"))
+        self._has_new_base = any(differences(self._named_base, samples))
 
     def family(self) -> str | None:
         """What transformers calls the model's kind, if its config is among the files."""

@@ -18,7 +18,7 @@ from reshard._info import file_size
 
 from . import _fsdp, _names
 from ._adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
-from ._base_samples import BASE_SAMPLES, BaseCheck
+from ._base_samples import BaseCheck
 from ._binding import Binding, shards_of
 from ._devices import make_ready, refuse_unmapped
 from ._keys import Keys, match
@@ -27,6 +27,7 @@ from ._modules import plain_state_dict
 from ._offloading import named, refuse_offloaded, with_elements
 from ._overlap import refuse_mapped_twice
 from ._ownership import Ownership
+from ._sampled import BASE_SAMPLES
 from ._sharing import Left
 from ._state import Found, Scan, Scanner, State, resolve
 

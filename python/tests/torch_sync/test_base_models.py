@@ -7,6 +7,7 @@ from copy import deepcopy
 import peft
 import pytest
 import torch
+import transformers
 from conftest import COMMAND
 from known import known_bug
 from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
@@ -89,14 +90,79 @@ def on_every_matrix(base, alpha=1):
     return peft.get_peft_model(base, config).eval()
 
 
+STILL_FETCHED = known_bug("adapter-of-another-base-is-still-fetched", certain=True)
+
+
 @pytest.mark.parametrize(
-    "alpha",
-    [8, 1, pytest.param(0.2, marks=known_bug("adapter-of-another-base-is-still-fetched", certain=True))],
+    ("alpha", "dtype"),
+    [
+        *((it, torch.float32) for it in (8, 1, 0.2)),
+        (8, torch.bfloat16),
+        pytest.param(0.2, torch.bfloat16, marks=STILL_FETCHED),
+    ],
 )
-def test_a_worker_refuses_a_base_that_has_an_earlier_adapter_merged_in(store, model, alpha):
-    publish(store, model, on_every_matrix(on_every_matrix(build("llama", 1), alpha).merge_and_unload()))
+def test_a_worker_refuses_a_base_that_has_an_earlier_adapter_merged_in(store, model, alpha, dtype):
+    base = on_every_matrix(build("llama", 1), alpha).merge_and_unload()
+    publish(store, model, on_every_matrix(base).to(dtype))
     with pytest.raises(InvalidArgument, match="another base model"):
-        fetch(store, model, on_every_matrix(build("llama", 1)))
+        fetch(store, model, on_every_matrix(build("llama", 1)).to(dtype))
+
+
+def test_so_it_does_if_that_had_one_layer_and_the_next_is_merged_too(store, model):
+    config = peft.LoraConfig(target_modules=["q_proj"], layers_to_transform=[1], init_lora_weights=False)
+    base = peft.get_peft_model(build("llama", 1, num_hidden_layers=4), config).merge_and_unload()
+    worker = on_every_matrix(deepcopy(base))
+    (trainer := on_every_matrix(base, 1)).merge_adapter()
+    assert publish(store, model, trainer) == fetch(store, model, worker)
+    with pytest.raises(InvalidArgument, match=r"another base model.*1\.self_attn\.q_proj"):
+        fetch(store, model, on_every_matrix(build("llama", 1, num_hidden_layers=4)))
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"use_dora": True},
+        {"use_rslora": True, "rank_pattern": {"v_proj": 3}},
+        {"target_modules": ["embed_tokens", "lm_head", "q_proj"]},
+        {"target_modules": ["q_proj"], "layer_replication": [(0, 2), (1, 2)]},
+    ],
+)
+def test_no_merged_adapter_is_taken_for_another_base(store, model, options):
+    config = peft.LoraConfig(**{"target_modules": "all-linear", "init_lora_weights": False} | options)
+    trainer, worker = (peft.get_peft_model(build("tied llama", 1), deepcopy(config)) for _ in range(2))
+    publisher = Publisher(store, model, trainer, names="checkpoint")
+    trainer.merge_adapter()
+    if "lm_head" not in config.target_modules:
+        assert publisher.publish().wait() == fetch(store, model, worker)
+    else:
+        # PEFT saves those base weights with the adapter.
+        publisher.publish().wait()
+    assert base_named(store, model) != "<changed in training>"
+
+
+def base_named(store, model):
+    with store.hold(model) as held:
+        return json.loads(held.files()["adapter_config.json"])["base_model_name_or_path"]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_new_publisher_compares_the_base_with_the_checkpoint_that_it_names(store, model, tmp_path, dtype):
+    build("llama", 1).save_pretrained(tmp_path, max_shard_size="10KB")
+
+    def loaded():
+        return transformers.AutoModelForCausalLM.from_pretrained(tmp_path, dtype=dtype)
+
+    normed_anew = loaded()
+    normed_anew.model.norm.weight.data += 1
+    for trainer, name in [
+        (on_every_matrix(loaded()), str(tmp_path)),
+        (peft.get_peft_model(loaded(), peft.LoraConfig(init_lora_weights="pissa")), str(tmp_path)),
+        (on_every_matrix(on_every_matrix(loaded(), 8).merge_and_unload()), "<changed in training>"),
+        (on_every_matrix(normed_anew), "<changed in training>"),
+    ]:
+        publish(store, model, trainer)
+        assert base_named(store, model) == name
 
 
 def test_a_worker_that_loads_another_base_between_two_fetches_is_refused(store, model):
@@ -154,8 +220,10 @@ def test_an_adapter_names_its_base_only_while_it_has_that_one(store, model):
             assert json.loads(held.files()["adapter_config.json"])["base_model_name_or_path"] == name
 
 
-def base_named_after_a_fold(store, model, *, opens_merged=False, publishes_merged=False, share=1.0):
-    trainer = on_every_matrix(build("llama", 1), 8)
+def base_named_after_a_fold(
+    store, model, *, opens_merged=False, publishes_merged=False, share=1.0, dtype=None
+):
+    trainer = on_every_matrix(build("llama", 1), 8).to(dtype)
     trainer.peft_config["default"].base_model_name_or_path = "."
     if opens_merged:
         trainer.merge_adapter()
@@ -167,8 +235,8 @@ def base_named_after_a_fold(store, model, *, opens_merged=False, publishes_merge
         layer.base_layer.weight.data *= 1 + share
     if publishes_merged:
         trainer.merge_adapter()
-    with store.hold(model, publisher.publish().wait()) as held:
-        return json.loads(held.files()["adapter_config.json"])["base_model_name_or_path"]
+    publisher.publish().wait()
+    return base_named(store, model)
 
 
 @pytest.mark.filterwarnings("ignore:Could not find a config")
@@ -176,9 +244,19 @@ def test_a_publisher_that_was_made_with_the_adapter_merged_notes_a_later_fold(st
     assert base_named_after_a_fold(store, model, opens_merged=True) == "<changed in training>"
 
 
-@known_bug("fold-is-missed", certain=True)
 @pytest.mark.filterwarnings("ignore:Could not find a config")
-@pytest.mark.parametrize("fold", [{"publishes_merged": True}, {"share": 0.005}])
+@pytest.mark.parametrize(
+    "fold",
+    [
+        {"publishes_merged": True},
+        {"publishes_merged": True, "dtype": torch.bfloat16},
+        {"share": 0.005},
+        {"publishes_merged": True, "share": 0.005},
+        pytest.param(
+            {"share": 0.005, "dtype": torch.bfloat16}, marks=known_bug("fold-is-missed", certain=True)
+        ),
+    ],
+)
 def test_a_fold_is_noted_though_it_is_hidden_or_small(store, model, fold):
     assert base_named_after_a_fold(store, model, **fold) == "<changed in training>"
 
