@@ -22,7 +22,7 @@ When the samples change, the `Publisher` compares the base with its first ones, 
 | Name no base | Tried. PEFT then asks the hub for a model called "None". |
 | Put the new base into the version | Its tensors would change in mid-run. `merge_lora` gives all of them from the start. |
 
-**Still open:** `PeftModel.from_pretrained` and vLLM use whichever base they are given, and [a new `Publisher` names the old one again](new-publisher-forgets-that-the-base-changed.md) if its host lacks that one's files.
+**Still open:** `PeftModel.from_pretrained` uses whichever base it is given, as does a vLLM that has had an update, and [a new `Publisher` names the old one again](new-publisher-forgets-that-the-base-changed.md) if its host lacks that one's files.
 
 ## Test
 

@@ -26,18 +26,19 @@ A worker misses a change of under 0.8%, or of a few elements. Quantised weights 
 
 A loader of the export goes by the base that `adapter_config.json` names. So a `Publisher` also compares its samples with that checkpoint's files, if its host has them, and [takes the name out](folded-adapters-export-is-another-model.md) if they differ.
 We saved and loaded tiny models of about 280 families. None was taken for changed, and about 250 had tensors that could be compared by their names.
+vLLM compares the samples with its own checkpoint's files in the same way, until its first update.
 
-**Still open:** PEFT's loader knows nothing of the samples if it is given a base, or if the trainer's host lacks the named one's safetensors files. And vLLM's base changes by design.
+**Still open:** PEFT's loader knows nothing of the samples if it is given a base, or if the trainer's host lacks the named one's safetensors files. And vLLM compares nothing after an update, which changes its base by design, or if either base is quantised, which may rescale its norms.
 
 Putting the changed buffers into the adapter's file was tried. PEFT loads them, and then computes as the trainer. But they overwrite the base, so `disable_adapter()` and every other adapter on it then answer wrongly.
 Nor can a `Publisher` tell when to refuse: only the loader knows which base it will use.
-vLLM could compare the samples with its checkpoint's files until its first update. That was not built.
 
 ## Test
 
 `python/tests/torch_sync/test_base_models.py`. `test_an_export_computes_as_a_trainer_whose_base_had_changed` there is an expected failure.
+vLLM's is `test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone` in `python/tests/stacks/test_fleet_adapters.py`.
 
 ## Cost
 
 A version has about 250 bytes more for each tensor of the base. A worker compares them once, and again if they or its own base change. One that means to use another base needs `strict=False`.
-A new `Publisher` reads eight elements of each tensor from the base's files.
+A new `Publisher` reads eight elements of each tensor from the base's files, and so does each rank of vLLM for its first adapter.

@@ -16,7 +16,7 @@ If a worker's buffers had the number, it asked no catalog. A trainer's engine an
 
 Without a fingerprint, the worker gets it from the catalog. A removed version is then not found, and the update of a server whose cluster has ended times out, with that cluster's address in the error.
 
-At first every such update asked. That broke the promise that a version which `init_info` has staged is loaded without the cluster. That call has asked the catalog, so the next update uses its answer, as a trainer's engine does between staging and loading.
+At first every such update asked. That broke the promise that a version which `init_info` has staged is loaded without the cluster. That call has asked the catalog, so the next update [uses its answer if the catalog is silent](announced-version-loads-after-its-removal.md).
 
 Connecting anew at each `init_weight_transfer_engine` wasn't built. Its `url`, or a shutdown before it, moves the workers to a new cluster.
 
@@ -26,4 +26,4 @@ Connecting anew at each `init_weight_transfer_engine` wasn't built. Its `url`, o
 
 ## Cost
 
-An update whose version `init_info` didn't name asks the catalog once on each rank, so it fails while the catalog is down, even if the buffers have it. A trainer's engine and a follower ask nothing more.
+An update asks the catalog once on each rank. If `init_info` didn't name its version, it fails while the catalog is down, even if the buffers have it. A trainer's engine and a follower ask nothing more.

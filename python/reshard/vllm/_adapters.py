@@ -78,6 +78,7 @@ class Adapters:
             prepared = self._prepared.get((request.lora_int_id, request.lora_path))
             loaded = prepared[1] if prepared else self._from(self._staged, request)
             unplaced = check_adapter(self._manager._adapter_manager, loaded, self._staged)
+            self._engine.check_base_of(self._staged)
         if nowhere := set.intersection(*of_all_ranks(unplaced)):
             raise reshard.InvalidArgument(f"the engine has no layer that takes a LoRA for {min(nowhere)!r}")
         if self._staged.base_config:

@@ -34,17 +34,22 @@ from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._engines.listing import RankListing
 from reshard._engines.settings import Settings
 from reshard.serving import Update
+from reshard.torch._adapter_files import AdapterFiles
 from reshard.torch._quantising.served import wanted
 from reshard.torch._team import describe
 
 from . import _fit, _frozen, _packing, _reload
 from ._expected import forms_by_config
+from ._first_base import FirstBase
 from ._guard import refuse_an_unguarded_server
 from ._load import Load
 from ._log import logger
 from ._ranks import of_all_ranks, on_all_ranks
 from ._streamed import spooled
 from ._worker import extend_worker
+
+#: How long an update waits to hear that the version which an initialisation has named still exists.
+CONFIRM_S = 3.0
 
 
 @dataclass
@@ -130,6 +135,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         super().__init__(*arguments, **keywords)
         config = self.model_config
         self._settings = Settings(config.hf_config, config.model, config.revision)
+        self._first_base = FirstBase(config)
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         self._run(self.initialising(init_info))
@@ -286,6 +292,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         except reshard.InvalidArgument as error:
             return {"config": text, "refusal": str(error)}
 
+    def check_base_of(self, adapter: AdapterFiles) -> None:
+        """An update is meant to change the base under its adapters, so only the first is compared."""
+        if self.label is None and not self.void:
+            self._first_base.check(adapter)
+
     def forget_weights(self, but_for: Collection[str] = ()) -> None:
         """For when the model gets weights that are no version's. The modules `but_for` keep theirs."""
         self.void.update(_frozen.outside(self.model, but_for))
@@ -327,11 +338,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._check_awake()
         deadline, follower = Deadline(init.timeout, TRANSFER_TIMEOUT), self._follower
         staged = (yield from aside(lambda: follower.freeze(version))) if follower else None
-        info, self._announced = self._announced, None
+        announced, self._announced = self._announced, None
         if staged is not None and fingerprint is None:
-            if info is None or info.version != version:
-                # The buffers took this version unasked, and it may be gone by now.
-                info = yield from aside(lambda: store.info(init.model, version, timeout=deadline.left()))
+            # The version may be gone by now.
+            info = yield from aside(lambda: _look_up(store, init.model, version, announced, deadline))
             fingerprint = fingerprint_of(info)
         if staged is not None and fingerprint != fingerprint_of(staged):
             yield from aside(self._drop_load())
@@ -436,6 +446,18 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._session = self._loaded = None
         self.listing.read(None)
         return closing.close
+
+
+def _look_up(
+    store: reshard.Store, model: str, version: int, announced: reshard.Info | None, deadline: Deadline
+) -> reshard.Info:
+    """A version that an initialisation has staged is loaded even while the cluster is away."""
+    if announced is None or announced.version != version:
+        return store.info(model, version, timeout=deadline.left())
+    try:
+        return store.info(model, version, timeout=min(deadline.left(), CONFIRM_S))
+    except (reshard.Timeout, reshard.Unavailable):
+        return announced
 
 
 # vLLM imports this module only in workers that use this back end.

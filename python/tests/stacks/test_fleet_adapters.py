@@ -238,12 +238,22 @@ def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
         path = publish(store, model, lora(1))
         with pytest.raises(Exception, match="max_lora_rank"):
             generate(4, publish(store, model, lora(1, r=64)))
+        folded = publish(store, f"{model}-folded", lora(1, lora(2).merge_and_unload()))
+        with pytest.raises(Exception, match="trained on another base model"):
+            generate(5, folded)
         assert generate(1, path) == generate(2, tmp_path / "lora") != generate(3, None)
         with pytest.raises(Exception, match="another adapter has the id 1"):
             llm.llm_engine.engine_core.add_lora(LoRARequest("other", 1, publish(store, model, lora(2))))
         first, later = generate(1, path), publish(store, model, lora(2))
         assert generate(1, later, load_inplace=True) != first
         assert generate(1, path, load_inplace=True) == first
+
+        llm.init_weight_transfer_engine({"init_info": {"model": f"{model}-base"}})
+        publish(store, f"{model}-base", lora(2).merge_and_unload())
+        llm.start_weight_update()
+        llm.update_weights({"update_info": {"version": 1}})
+        llm.finish_weight_update()
+        assert generate(5, folded)
     finally:
         llm.llm_engine.engine_core.shutdown()
 
@@ -257,7 +267,10 @@ def test_a_worker_loads_each_version_of_an_adapter_once(store, model, monkeypatc
     adapters = _adapters.Adapters(
         manager,
         SimpleNamespace(
-            cluster=lambda: (None, None), _run=lambda it: Errand(it).finish(), _settings=mock.Mock()
+            cluster=lambda: (None, None),
+            _run=lambda it: Errand(it).finish(),
+            _settings=mock.Mock(),
+            check_base_of=mock.Mock(),
         ),
     )
     for seed in (1, 2):

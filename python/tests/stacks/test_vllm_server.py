@@ -217,10 +217,16 @@ def test_a_missing_version_leaves_the_server_as_it_was(server, trainer, engine):
     assert server.checksums() == server.cold_start
 
 
-def test_so_does_one_that_was_removed_after_the_workers_had_staged_it(server, store, model, trainer, engine):
+@pytest.mark.parametrize("is_named", [False, True])
+def test_so_does_one_that_was_removed_after_the_workers_had_staged_it(
+    server, store, model, trainer, engine, is_named
+):
     version = engine.send_weights()
     trainer.load_state_dict(llama(2).state_dict())
-    store.remove(model, removed := engine.stage_weights())
+    removed = engine.stage_weights()
+    if is_named:
+        server.post("init_weight_transfer_engine", init_info={"model": model, "version": removed})
+    store.remove(model, removed)
     server.post("start_weight_update")
     with pytest.raises(requests.HTTPError):
         server.post("update_weights", update_info={"version": removed})
