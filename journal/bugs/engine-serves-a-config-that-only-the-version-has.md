@@ -37,6 +37,10 @@ We tried a trainer of transformers 5.27 against engines of 5.18, on 707 classes'
 
 The last two also need a new file in every version, which an imported checkpoint would lack. And an engine that was then started from the version's export, as the refusal advises, would ignore the setting all the same. So neither was kept.
 
+Later we built the [trainer's list of defaults](../own-code-of-a-version.md) for every class of config, and let each setting count that the class declares and the trainer has changed. Between the same two releases it refused none of 179 families.
+It caught `gain=3` in a subclass of `LlamaConfig` whose code the version lacked. But it refused `kl_coef=0.2` there too, which only training uses, so a sound trainer of the engine's own checkpoint would have stopped. And it missed a `gain` that no class declares.
+For transformers' own classes alone it refused nothing sound. That part still needs the file in every version, and misses a setting that the engine's checkpoint has too. Neither part was kept.
+
 `max_position_embeddings` is compared under dynamic RoPE, and under LongRoPE or YaRN without a `factor`.
 
 ## Test
