@@ -23,6 +23,10 @@ ask_slurm() {
         awk -v id="$SLURM_JOB_ID" '$1 == id { print $2 }'
 }
 
+slurm_setting() {
+    scontrol show config | awk -v name="$1" '$1 == name { print $3 }'
+}
+
 finish() {
     local code
     # A warning may interrupt it.
@@ -219,18 +223,41 @@ is_cancelled() {
 # is killed in time for the job's last step.
 use_grace() {
     local grace
-    grace=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
+    grace=$(slurm_setting KillWait)
     # Exit code 4 is for a version that a slow bucket has skipped.
     while finish --keep-open >/dev/null || (($? == 4)); do sleep 2; done &
     sleep "$((grace > 10 ? grace - 5 : grace / 2))"
     kill -KILL -- "-$command" 2>/dev/null
 }
 
+# With these settings, Slurm tells only a cancelled job's steps and this script.
+tell_command() {
+    [[ $(slurm_setting ProctrackType) =~ cgroup|pgid && $(slurm_setting SignalChildrenProcesses) != yes ]] || return
+    # srun would answer by killing its step.
+    pgrep --pgroup "$command" --list-name | awk '$2 != "srun" { print $1 }' | xargs -r kill -TERM 2>/dev/null
+}
+
+# Slurm may start this job while an earlier one still uses its grace to archive.
+await_ending_jobs() {
+    local ending now grace
+    grace=$(slurm_setting KillWait)
+    SECONDS=0
+    # A job that outlasts its grace is stuck, and archives nothing more.
+    while ((SECONDS < grace + 5 && ${#warned[@]} == 0)); do
+        if now=$(squeue --noheader --all --user="$UID" --states=COMPLETING --Format=JobID:); then
+            [[ -v ending || -z $now ]] || echo "Waiting for jobs that may still be archiving: ${now//$'\n'/ }" >&2
+            ending=$(grep -Fx "${ending-$now}" <<<"$now")
+            [[ -n $ending ]] || return
+        fi
+        sleep 1
+    done
+}
+
 on_warning() {
     if [[ $1 != TERM ]] || ! is_cancelled; then
         kill "-$1" -- "-$command" 2>/dev/null
     elif [[ -z $watchdog ]]; then
-        # Slurm has told the command's steps, and srun would answer a signal of its own by killing them.
+        tell_command
         set -m
         use_grace &
         watchdog=$!
@@ -259,6 +286,7 @@ main() {
     export RESHARD_URL
     unset RESHARD_JOB_SECRET
     if [[ -n ${RESHARD_JOB_ARCHIVE-}${RESHARD_JOB_MODELS-} ]]; then
+        await_ending_jobs
         reshard job resume || exit
         # A job that the command submits would inherit these, and go back to the same versions.
         unset RESHARD_JOB_IDS

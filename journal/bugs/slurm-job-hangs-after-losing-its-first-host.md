@@ -24,7 +24,7 @@ One step for all listeners wasn't built. They would share one stream of input, w
 
 ## Test
 
-`test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_only_slurm_says_so` and `test_something_ends_a_job_that_loses_its_first_and_last_hosts_at_once` in `python/tests/schedulers/test_finishing.py`.
+`test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_only_slurm_says_so` in `python/tests/schedulers/test_finishing.py`. One of its jobs loses its first and last hosts at once.
 
 ## Cost
 

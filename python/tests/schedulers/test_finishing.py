@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import secrets
 import signal
 import subprocess
@@ -104,6 +105,11 @@ def stand_by(*hosts):
     return all(bytes_heard(it) > 100 for it in hosts) and not processes("--job-name=reshard-standby")
 
 
+def listeners_step(name):
+    steps = dict(it.split() for it in run("squeue", "--steps", "-h", "--format=%j@%N %i").splitlines())
+    return steps.get(f"reshard-standby@{name}")
+
+
 def shut_down(first, script, others):
     """It gives the script no time to answer. Each step ends with its orphans, as under `proctrack/cgroup`."""
     nodes = [it for host in others for it in host.processes("--advertise")]
@@ -139,11 +145,16 @@ def test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_on
     ]
     until("the jobs have published", lambda: len(list(Path().glob("published?"))) == 3)
     until("their other hosts stand by", lambda: stand_by(*hosts[1:3], *hosts[4:7], *hosts[8:]))
+    killed = {listeners_step(it) for it in ("host4", "host5")}
+    run("scancel", "--signal=KILL", *killed)
+    until("they have new steps", lambda: not {*map(listeners_step, ("host4", "host5"))} & {None, *killed})
+    until("those stand by", lambda: stand_by(*hosts[4:6]))
     hosts[0].send(signal.SIGKILL, "slurmd", "-D")
     call_down("host0")
     # The script must get through to its listeners again, even from a host that is down.
     hosts[0].send(signal.SIGKILL, "sattach")
 
+    # This job loses its first and last hosts at once.
     hosts[3].lose_power()
     hosts[6].lose_power()
     shut_down(hosts[7], script, hosts[8:])
@@ -207,28 +218,6 @@ def test_a_job_is_archived_after_a_lost_rack_and_a_shutdown_that_slurm_has_not_n
 
 @needs_slurm
 @isolated
-def test_something_ends_a_job_that_loses_its_first_and_last_hosts_at_once():
-    slurm = Slurm(4)
-    first, second, third, last = slurm.hosts
-    slurm.submit("cluster.sbatch", "sleep infinity", "-N4")
-    until("the other hosts stand by", lambda: stand_by(second, third, last))
-    # A listener whose step is killed must come back.
-    steps = dict(it.split() for it in run("squeue", "--steps", "-h", "--format=%j@%N %i").splitlines())
-    for name in "host1", "host2":
-        run("scancel", "--signal=KILL", steps[f"reshard-standby@{name}"])
-    old = set(steps.values())
-    until(
-        "two have started", lambda: len({*run("squeue", "--steps", "-h", "--format=%i").split()} - old) == 2
-    )
-    until("they stand by", lambda: stand_by(second, third))
-    first.lose_power()
-    last.lose_power()
-    call_down("host[0,3]")
-    until("the job has let its other hosts go", lambda: not running_jobs())
-
-
-@needs_slurm
-@isolated
 def test_a_wrapped_trainer_gets_the_grace_and_a_stray_helper_is_told_too():
     slurm = Slurm()
     archive_only_the_last(GATEWAY)
@@ -244,6 +233,31 @@ def test_a_wrapped_trainer_gets_the_grace_and_a_stray_helper_is_told_too():
     slurm.finish(job)
     assert s3.versions(MODEL)[-1] == 3
     assert not slurm.leftovers()
+
+
+@needs_slurm
+@isolated
+def test_a_cancelled_command_is_told_though_slurm_passes_it_by_and_the_next_job_gets_its_last_version():
+    # Like `cgroup`, this tells the script and the steps.
+    slurm = Slurm(4, tracking="pgid")
+    archive_only_the_last(GATEWAY)
+    Path("trainer").write_text(f"""trap 'touch told' TERM; touch training
+        until [[ -e save ]]; do sleep 0.1; done; {CLIENT} publish 1; touch saved""")
+    Path("helper").write_text(
+        "trap : TERM; touch helping; until [[ -e saved ]]; do sleep 0.1; done; touch helped"
+    )
+    job = slurm.submit("cluster.sbatch", "srun -N1 -n1 bash helper & bash trainer; echo trained", "-N2")
+    until("the job trains", lambda: Path("training").exists() and Path("helping").exists())
+    run("scancel", job)
+    until("the trainer has been told", Path("told").exists)
+    job = slurm.submit("cluster.sbatch", f"echo Started; {CLIENT} check 1", "-N2")
+    log = Path(f"job-{job}.log")
+    until(
+        "the next job has a cluster", lambda: log.exists() and re.search("Waiting|Started", log.read_text())
+    )
+    Path("save").touch()
+    assert slurm.finish(job)[0] == 0
+    assert Path("helped").exists(), "a step was killed within its grace"
 
 
 @needs_slurm

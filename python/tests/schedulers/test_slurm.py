@@ -18,7 +18,7 @@ AuthInfo=socket=FOLDER/munge.socket
 StateSaveLocation=/run/slurmctld
 SlurmdSpoolDir=/run/slurmd
 SlurmdParameters=config_overrides
-ProctrackType=proctrack/linuxproc
+ProctrackType=proctrack/TRACKING
 SelectType=select/cons_tres
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
 MessageTimeout=60
@@ -30,10 +30,11 @@ PartitionName=all Nodes=ALL Default=YES
 
 
 class Slurm:
-    def __init__(self, count=3):
+    def __init__(self, count=3, tracking="linuxproc"):
         network = Network()
         self.hosts = [network.add_host(f"host{it}") for it in range(count)]
-        Path("slurm.conf").write_text(SETTINGS.replace("FOLDER", os.getcwd()).replace("LAST", str(count - 1)))
+        settings = SETTINGS.replace("FOLDER", os.getcwd()).replace("LAST", str(count - 1))
+        Path("slurm.conf").write_text(settings.replace("TRACKING", tracking))
         os.environ["SLURM_CONF"] = os.path.abspath("slurm.conf")
         run("mungekey", "--keyfile=munge.key")
         files = [f"--{it}-file={os.getcwd()}/munge.{it}" for it in ("key", "log", "pid", "seed")]
