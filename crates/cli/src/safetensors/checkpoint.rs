@@ -29,10 +29,8 @@ pub struct Checkpoint {
     homes: BTreeMap<String, usize>,
     /// The other files of the folder, if a folder was named.
     pub extras: Extras,
-    /// When its index was written, if it has one on this machine.
-    indexed_at: Option<SystemTime>,
-    /// The same for the config beside its index.
-    configured_at: Option<SystemTime>,
+    /// The place in `parts` at which a save seems to have stopped.
+    half_saved: Option<usize>,
     /// Until when the files must stay the same.
     settled_at: Instant,
     /// Whether an unfinished upload over one of several shards is a `Conflict`.
@@ -113,8 +111,7 @@ impl Checkpoint {
             parts,
             homes,
             extras: Extras::default(),
-            indexed_at: None,
-            configured_at: None,
+            half_saved: None,
             settled_at,
             minds_uploads: false,
         })
@@ -158,34 +155,18 @@ impl Checkpoint {
             );
         }
         let file = volume.open(path)?;
-        let (indexed_at, settled_at) =
-            (file.written_at(), Instant::now() + time_to_settle(&parts, Some(&file)));
-        let configured_at =
-            indexed_at.and_then(|_| volume.open(&index.locate(CONFIG_FILE)).ok()?.written_at());
-        Ok(Self {
-            parts,
-            homes,
-            extras: Extras::default(),
-            indexed_at,
-            configured_at,
-            settled_at,
-            minds_uploads: false,
-        })
+        let settled_at = Instant::now() + time_to_settle(&parts, Some(&file));
+        let half_saved = find_half_save(&parts, &file, || volume.open(&index.locate(CONFIG_FILE)).ok());
+        Ok(Self { parts, homes, extras: Extras::default(), half_saved, settled_at, minds_uploads: false })
     }
 
-    /// A save writes the config, then each shard in turn, and then the index. This fails if the files' times show the end
-    /// of one save, and then only the start of another.
+    /// Fails if the files' times show the end of one save, and then only the start of another.
     pub fn check_save_has_ended(&self) -> Result<()> {
-        let is_new = |part: &Part| part.file.written_at() > self.indexed_at;
-        let (new, rest) = self.parts.split_at(self.parts.iter().take_while(|part| is_new(part)).count());
-        let (Some(indexed_at), [first, ..], [old, ..]) = (self.indexed_at, new, rest) else { return Ok(()) };
-        if rest.iter().any(is_new) || self.configured_at.is_some_and(|at| at < indexed_at) {
-            return Ok(());
-        }
+        let Some(place) = self.half_saved else { return Ok(()) };
         Err(Error::conflict(format!(
             "{:?} is newer than the index and {:?} is older, so a save is under way or has stopped half way; import \
              again once one has ended, or add --ignore-times if the shards belong together",
-            first.path, old.path
+            self.parts[0].path, self.parts[place].path
         )))
     }
 
@@ -232,6 +213,25 @@ impl Checkpoint {
     pub fn homes(&self) -> impl Iterator<Item = usize> {
         self.homes.values().copied()
     }
+}
+
+/// A save writes the config, then each shard in turn, and then the index, and so does an upload by the alphabet.
+/// Returns the place of the first shard that the last one hasn't reached.
+fn find_half_save(
+    parts: &[Part],
+    index: &OpenFile,
+    config: impl FnOnce() -> Option<OpenFile>,
+) -> Option<usize> {
+    let is_local = matches!(index, OpenFile::Local(_));
+    let time = if is_local { OpenFile::written_at } else { OpenFile::arrived_at };
+    // A parallel upload's small files land at once and its shards later, so in a bucket only a new config shows another.
+    let indexed_at = time(index)? + if is_local { Duration::ZERO } else { SETTLED_AFTER };
+    let is_new = |part: &Part| time(&part.file) > Some(indexed_at);
+    let place = parts.iter().position(|part| !is_new(part))?;
+    let has_stopped = place > 0
+        && !parts[place..].iter().any(is_new)
+        && config().and_then(|it| time(&it)).map_or(is_local, |at| at >= indexed_at);
+    has_stopped.then_some(place)
 }
 
 /// How long a save or a copy that may be under way gets for its next shard.
