@@ -2,11 +2,12 @@
 
 import signal
 
+import numpy as np
 import pytest
 
 import reshard
 
-from .rig import publish, until
+from .rig import PATIENCE, publish, until
 
 
 def test_the_check_passes_between_the_restarts(make_cluster):
@@ -28,4 +29,26 @@ def test_the_check_passes_between_the_restarts(make_cluster):
         until(lambda: not may_restart(), "the check to fail")
         host.start()
         until(may_restart, "the next restart")
+    until(cluster.is_healthy, "a healthy cluster")
+
+
+def test_it_passes_while_copies_wait_for_room_in_another_rack(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    for host, rack, mib in zip(cluster.of("store"), "aab", [200, 200, 16], strict=True):
+        host.flags = ["--rack", rack, "--disk", f"{mib}MiB"]
+    store, weights = cluster.up().connect(), np.zeros(2 << 20, np.uint8)
+    store.configure("m", retain=100)
+    with store.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE) as writer:
+        for step in range(12):
+            weights[:] = np.random.default_rng(step).integers(0, 256, weights.size, np.uint8)
+            commit = writer.publish()
+            commit.wait(saved=False, timeout=PATIENCE)
+        assert "two copies in one rack" in cluster.cli("status").stdout
+        until(lambda: cluster.cli("status", "--check-restart").returncode == 0, "the restart")
+        assert not cluster.is_healthy()
+        full = cluster.of("store")[-1]
+        full.stop(signal.SIGTERM)
+        full.flags[-1] = "200MiB"
+        full.start()
+        commit.wait(timeout=PATIENCE)
     until(cluster.is_healthy, "a healthy cluster")

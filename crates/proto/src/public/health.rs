@@ -27,7 +27,9 @@ impl ClusterStatus {
 
     /// Everything that weakens the cluster's promises, worst first. A stager that is gone weakens none.
     pub fn problems(&self) -> Vec<String> {
-        [self.obstacles_to_a_restart(), Vec::from_iter(self.crowded_voters()), self.lacks_of_room()].concat()
+        let misplaced = [self.overdue_repairs(), self.crowded_copies(), self.crowded_voters()];
+        let misplaced = misplaced.into_iter().flatten().collect();
+        [self.obstacles_to_a_restart(), misplaced, self.lacks_of_room()].concat()
     }
 
     /// The problems that another node's restart could make worse.
@@ -57,10 +59,6 @@ impl ClusterStatus {
                  or in damaged files or an archive that repair has yet to try"
             ));
         }
-        if self.repairs_overdue > 0 {
-            let (count, seconds) = (self.repairs_overdue, REPAIR_OVERDUE_AFTER.as_secs());
-            problems.push(format!("repair is overdue: {count} extents have waited for over {seconds} s"));
-        }
         let overdue =
             self.unsaved.iter().filter(|it| u128::from(it.waited_ms) > SAVING_OVERDUE_AFTER.as_millis());
         problems.extend(overdue.take(MAX_NAMED_VERSIONS).map(crate::UnsavedStatus::to_string));
@@ -69,7 +67,7 @@ impl ClusterStatus {
             let count = self.copies_moving;
             problems.push(format!("{count} copies are moving between stores that have little room"));
         }
-        problems.extend([self.lack_of_hosts(), self.crowded_copies()].into_iter().flatten());
+        problems.extend(self.lack_of_hosts());
         for store in self.nodes.iter().filter(|node| node.store) {
             problems.extend(
                 store.trouble().map(|what| format!("store {} at {} is {what}", store.id, store.address)),
@@ -112,6 +110,12 @@ impl ClusterStatus {
             hosts => (hosts < self.most_copies.count())
                 .then(|| "no model with three copies can be saved until stores are up on three hosts".into()),
         }
+    }
+
+    /// A repair that adds a copy is an obstacle by the count of copies. One that only moves a copy may wait for room.
+    fn overdue_repairs(&self) -> Option<String> {
+        let (count, seconds) = (self.repairs_overdue, REPAIR_OVERDUE_AFTER.as_secs());
+        (count > 0).then(|| format!("repair is overdue: {count} extents have waited for over {seconds} s"))
     }
 
     fn crowded_copies(&self) -> Option<String> {
