@@ -137,6 +137,16 @@ impl Archived {
         Ok(())
     }
 
+    /// Whether any cluster has [marked](Self::mark_removed) the version or its origin.
+    pub async fn is_marked_removed(&self, origin: Option<ArchiveOrigin>) -> Result<bool> {
+        for name in origin.map(Origin::from).into_iter().chain([self.key.as_origin()]) {
+            if self.bucket.head(&self.key.lasting_removal(name)).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     async fn put(&self, key: String, parts: Vec<Bytes>) -> Result<u64> {
         let bytes = parts.iter().map(|part| part.len() as u64).sum();
         self.bucket.put(&key, Payload::from_iter(parts)).await.map(|()| bytes)

@@ -112,7 +112,11 @@ impl Archiver {
                         now,
                     )
                     .await?;
-                Ok(Uploaded { object: order.manifest.id, bytes })
+                let is_removed = match descent.filter(|it| order.is_checked && it.copy_of.is_none()) {
+                    Some(descent) => version.is_marked_removed(descent.origin).await?,
+                    None => false,
+                };
+                Ok(Uploaded { object: order.manifest.id, bytes, is_removed })
             }
             _ => Err(Error::invalid("what is to be archived doesn't fit its layout")),
         }
@@ -129,14 +133,15 @@ impl Archiver {
         lanes.check(copy.seal.len as usize)?;
         let base = self.find_base(base, is_checked).await?;
         if let Some(Base { header, .. }) = base.as_ref().filter(|base| base.header.gives(&copy.seal)) {
-            return Ok(Uploaded { object: header.name(), bytes: 0 });
+            return Ok(Uploaded { object: header.name(), ..Uploaded::default() });
         }
         let (header, body) = {
             let _permit = self.reads.acquire().await;
             self.chains.traffic.give_way().await;
             self.on_disk(move |part| part.make_object(&copy, base, &lanes)).await?
         };
-        Ok(Uploaded { object: header.name(), bytes: version.put_extent(&header, body).await? })
+        let bytes = version.put_extent(&header, body).await?;
+        Ok(Uploaded { object: header.name(), bytes, is_removed: false })
     }
 
     /// There is none if this store or the bucket has lost it. The extent then starts a new chain.

@@ -230,6 +230,28 @@ async fn a_removal_counts_in_every_series_whichever_is_deleted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_push_fails_if_the_archive_has_the_version_as_removed() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
+    let first = resumed(&[]).await;
+    archive(&first, 1).await;
+    archive(&first, 2).await;
+    let (remover, reader) = tokio::join!(resumed(&[]), resumed(&[]));
+    run(&remover, &["rm", MODEL, "2"]).ok();
+    job(&remover, "finish", &[]).ok();
+    job(&reader, "finish", &[]).ok();
+
+    let push = || run(&first, &["archive", "push", MODEL]);
+    push().fails(Conflict, &["as removed", "revert"]);
+    // In a new series, as after a restore from a backup, the mark is that of its origin.
+    run(&first, &["configure", MODEL, "--no-archive"]).ok();
+    run(&first, &["configure", MODEL, "--archive", URL]).ok();
+    push().fails(Conflict, &["as removed", "revert"]);
+    run(&first, &["revert", MODEL, "2"]).ok();
+    push().ok();
+    assert_newest(&first, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_id_gives_way_only_to_the_work_of_the_same_job() {
     let Some(_s3) = S3Server::for_this_test() else { return };
     let first = resumed(&[]).await;

@@ -157,4 +157,7 @@ pub struct Uploaded {
     pub object: Hash,
     /// How much was sent.
     pub bytes: u64,
+    /// Whether the bucket marks the version as removed. Only a manifest that is checked, and no copy, says so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_removed: bool,
 }

@@ -91,7 +91,8 @@ impl Rig {
     /// Answers the oldest order. An extent's object is named after its index.
     fn end_upload(&mut self, result: Result<()>) -> ArchiveOrder {
         let (_, ticket, order) = self.uploads.remove(0);
-        let uploaded = Uploaded { object: Hash([index_of(&order).unwrap_or(0) as u8; 16]), bytes: 10 };
+        let object = Hash([index_of(&order).unwrap_or(0) as u8; 16]);
+        let uploaded = Uploaded { object, bytes: 10, is_removed: false };
         self.handle(Event::Uploaded(ticket, result.map(|()| uploaded)));
         self.tick(1);
         order
