@@ -84,5 +84,13 @@ pub fn write_url(path: &Path, url: &Url) -> Result<()> {
 
 /// Writes one line, which only this user can read.
 pub fn write_private(path: &Path, line: &str) -> Result<()> {
-    Draft::commit([Draft::with_bytes(path, PRIVATE, format!("{line}\n").as_bytes())?])
+    Draft::commit([draft_private(path, line)?])
+}
+
+/// [`write_private`], up to the step that gives the file its name.
+pub fn draft_private(path: &Path, line: &str) -> Result<Draft> {
+    if path.is_dir() {
+        return Err(path_error("write", path, io::ErrorKind::IsADirectory.into()));
+    }
+    Draft::with_bytes(path, PRIVATE, format!("{line}\n").as_bytes())
 }
