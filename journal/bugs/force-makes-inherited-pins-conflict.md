@@ -25,3 +25,4 @@ A force alone changes no pin.
 
 The `Conflict` remains if the forced cluster then changes any pin, until it archives a new version. `--id` gets past it.
 The survivor can't tell which of its pins the lost voters had moved, so it must set them all.
+Letting untouched pins keep their numbers was weighed, and not built. A job that had read a lost move or unpin would then seem to have undone the pin, which would vanish in silence.

@@ -16,7 +16,7 @@ If it came before the force had been noted, it took the number of a lost change,
 
 ## Fix
 
-From the first moment of a force, the record doesn't change at all. Only a caller's `pin` or `unpin`, or the archiving of a new version, ends that, and the record then catches up.
+From the first moment of a force, the record changes only for [a pin that waited for an upload](force-keeps-a-waiting-pin-out-of-the-archive.md). Only a caller's `pin` or `unpin`, or the archiving of a new version, ends that, and the record then catches up.
 
 ## Test
 

@@ -268,9 +268,8 @@ impl Catalog {
     pub(super) fn configure_archive(&mut self, name: &str, change: ArchiveChange) -> Result<()> {
         let knows_descent = self.feature_level() >= FeatureLevel::SECOND;
         let ArchiveChange::Set { url, series, every } = change else {
-            self.begin_past(name);
+            self.begin_records(name);
             return self.edit(name, |model| {
-                model.begin_record_of_pins();
                 let old = model.archive.take();
                 old.iter().filter(|_| knows_descent).for_each(|old| model.note_end_of_series(old));
                 Ok(Vec::from_iter(old.iter().flat_map(Archive::kept)))
@@ -340,7 +339,7 @@ impl Catalog {
             archive.base = old_base.max(archive.waiting.take(&number));
         }
         archive.uploaded_bytes = archive.uploaded_bytes.saturating_add(bytes);
-        self.models.get_mut(&name.model).into_iter().for_each(Model::record_pins);
+        self.models.get_mut(&name.model).into_iter().for_each(|it| it.record_pins_after_upload(number));
         self.collect(&name.model, old_base.into_iter().chain([number]));
     }
 

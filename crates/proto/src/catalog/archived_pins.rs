@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Model};
+use super::{Catalog, Model, force::is_stand_in};
 use crate::message::{ArchiveDescent, ArchiveOrigin, ArchivedPin, ArchivedPins, ManifestName, PinRecord};
 
 /// How many removed pins a record goes on naming once the bucket has them.
@@ -134,8 +134,23 @@ impl Model {
         }
     }
 
-    /// The same for all pins, after the bucket has gained a version.
-    pub(super) fn record_pins(&mut self) {
+    /// The bucket has gained this version. A forced cluster records the pins that waited for it under its next numbers, as
+    /// the lost voters would have. If they went further, their records stay the last.
+    pub(super) fn record_pins_after_upload(&mut self, number: u64) {
+        self.record_pins();
+        if self.force_that_stands().is_some() {
+            let place = |pin: &str| self.archived_place(pin, |it| self.is_in_bucket(it));
+            let has_waited = |pin: &&String| {
+                !is_stand_in(pin) && self.archived_place(pin, |it| it == number) == place(pin)
+            };
+            for pin in Vec::from_iter(self.pins.by_name().keys().filter(has_waited).cloned()) {
+                self.record_pin(&pin);
+            }
+        }
+    }
+
+    /// Brings all pins up to date in the record, unless a force stands.
+    fn record_pins(&mut self) {
         if let Some(force) = self.force_that_stands() {
             if self.archive.as_ref().and_then(|it| it.newest()) <= Some(force.latest) {
                 return;
@@ -156,7 +171,7 @@ impl Model {
         }
     }
 
-    /// While there is one, the record doesn't change: the bucket may have lost changes under the next numbers.
+    /// While there is one, only an upload changes the record: the bucket may have lost changes under the next numbers.
     /// A cluster from a backup has lost nothing of its own, since it gets a new series.
     fn force_that_stands(&self) -> Option<Force> {
         self.pin_ledger()?.force.filter(|_| self.archive.as_ref().is_some_and(|it| it.stopped_at.is_none()))
@@ -175,14 +190,21 @@ impl Model {
     }
 
     /// Moves the record to the archive's present series. A model has a past from feature level 2 on.
-    pub(super) fn begin_record_of_pins(&mut self) {
+    ///
+    /// If the series is older than the record, a force up to `floor` may have lost an earlier record of it.
+    pub(super) fn begin_record_of_pins(&mut self, floor: u64) {
         let (Some(archive), Some(_)) = (&self.archive, &self.past) else { return };
         let ledger = &mut self.forebears.get_or_insert_default().pins;
         if ledger.series != archive.series {
+            let may_be_second = floor > 0 && ledger.series == 0 && !archive.knows_descent;
             ledger.begin_series(archive.series);
             // Manifests from before that level may list pins that are gone.
             ledger.changes += u64::from(!ledger.is_blank() || !archive.archived.is_empty());
             self.record_pins();
+            if may_be_second {
+                self.forebears.get_or_insert_default().pins.force = Some(Force { floor, latest: floor });
+                self.record_pins();
+            }
         }
     }
 }

@@ -5,6 +5,8 @@ use reshard_base::{Era, Error};
 use super::{BAND, Catalog, Change, Command, GROUPS_PER_ERA, Outcome, numbering};
 use crate::{Selector, limits::MAX_NAME_BYTES};
 
+const STAND_IN_PREFIX: &str = "in-doubt.";
+
 impl Catalog {
     /// Opens `era`, in which no name that the lost voters may have given out is used again, and ends all writer groups.
     ///
@@ -153,7 +155,11 @@ impl Catalog {
 
 /// The pin that keeps a version to which `pin` may have moved.
 fn stand_in(number: u64, pin: &str) -> String {
-    let mut name = format!("in-doubt.{number}.{pin}");
+    let mut name = format!("{STAND_IN_PREFIX}{number}.{pin}");
     name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
     name
+}
+
+pub(super) fn is_stand_in(pin: &str) -> bool {
+    pin.starts_with(STAND_IN_PREFIX)
 }

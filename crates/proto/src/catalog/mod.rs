@@ -615,13 +615,22 @@ impl Catalog {
         pin: String,
         edit: impl FnOnce(&mut Model, String) -> Result<Numbers>,
     ) -> Result<()> {
-        self.edit(name, |model| edit(model, pin.clone()).inspect(|_| model.note_pin_call(&pin)))
+        self.edit(name, |model| edit(model, pin.clone()))?;
+        // The edit may have begun the record.
+        self.models.get_mut(name).into_iter().for_each(|model| model.note_pin_call(&pin));
+        Ok(())
+    }
+
+    /// Gives a model what it keeps from feature level 2 on.
+    fn begin_records(&mut self, name: &str) {
+        self.begin_past(name);
+        let floor = self.numbering.common_floor();
+        self.models.get_mut(name).into_iter().for_each(|model| model.begin_record_of_pins(floor));
     }
 
     /// Deletes those of the model's `doubtful` versions that nothing keeps.
     fn collect(&mut self, name: &str, doubtful: impl IntoIterator<Item = u64>) {
-        self.begin_past(name);
-        self.models.get_mut(name).into_iter().for_each(Model::begin_record_of_pins);
+        self.begin_records(name);
         let skipped = self.models.get_mut(name).map(Model::bound_archive).unwrap_or_default();
         let for_racks = self.models.get(name).map(Model::kept_for_racks).unwrap_or_default();
         let doubtful = for_racks.into_iter().chain(doubtful).chain(skipped);

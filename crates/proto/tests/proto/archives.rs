@@ -529,8 +529,50 @@ fn the_pins_that_a_force_gives_by_itself_leave_the_record_alone() {
         let before = changes(&rig);
         force(&mut rig);
         rig.catalog.apply(Command::Save(vec![publish])).unwrap();
+        rig.tick(1);
+        rig.upload_all();
         assert_eq!(rig.catalog.models[MODEL].resolve(&Selector::Pin("in-doubt.2.prod".into())), Ok(2));
         assert_eq!(changes(&rig), before, "saved: {is_saved}");
+    }
+}
+
+#[test]
+fn a_pin_that_waited_for_its_upload_at_a_force_is_recorded_as_without_one() {
+    let records = [true, false].map(|is_forced| {
+        let mut rig = Rig::archiving_at_second_level(0);
+        let (model, retain) = (MODEL.into(), Some(2));
+        rig.make(Change::Configure { model, retain, durability: None, copies: None, archive: None }).unwrap();
+        rig.save_next(1, Default::default());
+        rig.save_next(1, pinned("prod"));
+        rig.upload_all();
+        rig.make(Change::MovePin { model: MODEL.into(), version: 1, name: "prod".into() }).unwrap();
+        is_forced.then(|| force(&mut rig));
+        last_record(&mut rig)
+    });
+    assert_eq!((records[0].0.version.map(|it| it.number), records[0]), (Some(1), records[1]));
+}
+
+#[test]
+fn a_record_that_begins_after_a_force_goes_above_the_lost_ones_once_the_cluster_goes_on() {
+    for is_finished in [true, false] {
+        for is_first_edit in [true, false] {
+            let mut rig = Rig::archiving(1, 1);
+            rig.save_next(1, pinned("prod"));
+            rig.upload_all();
+            let finish = |rig: &mut Rig| rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::SECOND });
+            is_finished.then(|| finish(&mut rig));
+            force(&mut rig);
+            finish(&mut rig).unwrap();
+            if !is_first_edit {
+                rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
+                rig.tick(1);
+                rig.upload_all();
+                let ledger = rig.catalog.models[MODEL].pin_ledger().unwrap();
+                assert!(ledger.changes < 10 && ledger.record.pins["prod"].version.is_some());
+            }
+            pin_first(&mut rig, "eval");
+            assert!(last_record(&mut rig).0.change > rig.catalog.numbers_above());
+        }
     }
 }
 

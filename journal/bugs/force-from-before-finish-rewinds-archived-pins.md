@@ -1,0 +1,25 @@
+# After a force from before `upgrade --finish`, new pins lost against old ones
+
+## Found by
+
+An independent tester of the operator's tools (a model).
+
+## How it showed
+
+A voter came back from a backup of before `upgrade --finish`, and was forced. The operator finished again, trained on and set pins. `archive wait` succeeded, but the next job got the lost voters' pins.
+
+## Cause
+
+A force [is noted in the record of pins](force-rewinds-the-archives-record-of-pins.md), and a model has none until its first change at feature level 2. The survivor's record then began at 0, in the same series as the lost one.
+
+## Fix
+
+If a cluster has ever been forced, a record that begins in an older series begins with that force noted. So it goes above the lost changes once a pin is changed, or a version from after the force is archived.
+
+## Test
+
+`a_record_that_begins_after_a_force_goes_above_the_lost_ones_once_the_cluster_goes_on` in `crates/proto/tests/proto/archives.rs`.
+
+## Cost
+
+None. A pin that is changed between the force and the second `upgrade --finish` doesn't count as going on, so the lost voters' record stands until the next change or new version.
