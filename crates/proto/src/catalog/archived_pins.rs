@@ -1,12 +1,17 @@
 //! The pins that a model hands on to the next job through its archive. See `journal/archived-pins.md`.
 
+use std::collections::BTreeMap;
+
+use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Model, force::is_stand_in};
+use super::{Catalog, Model, descent::Forebears, force::is_stand_in};
 use crate::message::{ArchiveDescent, ArchiveOrigin, ArchivedPin, ArchivedPins, ManifestName, PinRecord};
 
 /// How many removed pins a record goes on naming once the bucket has them.
 const UNPINS_KEPT: usize = 1024;
+/// How many archives a model remembers to have used.
+const URLS_KEPT: usize = 64;
 
 /// A model's record of pins, and how much of it the bucket has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +24,9 @@ pub struct PinLedger {
     pub changes: u64,
     /// That of the last which is in the bucket.
     recorded: u64,
+    /// The same for each archive that the model has used, by the hash of its URL.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    recorded_at: BTreeMap<Hash, u64>,
     /// A force in this series, after which the cluster has neither changed a pin nor archived a new version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     force: Option<Force>,
@@ -65,12 +73,17 @@ impl PinLedger {
         }
     }
 
-    /// The changes that haven't reached the old series become the new one's.
-    fn begin_series(&mut self, series: u64) {
+    /// The model's own changes become the new series', if they came after the last that its archive has got. One that the
+    /// model hasn't used before needs only those that have reached none.
+    fn begin_series(&mut self, series: u64, url: Hash, is_own: impl Fn(u64) -> bool) {
         let old = std::mem::replace(&mut self.series, series);
         self.force = None;
-        let pins = self.record.pins.values_mut();
-        pins.filter(|it| it.series == old && it.change > self.recorded).for_each(|it| it.series = series);
+        if self.recorded_at.len() >= URLS_KEPT && !self.recorded_at.contains_key(&url) {
+            self.recorded_at.pop_first();
+        }
+        self.recorded = *self.recorded_at.entry(url).or_insert(self.recorded);
+        let own = self.record.pins.values_mut().filter(|it| it.series == old || is_own(it.series));
+        own.filter(|it| it.change > self.recorded).for_each(|it| it.series = series);
         if old != 0 && self.record.seen.len() < ArchiveDescent::MAX_SERIES {
             self.record.seen.insert(old, self.changes);
         }
@@ -194,10 +207,11 @@ impl Model {
     /// If the series is older than the record, a force up to `floor` may have lost an earlier record of it.
     pub(super) fn begin_record_of_pins(&mut self, floor: u64) {
         let (Some(archive), Some(_)) = (&self.archive, &self.past) else { return };
-        let ledger = &mut self.forebears.get_or_insert_default().pins;
+        let Forebears { pins: ledger, series: ended, .. } = self.forebears.get_or_insert_default();
         if ledger.series != archive.series {
             let may_be_second = floor > 0 && ledger.series == 0 && !archive.knows_descent;
-            ledger.begin_series(archive.series);
+            let is_own = |series| ended.iter().any(|(it, _)| *it == series);
+            ledger.begin_series(archive.series, Hash::of(archive.settings.url.as_bytes()), is_own);
             // Manifests from before that level may list pins that are gone.
             ledger.changes += u64::from(!ledger.is_blank() || !archive.archived.is_empty());
             self.record_pins();
@@ -227,6 +241,7 @@ impl Catalog {
             return;
         };
         ledger.recorded = ledger.recorded.max(changes);
+        ledger.recorded_at.insert(Hash::of(name.url.as_bytes()), ledger.recorded);
         let unpins = ledger.record.pins.values().filter(|it| it.version.is_none() && it.change <= changes);
         let mut unpins = Vec::from_iter(unpins.map(|it| it.change));
         unpins.sort_unstable();

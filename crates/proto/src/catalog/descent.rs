@@ -22,7 +22,7 @@ pub(super) struct Forebears {
     #[serde(default)]
     views: BTreeMap<u64, ArchiveView>,
     /// The model's earlier series, each with the last number that this cluster can have put there.
-    series: VecDeque<(u64, u64)>,
+    pub series: VecDeque<(u64, u64)>,
     /// The versions that are only copies of archived ones. What they follow is in `views`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     copies: BTreeMap<u64, ArchiveDescent>,

@@ -462,6 +462,21 @@ fn an_unpin_reaches_the_bucket_right_after_an_upgrade_and_across_a_change_of_ser
 }
 
 #[test]
+fn an_archive_that_is_set_again_gets_the_changes_of_pins_that_it_has_missed() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, pinned("prod"));
+    let (prod, _) = last_record(&mut rig);
+    rig.make(configure("s3://weights/spare", 1, 2)).unwrap();
+    pin_first(&mut rig, "eval");
+    last_record(&mut rig);
+    rig.make(configure("s3://weights/third", 1, 3)).unwrap();
+    last_record(&mut rig);
+    rig.make(configure(URL, 1, 4)).unwrap();
+    assert_eq!(last_record(&mut rig).0, prod);
+    assert_eq!(rig.catalog.models[MODEL].pin_ledger().unwrap().record.pins["eval"].series, 4);
+}
+
+#[test]
 fn a_record_overrules_a_manifest_whose_pin_was_removed_while_it_went_up() {
     let mut rig = Rig::archiving_at_second_level(1);
     rig.save_next(1, pinned("last"));
@@ -574,6 +589,21 @@ fn a_record_that_begins_after_a_force_goes_above_the_lost_ones_once_the_cluster_
             assert!(last_record(&mut rig).0.change > rig.catalog.numbers_above());
         }
     }
+}
+
+/// An open bug, which `journal/bugs/discarded-commit-is-resumed.md` describes.
+#[test]
+#[should_panic(expected = "never hears of it")]
+fn the_bucket_hears_that_a_parked_commit_was_discarded() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, Default::default());
+    rig.upload_all();
+    let commit = crate::catalog::commit(1, 1);
+    let publish = commit.publish;
+    rig.catalog.force(reshard_base::Era { number: 1, forced_at_us: 0 }, [Command::Commit(commit)]);
+    rig.make(Change::Discard { model: MODEL.into(), publish }).unwrap();
+    rig.tick(1);
+    assert!(!rig.upload_all().is_empty(), "a bucket that has the commit never hears of it");
 }
 
 /// An open bug, which `journal/bugs/force-makes-inherited-pins-conflict.md` describes.
