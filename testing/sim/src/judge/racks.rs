@@ -95,6 +95,7 @@ pub(super) fn settle(before: &Catalog, after: &Catalog) {
 #[cfg(test)]
 pub(super) fn make_wait(model: &str, number: u64) {
     world().judge.racks.borrow_mut().waiting.insert((model.into(), number));
+    world().judge.racks.borrow_mut().crowded.insert((model.into(), number));
 }
 
 pub fn is_waiting(model: &str, number: u64) -> bool {

@@ -8,7 +8,7 @@ use reshard_proto::{
     catalog::{Catalog, Change, Command, Version},
 };
 
-use super::{Promise, copies, progress::launch_succeeds, racks, refusals, saving, window};
+use super::{Promise, copies, pins, progress::launch_succeeds, racks, refusals, saving, window};
 use crate::{
     disk::Kind,
     drills::MODEL,
@@ -252,8 +252,21 @@ fn a_pin_names_only_a_saved_version() {
         let change = Change::Pin { model: MODEL.into(), version: NEWEST, name: "best".into() };
         let request = 1.into();
         scene.catalog.apply(Command::Change { request, change }).unwrap();
+        pins::set(MODEL, "best", Some(NEWEST));
         log(&scene.with(state), &scene.with(state));
     }
     expect(None, |scene| pin(scene, Saved));
     expect(Some((Promise::Saving, "has a pin")), |scene| pin(scene, Committed));
+}
+
+#[test]
+fn a_version_that_waits_for_a_pin_goes_only_if_it_and_a_later_claimant_wait_for_a_rack() {
+    fn delete(crowded: &[u64]) {
+        crowded.iter().for_each(|number| racks::make_wait(MODEL, *number));
+        [NEWEST - 1, NEWEST].into_iter().for_each(|number| pins::promise(MODEL, "best", number, false));
+        pins::deleted(MODEL, NEWEST - 1);
+    }
+    expect(None, |_| delete(&[NEWEST - 1, NEWEST]));
+    expect(Some((Promise::Deletion, "moved to it")), |_| delete(&[NEWEST - 1]));
+    expect(Some((Promise::Deletion, "moved to it")), |_| delete(&[NEWEST]));
 }
