@@ -13,7 +13,10 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
+use reshard_base::{
+    NodeId, Result, Scope,
+    timing::{NODE_DEAD_AFTER, STORE_LOST_AFTER},
+};
 
 use super::{
     Action, Call, Pending, Step, Ticket,
@@ -34,6 +37,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A round goes on without a store that takes this much longer than [`LAG_FACTOR`] times the longest pass of any other.
 const LAGS_AFTER: Duration = reshard_base::timing::SAVING_YIELDS_AT_MOST;
 const LAG_FACTOR: u32 = 4;
+/// How long a failed pass counts. A store that repair has replaced gets no other pass with which to clear itself.
+const FAILURE_COUNTS_FOR: Duration = STORE_LOST_AFTER;
 
 /// One version in a round.
 #[derive(Debug)]
@@ -64,8 +69,8 @@ struct Saver {
     round: Round,
     /// The stores that have yet to answer an earlier round, each with the versions as that round had them.
     laggards: BTreeMap<NodeId, BTreeMap<PublishId, Arc<[Placed]>>>,
-    /// Since when each store has failed every pass.
-    failing: BTreeMap<NodeId, Time>,
+    /// Since when each store has failed every pass, and when it last did.
+    failing: BTreeMap<NodeId, (Time, Time)>,
     /// The stores whose failures a restart has excused. The next restart excuses none, until the store has answered.
     excused: BTreeSet<NodeId>,
     longest_pass: Duration,
@@ -76,7 +81,10 @@ impl Saver {
         let since = |publish| (publish, self.seen.get(&publish).copied().unwrap_or(step.now));
         self.seen = model.unsaved().map(|version| since(version.info.publish)).collect();
         self.decided.retain(|publish| self.seen.contains_key(publish));
-        self.failing.retain(|id, since| !(nodes.has_started_since(*id, *since) && self.excused.insert(*id)));
+        self.failing.retain(|id, (since, last)| {
+            step.now < *last + FAILURE_COUNTS_FOR
+                && !(nodes.has_started_since(*id, *since) && self.excused.insert(*id))
+        });
         let round = &mut self.round;
         let is_late = step.now > round.began + LAGS_AFTER + self.longest_pass * LAG_FACTOR;
         if is_late && round.answers >= round.awaited.len() {
@@ -124,7 +132,7 @@ impl Saver {
         let asked_earlier = self.laggards.remove(&store);
         let (belongs, round) = (self.round.awaited.remove(&ticket).is_some(), &mut self.round);
         let Ok(failed) = failed else {
-            self.failing.entry(store).or_insert(now);
+            self.failing.entry(store).or_insert((now, now)).1 = now;
             return;
         };
         self.failing.remove(&store);
@@ -195,7 +203,7 @@ impl Saver {
     fn is_an_obstacle(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
         nodes.silence(step, store) > NODE_DEAD_AFTER
             || self.laggards.contains_key(&store)
-            || self.failing.get(&store).is_some_and(|since| step.now > *since + NODE_DEAD_AFTER)
+            || self.failing.get(&store).is_some_and(|(since, _)| step.now > *since + NODE_DEAD_AFTER)
     }
 }
 

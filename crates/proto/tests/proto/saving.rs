@@ -130,6 +130,22 @@ fn a_holder_that_keeps_dying_in_its_pass_is_passed_by() {
 }
 
 #[test]
+fn a_store_that_was_replaced_for_a_failed_pass_takes_copies_again() {
+    let mut rig = Rig::with_unsaved();
+    rig.await_first();
+    let pass = rig.take_pass(1);
+    rig.handle(Event::ReadBack(pass, Err(Error::unavailable("it is cut off"))));
+    rig.pass(6, &[beat(2, true), beat(3, false)]);
+    rig.answer(3, Ok(()));
+    // Store 1 is back, and store 2 dies before the version is saved.
+    let beats = [beat(1, false), beat(3, true)];
+    rig.pass(10, &beats);
+    assert_eq!(rig.asked_stores(), [0; 0], "its failure is recent");
+    rig.pass(10, &beats);
+    assert_eq!((rig.unsaved(), rig.asked_stores()), (vec![1], vec![1]));
+}
+
+#[test]
 fn a_version_is_lost_only_on_the_word_of_both_holders_and_its_writer_hears_of_it() {
     let (mut rig, beats) = (Rig::with_unsaved(), [1, 2, 3].map(|store| beat(store, false)));
     let call = rig.await_first();
