@@ -6,6 +6,7 @@ trainer = reshard.trl.published(GRPOTrainer, Fleet("policy", replicas=64))(model
 
 from __future__ import annotations
 
+import copy
 import functools
 import tempfile
 import time
@@ -17,6 +18,7 @@ from unittest import mock
 
 import torch
 from accelerate.utils import broadcast_object_list, is_peft_model
+from torch.distributed.fsdp import FullyShardedDataParallel
 from transformers import TrainerCallback
 from trl.generation import vllm_generation
 from trl.generation.vllm_client import VLLMClient
@@ -24,7 +26,7 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard._arguments import natural, refuse
-from reshard.vllm._gathered import Gathered
+from reshard.vllm._gathered_source import GatheredSource
 from reshard.vllm._precision import Precision
 from reshard.vllm._publishing import Publishing
 from reshard.vllm._questions import patience, served_format
@@ -167,6 +169,7 @@ class _Sender(_Ending):
         source, options = _source_of(self._trainer, self._dtype)
         self._init.publisher |= options
         engine = TrainerEngine(self._init, self._client(), source)
+        engine._publishing.keywords_for = _merging
         if self._init.is_sender:
             insist_on_the_last_sync(self._generation.vllm_client, engine)
         return engine
@@ -179,16 +182,24 @@ def _source_of(trainer: Any, dtype: torch.dtype) -> tuple[Any, dict[str, Any]]:
     """What to publish for engines of this dtype, and the publisher's keywords."""
     generation = getattr(trainer, "vllm_generation", None)
     model = trainer.model if generation is None else generation.model
-    precision = Precision(model, dtype)
     if generation is not None:
         backend = generation._dist
+        if backend.fsdp_version == 1 and isinstance(root := trainer.model, FullyShardedDataParallel):
+            # TRL has the model from before it was wrapped, and would miss the root's own parameters.
+            (generation := copy.copy(generation)).model = root
+            # Before a forward pass, each unit that TRL gathers would otherwise take itself for a root.
+            root.check_is_root()
         if backend.is_zero3 or backend.fsdp_version == 1 or getattr(model, "is_quantized", False):
             # No rank has plain boxes of these, so TRL gathers or dequantises each tensor in turn.
-            gathered = Gathered(generation)
-            return lambda: precision.cast(gathered.tensors()), {"files": gathered.files(dtype)}
-    # transformers' own `add_adapter` leaves the model unwrapped.
-    has_lora = is_peft_model(model) or getattr(model, "_hf_peft_config_loaded", False)
-    return model, {"names": "checkpoint", "merge_lora": has_lora, "store_as": precision.store_as()}
+            return GatheredSource(generation, dtype), {}
+    return model, {"names": "checkpoint", "store_as": Precision(model, dtype).store_as()}
+
+
+def _merging(source: Any) -> dict[str, Any]:
+    """transformers' own `add_adapter` leaves the model unwrapped, and may come after a sync."""
+    if isinstance(source, GatheredSource):
+        return {}
+    return {"merge_lora": is_peft_model(source) or getattr(source, "_hf_peft_config_loaded", False)}
 
 
 class _FleetSender(_Ending):
@@ -221,10 +232,10 @@ class _FleetSender(_Ending):
         rank, files, publishings = self._trainer.accelerator.process_index, self._tokenizer_files(), []
         for fleet in self._fleets:
             source, options = _source_of(self._trainer, fleet.dtype)
-            options |= {"quantize": fleet.quantize, "frozen": fleet.frozen}
-            options["files"] = options.get("files", {}) | files
+            options |= {"quantize": fleet.quantize, "frozen": fleet.frozen, "files": files}
             init = ReshardTrainerInitInfo(fleet.model, self._url, self._timeout, publisher=options, rank=rank)
             publishings.append(Publishing(init, source))
+            publishings[-1].keywords_for = _merging
         return publishings
 
     def _tokenizer_files(self) -> dict[str, bytes]:

@@ -31,7 +31,7 @@ from ._quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, s
 from ._state import Entry, Scan, Source, resolve_source, scan_of
 from ._team import Team
 from ._ties import agree_on_aliases
-from ._yielded import Copies, Survey
+from ._yielded import Copies, OfAModel, Survey
 
 
 class _Agreed(NamedTuple):
@@ -143,6 +143,8 @@ class Publisher(ClosingAfterCommits):
             self._files = ModelFiles() if team.rank else ModelFiles(declared, files)
             if not (team.rank or isinstance(look, Survey)):
                 self._files.add_own(look[0], self._main_dtype(*look))
+            elif not team.rank and isinstance(source, OfAModel):
+                self._files.add_own(source.scan({}), None)
             family = None if self._scheme is None else self._files.family()
             gathers = not isinstance(look, Survey) and bool(sharded_sizes(look[0], team))
             past = _Past(
@@ -254,8 +256,11 @@ class Publisher(ClosingAfterCommits):
         if not isinstance(look, Survey):
             return look
         self._copies = Copies(look)
-        scan = Scan(self._copies.state)
+        scan = self._scan_of(self._copies)
         return scan, self._entries(scan)
+
+    def _scan_of(self, copies: Copies) -> Scan:
+        return self._source.scan(copies.state) if isinstance(self._source, OfAModel) else Scan(copies.state)
 
     def _quantise(
         self, totals: Totals | None, scan: Scan, entries: dict[str, Entry]
@@ -289,7 +294,7 @@ class Publisher(ClosingAfterCommits):
             return scan
         assert self._copies is not None
         _refuse_changes(self._copies.fill(found))
-        return Scan(self._copies.state)
+        return self._scan_of(self._copies)
 
     def _check_adapters(self, scan: Scan) -> None:
         """Refuse a model that its tensors and their config wouldn't give another."""

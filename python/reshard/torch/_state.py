@@ -169,7 +169,7 @@ class Scan:
         self.module = module
         #: The module that the caller gave, even under other names. It is None if its adapters are merged in.
         self.live = module
-        #: The module whose state dict has the keys in `fingerprint`, whatever the entries are called.
+        #: The module whose state dict has the keys that `key` gives, whatever the entries are called.
         self.keyed_by = module
         #: Whether every tensor's memory is its values.
         self.all_direct = True
@@ -208,6 +208,10 @@ class Scan:
                 for part in _parts(name, value):
                     self.given.append(part.tensor)
                     self._add(name, part.tensor, (tuple(part.offset), tuple(part.shape)))
+
+    def key(self, position: int) -> str:
+        """What `keyed_by` calls the tensor that this one is, or is made from."""
+        return self.fingerprint[position][0]
 
     def compute(self) -> Iterable[tuple[int, torch.Tensor]]:
         """The values for the positions in `computed`."""

@@ -5,7 +5,8 @@ from __future__ import annotations
 import hashlib
 import heapq
 import math
-from collections.abc import Callable, Iterable, Sequence
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -22,6 +23,17 @@ from ._values import values_of
 #: How many of the ranks that yield the same whole tensor publish it. With two, the store still compares them,
 #: and so refuses shards that were passed off as whole.
 PUBLISHERS_OF_A_WHOLE = 2
+
+
+class OfAModel(ABC):
+    """A source that yields a model's checkpoint, and can say of it what the model's own scan would."""
+
+    @abstractmethod
+    def __call__(self) -> Iterable[tuple[str, torch.Tensor]]: ...
+
+    @abstractmethod
+    def scan(self, copies: Mapping[str, Any]) -> Scan:
+        """Look at copies of any of the tensors that the last call has yielded."""
 
 
 class Form(NamedTuple):

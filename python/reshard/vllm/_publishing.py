@@ -31,6 +31,7 @@ class Publishing:
     Attributes:
         store: This rank's connection.
         openings: How many publishers it has made. Each may have other tensors.
+        keywords_for: Given the source, those of the publisher's keywords that may change between syncs.
     """
 
     def __init__(self, init: ReshardTrainerInitInfo, source: Any, client: object = None) -> None:
@@ -42,6 +43,9 @@ class Publishing:
         self._meta: dict[str, list[str]] | None = None
         #: What each rank's `_own_buffers` gave when the publisher was made.
         self._buffers: list[tuple[set[str], set[str]]] = []
+        self.keywords_for: Callable[[Any], dict[str, Any]] = lambda _: {}
+        #: What that gave when the publisher was made.
+        self._keywords: dict[str, Any] = {}
         self._sends = 0
         self._last: reshard.Commit | None = None
         self.call("trainer_init", init.timeout).agree(self._connect)
@@ -75,9 +79,10 @@ class Publishing:
         self._sends, self._last = self._sends + 1, None
         try:
             # A publisher sees no change if a buffer becomes a parameter, or the reverse.
-            if (buffers := self.meet("send", self._own_buffers)) != self._buffers:
+            buffers, keywords = self.meet("send", self._own_buffers), self.keywords_for(self.source)
+            if (buffers, keywords) != (self._buffers, self._keywords):
                 self._drop_publisher()
-                self._buffers = buffers
+                self._buffers, self._keywords = buffers, keywords
             step = self._sends if step is None else step
             if (publisher := self._publisher) is not None:
                 versions = self.call("publish").agree(lambda: self._publish_unless_changed(publisher, step))
@@ -130,7 +135,7 @@ class Publishing:
         rank, buffers = self._team.rank, self._buffers
         self._meta = meta_for({it for _, endings in buffers for it in endings})
         of_others = {name for whole, _ in buffers[:rank] for name in whole}
-        options = {**init.publisher, "relaunch": True}
+        options = {**init.publisher, **self._keywords, "relaunch": True}
 
         def choose() -> dict[str, Any]:
             if "names" not in options:

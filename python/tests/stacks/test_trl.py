@@ -1,10 +1,11 @@
 """TRL's own trainers, against a real `vllm serve`."""
 
 import copy
+import json
 import re
 import subprocess
 import sys
-from contextlib import nullcontext
+from contextlib import closing, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -13,8 +14,10 @@ import peft
 import pytest
 import torch
 from conftest import COMMAND
-from transformers import AutoModelForCausalLM, AutoTokenizer, GPT2Config, GPT2LMHeadModel
-from transformers.core_model_loading import WeightConverter
+from torch.distributed.fsdp import FullyShardedDataParallel
+from torch.distributed.fsdp.wrap import ModuleWrapPolicy
+from transformers import AutoModelForCausalLM, AutoTokenizer, GPT2Config, GPT2LMHeadModel, MixtralConfig
+from transformers.core_model_loading import Chunk, WeightConverter
 from transformers.integrations.bitsandbytes import Bnb4bitDeserialize
 from transformers.pytorch_utils import Conv1D
 from trl.generation.vllm_client import VLLMClient
@@ -134,15 +137,37 @@ def test_a_model_without_plain_shards_goes_through_trls_own_gathering(
     assert store.info(model).tensors["model.embed_tokens.weight"].dtype == "bf16"
 
 
-def gathered(store, model, trainer) -> None:
-    """Publish as for a quantised model, with TRL's own walk."""
+def gathering(model, trainer, quantize=None, fsdp1=None) -> Publishing:
+    """It publishes as for a quantised model, with TRL's own walk. `fsdp1` is a wrapper around the model."""
     generation = object.__new__(VLLMGeneration)
     generation.model, trainer.is_quantized = trainer, True
     generation._dist = SimpleNamespace(
-        is_zero3=False, is_fsdp=False, fsdp_version=None, gather_params=nullcontext
+        is_zero3=False, is_fsdp=bool(fsdp1), fsdp_version=fsdp1 and 1, gather_params=nullcontext
     )
-    source, options = reshard.trl._source_of(SimpleNamespace(vllm_generation=generation), torch.float32)
-    Publisher(store, model, source, **options).publish().wait()
+    source, options = reshard.trl._source_of(
+        SimpleNamespace(vllm_generation=generation, model=fsdp1), torch.float32
+    )
+    init = ReshardTrainerInitInfo(model, publisher=options | {"quantize": quantize}, rank=0)
+    return Publishing(init, source)
+
+
+def gathered(store, model, trainer, quantize=None) -> None:
+    with closing(gathering(model, trainer, quantize)) as publishing:
+        publishing.commit(0)
+
+
+def test_fsdp1_is_gathered_whole_before_its_first_forward_pass(store, model, tmp_path):
+    base = llama(0).float()
+    units = ModuleWrapPolicy({type(base.model.layers[0])})
+    torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+    try:
+        root = FullyShardedDataParallel(base, auto_wrap_policy=units, device_id=torch.device("cpu"))
+        with closing(gathering(model, base, fsdp1=root)) as publishing:
+            publishing.commit(0)
+        export_like(root, model, tmp_path)
+        assert store.info(model).tensors.keys() <= llama(0).state_dict().keys()
+    finally:
+        torch.distributed.destroy_process_group()
 
 
 def under_another_name(base, lora):
@@ -181,6 +206,63 @@ def test_layers_that_a_lora_replicates_are_all_gathered(store, model, tmp_path, 
     base = llama(0, tie_word_embeddings=is_tied, attention_bias=True).float()
     lora = peft.LoraConfig(target_modules=["q_proj"], layer_replication=[[0, 1], [0, 1]])
     export_of_gathered(store, model, tmp_path, peft.get_peft_model(base, lora))
+
+
+def test_replicated_layers_may_have_a_lora_on_both_stacks_of_experts(store, model, tmp_path):
+    sizes = {"hidden_size": 32, "intermediate_size": 48, "num_attention_heads": 8, "num_local_experts": 2}
+    base = AutoModelForCausalLM.from_config(MixtralConfig(vocab_size=512, num_hidden_layers=1, **sizes))
+    stacks = ["mlp.experts.gate_up_proj", "mlp.experts.down_proj"]
+    lora = peft.LoraConfig(target_modules=[], target_parameters=stacks, layer_replication=[[0, 1], [0, 1]])
+    export_of_gathered(store, model, tmp_path, peft.get_peft_model(base, lora))
+
+
+@pytest.mark.parametrize("state", ["merged", "disabled", "merged and disabled"])
+@pytest.mark.parametrize(
+    "lora", [{"lora_bias": True}, {"modules_to_save": ["lm_head"]}, {"trainable_token_indices": [5, 17]}]
+)
+def test_a_gathered_version_follows_the_state_of_its_adapter(store, model, tmp_path, lora, state):
+    base = llama(0, tie_word_embeddings=True, attention_bias=True).float()
+    trainer = stepped(peft.get_peft_model(base, peft.LoraConfig(target_modules=["v_proj"], **lora)))
+    with closing(gathering(model, trainer)) as publishing:
+        publishing.commit(0)
+        if "merged" in state:
+            trainer.merge_adapter()
+        with trainer.disable_adapter() if "disabled" in state else nullcontext():
+            publishing.commit(1)
+            export_like(trainer, model, tmp_path)
+
+
+def test_a_gathered_version_has_the_configs_and_adapters_of_its_own_sync(store, model, tmp_path):
+    base = llama(0, tie_word_embeddings=True).float()
+    trainer = peft.get_peft_model(base, peft.LoraConfig(target_modules=["q_proj"]))
+    with closing(gathering(model, trainer)) as publishing:
+        publishing.commit(0)
+        base.generation_config.eos_token_id = [2, 7]
+        publishing.commit(1)
+        assert export_like(trainer.eval(), model, tmp_path / "1").generation_config.eos_token_id == [2, 7]
+        trainer.add_adapter("second", peft.LoraConfig(target_modules=["embed_tokens"]))
+        trainer.set_adapter("second")
+        stepped(trainer)
+        publishing.commit(2)
+        assert not export_like(trainer, model, tmp_path / "2").config.tie_word_embeddings
+
+
+def test_a_gathered_model_is_quantised_as_the_model_itself_is(store, model):
+    """Its checkpoint joins two weights. It also has a layer that isn't linear, and one that only seems so."""
+    base = llama(0).float()
+    joined = ["mlp.gate_proj.weight", "mlp.up_proj.weight"]
+    base._weight_conversions = [WeightConverter("mlp.both.weight", joined, [Chunk(dim=0)])]
+    base.model.layers[0].mlp.down_proj = Conv1D(*base.model.layers[0].mlp.down_proj.weight.shape)
+    base.model.layers[1].mlp.down_proj.source_cls = Conv1D
+    gathered(store, model, base, quantize="fp8-channel")
+    with Publisher(store, model, base, names="checkpoint", quantize="fp8-channel") as publisher:
+        publisher.publish()
+    ours, plain = (dict(iter_weights(store, model, it)) for it in (1, 2))
+    assert ours.keys() == plain.keys()
+    assert all(torch.equal(it.float(), plain[name].float()) for name, it in ours.items())
+    assert {name.split(".")[3] for name in ours if name.endswith("_scale")} == {"self_attn"}
+    with store.hold(model, 1) as first, store.hold(model, 2) as second:
+        assert json.loads(first.files()["config.json"]) == json.loads(second.files()["config.json"])
 
 
 def test_a_conv1d_that_quantising_has_made_a_linear_layer_is_transposed_back(store, model, tmp_path):
@@ -226,12 +308,19 @@ def test_a_base_that_was_saved_quantised_is_published(store, model, tmp_path):
 
 def export_of_gathered(store, model, tmp_path, trainer):
     """It must compute as the trainer does after a step."""
-    trainer, prompt = trainer.eval(), torch.tensor([[5, 17, 400]])
+    gathered(store, model, stepped(trainer))
+    return export_like(trainer, model, tmp_path)
+
+
+def stepped(trainer):
     for it in trainer.parameters():
         it.data += torch.randn_like(it) * 0.05 * it.requires_grad
-    gathered(store, model, trainer)
-    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
-    exported = AutoModelForCausalLM.from_pretrained(tmp_path)
+    return trainer.eval()
+
+
+def export_like(trainer, model, folder):
+    subprocess.run([*COMMAND, "export", model, folder], check=True)
+    exported, prompt = AutoModelForCausalLM.from_pretrained(folder), torch.tensor([[5, 17, 400]])
     torch.testing.assert_close(exported(prompt).logits, trainer(prompt).logits, atol=1e-3, rtol=0)
     return exported
 
@@ -241,8 +330,11 @@ def test_an_adapter_that_trl_would_leave_out_is_refused(store, model):
         gathered(store, model, peft.get_peft_model(llama(0), peft.IA3Config()))
 
 
-def test_a_lora_from_transformers_own_add_adapter_is_merged(server, checkpoint, model, tmp_path):
+@pytest.mark.parametrize("has_synced", [False, True])
+def test_a_lora_from_transformers_own_add_adapter_is_merged(server, checkpoint, model, tmp_path, has_synced):
     trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
+    if has_synced:
+        trainer.vllm_generation.sync_weights()
     trainer.model.add_adapter(peft.LoraConfig(target_modules="all-linear", init_lora_weights=False))
     trainer.vllm_generation.sync_weights()
     assert server.answers_as(trainer.model, [5, 17, 400]) and not server.answers_as(llama(0), [5, 17, 400])

@@ -62,7 +62,7 @@ def weights_of(
         and all(scan.tensors[at].dtype in CASTABLE for at, _ in entry.locals)
     }
     chosen, others = scheme.chosen(matrices), _of_other_layers(scan.keyed_by)
-    chosen -= {it for it in chosen if any(scan.fingerprint[at][0] in others for at, _ in entries[it].locals)}
+    chosen -= {it for it in chosen if any(scan.key(at) in others for at, _ in entries[it].locals)}
     chosen = {it for it in chosen if joined(layer_of(it)) not in held_back}
     names, straddled = [it for it in matrices if it in chosen], {}
     for name in sorted(names):
@@ -129,8 +129,14 @@ def _of_other_layers(module: torch.nn.Module | None) -> set[str]:
     return {
         f"{_names.key_prefix(path)}weight"
         for path, layer in (module.named_modules(remove_duplicate=False) if module is not None else ())
-        if "weight" in layer._parameters and not any("Linear" in it.__name__ for it in type(layer).__mro__)
+        # FSDP1 may leave only a view of its flat parameter.
+        if ("weight" in layer._parameters or "weight" in vars(layer)) and not _loads_as_linear(layer)
     }
+
+
+def _loads_as_linear(layer: torch.nn.Module) -> bool:
+    """For bitsandbytes, transformers puts a linear layer in place of a `Conv1D`, and notes the old class."""
+    return any("Linear" in it.__name__ for it in getattr(layer, "source_cls", type(layer)).__mro__)
 
 
 def _checked(name: str, box: Box, declared: tuple[int, ...], shape: tuple[int, ...]) -> Box:
