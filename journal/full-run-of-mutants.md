@@ -5,7 +5,7 @@ It ran on 2b29800d, and 408 of 424 were caught. The machine was overloaded, and 
 
 ## The survivors
 
-Each test in the last column was seen to pass without its mutant and to fail with it. No mutant was deleted, and three still survive.
+Each test in the last column was seen to pass without its mutant and to fail with it. No mutant was deleted, and none still survives.
 
 | Mutant | Why it survived | What catches it now |
 |---|---|---|
@@ -15,16 +15,16 @@ Each test in the last column was seen to pass without its mutant and to fail wit
 | `keeper-rebuilds-unchecked` | A keeper checks its bytes again when it serves them. The mutant only leaves damage unnoticed until a joiner needs the base. | `a_fold_that_meets_damage_has_the_base_fetched_again` |
 | `sim-keeper-rebuilds-from-damage` | The same second check. | Its old check. The mutant now also seals the damaged bytes anew, so that they reach a reader. |
 | `founder-formats-at-an-upgrade` | Isolated tests replaced `PYTHONPATH`, and so ran the installed package and not the mutant. | Its old check. Isolated tests keep the caller's path. |
-| `keeper-serves-unchecked-pieces` | Probably the keeper finds the test's damage earlier, when it makes the fingerprints. | Nothing. Three tests passed with the mutant and were dropped: damage between two such reads, during one, and before a laggard's read across a dense version. |
+| `keeper-serves-unchecked-pieces` | No later check covers a whole piece, but the test never had a damaged keeper serve one. A keeper that must first rebuild the version finds the damage then. | `a_piece_that_is_pulled_whole_has_no_damage`, in which a joiner now has the version rebuilt before the damage. Three other tests passed with the mutant and were dropped: damage between two reads of fingerprints, during one, and before a laggard's read across a dense version. |
 | `partial-site-judged-at-once` | Its test starts all hosts at once, so few cuts cross before the keepers know of them all. | `hosts_that_start_after_the_commit_and_a_second_apart_take_one_copy`: 0.76 copies cross, and 1.27 with the mutant. One early host of four wasn't enough, so three of eight are early. |
 | `chaos-acknowledge-one-copy` | Probably the second put, which the mutant doesn't wait for, still arrives before a survey. A pause only delays it. | Chaos with `--faults slow-disk,power-cut-all`: 21 violations in one run, and none in one without the mutant. The simulation's `every_promise_is_kept` catches it too. |
-| `sim-mirror-trusts-the-origin` | Not known. Probably no default seed gives a mirror other sums than its origin's. | Nothing. A mirror that follows a tensor which grows has the right bytes with the mutant too. |
+| `sim-mirror-trusts-the-origin` | A mirror is translated as its origin is, so only damage gives it other sums. The check before each copy from the mirror then finds that, and the mutant costs only a whole read. | `test_a_flip_in_a_mirror_that_moves_to_a_new_layout_costs_only_its_piece` |
 | `upgrade-finishes-by-itself` | Since there is a second level, its test's cluster never had the first, so the mutant changed nothing there. | Its old check. The mutant now drops the guard at any level. |
 | `stand-in-of-old-is-no-source` | Not known. Its story passes without that source. | `repair_asks_the_stand_in_of_the_version_before_too`, on the leader alone |
 | `publish-without-a-step` | On an overloaded machine, 30 s of chaos gave no such commit, in two runs. | `one_ranks_publish_fails_and_the_trainer_carries_on`, which depends on no timing |
 | `node-lets-go-of-a-lent-buffer` | Likewise, no buffer was reused under a paused reader. | `a_full_stager_refuses_and_evicts_nothing_that_is_held` |
 | `chaos-retention-keeps-one-more` | It met the full disk. | Its old check, in another run |
-| `sim-owner-takes-damaged-extent` | Not known. The default seeds failed with other words in one run, and passed in another. | Nothing |
+| `sim-owner-takes-damaged-extent` | Owners and keepers check their bytes again when they serve them. A rescue doesn't, so the first check matters. | `an_extent_that_its_sender_has_damaged_is_refused` |
 
 ## Undoing a patch
 
