@@ -18,6 +18,9 @@ use crate::{
 
 /// How many deleted versions are remembered as archived, and how many as skipped, for callers that ask late.
 const OUTCOMES_KEPT: usize = 256;
+/// Why a push fails for a version that no default restore would take.
+const MARKED_REMOVED: &str = "the archive has it as removed, by another cluster or before a backup was restored; \
+     `reshard revert` makes it the newest again, or after `job finish`, `reshard archive restore --version` in the next job";
 
 /// A change to a model's archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ pub struct Archive {
     /// See [`ArchiveStatus::removals`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removals: BTreeSet<u64>,
+    /// The versions whose push has found them marked as removed. They count as skipped, but repair can use them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    found_removed: BTreeSet<u64>,
     /// Whether the series began at feature level 2.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) knows_descent: bool,
@@ -249,7 +255,12 @@ impl Catalog {
     /// The archived version that has this publish's extents, or else the nearest on which their chains may rest.
     fn archived_at_or_before(&self, publish: PublishId) -> Option<(&Model, &Version)> {
         let (model, layout) = (&self.models[self.model_of(publish)?], self.version_of(publish)?.info.layout);
-        let earlier = model.archived().filter(|it| it.info.layout == layout && it.info.publish <= publish);
+        let marked =
+            model.archive.iter().flat_map(|it| &it.found_removed).filter_map(|it| model.versions.get(it));
+        let earlier = model
+            .archived()
+            .chain(marked)
+            .filter(|it| it.info.layout == layout && it.info.publish <= publish);
         Some((model, earlier.max_by_key(|it| it.info.publish)?))
     }
 
@@ -319,6 +330,17 @@ impl Catalog {
     pub(super) fn note_marked_removed(&mut self, name: &ManifestName) {
         let archive = self.models.get_mut(&name.model).and_then(|model| model.archive.as_mut());
         archive.filter(|it| it.series == name.series).map(|it| it.removals.remove(&name.number));
+    }
+
+    pub(super) fn note_found_removed(&mut self, name: &ManifestName) {
+        let Some(Model { archive: Some(archive), versions, .. }) = self.models.get_mut(&name.model) else {
+            return;
+        };
+        if archive.series == name.series {
+            archive.found_removed.insert(name.number);
+            archive.found_removed.retain(|number| versions.contains_key(number));
+            _ = self.skip_archiving(&name.model, name.number, MARKED_REMOVED);
+        }
     }
 
     /// The version may have been skipped or deleted while its manifest went up. It is in the archive all the same.

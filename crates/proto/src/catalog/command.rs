@@ -63,6 +63,8 @@ pub enum Command {
     RecordedPins { manifest: crate::message::ManifestName, changes: u64 },
     /// Notes that the archive has the mark of a version's removal.
     MarkedRemoved(crate::message::ManifestName),
+    /// Notes that a pushed version is whole in the archive, and that a mark there has it as removed.
+    FoundRemoved(crate::message::ManifestName),
     /// Gives up on archiving a version.
     SkipArchiving { model: String, version: u64, reason: String },
     /// Deletes the versions that only archives keep.
@@ -117,9 +119,10 @@ impl Command {
             Self::YieldArchivesOf(_) | Self::NoteDeaths { .. } | Self::SettleMove { .. } => {
                 FeatureLevel::SECOND
             }
-            Self::Uploaded { .. } | Self::RecordedPins { .. } | Self::MarkedRemoved(_) => {
-                FeatureLevel::SECOND
-            }
+            Self::Uploaded { .. }
+            | Self::RecordedPins { .. }
+            | Self::MarkedRemoved(_)
+            | Self::FoundRemoved(_) => FeatureLevel::SECOND,
             Self::Commit(commit) if commit.options.restored.is_some() => FeatureLevel::SECOND,
             _ => FeatureLevel::FIRST,
         }

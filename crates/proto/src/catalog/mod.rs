@@ -195,6 +195,7 @@ impl Catalog {
             }
             Command::RecordedPins { manifest, changes } => self.note_recorded_pins(&manifest, changes),
             Command::MarkedRemoved(manifest) => self.note_marked_removed(&manifest),
+            Command::FoundRemoved(manifest) => self.note_found_removed(&manifest),
             Command::SkipArchiving { model, version, reason } => {
                 self.skip_archiving(&model, version, &reason)?
             }

@@ -26,9 +26,6 @@ const LONGEST_REST: Duration = Duration::from_secs(16);
 const STALLS_AFTER: Duration = Duration::from_secs(10);
 /// How long a store that has failed or stalled is the last choice for a model's later versions.
 const FAILURES_LAST: Duration = Duration::from_secs(600);
-/// Why a push fails for a version that no default restore would take.
-const MARKED_REMOVED: &str = "the archive has it as removed, by another cluster or before a backup was restored; \
-     only `--version` or `--id` restores it, and `reshard revert` makes it the newest again";
 
 /// An extent by its index, or else the manifest, the mark or the pins.
 type Part = Option<u32>;
@@ -277,11 +274,7 @@ impl Upload {
             let command = match (self.cargo, step.catalog.feature_level()) {
                 (Cargo::Removal, _) => Command::MarkedRemoved(manifest),
                 (Cargo::Pins(changes), _) => Command::RecordedPins { manifest, changes },
-                (Cargo::Version, _) if self.is_checked && is_removed => Command::SkipArchiving {
-                    model: manifest.model,
-                    version: manifest.number,
-                    reason: MARKED_REMOVED.into(),
-                },
+                (Cargo::Version, _) if self.is_checked && is_removed => Command::FoundRemoved(manifest),
                 (Cargo::Version, FeatureLevel::FIRST) => Command::Archived { manifest, bytes },
                 (Cargo::Version, _) => Command::Uploaded { manifest, bytes, is_checked: self.is_checked },
             };

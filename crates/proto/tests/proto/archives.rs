@@ -647,6 +647,22 @@ fn a_force_records_its_pins_above_the_changes_that_it_has_lost() {
 }
 
 #[test]
+fn a_version_whose_push_finds_it_removed_is_skipped_and_stays_a_source_for_repair() {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, Default::default());
+    rig.upload_all();
+    rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
+    rig.tick(1);
+    rig.end_upload(Ok(()));
+    let (_, ticket, _) = rig.uploads.remove(0);
+    rig.handle(Event::Uploaded(ticket, Ok(Uploaded { is_removed: true, ..Default::default() })));
+    rig.tick(1);
+    assert!(rig.archive().skipped[0].reason.contains("as removed") && rig.uploads.is_empty());
+    let source = rig.catalog.archived_source(ExtentId { publish: FIRST, index: 0 });
+    assert_eq!(source.map(|it| it.manifest.number), Some(1));
+}
+
+#[test]
 fn only_later_pushes_displace_a_pushed_version() {
     let mut rig = Rig::archiving_at_second_level(1);
     let push = |rig: &mut Rig, version| rig.make(Change::Archive { model: MODEL.into(), version }).unwrap();
