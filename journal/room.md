@@ -28,8 +28,8 @@ their extent, since deltas may now be that long.
 - **Hand-overs became an avalanche.** A store took new chains until it had no room for the deltas of its own, refused those, and so sent them on to
   its neighbours. A copied base must now leave room for two publishes' deltas. The writer also shunned a store that
   refused one more chain, and so took all its other chains away for 10 s. It no longer does.
-- **Memory couldn't be overdrawn.** With `durability = "memory"` a store that came within one extent of its limit could never fold again. A delta there now leaves
-  room for one base. Repair's doesn't, so a fold [may overdraw after all](bugs/repair-fills-a-memory-store-past-compaction.md).
+- **Memory can't be overdrawn.** With `durability = "memory"` a store that came within one extent of its limit could never fold again. A delta there now leaves
+  room for one base.
 
 ## Long deltas
 

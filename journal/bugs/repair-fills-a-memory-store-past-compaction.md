@@ -1,4 +1,4 @@
-# A full memory store couldn't compact, and versions stayed unsaved
+# A full memory store can't compact, and versions stay unsaved
 
 ## Found by
 
@@ -10,24 +10,22 @@ A model had `copies=3`, memory durability, sparse steps of 3.5 MiB and a dead bu
 
 ## Cause
 
-A writer's delta must leave room for a base, since a fold builds its base before it frees the chain. Repair's deltas bypass that rule, `make_room_in_memory` in `crates/store/src/compactor/room.rs`. So the store refused the writer, took the same deltas from repair, and could never fold again.
+A writer's delta must leave room for a base, or the store can never compact again. Repair's deltas bypass that rule, `make_room_in_memory` in `crates/store/src/compactor/room.rs`. So the store refuses the writer, and then takes the same deltas from repair.
 
 ## Fix
 
-A fold in memory that frees more than it takes may exceed `--store-memory` by its base. So it no longer matters what filled the store.
-Only one such buffer is out at a time. Until the budget is within its limit again it gives out nothing and keeps no spares, which is how [the disk's overdraft once leaked](../room.md).
+**Open.** One attempt had `copy_delta` in `crates/store/src/repairer/climb.rs` follow the same rule. That passed the test, but [a restarted store then never got its deltas back](restarted-memory-store-never-regains-its-deltas.md), which is worse, so it was undone.
 
-| Option | Why not |
-|---|---|
-| Repair's deltas leave room for a base too | It passed the test, but [a restarted store then never got its deltas back](restarted-memory-store-never-regains-its-deltas.md), which is worse. It was undone. |
-| Only a third copy leaves that room | A restarted store would never regain that copy. |
-| Whole extents leave it too | It would refuse publishes that fit today. |
-| The base is rebuilt in place | Readers and older versions share its bytes. |
+The rule could apply only to a third copy, but a restarted store would then never regain that. Whole extents would have to leave the same room, so that what a store once held always fits again. Neither was built.
+
+A second attempt let one fold at a time exceed `--store-memory` by its base, if it freed more than that. It passed the test, but [some folds never repaid the credit](fold-that-frees-nothing-leaves-a-store-overdrawn.md), and the store then refused every model. It was undone too.
+
+Even then the test took 150 s. The small store still refused about every other delta, and repair leaves a store alone for 6 s after a refusal, so each of those versions was saved only after 7 s.
 
 ## Test
 
-`test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills` in `python/tests/faults/test_yielding.py`, and `one_buffer_may_exceed_the_budget_and_what_is_freed_repays_that` in `crates/memory/src/buffers.rs`.
+`test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills` in `python/tests/faults/test_yielding.py`, an expected failure.
 
 ## Cost
 
-Such a store has up to one extent more than `--store-memory` until the old chain is freed. A fold on the disk has always had a buffer of that size beside the budget.
+None.

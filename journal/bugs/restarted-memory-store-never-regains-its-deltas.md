@@ -14,7 +14,7 @@ Two stores of 64 MiB held 62 MiB of whole extents and a few deltas, with memory 
 
 ## Fix
 
-That fix is undone. The earlier bug has another, which refuses nothing.
+That fix is undone.
 
 ## Test
 
@@ -22,4 +22,4 @@ That fix is undone. The earlier bug has another, which refuses nothing.
 
 ## Cost
 
-None.
+The earlier bug is open again. It delays acknowledgements, and loses no acknowledged version.

@@ -103,12 +103,6 @@ impl Budget {
         self.used.fetch_update(Relaxed, Relaxed, fits).map(drop).map_err(|_| self.refusal(bytes))
     }
 
-    /// Counts `bytes` more as used whatever the limit, unless that is exceeded already.
-    fn overdraw(&self, bytes: u64) -> Result<()> {
-        let is_first = |used: u64| (used <= self.limit).then(|| used.saturating_add(bytes));
-        self.used.fetch_update(Relaxed, Relaxed, is_first).map(drop).map_err(|_| self.refusal(bytes))
-    }
-
     /// Counts `bytes` as free again.
     pub fn give_back(&self, bytes: u64) {
         self.used.fetch_sub(bytes, Relaxed);
@@ -170,20 +164,7 @@ impl Pool {
             pools.iter().for_each(|pool| pool.keep_spares(|_| false));
             self.allocate(len)
         })?;
-        Ok(self.lend(allocation))
-    }
-
-    /// [`Self::take`] for a caller who is about to free more than `len` bytes. One such buffer may exceed the budget, which
-    /// then gives out nothing and keeps no spares until it is within its limit again.
-    pub fn take_on_credit(self: &Arc<Self>, len: usize) -> Result<Buffer> {
-        self.take(len).or_else(|_| {
-            self.budget.overdraw(len as u64)?;
-            Ok(self.lend(self.allocate_claimed(len)?))
-        })
-    }
-
-    fn lend(self: &Arc<Self>, allocation: Arc<Allocation>) -> Buffer {
-        Buffer { allocation, pool: Arc::downgrade(self), retired: AtomicBool::new(false) }
+        Ok(Buffer { allocation, pool: Arc::downgrade(self), retired: AtomicBool::new(false) })
     }
 
     /// Adds a spare of `len` bytes if the budget allows, and returns the blocking work of touching its pages.
@@ -232,10 +213,6 @@ impl Pool {
 
     fn allocate(&self, len: usize) -> Result<Arc<Allocation>> {
         self.budget.claim(len as u64)?;
-        self.allocate_claimed(len)
-    }
-
-    fn allocate_claimed(&self, len: usize) -> Result<Arc<Allocation>> {
         let memory = if self.shared { Memory::shared(len) } else { Memory::private(len) };
         let memory = memory.inspect_err(|_| self.budget.give_back(len as u64))?;
         let touched = (0..len.div_ceil(HUGE_PAGE_BYTES)).map(|_| Once::new()).collect();
@@ -303,8 +280,7 @@ impl Drop for Buffer {
     fn drop(&mut self) {
         if let Some(pool) = self.pool.upgrade().filter(|_| !*self.retired.get_mut()) {
             let mut spares = pool.spares.lock();
-            let is_overdrawn = pool.budget.used() > pool.budget.limit;
-            if self.allocation.generation == pool.generation.load(Relaxed) && !is_overdrawn {
+            if self.allocation.generation == pool.generation.load(Relaxed) {
                 spares.push(self.allocation.clone());
             }
         }
@@ -316,18 +292,6 @@ mod tests {
     use reshard_base::ErrorKind;
 
     use super::*;
-
-    #[test]
-    fn one_buffer_may_exceed_the_budget_and_what_is_freed_repays_that() {
-        let pool = Pool::new(Budget::new("a test", 10), false);
-        let [base, delta] = [4, 5].map(|len| pool.take(len).unwrap());
-        let _new_base = pool.take_on_credit(4).unwrap();
-        assert!(pool.take_on_credit(4).is_err() && pool.take(1).is_err());
-        drop(base);
-        assert_eq!((pool.budget().used(), pool.has_spare(4)), (9, false));
-        drop(delta);
-        assert!(pool.has_spare(5));
-    }
 
     #[test]
     fn a_buffer_is_reused_unless_it_was_retired() {

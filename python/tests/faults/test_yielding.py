@@ -138,6 +138,7 @@ def test_due_versions_yield_only_to_a_publish_that_then_fits_in_both_racks(
     assert store.versions("theirs") == [3]
 
 
+@known_bug("repair-fills-a-memory-store-past-compaction")
 def test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"])
     for host, mib in zip(cluster.of("store"), [40, 40, 16], strict=True):
@@ -255,3 +256,30 @@ def test_a_restarted_store_regains_the_deltas_that_its_memory_held(make_cluster)
         host.start()
         until(lambda: cluster.cli("status", "--check-restart").returncode == 0, "second copies")
     assert np.array_equal(store.get("policy", "w", version=3, timeout=PATIENCE), weights)
+
+
+def test_a_fold_that_frees_no_memory_leaves_the_store_within_its_budget(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"], ["--store-memory", "64MiB"]).up()
+    store, weights = cluster.connect(), noise(16)
+    for model in "policy", "base":
+        store.configure(model, durability="memory", retain=2)
+
+    def step(writer: reshard.Writer, **options) -> None:
+        weights[::200] += 1
+        writer.publish(**options).wait(PATIENCE)
+
+    with store.writer("policy", [reshard.Shard("w", weights)]) as writer:
+        step(writer)
+        step(writer)
+        step(writer, pin="suspect")
+    # The pinned version keeps the base that both branches rest on.
+    store.revert("policy", 2)
+    weights[::200] -= 1
+    writer = store.writer("policy", [reshard.Shard("w", weights)])
+    step(writer)
+    step(writer)
+    publish_once(store, "base", noise(46.5))
+    with pytest.raises(reshard.Full):
+        step(writer)
+    assert publish_once(store, "small", noise(0.004)) == 1
+    assert all(it["usage"]["store_memory_bytes"] <= 64 * MIB for it in cluster.status()["nodes"])

@@ -6,8 +6,8 @@ mod spares;
 use std::{sync::Arc, time::Duration};
 
 pub(crate) use read::{Span, Whole};
-use reshard_base::{ErrorKind, Result, timing::STORE_MEMORY_WAIT};
-use reshard_memory::{Budget, Buffer, Pool, memory_available, memory_limit};
+use reshard_base::{Result, timing::STORE_MEMORY_WAIT};
+use reshard_memory::{Budget, Pool, memory_available, memory_limit};
 use reshard_proto::{
     ExtentId, PublishId, Seal,
     chain::{Link, check_seal},
@@ -73,16 +73,6 @@ impl Cache {
         self.wait_for_memory(&self.pool, seal.len as usize).await
     }
 
-    /// [`Self::buffer_for`] a base that frees more than it takes. A store that is full could otherwise never compact.
-    pub(crate) async fn buffer_on_credit(&self, seal: &Seal) -> Result<Arrival> {
-        match self.buffer_for(seal).await {
-            Err(error) if error.kind == ErrorKind::Full => {
-                self.pool.take_on_credit(seal.len as usize).map(|buffer| self.arrival(buffer))
-            }
-            taken => taken,
-        }
-    }
-
     /// Memory for the body of a delta's file.
     pub(crate) async fn buffer_for_delta(&self, link: &Link) -> Result<Arrival> {
         self.uncache_before(link.seal.id);
@@ -121,14 +111,10 @@ impl Cache {
         }
     }
 
-    fn arrival(&self, buffer: Buffer) -> Arrival {
-        Arrival { buffer, counted: self.arrivals.token(), tail: None }
-    }
-
     fn take_memory(&self, pool: &Arc<Pool>, len: usize) -> Result<Arrival> {
         loop {
             let full = match pool.take(len) {
-                Ok(buffer) => return Ok(self.arrival(buffer)),
+                Ok(buffer) => return Ok(Arrival { buffer, counted: self.arrivals.token(), tail: None }),
                 Err(full) => full,
             };
             let has_evicted = self.chains.index.lock().evict_one();

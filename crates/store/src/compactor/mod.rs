@@ -148,11 +148,7 @@ impl Compactor {
         let _turn = self.turn.lock().await;
         let Some(fold) = pick(&self.chains.index.lock()) else { return Ok(false) };
         let seal = fold.chain.head().seal.clone();
-        let in_memory = match fold.is_on_disk() {
-            true => None,
-            false if fold.gain_bytes() > 0 => Some(self.cache.buffer_on_credit(&seal).await?),
-            false => Some(self.cache.buffer_for(&seal).await?),
-        };
+        let in_memory = if fold.is_on_disk() { None } else { Some(self.cache.buffer_for(&seal).await?) };
         self.blocking(move |part| {
             let Some(mut arrival) = in_memory else {
                 let _turn = part.disk_turn.lock();

@@ -149,7 +149,7 @@ impl Compactor {
     }
 
     /// Comes before a delta that is to stay in memory. As on the disk, it must leave room for a
-    /// base, so that compaction stays within the budget.
+    /// base, or the store could never free anything again.
     pub(crate) async fn make_room_in_memory(self: &Arc<Self>, link: &Link) -> Result<()> {
         let needed_bytes = u64::from(link.seal.len) + 2 * u64::from(link.len);
         let fits = |used_bytes: u64| used_bytes.saturating_add(needed_bytes) <= self.cache.memory.limit();
