@@ -26,8 +26,7 @@ leaves its folders, each with a `job.env` from which the node starts again.
 | | A log entry after which changes are refused | Chosen. Whatever was acknowledged comes before it. |
 | The catalog is silent at the end, and no model was named. | Delete after 15 s | Built, and wrong: the command may have set an archive itself. |
 | | Always wait, and then fail | Built before that. A job with no archive kept its hosts for half an hour. |
-| | Wait if any voter knows of an archive, and else end well but keep the folders | Built, and [wrong](bugs/job-with-its-own-archive-succeeds-unarchived.md): no watch can rule out an archive for the time in which it was cut off. |
-| | The same, but fail | Chosen. |
+| | Wait if any voter knows of an archive, and else end but keep the folders | Chosen. |
 | Who ends a job whose first host is lost? | Slurm, without `--no-kill` | Not built: the loss of any host would end the job. |
 | | The first host that Slurm still lists | Built, and undone: it deleted a live job's versions [with `--batch`](bugs/live-job-is-taken-over.md), and [when only slurmd had died](bugs/slurmd-crash-ends-a-live-job.md). |
 | | The user, or the time limit | Built next. The job kept its hosts, and archived nothing more. |

@@ -14,7 +14,7 @@ With no model named, `finish` took 15 s of silence for proof that there was noth
 
 ## Fix
 
-Any voter that knows of an archive says so, even without a leader, and `finish` then waits and fails as it does for a named model. Only a leader can say that there is none. If neither answer comes, `finish` exits with 10: the job fails, and the folders stay.
+Any voter that knows of an archive says so, even without a leader, and `finish` then waits and fails as it does for a named model. Only a leader can say that there is none. If neither answer comes, `finish` exits with 10: the job keeps its command's status, and the folders stay.
 
 ## Test
 

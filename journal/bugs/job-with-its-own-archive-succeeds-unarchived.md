@@ -10,25 +10,27 @@ A Ray block set an archive, saved a version and lost all its nodes. It ended wit
 
 ## Cause
 
-Only the voters knew of that archive, and the job took their silence for a no, so that [a job with none would end well without them](ray-job-without-an-archive-fails-at-its-end.md).
+Only the voters knew of that archive, and [a job with none must end well without them](ray-job-without-an-archive-fails-at-its-end.md).
 
 ## Fix
 
-A job succeeds only if `job finish` has. If too few voters answer, Ray's block raises `Unavailable`, and Slurm's script exits with 5, or with its command's status if that has failed. The folders stay.
+Slurm's script and Ray's driver run `reshard job watch` from before the command's start. Its request waits at the leader, which answers it as it answers the
+`configure`. If the watch has seen an archive, or was killed, the job fails when `job finish` exits with 10.
 
-Two earlier fixes tried to tell the two kinds of job apart, and are gone:
+The first fix asked for the status every 5 s, and missed a job that lost its voters between two looks. A shorter period would only have made that rarer.
 
-| Option | Outcome |
-|---|---|
-| Ask for the status every 5 s | It missed a job that lost its voters between two looks. |
-| A process beside the script that waits at the leader for news of an archive | It missed an archive that was set while it was cut off. To it, that looks the same as the voters' end in a job with no archive. |
-| The leader refuses an archive until that process has confirmed it | Not built: it takes a new log entry, and a dead or slow process would stop the job's `configure`. |
+**What stays open.** A watch that is cut off from the voters learns nothing. It can't fail the job for its blindness, since every job that loses its voters ends blind.
+The leader could refuse an archive until the watch has confirmed it, but a dead watch would then stop the job. That wasn't built. An archive that is named at the job's start has no gap.
+
+Failing every job whose voters are silent at its end was built, with no watch at all. It passed the expected failure, but it brought back [a job with no archive that fails after one lost host](job-without-an-archive-hangs-at-its-end.md), so it was undone.
+No rule at the job's end can serve both. In one run the voters die, and there is no archive. In the other they are cut off from the script's host at that same moment, take an archive from another host, and then die. The script sees the same in both.
+The first takes one or two faults. The second takes a cut as well, and its folders stay, with a message that says so.
 
 ## Test
 
-`test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers` in `python/tests/schedulers/test_finishing.py`, in which only the voters can hear of the archive.
-The end of `test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing` in `python/tests/stacks/test_ray.py`.
+`test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers` in `python/tests/schedulers/test_finishing.py`, which stops the voters right after the `configure`.
+`test_a_job_fails_though_its_watch_has_missed_its_archive` there is expected to fail.
 
 ## Cost
 
-A job with no archive also fails if it has lost most of its voters, as in 0.5. It waits 15 s for them, where 0.5 waited 30 minutes.
+A new request, `AwaitArchive`, at feature level 2, and one process for each job until it has an archive. A job that has removed its archive again also fails if no voter answers.

@@ -14,7 +14,7 @@ A node whose job ends without a word kept its folder only if `$RESHARD_JOB_ARCHI
 
 ## Fix
 
-Each `job node` that would delete its folder waits at the leader for news of an archive, with the request `AwaitArchive` of feature level 2. Once it has heard of one, only the line `delete` deletes the folder.
+Each `job node` that would delete its folder waits at the leader for news of an archive, as [the job's script does](job-with-its-own-archive-succeeds-unarchived.md). Once it has heard of one, only the line `delete` deletes the folder.
 
 To ask at the end is too late, since the voters end at the same moment. To keep every folder would fill the disks of killed jobs that have nothing to save.
 

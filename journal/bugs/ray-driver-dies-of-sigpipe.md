@@ -14,7 +14,7 @@ It wrote a line to `job watch`, which had exited when it saw the archive.
 
 ## Fix
 
-The driver at first kept the pipe's read end open too. Now [there is no watch](job-with-its-own-archive-succeeds-unarchived.md).
+The driver keeps the pipe's read end open too. Asking first whether the watch runs would leave a race.
 
 ## Test
 

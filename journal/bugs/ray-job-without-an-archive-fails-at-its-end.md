@@ -14,9 +14,7 @@ All of the workers' nodes were killed. Ray's block raised `Unavailable` after it
 
 ## Fix
 
-With no model named, that branch covers the connection and `Unavailable` too. The job then kept its command's status.
-
-That second part is undone, and the failure is intended. Without its voters a job can't tell whether its command has set an archive, so it [succeeded with versions that weren't archived](job-with-its-own-archive-succeeds-unarchived.md). The error now says why the job fails.
+With no model named, that branch covers the connection and `Unavailable` too. The job keeps its command's status, and the folders stay. Ray's block can't simply ignore the error, since it would also hide the failure of an archive that the job has set itself.
 
 ## Test
 
@@ -24,4 +22,4 @@ That second part is undone, and the failure is intended. Without its voters a jo
 
 ## Cost
 
-A program that sets no archive, and may lose most of its voters, must catch `Unavailable` around the block.
+If the command has set an archive itself and no voter answers, only the job's output says that the folders may have versions to save.

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import ray
 
@@ -26,8 +26,12 @@ _FOLDERS_STAY = (
     "Each host keeps its folder, reshard-job-ID-INDEX. To get at its versions, run `. FOLDER/job.env; "
     "reshard job node --again --index INDEX` on each, and then `reshard job finish`."
 )
+#: The exit code of a `finish` that has found no archive, and can't rule one out.
+_ARCHIVES_UNKNOWN = 10
+#: That of a `watch` that has lasted to the end, and seen none.
+_NO_ARCHIVE_SEEN = 3
 _BY_EXIT_CODE = dict(
-    enumerate([InvalidArgument, NotFound, Conflict, Unavailable, Timeout, Denied, Full, Lost, Unavailable], 2)
+    enumerate([InvalidArgument, NotFound, Conflict, Unavailable, Timeout, Denied, Full, Lost], 2)
 )
 
 
@@ -102,6 +106,28 @@ def _without_archive(environment: Mapping[str, str]) -> dict[str, str]:
     }
 
 
+def _watch_for_archive(environment: Mapping[str, str]) -> Callable[[], int]:
+    """The job may set an archive itself, and at its end no voter may be left to say so.
+
+    Calling the result ends the watch, and gives its exit code.
+    """
+    # Both ends stay open here, so a write raises no SIGPIPE if the watch has ended.
+    ends = os.pipe()
+    read_end, write_end = open(ends[0], "rb"), open(ends[1], "wb", buffering=0)  # noqa: SIM115
+    watch = subprocess.Popen([*_JOB, "watch"], env=environment, stdin=read_end, stdout=subprocess.PIPE)
+    assert watch.stdout is not None
+    watch.stdout.readline()
+
+    def end() -> int:
+        # A forked child may keep the pipe open.
+        with read_end, write_end:
+            write_end.write(b"\n")
+        watch.communicate()
+        return watch.returncode
+
+    return end
+
+
 @contextlib.contextmanager
 def cluster(
     nodes: Sequence[str] | None = None,
@@ -116,7 +142,6 @@ def cluster(
     The cluster and its versions are deleted when the block ends, or the calling process does.
     The block's end first ends all changes to the models with an archive, and waits until their last versions
     are there. If a job with an archive ends in any other way, the nodes' folders stay.
-    They also stay if most voters are silent at the block's end, which then raises `Unavailable`.
 
     Args:
         nodes: The ids of two or more Ray nodes, voters first. The default is all live ones that have CPUs.
@@ -164,16 +189,25 @@ def cluster(
         own = {**_without_archive(os.environ), **settings, "RESHARD_URL": url}
         if archive:
             _run(["resume"], own)
+        end_watch = _watch_for_archive(own)
         verdict = b"keep"
         try:
             yield url
         finally:
             try:
-                _run(["finish"], own)
+                try:
+                    is_archived = _run(["finish"], own) == 0
+                finally:
+                    watched = end_watch()
+                if watched != _NO_ARCHIVE_SEEN and not is_archived:
+                    raise Unavailable("the job has set an archive, but too few voters answer to complete it")
             except BaseException as error:
                 error.add_note(_FOLDERS_STAY)
                 raise
-            verdict = b"delete"
+            if is_archived:
+                verdict = b"delete"
+            else:
+                print(_FOLDERS_STAY, file=sys.stderr)
     finally:
         try:
             # That also ends the line of a host whose node never started.
@@ -183,11 +217,12 @@ def cluster(
             _end_nodes(lines, verdict, timeout)
 
 
-def _run(arguments: Sequence[str], environment: Mapping[str, str]) -> None:
+def _run(arguments: Sequence[str], environment: Mapping[str, str]) -> int:
     ran = subprocess.run([*_JOB, *arguments], env=environment, stderr=subprocess.PIPE, text=True)
-    if ran.returncode:
+    if ran.returncode not in (0, _ARCHIVES_UNKNOWN):
         raise _BY_EXIT_CODE.get(ran.returncode, Error)(ran.stderr.strip())
     sys.stderr.write(ran.stderr)
+    return ran.returncode
 
 
 def _wait_for_url(lines: Sequence[socket.socket], job: Mapping[str, str], timeout: float) -> str:

@@ -276,29 +276,40 @@ def test_a_job_whose_cluster_is_silent_keeps_its_folders():
     assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
 
 
-@needs_slurm
-@isolated
-def test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers():
+def fail_with_own_archive_and_no_voter(is_watch_blind):
     slurm = Slurm(2)
     s3.start(GATEWAY)
     s3.make_bucket()
-    script = f"""touch started; until [[ -e blind ]]; do sleep 0.1; done
+    blind = "touch started; until [[ -e blind ]]; do sleep 0.1; done" if is_watch_blind else ""
+    script = f"""{blind}
         reshard configure {MODEL} --archive {s3.ARCHIVE}; touch configured
         until [[ -e go ]]; do sleep 0.1; done"""
     job = slurm.submit("cluster.sbatch", script, "--nodes=2", TMPDIR=os.getcwd())
-    until("the command runs", Path("started").exists)
-    nodes = processes("node", "--advertise")
-    # None but the voters may hear of the archive.
-    others = set(processes("job")) - set(processes("srun")) - set(nodes)
-    run("kill", "-STOP", *others)
-    Path("blind").touch()
+    if is_watch_blind:
+        until("the command runs", Path("started").exists)
+        run("kill", "-STOP", *processes("job", "watch"))
+        Path("blind").touch()
     until("the archive is set", Path("configured").exists)
+    nodes = processes("node", "--advertise")
     run("kill", "-STOP", *nodes)
     Path("go").touch()
     until("the script ends its nodes", lambda: list(Path().glob("tmp.*/ended")))
-    subprocess.run(["kill", "-CONT", *map(str, [*nodes, *others])])
+    subprocess.run(["kill", "-CONT", *map(str, nodes + processes("job", "watch"))])
     assert slurm.finish(job)[0] == 5
     assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
+
+
+@needs_slurm
+@isolated
+def test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers():
+    fail_with_own_archive_and_no_voter(is_watch_blind=False)
+
+
+@known_bug("job-with-its-own-archive-succeeds-unarchived", certain=True)
+@needs_slurm
+@isolated
+def test_a_job_fails_though_its_watch_has_missed_its_archive():
+    fail_with_own_archive_and_no_voter(is_watch_blind=True)
 
 
 @needs("weed")

@@ -113,8 +113,3 @@ def test_a_job_brings_a_cluster_that_outlives_a_node_and_leaves_nothing():
     assert not broken_pipes, "a driver with the default handler would have died"
     assert not [*Path("folders").iterdir(), *processes("reshard")]
     assert s3.versions(client.MODEL) == [1, 2]
-
-    # Only the voters know whether the block has set an archive.
-    with pytest.raises(reshard.Unavailable, match="only a majority"), reshard.ray.cluster(nodes[1:]):
-        subprocess.run(["kill", "-KILL", *map(str, processes("reshard", "node"))])
-    assert len(list(Path("folders").iterdir())) == 2

@@ -200,7 +200,7 @@ pub async fn finish(FinishArgs { archive, mut models, keep_open, client }: Finis
             Ok(false) => {}
             Err(error @ Error { kind: ErrorKind::Timeout | ErrorKind::Unavailable, .. }) => {
                 output::complain(format_args!(
-                    "no voter that answers knows of an archive, but only a majority can rule one out, so the job's last versions may not be archived: {error}"
+                    "no voter that answers knows of an archive, but only a majority can rule one out: {error}"
                 ));
                 return Ok(ARCHIVES_UNKNOWN);
             }

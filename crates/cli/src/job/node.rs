@@ -12,15 +12,13 @@ use std::{
 
 use reshard_base::{Context, Error, ErrorKind, NodeId, Result};
 use reshard_net::{Role, Url};
-use tokio::{
-    process::Command,
-    time::{sleep, timeout},
-};
+use tokio::{process::Command, time::timeout};
 
 use super::{
     Job, SECRET_VARIABLE, connect,
     ending::{self, Ending},
     folder::Folder,
+    watch::until_archive,
 };
 use crate::{exit_code, output, runtime, up::child_node};
 
@@ -28,8 +26,6 @@ use crate::{exit_code, output, runtime, up::child_node};
 const REFUSALS: [ErrorKind; 2] = [ErrorKind::InvalidArgument, ErrorKind::Conflict];
 const ARCHIVE_VARIABLE: &str = "RESHARD_JOB_ARCHIVE";
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const ROUND_TIME: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -77,7 +73,7 @@ pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
     let has_archive = env::var_os(ARCHIVE_VARIABLE).is_some_and(|it| !it.is_empty());
     let is_needed = async {
         if !(args.keep || args.again || has_archive) {
-            until_archive(&admin).await;
+            until_archive(None, async || connect(&admin).await).await;
         }
     };
     let ending = keep_running(command, Box::pin(is_kept(ending, is_needed))).await;
@@ -90,22 +86,6 @@ pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
     }
     ending?;
     remove_sockets(&admin, folder.node)
-}
-
-/// Waits until a model has an archive, whatever fails meanwhile. At the job's end no voter may be left to say so.
-async fn until_archive(admin: &Url) {
-    let mut store = None;
-    loop {
-        let answer = match &store {
-            None => connect(admin).await.map(|it| store = Some(it)).map(|()| false),
-            Some(store) => store.await_archive(ROUND_TIME).await,
-        };
-        match answer {
-            Ok(true) => return,
-            Ok(false) => {}
-            Err(_) => sleep(RETRY_PAUSE).await,
-        }
-    }
 }
 
 /// Whether the folder outlasts the job's ending. One without a word deletes it only before it `is_needed`.
