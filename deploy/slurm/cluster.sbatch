@@ -124,7 +124,7 @@ start_listener() {
     local said=$pipes/step$1 group
     # shellcheck disable=SC2016
     local listener='trap "" $0 PIPE {34..64}
-        echo "$SLURM_STEP_ID"
+        echo "reshard-step=$SLURM_STEP_ID"
         stand_by "$@" &>/dev/null
         [[ -z $(jobs -p) ]] || kill -KILL 0'
     : >"$said"
@@ -136,10 +136,10 @@ start_listener() {
     group=$!
     set +m
     disown
-    while [[ ! -s $said ]] && kill -0 -- "-$group" 2>/dev/null; do sleep 0.2; done
+    # A site's prolog may print lines of its own first.
+    until step=$(grep -oP 'reshard-step=\K\d+' "$said") || ! kill -0 -- "-$group" 2>/dev/null; do sleep 0.2; done
     # srun has a child that would kill the step if it outlived srun.
     kill -STOP -- "-$group" 2>/dev/null && kill -KILL -- "-$group"
-    step=$(awk '{ print $NF }' "$said")
 }
 
 # Unlike srun, sattach leaves the step alone when it is killed.

@@ -29,4 +29,4 @@ One step for all listeners wasn't built. They would share one stream of input, w
 ## Cost
 
 One more step for each host, and a shell and an `sattach` for it on the first. The job is cancelled, not requeued, and somebody must delete its folders. A live command is cancelled if both Slurm and one of the listeners have lost touch with its host.
-A job that loses its first host in its first moments, before any listener runs, still keeps the others.
+A job that loses its first host [before any listener runs](job-that-loses-its-first-host-at-its-start-stays.md) still keeps the others.

@@ -170,10 +170,25 @@ def test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_on
     assert s3.versions(MODEL, archives[0])[-1] == 2
 
 
+@known_bug("job-that-loses-its-first-host-at-its-start-stays", certain=True)
+@needs_slurm
+@isolated
+def test_something_ends_a_job_that_loses_its_first_host_at_its_start():
+    slurm = Slurm(2)
+    Path("stall").write_text("touch started; sleep infinity")
+    slurm.submit("cluster.sbatch", "true", "--nodes=2", BASH_ENV=os.path.abspath("stall"))
+    until("the script has started", Path("started").exists)
+    slurm.hosts[0].lose_power()
+    call_down("host0")
+    assert not running_jobs() or listeners_step("host1")
+
+
 @needs_slurm
 @isolated
 def test_a_job_without_an_archive_ends_with_its_first_host_but_not_if_only_slurm_says_so():
-    slurm = Slurm(6)
+    Path("prolog").write_text("#!/bin/sh\necho print Welcome to this site\n")
+    Path("prolog").chmod(0o755)
+    slurm = Slurm(6, more=f"TaskProlog={os.getcwd()}/prolog\n")
     hosts = slurm.hosts
     script = f"""{CLIENT} publish 1; touch published; until [[ -e go ]]; do sleep 0.1; done
         {CLIENT} check 1; touch checked"""

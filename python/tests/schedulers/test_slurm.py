@@ -30,11 +30,11 @@ PartitionName=all Nodes=ALL Default=YES
 
 
 class Slurm:
-    def __init__(self, count=3, tracking="linuxproc"):
+    def __init__(self, count=3, tracking="linuxproc", more=""):
         network = Network()
         self.hosts = [network.add_host(f"host{it}") for it in range(count)]
         settings = SETTINGS.replace("FOLDER", os.getcwd()).replace("LAST", str(count - 1))
-        Path("slurm.conf").write_text(settings.replace("TRACKING", tracking))
+        Path("slurm.conf").write_text(settings.replace("TRACKING", tracking) + more)
         os.environ["SLURM_CONF"] = os.path.abspath("slurm.conf")
         run("mungekey", "--keyfile=munge.key")
         files = [f"--{it}-file={os.getcwd()}/munge.{it}" for it in ("key", "log", "pid", "seed")]
