@@ -228,9 +228,12 @@ fn find_half_save(
     let indexed_at = time(index)? + if is_local { Duration::ZERO } else { SETTLED_AFTER };
     let is_new = |part: &Part| time(&part.file) > Some(indexed_at);
     let place = parts.iter().position(|part| !is_new(part))?;
+    // A config that has come well after the first shard is an edit, and not the start of that upload.
+    let began_by = time(&parts[0].file)? + SETTLED_AFTER;
+    let is_start = |at| at >= indexed_at && (is_local || at <= began_by);
     let has_stopped = place > 0
         && !parts[place..].iter().any(is_new)
-        && config().and_then(|it| time(&it)).map_or(is_local, |at| at >= indexed_at);
+        && config().and_then(|it| time(&it)).map_or(is_local, is_start);
     has_stopped.then_some(place)
 }
 

@@ -458,6 +458,9 @@ fn an_upload_that_has_stopped_between_two_shards_is_refused_and_a_parallel_one_i
     (0..6).for_each(|_| wait_for_the_next_second());
     put_shard(&cluster, "a");
     cluster.json(&["import", "m", OUT]);
+    (0..6).for_each(|_| wait_for_the_next_second());
+    put_config();
+    cluster.json(&["import", "m", OUT]);
 
     put_config();
     put_shard(&cluster, "a");
