@@ -47,8 +47,8 @@ def test_a_team_at_its_quota_is_refused_loses_nothing_and_gets_out(cluster, mode
     assert command(cluster.url, "quota", models) == []
 
 
-@pytest.mark.parametrize("name", ["missing/team.url", ""])
+@pytest.mark.parametrize("name", ["missing/team.url", "", "missing/", "n" * 256])
 def test_a_credential_that_cannot_be_written_sets_no_quota(cluster, model, tmp_path, name):
-    words = ["issue", "writer", "--models", f"{model}/*", "--quota", "2kB", "--out", tmp_path / name]
+    words = ["issue", "writer", "--models", f"{model}/*", "--quota", "2kB", "--out", f"{tmp_path}/{name}"]
     assert command(cluster.url, "credential", *words) == 2
     assert model not in json.dumps(command(cluster.url, "quota"))

@@ -6,7 +6,10 @@ mod lock;
 use std::{
     fs::{self, DirBuilder, File},
     io::{self, Read},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{DirBuilderExt, MetadataExt},
+    },
     path::Path,
 };
 
@@ -89,8 +92,11 @@ pub fn write_private(path: &Path, line: &str) -> Result<()> {
 
 /// [`write_private`], up to the step that gives the file its name.
 pub fn draft_private(path: &Path, line: &str) -> Result<Draft> {
-    if path.is_dir() {
+    if path.is_dir()
+        || !path.file_name().is_some_and(|name| path.as_os_str().as_bytes().ends_with(name.as_bytes()))
+    {
         return Err(path_error("write", path, io::ErrorKind::IsADirectory.into()));
     }
+    path.try_exists().map_err(|error| path_error("write", path, error))?;
     Draft::with_bytes(path, PRIVATE, format!("{line}\n").as_bytes())
 }
