@@ -36,6 +36,8 @@ CLOSED_FAMILIES = {
 }
 #: In any other family's FP8 checkpoint, transformers renames the tensors that are called `scale`.
 KEEPS_ITS_SCALES = "inkling2"
+#: T5Gemma 2's vision layers. transformers 5.18 gives their scales names in the text model, and drops them.
+LOSES_ITS_SCALES = re.compile(r"(^|\.)encoder\.vision_tower\.encoder\.layers\.")
 _FIRST_JOINED = {name: names[0] for names in JOINED for name in names}
 
 
@@ -83,6 +85,9 @@ def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> b
     # Loading may cut, join or permute a weight. It does the same to the scales only for experts.
     keeps_scales = origin.is_whole or bool(ONE_EXPERT.fullmatch(name))
     if not keeps_scales or origin.is_shared or NEVER.search(layer_of(origin.key)):
+        return False
+    is_ours_to_choose = scheme.is_preset or not scheme.lists_its_layers
+    if is_ours_to_choose and scheme.config["quant_method"] != COMPRESSED and LOSES_ITS_SCALES.search(name):
         return False
     if not scheme.is_preset:
         return True
