@@ -11,7 +11,7 @@ And no search could tell [whether the engine computes as that code does with its
 | Question | Answer | Who knows |
 |---|---|---|
 | Does the engine compute as this code? | Only if its checkpoint has the same code. Whoever started it chose how to serve that checkpoint. | The engine compares `auto_map`, and the files that both have. |
-| May the code read this setting? | If it spells the name anywhere: as an attribute, a string, an argument or a field. | The engine |
+| May the code read this setting? | If it spells the name anywhere: as an attribute or a string. [Arguments and fields](bugs/engine-refuses-its-own-checkpoints-code.md) count only in code that is given all settings. | The engine |
 | Would the checkpoint's config give the same value? | If the class makes the same config without the setting. | The trainer, which runs the class. It writes `own_defaults.json`. |
 
 The trainer takes the settings out one after another, and keeps out each whose absence changes nothing. So of `width` and `gain = 1 / width`, only `gain` is listed, and a changed `width` counts.

@@ -13,6 +13,8 @@ from .fallbacks import declares, falls_back_on, nodes_of
 
 CODE = "*.py"
 OF_CONFIG, OF_MODEL = "configuration", "modeling"
+#: The ways to make a dict of a config, which may then become a call's arguments.
+TAKES_ALL = re.compile(r"\b(to_dict|to_diff_dict|vars|asdict)\(|__dict__")
 
 
 @dataclass(frozen=True)
@@ -44,47 +46,65 @@ class OwnCode:
 
     def strangers(self, config: Mapping[str, Any], ours: OwnCode, *our_configs: Any) -> Iterator[str]:
         """The classes and files that the engine's checkpoint lacks. Its host may have none of the files."""
-        known = {name for it in our_configs for name in _classes(it)}
-        if classes := [it for it in _classes(config) if _file_of(it) in self.files]:
-            yield from (it for it in classes if it not in known)
-            yield from (name for name, it in self.files.items() if ours.files.get(name, it) != it)
+        # A checkpoint may name a file that imports its class, while saving names the one that defines it.
+        known = {_class_of(name) for it in our_configs for name in _classes(it)}
+        nodes = [(file, it) for file, code in ours.files.items() for it in nodes_of(code)]
+        known |= {it.name for _, it in nodes if isinstance(it, ast.alias) and it.asname in known}
+        defined = {(file, it.name) for file, it in nodes if isinstance(it, ast.ClassDef)}
+        classes, elsewhere = [it for it in _classes(config) if _file_of(it) in self.files], set()
+        for it in classes:
+            homes = {file for file, name in defined if name == _class_of(it)}
+            if _class_of(it) not in known or (homes and _file_of(it) not in homes):
+                yield it
+            elif not homes:
+                elsewhere.add(_file_of(it))
+        if classes:
+            shared = sorted(self.files.keys() & ours.files.keys() - elsewhere)
+            yield from (it for it in shared if self.files[it] != ours.files[it])
 
     def minds(self, name: str, settings: Mapping[str, object], *, is_added: bool) -> bool:
         """Whether the code may compute otherwise for a setting that a version has added, or has dropped."""
         configs = [it for file, it in self.files.items() if file.startswith(OF_CONFIG)]
         models = [it for file, it in self.files.items() if not file.startswith(OF_CONFIG)]
         # A class of config may take a setting in, and keep it under another name, which is compared.
-        if not (is_added and _spell(configs, name)) and (
+        is_declared = _spell(configs, name, are_configs=True)
+        if not (is_added and is_declared) and (
             not _spell(models, name) or any(falls_back_on(it, name, settings) for it in models)
         ):
             return False
         if not is_added:
             return True
-        if not _spell(configs, name) and _is_written(models, name.rpartition(".")[2]):
+        own = name.rpartition(".")[2]
+        is_set = any(re.search(rf"self\.{re.escape(own)}\b", it) for it in configs)
+        if not (is_declared or is_set) and _is_written(models, own):
             return False
         if self.defaults is None:
             return not any(declares(it, name, settings) for it in self.files.values())
         return name not in self.defaults or self.defaults[name] != settings[name]
 
 
-def _spell(codes: Iterable[str], name: str) -> bool:
+def _spell(codes: Iterable[str], name: str, *, are_configs: bool = False) -> bool:
     """However code reads a setting, it spells its name, or that of a dict which has it."""
     *outer, own = name.split(".")
     names = {own, *(it for it in outer if not it.endswith("config"))}
-    return any(names & _words(it) for it in codes)
+    return any(names & _words(it, are_configs) for it in codes)
 
 
 @functools.cache
-def _words(code: str) -> set[str]:
-    words = set()
-    for node in nodes_of(code):
+def _words(code: str, is_config: bool) -> set[str]:
+    """An argument, a field or an attribute of `self` is a setting only in code that is given them all."""
+    nodes, words = nodes_of(code), set()
+    gets_all = is_config or bool(TAKES_ALL.search(code))
+    classes = (it for it in nodes if isinstance(it, ast.ClassDef) and it.name.endswith("Config"))
+    in_a_config = {node for it in classes for node in ast.walk(it)}
+    for node in nodes:
         match node:
-            case (
-                ast.Attribute(_, word)
-                | ast.Constant(str(word))
-                | ast.arg(word)
-                | ast.AnnAssign(ast.Name(word))
-            ):
+            case ast.Attribute(ctx=ast.Store()):
+                pass
+            case ast.Attribute(ast.Name("self"), word) | ast.arg(word) | ast.AnnAssign(ast.Name(word)):
+                if gets_all or node in in_a_config:
+                    words.add(word)
+            case ast.Attribute(_, word) | ast.Constant(str(word)):
                 words.add(word)
     return words
 
@@ -102,3 +122,7 @@ def _classes(config: Mapping[str, Any]) -> list[str]:
 
 def _file_of(name: str) -> str:
     return f"{name.partition('.')[0]}.py"
+
+
+def _class_of(name: str) -> str:
+    return name.rpartition(".")[2]

@@ -103,9 +103,10 @@ class Settings:
         with contextlib.suppress(reshard.Error):
             self.check(store, model, info, LOOK_AHEAD_S)
 
-    def check_base(self, contents: bytes, path: str) -> None:
+    def check_base(self, contents: bytes, path: str, defaults: bytes | None = None) -> None:
         """Refuse an adapter whose base model had this config, if that computes otherwise."""
-        self._refuse_others(contents, BASE_CONFIG, f"adapter {path}", "train it on the engine's base model")
+        files, advice = {OWN_DEFAULTS: defaults} if defaults else {}, "train it on the engine's base model"
+        self._refuse_others(contents, BASE_CONFIG, f"adapter {path}", advice, files)
 
     def _compare(self, contents: bytes, version: int, files: Mapping[str, bytes] | None = None) -> None:
         """`files` have the model's own code, if the version has that."""

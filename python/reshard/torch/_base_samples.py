@@ -15,6 +15,7 @@ from ._base_model import base_positions, spread_sample
 from ._boxes import Box
 from ._devices import refuse_unmapped
 from ._merged import Merged
+from ._pretrained import names_in_checkpoint
 from ._sampled import (
     BASE_SAMPLES,
     COMPARABLE,
@@ -42,7 +43,7 @@ class _Tensor(NamedTuple):
     bits: int
 
 
-def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | str]:
+def samples_file(scan: Scan, published: Collection[int], model: torch.nn.Module) -> dict[str, bytes | str]:
     """For each tensor, its shape, and points and values along the diagonal of this rank's first box."""
     base, merged = set(base_positions(scan, published)), Merged(scan, entries := Scan.entries(scan))
     samples = {
@@ -50,6 +51,8 @@ def samples_file(scan: Scan, published: Collection[int]) -> dict[str, bytes | st
         for it in _comparable(scan, entries)
         if it.local.position in base or (it.bits and it.local.position not in published)
     }
+    for name, saved in names_in_checkpoint(model, {name: it.shape for name, it in samples.items()}).items():
+        samples[name] = samples[name]._replace(saved_as=saved)
     return {BASE_SAMPLES: written(samples)} if samples else {}
 
 
@@ -58,7 +61,7 @@ def resampled(scan: Scan, contents: bytes | str) -> bytes | str:
     samples, merged = parsed(contents), Merged(scan, entries := Scan.entries(scan))
     for it in _comparable(scan, entries):
         if it.bits and (last := samples.get(it.name)) and last.shape == it.local.cut.shape:
-            samples[it.name] = _sample(scan, it, merged) or last
+            samples[it.name] = (_sample(scan, it, merged) or last)._replace(saved_as=last.saved_as)
     return written(samples)
 
 

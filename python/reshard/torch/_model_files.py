@@ -15,7 +15,7 @@ from ._adapters import ONE_CONFIG, change_of_base
 from ._base_samples import resampled
 from ._own_defaults import OWN_DEFAULTS
 from ._pretrained import CONFIG, GENERATION_CONFIG
-from ._sampled import BASE_SAMPLES, Samples, differences, parsed
+from ._sampled import BASE_SAMPLES, IN_A_LAYER, Samples, differences, parsed
 from ._state import Scan
 
 #: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
@@ -81,6 +81,9 @@ class ModelFiles:
         self._named_base |= new
         # A loader repeats what an initialisation has done to the adapted weights.
         as_loaded = {name: it for name, it in new.items() if not (it.bits and change_of_base(config))}
+        if config.get("layer_replication"):
+            # It repeats that too, after which a layer's number isn't the checkpoint's.
+            as_loaded = {name: it for name, it in as_loaded.items() if not IN_A_LAYER.search(name)}
         if as_loaded and (checkpoint := config.get("base_model_name_or_path")):
             from ._saved_base import saved_like
 

@@ -201,7 +201,9 @@ class _RenamedScan(Scan):
             return {}
         files = _pretrained.config_files(self._bare().module, dtype, self._adapted())
         if self.adapters:
-            files |= samples_file(self, {at for it in self.entries().values() for at, _ in it.locals})
+            files |= samples_file(
+                self, {at for it in self.entries().values() for at, _ in it.locals}, self._bare().module
+            )
         return files
 
     def settings(self) -> object:

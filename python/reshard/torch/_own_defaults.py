@@ -15,6 +15,8 @@ from typing import Any
 OWN_DEFAULTS = "own_defaults.json"
 #: These are long, and no engine compares them.
 PASSED_OVER = ("id2label", "label2id", "quantization_config")
+#: Each entry takes the making of a config. A dict with more is a table, and is a default only as a whole.
+MAX_ENTRIES = 200
 
 
 def own_defaults(config: Any) -> str:
@@ -43,7 +45,10 @@ def _paths(settings: Mapping[str, Any]) -> Iterator[tuple[str, ...]]:
     for name, value in settings.items():
         if name not in PASSED_OVER:
             yield (name,)
-            yield from ((name, *it) for it in _paths(value if isinstance(value, dict) else {}))
+            inner = [(name, *it) for it in _paths(value if isinstance(value, dict) else {})]
+            # The config of a part of the model is no table.
+            if len(inner) <= MAX_ENTRIES or "model_type" in value:
+                yield from inner
 
 
 def _without(settings: Mapping[str, Any], path: tuple[str, ...]) -> dict[str, Any]:

@@ -14,6 +14,7 @@ import torch
 
 BASE_SAMPLES = "base_samples.json"
 POINTS_PER_TENSOR = 8
+IN_A_LAYER = re.compile(r"\.\d+\.")
 #: Quantised weights are codes, which say nothing by themselves. A batch norm counts its steps in an int64.
 COMPARABLE = (torch.float64, torch.float32, torch.bfloat16, torch.float16, torch.int64)
 #: Either side may have rounded its base to bf16 or f16.
@@ -33,6 +34,8 @@ class Sample(NamedTuple):
     values: dict[Point, float]
     #: If an adapter may be merged into the tensor, the bits in which that is done. Otherwise 0.
     bits: int = 0
+    #: The tensor's name in its checkpoint, if that is another.
+    saved_as: str = ""
 
 
 #: By the names that the tensors have without PEFT.
@@ -43,17 +46,20 @@ def written(samples: Samples) -> str:
     """A writer's files keep their sizes, so this one has room for any values."""
     text = functools.partial(json.dumps, separators=(",", ":"))
     longest = (
-        len(text({name: (it.shape, [], 64)})) + POINTS_PER_TENSOR * (len(text(it.shape)) + POINT_BYTES)
+        len(text({name: (it.shape, [], 64, it.saved_as)}))
+        + POINTS_PER_TENSOR * (len(text(it.shape)) + POINT_BYTES)
         for name, it in samples.items()
     )
-    plain = {name: (it.shape, [*it.values.items()], it.bits) for name, it in samples.items()}
+    plain = {name: (it.shape, [*it.values.items()], it.bits, it.saved_as) for name, it in samples.items()}
     return text(plain).ljust(sum(longest))
 
 
 def parsed(contents: bytes | str) -> Samples:
     return {
-        name: Sample(tuple(shape), {tuple(map(int, at)): _number(it) for at, it in values}, int(bits))
-        for name, (shape, values, bits) in dict(json.loads(contents)).items()
+        name: Sample(
+            tuple(shape), {tuple(map(int, at)): _number(it) for at, it in values}, int(bits), str(saved_as)
+        )
+        for name, (shape, values, bits, saved_as) in dict(json.loads(contents)).items()
     }
 
 
@@ -76,7 +82,7 @@ def differences(trainers: Samples, others: Samples) -> Iterator[str]:
         if bits:
             relative, wear = (RELATIVE_ERROR, COARSE_WEAR) if is_coarse else (FINE_RELATIVE_ERROR, FINE_WEAR)
             absolute += wear * max(map(abs, sample.values.values()), default=0)
-        group = re.sub(r"\.\d+\.", ".", name) if is_coarse else name, is_coarse
+        group = IN_A_LAYER.sub(".", name) if is_coarse else name, is_coarse
         for point in (it for it in other.values if it in sample.values):
             one, two = sample.values[point], other.values[point]
             compared[group] += 1

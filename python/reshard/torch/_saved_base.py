@@ -18,16 +18,17 @@ COMPARABLE = ("F64", "F32", "BF16", "F16", "I64")
 
 
 def saved_like(samples: Samples, checkpoint: str, revision: str | None) -> Samples:
-    """The checkpoint's values at the same points, for the tensors that it has under their names."""
+    """The checkpoint's values at the same points, for the tensors that it has as they are."""
     found = {}
+    names = {it: it for it in samples} | {it.saved_as: name for name, it in samples.items() if it.saved_as}
     # A name that is neither a folder nor the hub's, or a file that is being written again, tells nothing.
     with contextlib.suppress(OSError, ValueError, LookupError, RuntimeError, safetensors.SafetensorError):
         for path in _files(folder_of(checkpoint, revision)):
             with safetensors.safe_open(path, "pt") as file:
-                for name in samples.keys() & file.keys():
-                    tensor, (shape, points, _) = file.get_slice(name), samples[name]
+                for key in names.keys() & file.keys():
+                    tensor, (shape, points, *_) = file.get_slice(key), samples[names[key]]
                     if tensor.get_dtype() in COMPARABLE and tuple(tensor.get_shape()) == shape:
-                        found[name] = Sample(shape, {it: tensor[it].item() for it in points})
+                        found[names[key]] = Sample(shape, {it: tensor[it].item() for it in points})
     return found
 
 

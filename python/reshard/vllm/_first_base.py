@@ -12,6 +12,8 @@ from reshard.torch._adapter_files import AdapterFiles
 from reshard.torch._sampled import BASE_SAMPLES, Samples, differences, parsed
 from reshard.torch._saved_base import saved_like
 
+from ._log import logger
+
 
 class FirstBase:
     """`config` is vLLM's for the model."""
@@ -22,6 +24,8 @@ class FirstBase:
         #: The engine doesn't serve while it reads, and most adapters have the same points.
         self._points: object = None
         self._ours: Samples = {}
+        #: The paths of the adapters that had no chance to wait for an update.
+        self.named_at_start: set[str] = set()
 
     def check(self, adapter: AdapterFiles) -> None:
         """Refuse an adapter whose trainer had other weights. The engine must still have its first."""
@@ -40,13 +44,17 @@ class FirstBase:
             or self._files() != self._first_files
         ):
             return
-        if (points := {name: (it.shape, *it.values) for name, it in samples.items()}) != self._points:
+        if (
+            points := {name: (it.shape, it.saved_as, *it.values) for name, it in samples.items()}
+        ) != self._points:
             self._points, self._ours = points, saved_like(samples, self._config.model, self._config.revision)
         if difference := next(differences(samples, self._ours), None):
-            raise reshard.InvalidArgument(
-                f"adapter {adapter.path} was trained on another base model, whose {difference}; train it on "
-                "the engine's base model, or update that first"
-            )
+            problem = f"adapter {adapter.path} was trained on another base model, whose {difference}"
+            if adapter.path not in self.named_at_start:
+                raise reshard.InvalidArgument(
+                    f"{problem}; train it on the engine's base model, or update that first"
+                )
+            logger.warning("%s; update the engine's base before it serves that adapter", problem)
 
     def _files(self) -> set[tuple[str, int]]:
         with contextlib.suppress(OSError, ValueError):

@@ -214,6 +214,22 @@ def test_a_plain_trainer_updates_the_fp8_base_under_the_adapters(server, store, 
     assert cached_answer(server) == cold_start[0]
 
 
+def test_a_server_starts_with_an_adapter_of_the_base_that_it_is_about_to_get(
+    store, model, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("VLLM_ALLOW_RUNTIME_LORA_UPDATING", "1")
+    monkeypatch.setenv("VLLM_RELOAD_MODE", "auto")
+    save(dense(0), tmp_path)
+    first, second = (publish(store, model, lora(it, dense(1))) for it in (1, 2))
+    with serving(tmp_path, "--enable-lora", "--lora-modules", f"tutor={first}") as server:
+        assert "another base model" in (load(server, "other", second) or "")
+        engine = trainers.engine(0, server.url, f"{model}-base", dense(1))
+        engine.send_weights()
+        engine.shutdown()
+        assert load(server, "other", first) is None
+        assert cached_answer(server, "tutor") == cached_answer(server, "other") != cached_answer(server)
+
+
 def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
     store, model, tmp_path, monkeypatch
 ):

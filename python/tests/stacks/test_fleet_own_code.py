@@ -3,13 +3,17 @@
 import json
 import shutil
 import sys
+from unittest import mock
 
+import peft
 import pytest
 import transformers
+from known import known_bug
 
 import reshard
 from reshard._engines.settings import Settings
-from reshard.torch import Publisher
+from reshard.torch import Publisher, _own_defaults
+from reshard.torch._adapter_files import AdapterFiles
 
 from .models import llama
 
@@ -97,6 +101,7 @@ def check(engine, store, model, trainer):
         (INIT("cap=float('inf'), ", "self.cap = cap"), "min(1, config.cap)", {"cap": 0.5}),
         ("gains: list = field(default_factory=lambda: [1, 1])", "config.gains[0]", {"gains": [2, 1]}),
         ("pass", "config.to_dict().get('gain', 1)", {"gain": 2}),
+        ("pass", "(lambda gain=1, **_: gain)(**config.to_dict())", {"gain": 2}),
     ],
 )
 def test_a_setting_counts_unless_it_is_at_its_classs_default(store, model, checkpoint, body, factor, change):
@@ -151,3 +156,64 @@ def test_a_trainer_may_use_built_in_code_for_the_engines_checkpoint(store, model
     folder = checkpoint(INIT("gain=max(0, 1), ", "self.gain = gain"), "config.gain")
     for engine in (engine_of(folder), engine_of(folder, runs_it=True)):
         check(engine, store, model, transformers.LlamaForCausalLM.from_pretrained(folder))
+
+
+@pytest.mark.parametrize("line", [".layers import Own", ".layers import Inner as Own", "{} import Own"])
+def test_a_checkpoints_file_may_import_its_class(store, model, checkpoint, tmp_path, monkeypatch, line):
+    folder = checkpoint()
+    (folder / "layers.py").write_text(MODEL.replace("Own(", "Inner(") if "Inner" in line else MODEL)
+    if "{}" in line:
+        shutil.copytree(folder, tmp_path / "site" / (package := f"installed_{tmp_path.name}"))
+        monkeypatch.syspath_prepend(tmp_path / "site")
+        line = line.format(f"{package}.modeling_own")
+        (folder / "configuration_own.py").write_text(f"from {package}.configuration_own import OwnConfig")
+    (folder / "modeling_own.py").write_text(f"from {line}")
+    check(engine_of(folder), store, model, trainer := trainer_of(folder))
+
+    (folder / "modeling_own.py").write_text("from .other import Own")
+    (folder / "other.py").write_text(MODEL)
+    with pytest.raises(reshard.InvalidArgument, match="computes with its own"):
+        check(engine_of(folder), store, model, trainer)
+
+
+def test_an_adapters_base_may_have_a_default_that_its_class_works_out(store, model, checkpoint):
+    folder = checkpoint(INIT("gain=max(0, 1), ", "self.gain = gain"), "config.gain")
+
+    def check_adapter(**changes):
+        lora = peft.get_peft_model(trainer_of(folder, **changes), peft.LoraConfig(target_modules=["q_proj"]))
+        version = Publisher(store, model, lora, names="checkpoint").publish().wait()
+        with AdapterFiles(store, f"reshard:{model}@{version}", None) as files:
+            engine_of(folder).check_base(files.base_config, files.path, files.base_defaults)
+
+    check_adapter()
+    with pytest.raises(reshard.InvalidArgument, match="gain=3"):
+        check_adapter(gain=3)
+
+
+def test_a_name_that_the_code_never_reads_from_a_config_is_a_label(store, model, checkpoint):
+    folder = checkpoint(INIT("", "self.note = max(0, 1)"), "(lambda self, seq_len=0: 1 or self.window)(0)")
+    trainer = trainer_of(folder)
+    trainer.config.update({"seq_len": 2048, "window": 3, "note": 2})
+    check(engine_of(folder), store, model, trainer)
+
+
+def test_a_table_in_a_config_is_not_tried_entry_by_entry(checkpoint):
+    config = trainer_of(checkpoint(), tag2id={f"tag{it}": it for it in range(300)}).config
+    with mock.patch.object(_own_defaults, "_made", wraps=_own_defaults._made) as made:
+        _own_defaults.own_defaults(config)
+    assert 0 < made.call_count < 100
+
+
+def test_a_setting_that_its_class_sets_counts_though_the_model_may_write_it(store, model, checkpoint):
+    folder = checkpoint(INIT("", "self.gain = 1"), "config.gain; config.gain = config.gain")
+    (trainer := trainer_of(folder)).config.gain = 3
+    with pytest.raises(reshard.InvalidArgument, match="gain=3"):
+        check(engine_of(folder), store, model, trainer)
+
+
+@known_bug("engine-refuses-its-own-checkpoints-code", certain=True)
+def test_a_class_from_a_package_is_not_any_class_of_that_name(store, model, checkpoint):
+    trainer = trainer_of(folder := checkpoint())
+    (folder / "modeling_own.py").write_text("from installed import Own")
+    with pytest.raises(reshard.InvalidArgument, match="computes with its own"):
+        check(engine_of(folder), store, model, trainer)

@@ -4,6 +4,7 @@ import json
 import subprocess
 from copy import deepcopy
 
+import every_family
 import peft
 import pytest
 import torch
@@ -162,6 +163,25 @@ def test_a_new_publisher_compares_the_base_with_the_checkpoint_that_it_names(sto
         (on_every_matrix(normed_anew), "<changed in training>"),
     ]:
         publish(store, model, trainer)
+        assert base_named(store, model) == name
+
+
+def test_replicated_layers_are_not_taken_for_a_changed_checkpoint(store, model, tmp_path):
+    build("llama", 1, num_hidden_layers=4).save_pretrained(tmp_path)
+    config = peft.LoraConfig(target_modules=["q_proj"], layer_replication=[(0, 3), (1, 4)])
+    base = transformers.AutoModelForCausalLM.from_pretrained(tmp_path)
+    publish(store, model, peft.get_peft_model(base, config))
+    assert base_named(store, model) == str(tmp_path)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("family", ["llava", "qwen2_vl"])
+def test_a_checkpoint_is_compared_though_it_has_other_names_than_the_modules(store, model, tmp_path, family):
+    (saved := every_family.tiny(family)).save_pretrained(tmp_path)
+    for factor, name in [(1, str(tmp_path)), (2, "<changed in training>")]:
+        base = type(saved).from_pretrained(tmp_path)
+        base.model.language_model.norm.weight.data *= factor
+        publish(store, model, peft.get_peft_model(base, peft.LoraConfig(target_modules=["q_proj"])))
         assert base_named(store, model) == name
 
 

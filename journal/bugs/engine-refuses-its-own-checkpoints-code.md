@@ -1,0 +1,33 @@
+# An engine refused a model that was loaded from its own checkpoint
+
+## Found by
+
+An independent tester of the last fixes to the engines (a model).
+
+## How it showed
+
+vLLM refused three sound versions of a model with remote code:
+
+- The file that `auto_map` names imports its class, from a file beside it or from a package.
+- The version is an adapter, and its base's class of config works out a value.
+- The trainer has put a label into its config, and some function has an argument of that name.
+
+## Cause
+
+All came with [the rule for a version's code](../own-code-of-a-version.md). Saving names and copies the file that defines a class, and the engine compared that with the one that imports it. An adapter had no list of defaults. And any word of the code counted as a read.
+
+## Fix
+
+A class is known by its own name, and must be in the file where the checkpoint defines it. If the checkpoint takes it from a package, that file isn't compared, as on a host that has no files.
+An adapter's version has `own_defaults.json` too. An assignment is no read. Arguments, fields and attributes of `self` count only in a class of config, or in a file that makes a dict of one.
+Our first version of that passed over a setting which the class only assigns, if the model assigns it too. Another developer (a model) caught it.
+
+**Still open:** a class from a package is compared only by its name, since the engine may lack the package. So any other class of that name passes.
+
+## Test
+
+`test_a_checkpoints_file_may_import_its_class` and those that follow it in `python/tests/stacks/test_fleet_own_code.py`. `test_a_class_from_a_package_is_not_any_class_of_that_name` there is an expected failure.
+
+## Cost
+
+An engine can't see that a trainer has another release of such a package.
