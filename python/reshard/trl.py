@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import copy
 import functools
+import hashlib
 import tempfile
 import time
 from collections.abc import Callable, Collection, Sequence
@@ -17,7 +18,7 @@ from typing import Any, TypeVar
 from unittest import mock
 
 import torch
-from accelerate.utils import broadcast_object_list, is_peft_model
+from accelerate.utils import broadcast_object_list
 from torch.distributed.fsdp import FullyShardedDataParallel
 from transformers import TrainerCallback
 from trl.generation import vllm_generation
@@ -26,9 +27,10 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard._arguments import natural, refuse
+from reshard.vllm._gathered import has_layers_of_peft
 from reshard.vllm._gathered_source import GatheredSource
 from reshard.vllm._precision import Precision
-from reshard.vllm._publishing import Publishing
+from reshard.vllm._publishing import Files, Publishing
 from reshard.vllm._questions import patience, served_format
 from reshard.vllm._samples import insist_on_a_version, insist_on_the_last_sync, insisting_loop
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
@@ -184,12 +186,16 @@ def _source_of(trainer: Any, dtype: torch.dtype) -> tuple[Any, dict[str, Any]]:
     model = trainer.model if generation is None else generation.model
     if generation is not None:
         backend = generation._dist
-        if backend.fsdp_version == 1 and isinstance(root := trainer.model, FullyShardedDataParallel):
+        # torch.compile puts its wrapper around FSDP's.
+        root = getattr(trainer.model, "_orig_mod", trainer.model)
+        if backend.fsdp_version == 1 and isinstance(root, FullyShardedDataParallel):
             # TRL has the model from before it was wrapped, and would miss the root's own parameters.
-            (generation := copy.copy(generation)).model = root
+            (generation := copy.copy(generation)).model = model = root
             # Before a forward pass, each unit that TRL gathers would otherwise take itself for a root.
             root.check_is_root()
-        if backend.is_zero3 or backend.fsdp_version == 1 or getattr(model, "is_quantized", False):
+        # TRL would leave a LoRA under FSDP1 unmerged, so that is published from FSDP's state dict.
+        is_flat = backend.fsdp_version == 1 and not has_layers_of_peft(model)
+        if backend.is_zero3 or is_flat or getattr(model, "is_quantized", False):
             # No rank has plain boxes of these, so TRL gathers or dequantises each tensor in turn.
             return GatheredSource(generation, dtype), {}
     return model, {"names": "checkpoint", "store_as": Precision(model, dtype).store_as()}
@@ -199,7 +205,7 @@ def _merging(source: Any) -> dict[str, Any]:
     """transformers' own `add_adapter` leaves the model unwrapped, and may come after a sync."""
     if isinstance(source, GatheredSource):
         return {}
-    return {"merge_lora": is_peft_model(source) or getattr(source, "_hf_peft_config_loaded", False)}
+    return {"merge_lora": has_layers_of_peft(source)}
 
 
 class _FleetSender(_Ending):
@@ -229,14 +235,25 @@ class _FleetSender(_Ending):
     # The model is wrapped and sharded only once training has begun.
     @functools.cached_property
     def _publishings(self) -> list[Publishing]:
-        rank, files, publishings = self._trainer.accelerator.process_index, self._tokenizer_files(), []
+        rank, publishings = self._trainer.accelerator.process_index, []
         for fleet in self._fleets:
             source, options = _source_of(self._trainer, fleet.dtype)
-            options |= {"quantize": fleet.quantize, "frozen": fleet.frozen, "files": files}
+            options |= {"quantize": fleet.quantize, "frozen": fleet.frozen}
             init = ReshardTrainerInitInfo(fleet.model, self._url, self._timeout, publisher=options, rank=rank)
             publishings.append(Publishing(init, source))
             publishings[-1].keywords_for = _merging
+            publishings[-1].files = Files(self._tokenizer_files, self._tokenizer_mark)
         return publishings
+
+    def _tokenizer_mark(self) -> bytes:
+        """Saving takes too long for each sync, and also writes how the last call has padded."""
+        processor = self._trainer.processing_class
+        parts = [
+            getattr(it, name, None)
+            for it in (processor, getattr(processor, "tokenizer", None))
+            for name in ("name_or_path", "chat_template", "special_tokens_map", "added_tokens_decoder")
+        ]
+        return hashlib.sha256(repr(parts).encode()).digest()
 
     def _tokenizer_files(self) -> dict[str, bytes]:
         """With these a replica needs nothing on its disk."""

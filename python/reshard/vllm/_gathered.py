@@ -18,16 +18,17 @@ import torch
 from torch.distributed.tensor import DTensor
 from torch.nn import Module
 from transformers.conversion_mapping import get_model_conversion_mapping
-from transformers.core_model_loading import revert_weight_conversion
+from transformers.core_model_loading import PrefixChange, revert_weight_conversion
 from transformers.pytorch_utils import Conv1D
 from trl.generation.vllm_generation import _merge_lora
 
+from reshard import InvalidArgument
 from reshard.torch import _names
 from reshard.torch._bare import Bare, _shallow_copy
 from reshard.torch._pretrained import _has_adapter, config_files, model_within, ties
 from reshard.torch._values import identity
 
-from ._joining import in_groups
+from ._joining import for_a_part, in_groups
 
 #: What follows a layer's path in the key of a weight that an adapter adds to or replaces.
 ADAPTED = re.compile(r"\.(base_layer|modules_to_save)\.")
@@ -40,8 +41,8 @@ class Gathered:
 
     def __init__(self, generation: Any) -> None:
         self._generation, model = generation, generation.model
-        # Under FSDP1, TRL merges nothing, and engines refuse the adapter's tensors.
-        self._merges = _has_adapter(model) and generation._dist.fsdp_version != 1
+        self._merges = has_layers_of_peft(model)
+        _check_walk(model, generation._dist, self._merges)
         bare = _without_adapters(model) if self._merges else Bare(model_within(model), without=[HAS_ADAPTER])
         #: The model that the version is a checkpoint of.
         self.plain: Any = model_within(bare.module)
@@ -68,10 +69,12 @@ class Gathered:
         """By the checkpoint's names."""
         model: Any = _shallow_copy(self.plain)
         if (conversions := getattr(model, "_weight_conversions", None)) is None:
-            conversions = get_model_conversion_mapping(model, add_legacy=False)
-        else:
-            # Saving reverses what loading did. The walk has undone this step already, and it has no reverse.
-            model._weight_conversions = conversions = [it for it in conversions if not _loads_codes(it)]
+            # As saving chooses them for a model that wasn't loaded.
+            usual = get_model_conversion_mapping(model, add_legacy=False)
+            conversions = [it for it in usual if not isinstance(it, PrefixChange)]
+        # Saving reverses what loading did. The walk has undone this step already, and it has no reverse.
+        conversions = [it for it in conversions if not _loads_codes(it)]
+        model._weight_conversions = [for_a_part(it) for it in conversions]
         for group in in_groups(self._by_the_models_names(), conversions):
             for name, saved in revert_weight_conversion(model, dict(group)).items():
                 self.sources[name] = {key: identity(it) == identity(saved) for key, it in group.items()}
@@ -135,6 +138,29 @@ class Gathered:
     def _whole(self, own: torch.Tensor) -> torch.Tensor:
         with self._generation._dist.gather_params([own]):
             return (own.full_tensor() if isinstance(own, DTensor) else own).detach().clone()
+
+
+def has_layers_of_peft(model: Module) -> bool:
+    """They stay when transformers deletes a model's last adapter."""
+    return _has_adapter(model) or any(type(it).__module__.startswith("peft.") for it in model.modules())
+
+
+def _check_walk(model: Module, backend: Any, merges: bool) -> None:
+    """Under FSDP, TRL dequantises nothing. Under FSDP1 it merges nothing either."""
+    base = model_within(model)
+    has_codes = getattr(base, "is_loaded_in_4bit", False) or (
+        merges and getattr(base, "is_loaded_in_8bit", False)
+    )
+    if backend.is_fsdp and has_codes:
+        raise InvalidArgument(
+            "under FSDP, TRL gathers bitsandbytes' codes and not their values; train this model under DDP, "
+            "or load it unquantised"
+        )
+    if backend.fsdp_version == 1 and merges:
+        raise InvalidArgument(
+            "under FSDP1, TRL merges no adapter into a quantised model, or into one that got it after its "
+            "first sync; add the adapter to an unquantised model before training, or use FSDP2"
+        )
 
 
 def _without_adapters(model: Module) -> Bare:

@@ -26,3 +26,20 @@ def in_groups(
         else:
             yield {key: tensor}
     yield from waiting.values()
+
+
+def for_a_part(conversion: Any) -> Any:
+    """A conversion whose reverse treats a few of a model's tensors as it would among all of them."""
+    return _Unguarded(conversion) if hasattr(conversion, "_active") else conversion
+
+
+class _Unguarded:
+    """A `GroupWeightRename` renames the others only once it has seen its first name, which a model has."""
+
+    def __init__(self, conversion: Any) -> None:
+        self._conversion = conversion
+
+    def reverse_transform(self) -> Any:
+        reverse = self._conversion.reverse_transform()
+        reverse._active = True
+        return reverse

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 import torch.distributed as dist
 
@@ -23,6 +23,13 @@ if TYPE_CHECKING:
     from .trainer import ReshardTrainerInitInfo
 
 T = TypeVar("T")
+
+
+class Files(NamedTuple):
+    """Those that the versions get beside the model's own. They are read again if any rank's mark changes."""
+
+    read: Callable[[], dict[str, bytes]]
+    mark: Callable[[], object]
 
 
 class Publishing:
@@ -46,6 +53,8 @@ class Publishing:
         self.keywords_for: Callable[[Any], dict[str, Any]] = lambda _: {}
         #: What that gave when the publisher was made.
         self._keywords: dict[str, Any] = {}
+        self.files: Files | None = None
+        self._marks: list[object] = []
         self._sends = 0
         self._last: reshard.Commit | None = None
         self.call("trainer_init", init.timeout).agree(self._connect)
@@ -79,10 +88,11 @@ class Publishing:
         self._sends, self._last = self._sends + 1, None
         try:
             # A publisher sees no change if a buffer becomes a parameter, or the reverse.
-            buffers, keywords = self.meet("send", self._own_buffers), self.keywords_for(self.source)
-            if (buffers, keywords) != (self._buffers, self._keywords):
+            looks = self.meet("send", lambda: (self._own_buffers(), self.files and self.files.mark()))
+            now = [it for it, _ in looks], [it for _, it in looks], self.keywords_for(self.source)
+            if now != (self._buffers, self._marks, self._keywords):
                 self._drop_publisher()
-                self._buffers, self._keywords = buffers, keywords
+                self._buffers, self._marks, self._keywords = now
             step = self._sends if step is None else step
             if (publisher := self._publisher) is not None:
                 versions = self.call("publish").agree(lambda: self._publish_unless_changed(publisher, step))
@@ -138,6 +148,8 @@ class Publishing:
         options = {**init.publisher, **self._keywords, "relaunch": True}
 
         def choose() -> dict[str, Any]:
+            if self.files:
+                options["files"] = self.files.read()
             if "names" not in options:
                 options.update(with_checkpoints_names(self.source, options.get("store_as")))
             sources.append(publishable(self.source, rank, of_others, options.get("names") == "checkpoint"))

@@ -1,6 +1,7 @@
 """TRL's own trainers, against a real `vllm serve`."""
 
 import copy
+import functools
 import json
 import re
 import subprocess
@@ -10,15 +11,19 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
+import every_family
 import peft
 import pytest
 import torch
 from conftest import COMMAND
+from known import known_bug
+from safetensors.torch import load_file
 from torch.distributed.fsdp import FullyShardedDataParallel
 from torch.distributed.fsdp.wrap import ModuleWrapPolicy
 from transformers import AutoModelForCausalLM, AutoTokenizer, GPT2Config, GPT2LMHeadModel, MixtralConfig
 from transformers.core_model_loading import Chunk, WeightConverter
 from transformers.integrations.bitsandbytes import Bnb4bitDeserialize
+from transformers.models.llama.modeling_llama import LlamaDecoderLayer
 from transformers.pytorch_utils import Conv1D
 from trl.generation.vllm_client import VLLMClient
 from trl.generation.vllm_generation import VLLMGeneration
@@ -137,18 +142,20 @@ def test_a_model_without_plain_shards_goes_through_trls_own_gathering(
     assert store.info(model).tensors["model.embed_tokens.weight"].dtype == "bf16"
 
 
-def gathering(model, trainer, quantize=None, fsdp1=None) -> Publishing:
+def gathering(model, trainer, quantize=None, fsdp1=None, is_quantized=True) -> Publishing:
     """It publishes as for a quantised model, with TRL's own walk. `fsdp1` is a wrapper around the model."""
     generation = object.__new__(VLLMGeneration)
-    generation.model, trainer.is_quantized = trainer, True
+    generation.model, trainer.is_quantized = trainer, is_quantized
+    version = None if fsdp1 is None else 1
     generation._dist = SimpleNamespace(
-        is_zero3=False, is_fsdp=bool(fsdp1), fsdp_version=fsdp1 and 1, gather_params=nullcontext
+        is_zero3=False, is_fsdp=bool(version), fsdp_version=version, gather_params=nullcontext
     )
     source, options = reshard.trl._source_of(
         SimpleNamespace(vllm_generation=generation, model=fsdp1), torch.float32
     )
     init = ReshardTrainerInitInfo(model, publisher=options | {"quantize": quantize}, rank=0)
-    return Publishing(init, source)
+    (publishing := Publishing(init, source)).keywords_for = reshard.trl._merging
+    return publishing
 
 
 def gathered(store, model, trainer, quantize=None) -> None:
@@ -156,18 +163,21 @@ def gathered(store, model, trainer, quantize=None) -> None:
         publishing.commit(0)
 
 
-def test_fsdp1_is_gathered_whole_before_its_first_forward_pass(store, model, tmp_path):
-    base = llama(0).float()
-    units = ModuleWrapPolicy({type(base.model.layers[0])})
+@pytest.fixture
+def fsdp1():
+    units = ModuleWrapPolicy({LlamaDecoderLayer})
     torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
-    try:
-        root = FullyShardedDataParallel(base, auto_wrap_policy=units, device_id=torch.device("cpu"))
-        with closing(gathering(model, base, fsdp1=root)) as publishing:
-            publishing.commit(0)
-        export_like(root, model, tmp_path)
-        assert store.info(model).tensors.keys() <= llama(0).state_dict().keys()
-    finally:
-        torch.distributed.destroy_process_group()
+    yield functools.partial(FullyShardedDataParallel, auto_wrap_policy=units, device_id=torch.device("cpu"))
+    torch.distributed.destroy_process_group()
+
+
+@pytest.mark.parametrize("outer", [lambda it: it, functools.partial(torch.compile, backend="eager")])
+def test_fsdp1_is_gathered_whole_before_its_first_forward_pass(store, model, tmp_path, fsdp1, outer):
+    root = fsdp1(base := llama(0).float())
+    with closing(gathering(model, base, fsdp1=outer(root))) as publishing:
+        publishing.commit(0)
+    export_like(root, model, tmp_path)
+    assert store.info(model).tensors.keys() <= llama(0).state_dict().keys()
 
 
 def under_another_name(base, lora):
@@ -265,6 +275,14 @@ def test_a_gathered_model_is_quantised_as_the_model_itself_is(store, model):
         assert json.loads(first.files()["config.json"]) == json.loads(second.files()["config.json"])
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_names_that_saving_shifts_together_are_gathered_as_the_checkpoints(store, model, tmp_path):
+    (trainer := every_family.tiny("kimi_k25")).save_pretrained(tmp_path)
+    for it in (trainer, type(trainer).from_pretrained(tmp_path)):
+        gathered(store, model, it)
+        assert store.info(model).tensors.keys() == load_file(tmp_path / "model.safetensors").keys()
+
+
 def test_a_conv1d_that_quantising_has_made_a_linear_layer_is_transposed_back(store, model, tmp_path):
     base = GPT2LMHeadModel(GPT2Config(vocab_size=512, n_layer=1, n_embd=16, n_head=2))
     # As transformers does for bitsandbytes.
@@ -323,6 +341,48 @@ def export_like(trainer, model, folder):
     exported, prompt = AutoModelForCausalLM.from_pretrained(folder), torch.tensor([[5, 17, 400]])
     torch.testing.assert_close(exported(prompt).logits, trainer(prompt).logits, atol=1e-3, rtol=0)
     return exported
+
+
+STILL_REFUSED = known_bug("trl-under-fsdp-neither-merges-nor-dequantises", certain=True)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    ("adapt", "has_own"),
+    [
+        (peft.get_peft_model, True),
+        (by_transformers, True),
+        pytest.param(by_transformers, False, marks=STILL_REFUSED),
+    ],
+)
+def test_a_lora_under_fsdp1_is_merged(store, model, tmp_path, fsdp1, adapt, has_own):
+    trainer = stepped(adapt(llama(0).float(), peft.LoraConfig(target_modules=["q_proj", "v_proj"])))
+    root = fsdp1(trainer.requires_grad_(), use_orig_params=has_own)
+    with closing(gathering(model, trainer, fsdp1=root, is_quantized=False)) as publishing:
+        publishing.commit(0)
+    export_like(root, model, tmp_path)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_what_trl_cannot_gather_under_fsdp_is_refused(store, model, fsdp1):
+    trainer = peft.get_peft_model(base := llama(0).float(), peft.LoraConfig(target_modules=["q_proj"]))
+    root = fsdp1(trainer, use_orig_params=True)
+    for base.is_loaded_in_4bit, reason in [(False, "merges no adapter"), (True, "bitsandbytes' codes")]:
+        publishing = gathering(model, trainer, fsdp1=root)
+        with closing(publishing), pytest.raises(reshard.InvalidArgument, match=reason):
+            publishing.commit(0)
+
+
+@pytest.mark.parametrize("is_quantized", [False, True])
+@pytest.mark.parametrize("whole", [None, ["norm"]])
+def test_a_model_whose_last_adapter_is_deleted_is_its_base(store, model, tmp_path, is_quantized, whole):
+    lora = peft.LoraConfig(target_modules=["q_proj"], modules_to_save=whole)
+    trainer = stepped(by_transformers(llama(0).float(), lora))
+    with closing(gathering(model, trainer, is_quantized=is_quantized)) as publishing:
+        publishing.commit(0)
+        trainer.delete_adapter("default")
+        publishing.commit(1)
+    export_like(llama(0).float(), model, tmp_path)
 
 
 def test_an_adapter_that_trl_would_leave_out_is_refused(store, model):
@@ -495,9 +555,13 @@ def test_a_fleets_version_has_the_config_and_all_chat_templates_though_trl_gathe
 ):
     trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "fleet")
     trainer.model.is_quantized = True
-    trainer.processing_class.chat_template = templates = {"default": "plain", "tool_use": "with tools"}
     sender = reshard.trl._FleetSender(trainer, [reshard.trl.Fleet(model, replicas=0)], None, None)
     sender.send()
+    trainer.processing_class.chat_template = templates = {"default": "plain", "tool_use": "with tools"}
+    for _ in range(2):
+        sender.send()
+        trainer.processing_class(["5 17", "5"], padding=True)
+    assert sender._publishings[0].openings == 2
     sender.on_train_end()
     subprocess.run([*COMMAND, "export", model, tmp_path / "export"], check=True)
     assert AutoTokenizer.from_pretrained(tmp_path / "export").chat_template == templates
