@@ -88,7 +88,9 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
     })??;
     drop(bar);
     let status = store.status(client.timeout()).await?;
-    if let Some(unsaved) = crate::inspect::once_saved(&store, &client, status, |_| true).await?.1.first() {
+    if let Some(unsaved) =
+        crate::inspect::once_saved(&store, &client, status, |_| true, |_| true).await?.1.first()
+    {
         return Err(Error::timeout(format!("node {id} is empty, but {unsaved}; wait again")));
     }
     client.format.announce(json, || format!("Node {id} is drained, and can be removed."))

@@ -52,3 +52,39 @@ def test_it_passes_while_copies_wait_for_room_in_another_rack(make_cluster):
         full.start()
         commit.wait(timeout=PATIENCE)
     until(cluster.is_healthy, "a healthy cluster")
+
+
+def test_it_passes_while_third_copies_wait_for_room(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    stores = cluster.of("store")
+    for host, mib in zip(stores, [200, 200, 8], strict=True):
+        host.flags = ["--disk", f"{mib}MiB"]
+    store, random = cluster.up().connect(), np.random.default_rng(0)
+    weights = random.integers(0, 256, 2 << 20, np.uint8)
+    store.configure("m", retain=100, copies=3)
+
+    def may_restart():
+        return cluster.cli("status", "--check-restart", timeout=PATIENCE).returncode == 0
+
+    def is_settled():
+        status = cluster.status()
+        return not status["unsaved"] or status.get("third_copies_without_room")
+
+    writer = store.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
+    while not cluster.status()["unsaved"]:
+        weights[::8] = random.integers(0, 256, weights[::8].size, np.uint8)
+        commit = writer.publish()
+        commit.wait(saved=False, timeout=PATIENCE)
+        until(is_settled, "the version to be saved, or its third copy to be refused")
+    until(lambda: "has no room for third copies" in cluster.cli("status").stdout, "the store to be named")
+    assert not cluster.is_healthy()
+    for host in stores:
+        until(may_restart, "the next restart")
+        host.stop(signal.SIGTERM)
+        until(lambda: not may_restart(), "the check to fail")
+        host.flags[-1] = "200MiB"
+        host.start()
+    until(may_restart, "the last store to catch up")
+    assert cluster.status()["extents_without_a_third_copy"] == 0
+    commit.wait(timeout=PATIENCE)
+    until(cluster.is_healthy, "a healthy cluster")

@@ -35,7 +35,7 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     let asked = async {
         let store = args.client.connect().await?;
         match is_checked {
-            true => check(&store, &args.client, failures_in).await,
+            true => check(&store, &args.client, failures_in, |it| args.check || !it.waits_for_room).await,
             false => Ok((store.status(args.client.timeout()).await?, None)),
         }
     };
@@ -79,16 +79,21 @@ async fn check(
     store: &Store,
     client: &Client,
     failures_in: fn(&ClusterStatus) -> Vec<String>,
+    matters: impl Fn(&UnsavedStatus) -> bool,
 ) -> Result<(ClusterStatus, Option<String>)> {
     let first = store.status(client.timeout()).await?;
     let awaited = first.unsaved.clone();
     tracing::debug!("the check waits for {} versions", awaited.len());
-    let (status, left) = once_saved(store, client, first, |status| failures_in(status).is_empty()).await?;
+    let (status, left) =
+        once_saved(store, client, first, matters, |status| failures_in(status).is_empty()).await?;
     if let Some(version) = left.first() {
         return Ok((status, Some(version.to_string())));
     }
     // A version that is no longer unsaved may be lost.
     for UnsavedStatus { model, version, .. } in awaited {
+        if status.unsaved.iter().any(|it| it.model == model && it.version == version) {
+            continue;
+        }
         match store.wait_saved(&model, version, client.timeout()).await {
             Err(error) if error.kind != ErrorKind::NotFound => return Ok((status, Some(error.message))),
             _ => {}
@@ -97,18 +102,22 @@ async fn check(
     Ok((status, None))
 }
 
-/// Waits for the versions that are unsaved in `status`, for as long as `goes_on` says. Gives the last status, and those that are left.
+/// Waits for the versions that are unsaved in `status` and that matter, for as long as `goes_on` says. Gives the last status,
+/// and those that are left.
 pub async fn once_saved(
     store: &Store,
     client: &Client,
     mut status: ClusterStatus,
+    matters: impl Fn(&UnsavedStatus) -> bool,
     goes_on: impl Fn(&ClusterStatus) -> bool,
 ) -> Result<(ClusterStatus, Vec<UnsavedStatus>)> {
     let began = Instant::now();
     let name = |it: &UnsavedStatus| (it.model.clone(), it.version);
     let awaited = BTreeSet::from_iter(status.unsaved.iter().map(name));
     loop {
-        let left = Vec::from_iter(status.unsaved.iter().filter(|it| awaited.contains(&name(it))).cloned());
+        let left = Vec::from_iter(
+            status.unsaved.iter().filter(|it| matters(it) && awaited.contains(&name(it))).cloned(),
+        );
         if left.is_empty() || !goes_on(&status) || began.elapsed() >= client.bulk_timeout() {
             return Ok((status, left));
         }

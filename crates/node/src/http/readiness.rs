@@ -19,7 +19,8 @@ enum Start {
     Complete,
 }
 
-/// A store may have started on an empty disk, so it isn't ready until every extent has had all its copies since.
+/// A store may have started on an empty disk, so it isn't ready until every extent has had all its copies since, but for
+/// third copies that no store has room for.
 ///
 /// It then stays ready when another store is lost. That one is unready itself, which is enough for a disruption budget.
 pub(super) async fn is_ready(node: &Node) -> bool {
@@ -44,5 +45,5 @@ fn is_complete(status: &ClusterStatus, id: NodeId) -> bool {
         // A holder that has just stopped, such as this store's old self, still counts for a few seconds.
         && status.nodes.iter().all(|node| node.extents == 0 || node.alive && node.ready)
         && status.extents_with_two_copies() == status.extents
-        && status.extents_without_a_third_copy == 0
+        && status.third_copies_to_come() == 0
 }

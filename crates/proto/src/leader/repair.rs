@@ -40,6 +40,8 @@ const COPIES_PER_STORE: usize = 2;
 const DELTA_JOBS_PER_COPY: usize = 8;
 /// How long a store, or an extent, rests after a copy has failed.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(3);
+/// How long a store counts as full after it has refused a copy. It is asked again several times meanwhile.
+const FULL_FOR: Duration = REST_AFTER_FAILURE.saturating_mul(4);
 /// How long the same damaged files are left alone after they have failed to make up their extent.
 const REST_AFTER_LOSS: Duration = Duration::from_secs(60);
 /// The most holders that one entry drops.
@@ -134,6 +136,8 @@ pub(super) struct Repair {
     resting_stores: BTreeMap<NodeId, Time>,
     resting_extents: BTreeMap<ExtentId, Time>,
     strikes: Strikes,
+    /// The stores whose last copy failed for lack of room, and when.
+    full_stores: BTreeMap<NodeId, Time>,
     losses: BTreeMap<ExtentId, Loss>,
     /// The loss that spares each chain's other versions a full attempt. It outlasts its own version, which it may end.
     defeats: BTreeMap<ChainKey, Loss>,
@@ -194,6 +198,12 @@ impl Repair {
     /// Whether the store's present process has failed to copy too often for chance.
     pub fn keeps_failing(&self, nodes: &Nodes, store: NodeId) -> bool {
         self.strikes.last_of_several(store).is_some_and(|last| !nodes.has_started_since(store, last))
+    }
+
+    /// Whether the store's present process has just had no room for a copy, and has made none since.
+    pub fn is_full(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
+        let is_current = |when: &Time| step.now < *when + FULL_FOR && !nodes.has_started_since(store, *when);
+        self.full_stores.get(&store).is_some_and(is_current)
     }
 
     /// A failure is proof only once each source has said that its disk worked all the while.
@@ -501,6 +511,10 @@ impl Repair {
         let until = step.now + REST_AFTER_FAILURE;
         let result = result.map_err(|error| error.kind);
         self.strikes.note(step.now, &self.running[&extent], result);
+        match result {
+            Err(ErrorKind::Full) => self.full_stores.insert(to, step.now),
+            _ => self.full_stores.remove(&to),
+        };
         match result {
             Ok(()) => {
                 self.last_success = step.now;

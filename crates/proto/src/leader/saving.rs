@@ -58,6 +58,18 @@ struct Round {
     denials: BTreeMap<ExtentId, BTreeSet<NodeId>>,
 }
 
+impl Round {
+    /// The versions of which every holder has read back what it has.
+    fn fully_answered(&self) -> BTreeSet<PublishId> {
+        let denied = self.denials.iter().flat_map(|(it, stores)| stores.iter().map(|id| (it.publish, *id)));
+        let denied = BTreeSet::from_iter(denied);
+        let is_answered = |(publish, it): &(&PublishId, &Candidate)| {
+            it.unpassed.iter().all(|id| denied.contains(&(**publish, *id)))
+        };
+        self.candidates.iter().filter(is_answered).map(|(publish, _)| *publish).collect()
+    }
+}
+
 /// The saving of one model's versions, while it has unsaved ones.
 #[derive(Debug, Default)]
 struct Saver {
@@ -67,6 +79,8 @@ struct Saver {
     decided: BTreeSet<PublishId>,
     /// The round that runs, or else the last.
     round: Round,
+    /// [`Round::fully_answered`] of the round before that.
+    answered: BTreeSet<PublishId>,
     /// The stores that have yet to answer an earlier round, each with the versions as that round had them.
     laggards: BTreeMap<NodeId, BTreeMap<PublishId, Arc<[Placed]>>>,
     /// Since when each store has failed every pass, and when it last did.
@@ -97,6 +111,7 @@ impl Saver {
         let has_news = due.iter().any(|version| !round.candidates.contains_key(&version.info.publish));
         if round.awaited.is_empty() && !due.is_empty() && (has_news || step.now >= round.began + RETRY_AFTER)
         {
+            self.answered = self.round.fully_answered();
             self.round = self.start_round(step, nodes, name, &due);
         }
     }
@@ -308,14 +323,18 @@ impl Saves {
         found
     }
 
-    pub fn status(&self, step: &Step, scope: &Scope) -> Vec<UnsavedStatus> {
+    /// The publishes that are `cramped` have a third copy for which no store has room.
+    pub fn status(&self, step: &Step, scope: &Scope, cramped: &BTreeSet<PublishId>) -> Vec<UnsavedStatus> {
         let status = |(model, version): (&str, &Version)| {
-            let since = self.savers.get(model).and_then(|saver| saver.seen.get(&version.info.publish));
+            let (saver, publish) = (self.savers.get(model), version.info.publish);
+            let since = saver.and_then(|saver| saver.seen.get(&publish));
             let waited = step.now.saturating_sub(since.copied().unwrap_or(step.now));
             UnsavedStatus {
                 model: model.into(),
                 version: version.info.number,
                 waited_ms: waited.as_millis() as u64,
+                waits_for_room: cramped.contains(&publish)
+                    && saver.is_some_and(|it| it.answered.contains(&publish)),
             }
         };
         step.catalog.unsaved().filter(|(model, _)| scope.has(model)).map(status).collect()

@@ -6,7 +6,7 @@ use reshard_base::{NodeId, Scope};
 
 use super::{State, Step};
 use crate::{
-    ClusterStatus, GroupPhase, GroupStatus, NodeStatus, ParkedStatus, PublishId,
+    ClusterStatus, GroupPhase, GroupStatus, Holders, NodeStatus, ParkedStatus, PublishId,
     catalog::{Catalog, Parked},
     launch::LaunchId,
     placement::Racks,
@@ -24,6 +24,10 @@ struct Copies {
     unreported: u64,
     /// Those with two copies within reach, of three.
     short: u64,
+    /// Those of them whose third copy no store has room for, their publishes, and the stores that could otherwise take it.
+    cramped: u64,
+    cramped_publishes: BTreeSet<PublishId>,
+    full_stores: BTreeSet<NodeId>,
     /// Those with two copies in one rack, and none in another that could take one.
     crowded: u64,
     /// The publishes of those with no copy.
@@ -57,14 +61,24 @@ impl State {
         let has_answered =
             |id: &&NodeId| answers.is_none_or(|it| it.get(id) == Some(&nodes.heard[id].standing.process));
         let racks = Racks::new(&nodes.stores(step), |_| true);
+        let open = Vec::from_iter(catalog.stores.iter().filter(|(_, it)| !it.draining).map(|(id, _)| *id));
         let may_be_hidden = nodes.may_hide_copies(step);
         for (extent, placed) in catalog.extents_in(scope) {
             let serves = |id: &&NodeId| nodes.serves(step, **id, extent);
-            let copies = placed.holders.iter().filter(serves).filter(has_answered).count();
+            let in_reach =
+                Holders::from_iter(placed.holders.iter().filter(serves).filter(has_answered).copied());
             // Two copies on one host survive no more than one does.
             let is_apart = catalog.are_apart(placed.holders);
-            let copies = if is_apart { copies } else { copies.min(1) };
-            all.short += u64::from(copies >= 2 && copies < catalog.copies_of(extent.publish));
+            let copies = if is_apart { in_reach.len() } else { in_reach.len().min(1) };
+            if copies >= 2 && copies < catalog.copies_of(extent.publish) {
+                all.short += 1;
+                let takers = || open.iter().filter(|id| catalog.can_add(in_reach, **id));
+                if takers().next().is_some() && takers().all(|id| self.repair.is_full(step, nodes, *id)) {
+                    all.cramped += 1;
+                    all.cramped_publishes.insert(extent.publish);
+                    all.full_stores.extend(takers());
+                }
+            }
             all.crowded += u64::from(is_apart && racks.crowded(&placed.holders).is_some());
             let is_in_doubt =
                 |id| serves(&id) || nodes.is_awaited(step, *id) || nodes.may_serve(step, *id, extent);
@@ -125,7 +139,9 @@ impl State {
                 ready: heard.is_some_and(|node| !node.unready && (!node.store || has_reported)),
                 process: heard.map_or(0, |node| node.standing.process),
                 unchecked_files: heard.map_or(0, |node| node.standing.unchecked_files),
-                refusal: self.nodes.refusal(step, *id, scope),
+                refusal: self.nodes.refusal(step, *id, scope).or_else(|| {
+                    copies.full_stores.contains(id).then(|| "has no room for third copies".into())
+                }),
                 room_bytes: (self.nodes.standing(step, *id))
                     .and_then(|standing| (standing.capacity_bytes > 0).then_some(standing.room_bytes)),
                 draining: store.is_some_and(|store| store.draining),
@@ -146,11 +162,12 @@ impl State {
             extents_with_one_copy: copies.counts[1],
             extents_with_no_copy: copies.counts[0],
             extents_without_a_third_copy: copies.short,
+            third_copies_without_room: copies.cramped,
             extents_sharing_a_rack: copies.crowded,
             most_copies: models().map(|(_, model)| model.settings.copies).max().unwrap_or_default(),
             extents_unreported: copies.unreported,
             unreadable: copies.unreadable(catalog, scope),
-            unsaved: self.saves.status(step, scope),
+            unsaved: self.saves.status(step, scope, &copies.cramped_publishes),
             lost: models().flat_map(|(name, model)| model.last_lost().map(|it| (name.clone(), it))).collect(),
             lost_count: models().map(|(_, model)| model.lost_count()).sum(),
             repairs_running: self.repair.running() as u64,

@@ -37,7 +37,7 @@ impl ClusterStatus {
         let short = [
             (self.extents_with_no_copy, "no copy"),
             (self.extents_with_one_copy, "only one copy"),
-            (self.extents_without_a_third_copy, "only two of their three copies"),
+            (self.third_copies_to_come(), "only two of their three copies"),
         ];
         let short = short.into_iter().filter(|(count, _)| *count > 0);
         let mut problems: Vec<_> = short
@@ -59,9 +59,7 @@ impl ClusterStatus {
                  or in damaged files or an archive that repair has yet to try"
             ));
         }
-        let overdue =
-            self.unsaved.iter().filter(|it| u128::from(it.waited_ms) > SAVING_OVERDUE_AFTER.as_millis());
-        problems.extend(overdue.take(MAX_NAMED_VERSIONS).map(crate::UnsavedStatus::to_string));
+        problems.extend(self.overdue_saves(false));
         // A rolling restart that went on now would pile one hand-over on another, until no store had room.
         if self.copies_moving > 0 && !self.has_room_for_a_loss {
             let count = self.copies_moving;
@@ -89,6 +87,11 @@ impl ClusterStatus {
     /// The problems that only an operator ends, perhaps by restarting stores with larger budgets.
     fn lacks_of_room(&self) -> Vec<String> {
         let mut problems = Vec::from_iter(check_size(self.catalog_bytes).err().map(|full| full.message));
+        let (count, all) = (self.third_copies_without_room, self.extents);
+        problems.extend((count > 0).then(|| {
+            format!("{count} of {all} extents have only two of their three copies, until a store has room")
+        }));
+        problems.extend(self.overdue_saves(true));
         for NodeStatus { id, address, refusal, .. } in self.nodes.iter().filter(|node| node.alive) {
             problems.extend(refusal.as_ref().map(|refusal| format!("store {id} at {address} {refusal}")));
         }
@@ -101,6 +104,12 @@ impl ClusterStatus {
             ));
         }
         problems
+    }
+
+    fn overdue_saves(&self, wait_for_room: bool) -> impl Iterator<Item = String> {
+        let chosen = self.unsaved.iter().filter(move |it| it.waits_for_room == wait_for_room);
+        let overdue = chosen.filter(|it| u128::from(it.waited_ms) > SAVING_OVERDUE_AFTER.as_millis());
+        overdue.take(MAX_NAMED_VERSIONS).map(crate::UnsavedStatus::to_string)
     }
 
     fn lack_of_hosts(&self) -> Option<String> {
@@ -144,6 +153,11 @@ impl ClusterStatus {
     pub fn extents_with_two_copies(&self) -> u64 {
         self.extents
             .saturating_sub(self.extents_with_one_copy + self.extents_with_no_copy + self.extents_unreported)
+    }
+
+    /// The third copies that are missing, and that repair can make without more room.
+    pub fn third_copies_to_come(&self) -> u64 {
+        self.extents_without_a_third_copy.saturating_sub(self.third_copies_without_room)
     }
 
     /// A node's roles, such as `store, leader`.

@@ -20,6 +20,7 @@ impl ClusterStatus {
             extents_with_one_copy: _,
             extents_with_no_copy: _,
             extents_without_a_third_copy: _,
+            third_copies_without_room: _,
             extents_sharing_a_rack: _,
             most_copies: _,
             extents_unreported: _,

@@ -44,6 +44,9 @@ pub struct UnsavedStatus {
     pub version: u64,
     /// How long it has waited under this leader.
     pub waited_ms: u64,
+    /// Whether its copies have been read back, and no store has room for a third that it lacks.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub waits_for_room: bool,
 }
 
 /// The cluster as its leader sees it.
@@ -62,6 +65,9 @@ pub struct ClusterStatus {
     /// Those with two, whose model asks for three.
     #[serde(default)]
     pub extents_without_a_third_copy: u64,
+    /// Those of them for which every store that could take the third is full.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub third_copies_without_room: u64,
     /// Those with two copies in one rack, although another rack at that site has none.
     #[serde(default)]
     pub extents_sharing_a_rack: u64,

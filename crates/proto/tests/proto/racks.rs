@@ -149,6 +149,28 @@ fn a_third_copy_goes_to_a_third_rack_before_the_version_is_saved() {
 }
 
 #[test]
+fn a_third_copy_holds_up_restarts_unless_every_store_that_could_take_it_is_full() {
+    let beats = &beats(&["a", "b", "c", "d"]);
+    let rig = &mut committed_among(beats, 3);
+    let may_restart = |rig: &mut Rig| {
+        let status = rig.status();
+        let may = status.obstacles_to_a_restart().is_empty();
+        assert_eq!((status.unsaved[0].waits_for_room, status.health()), (may, "degraded"));
+        may
+    };
+    for _ in 0..2 {
+        state_after(rig, 1, beats);
+        assert!(!may_restart(rig));
+        rig.answer(rig.asked_stores()[0], Err(Error::full("no room")));
+    }
+    assert!(may_restart(rig));
+    assert!(rig.status().nodes.iter().map(|it| it.state()).eq(["up", "up", "FULL", "FULL"]));
+    // The next attempt takes long, so there may be room by now.
+    state_after(rig, 13, beats);
+    assert!(!may_restart(rig));
+}
+
+#[test]
 fn a_third_holder_is_dropped_only_while_the_other_two_serve() {
     let (rig, extent) = (&mut with_three_holders(), ExtentId { publish: FIRST, index: 0 });
     rig.catalog.apply(Command::DropHolders(vec![(extent, NodeId(3))])).unwrap();
