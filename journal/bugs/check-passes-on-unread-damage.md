@@ -24,7 +24,7 @@ Open. An attempt had the check, once all else was healthy, ask for [a pin's read
 Each version is read with all that it rests on, and again in every call. At that rate a store with 1 TB, read at 200 MB/s, would take 19 hours. Even one pass over each file would take 83 minutes. The manual's procedures wait for this check between their steps, and
 would time out on a sound cluster. Readers' credentials, which may run the check, may not ask for a read-back either. So the attempt was undone.
 
-Counting a recent read is what the scrub does already, and leaves the same gap. A check that resumes one pass over the files across its calls has not been tried.
+Counting a recent read is what the scrub does already, and leaves the same gap. A check that resumed one pass over the files across its calls would take those 83 minutes for each step, and couldn't close the gap either: damage that comes just after a file's read changes no answer of any store. So no check can rule this out, and a planned loss should go through `drain`, which copies first.
 
 Before a planned loss, pinning a version again under the same name reads that version back and mends it.
 

@@ -16,10 +16,13 @@ A force [is noted in the record of pins](force-rewinds-the-archives-record-of-pi
 
 If a cluster has ever been forced, a record that begins in an older series begins with that force noted. So it goes above the lost changes once a pin is changed, or a version from after the force is archived.
 
+**Still open:** a pin that is changed between the force and the second `upgrade --finish` doesn't count as going on, so the lost voters' record stands until the next change or new version.
+Entries of level 1 must replay as in 0.5, so they can't note the change. Setting all pins anew at the finish would [erase those of later versions](force-erases-archived-pins.md) where the cluster hasn't gone on.
+
 ## Test
 
-`a_record_that_begins_after_a_force_goes_above_the_lost_ones_once_the_cluster_goes_on` in `crates/proto/tests/proto/archives.rs`.
+`a_record_that_begins_after_a_force_goes_above_the_lost_ones_once_the_cluster_goes_on` in `crates/proto/tests/proto/archives.rs`. The test after it is the expected failure.
 
 ## Cost
 
-None. A pin that is changed between the force and the second `upgrade --finish` doesn't count as going on, so the lost voters' record stands until the next change or new version.
+None.

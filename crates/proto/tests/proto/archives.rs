@@ -591,6 +591,23 @@ fn a_record_that_begins_after_a_force_goes_above_the_lost_ones_once_the_cluster_
     }
 }
 
+/// An open bug, which `journal/bugs/force-from-before-finish-rewinds-archived-pins.md` describes.
+#[test]
+#[should_panic(expected = "stays below the lost ones")]
+fn a_pin_that_is_set_between_a_force_and_the_upgrades_end_is_recorded_above_the_lost_changes() {
+    let mut rig = Rig::archiving(1, 1);
+    rig.save_next(1, pinned("prod"));
+    rig.upload_all();
+    force(&mut rig);
+    pin_first(&mut rig, "eval");
+    rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::SECOND }).unwrap();
+    rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
+    rig.tick(1);
+    rig.upload_all();
+    let changes = rig.catalog.models[MODEL].pin_ledger().unwrap().changes;
+    assert!(changes > rig.catalog.numbers_above(), "its record stays below the lost ones");
+}
+
 /// An open bug, which `journal/bugs/discarded-commit-is-resumed.md` describes.
 #[test]
 #[should_panic(expected = "never hears of it")]
