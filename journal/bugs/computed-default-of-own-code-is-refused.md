@@ -24,4 +24,4 @@ The engine must have started from a checkpoint with that code. One of a plain Ll
 
 ## Cost
 
-An import that lacks the trainer's list is refused for a default that isn't a literal, until the engine's config has the setting too.
+An import that lacks the trainer's list is [still refused](import-with-a-computed-default-is-refused.md) for a default that isn't a literal, until the engine's config has the setting too.

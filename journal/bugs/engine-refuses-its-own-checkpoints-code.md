@@ -24,9 +24,12 @@ Our first version of that passed over a setting which the class only assigns, if
 
 **Still open:** a class from a package is compared only by its name, since the engine may lack the package. So any other class of that name passes.
 
+And a class that the checkpoint renames is still refused, if it does so with `Own = Inner`, or if the engine's host lacks the file. Start the engine from the version's export.
+The engine follows `import Inner as Own`, and we taught it no further form. An untried rule is for the trainer to say which `auto_map` it was loaded with.
+
 ## Test
 
-`test_a_checkpoints_file_may_import_its_class` and those that follow it in `python/tests/stacks/test_fleet_own_code.py`. `test_a_class_from_a_package_is_not_any_class_of_that_name` there is an expected failure.
+`test_a_checkpoints_file_may_import_its_class` and those that follow it in `python/tests/stacks/test_fleet_own_code.py`. `test_a_class_from_a_package_is_not_any_class_of_that_name` and `test_a_checkpoints_file_may_rename_its_class` there are expected failures.
 
 ## Cost
 

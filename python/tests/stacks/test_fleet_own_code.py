@@ -2,12 +2,14 @@
 
 import json
 import shutil
+import subprocess
 import sys
 from unittest import mock
 
 import peft
 import pytest
 import transformers
+from conftest import COMMAND
 from known import known_bug
 
 import reshard
@@ -217,3 +219,46 @@ def test_a_class_from_a_package_is_not_any_class_of_that_name(store, model, chec
     (folder / "modeling_own.py").write_text("from installed import Own")
     with pytest.raises(reshard.InvalidArgument, match="computes with its own"):
         check(engine_of(folder), store, model, trainer)
+
+
+@known_bug("engine-refuses-its-own-checkpoints-code", certain=True)
+@pytest.mark.parametrize("has_code", [True, False])
+def test_a_checkpoints_file_may_rename_its_class(store, model, checkpoint, has_code):
+    folder = checkpoint()
+    (folder / "layers.py").write_text(MODEL.replace("Own(", "Inner("))
+    renaming = "\nOwn = Inner" if has_code else " as Own"
+    (folder / "modeling_own.py").write_text(f"from .layers import Inner{renaming}")
+    trainer = trainer_of(folder)
+    for file in () if has_code else list(folder.glob("*.py")):
+        file.unlink()
+    check(engine_of(folder), store, model, trainer)
+
+
+@known_bug("own-defaults-is-quadratic", certain=True)
+def test_small_tables_are_not_tried_entry_by_entry(checkpoint):
+    tables = {name: {f"tag{it}": it for it in range(50)} for name in ("first", "second", "third")}
+    config = trainer_of(checkpoint(), **tables).config
+    with mock.patch.object(_own_defaults, "_made", wraps=_own_defaults._made) as made:
+        _own_defaults.own_defaults(config)
+    assert made.call_count < 100
+
+
+def check_import(engine_folder, store, model, saved):
+    subprocess.run([*COMMAND, "import", model, saved], check=True)
+    engine_of(engine_folder).check(store, model, store.info(model), None)
+
+
+@pytest.mark.parametrize(("default", "starts_from_it"), [("1", False), ("max(0, 1)", True)])
+def test_an_import_passes_if_the_engine_can_know_its_default(
+    store, model, checkpoint, tmp_path, default, starts_from_it
+):
+    folder = checkpoint(INIT(f"gain={default}, ", "self.gain = gain"), "config.gain")
+    trainer_of(folder).save_pretrained(saved := tmp_path / "saved")
+    check_import(saved if starts_from_it else folder, store, model, saved)
+
+
+@known_bug("import-with-a-computed-default-is-refused", certain=True)
+def test_an_import_may_have_a_default_that_its_class_works_out(store, model, checkpoint, tmp_path):
+    folder = checkpoint(INIT("gain=max(0, 1), ", "self.gain = gain"), "config.gain")
+    trainer_of(folder).save_pretrained(saved := tmp_path / "saved")
+    check_import(folder, store, model, saved)
