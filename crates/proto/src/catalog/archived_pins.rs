@@ -1,6 +1,6 @@
 //! The pins that a model hands on to the next job through its archive. See `journal/archived-pins.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,9 @@ pub struct PinLedger {
     /// The same for each archive that the model has used, by the hash of its URL.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     recorded_at: BTreeMap<Hash, u64>,
+    /// The pins whose last change only another archive has. Each becomes this series' own once its version is here too.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    missed: BTreeSet<String>,
     /// A force in this series, after which the cluster has neither changed a pin nor archived a new version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     force: Option<Force>,
@@ -81,9 +84,15 @@ impl PinLedger {
         if self.recorded_at.len() >= URLS_KEPT && !self.recorded_at.contains_key(&url) {
             self.recorded_at.pop_first();
         }
+        let recorded_elsewhere = self.recorded;
         self.recorded = *self.recorded_at.entry(url).or_insert(self.recorded);
-        let own = self.record.pins.values_mut().filter(|it| it.series == old || is_own(it.series));
-        own.filter(|it| it.change > self.recorded).for_each(|it| it.series = series);
+        let own = self.record.pins.iter_mut().filter(|(_, it)| it.series == old || is_own(it.series));
+        for (name, pin) in own.filter(|(_, it)| it.change > self.recorded) {
+            match pin.version.is_some() && pin.change <= recorded_elsewhere {
+                true => _ = self.missed.insert(name.clone()),
+                false => pin.series = series,
+            }
+        }
         if old != 0 && self.record.seen.len() < ArchiveDescent::MAX_SERIES {
             self.record.seen.insert(old, self.changes);
         }
@@ -106,7 +115,10 @@ impl Model {
     fn archived_place(&self, pin: &str, in_bucket: impl Fn(u64) -> bool) -> Option<ArchiveOrigin> {
         let is_removed = |number| self.forebears.as_ref().is_some_and(|it| it.removed.contains(&number));
         let before = self.past.iter().flat_map(|past| past.once_pinned(pin));
-        let number = before.chain(self.pins.get(pin)).rfind(|it| in_bucket(*it) && !is_removed(*it))?;
+        self.archived_as(before.chain(self.pins.get(pin)).rfind(|it| in_bucket(*it) && !is_removed(*it))?)
+    }
+
+    fn archived_as(&self, number: u64) -> Option<ArchiveOrigin> {
         self.origin_of(number).or(Some(ArchiveOrigin { series: self.archive.as_ref()?.series, number }))
     }
 
@@ -139,11 +151,18 @@ impl Model {
 
     /// Brings one pin up to date in the record.
     fn record_pin(&mut self, pin: &str) {
-        let place = self.archived_place(pin, |number| self.is_in_bucket(number));
-        if let Some(forebears) = &mut self.forebears
+        let recorded = self.pin_ledger().and_then(|it| it.record.pins.get(pin)?.version);
+        // A new series uploads the pin's earlier versions again, which must not take it back.
+        let is_recorded = |number| recorded.is_some() && self.archived_as(number) == recorded;
+        let place = self.archived_place(pin, |number| self.is_in_bucket(number) || is_recorded(number));
+        let is_here = place == self.archived_place(pin, |number| self.is_in_bucket(number));
+        if let Some(Forebears { pins: ledger, .. }) = &mut self.forebears
             && (place.is_some() || self.pins.get(pin).is_none())
         {
-            forebears.pins.set(pin, place);
+            ledger.set(pin, place);
+            if is_here && ledger.missed.remove(pin) {
+                ledger.adopt(pin);
+            }
         }
     }
 

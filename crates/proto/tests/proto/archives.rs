@@ -476,6 +476,43 @@ fn an_archive_that_is_set_again_gets_the_changes_of_pins_that_it_has_missed() {
     assert_eq!(rig.catalog.models[MODEL].pin_ledger().unwrap().record.pins["eval"].series, 4);
 }
 
+/// `base` is on version 1, and `prod` has moved from there to version 2. The bucket has the first record alone, or both.
+fn with_a_moved_pin(url_at_the_move: &str) -> Rig {
+    let mut rig = Rig::archiving_at_second_level(1);
+    rig.save_next(1, pinned("prod"));
+    pin_first(&mut rig, "base");
+    last_record(&mut rig);
+    rig.make(configure(url_at_the_move, 1, 2)).unwrap();
+    rig.save_next(1, pinned("prod"));
+    last_record(&mut rig);
+    rig
+}
+
+#[test]
+fn a_new_series_that_uploads_the_pinned_versions_again_moves_no_pin() {
+    let mut rig = with_a_moved_pin(URL);
+    let prod = |rig: &Rig| rig.catalog.models[MODEL].pin_ledger().unwrap().record.pins["prod"];
+    let before = prod(&rig);
+    rig.make(change(ArchiveChange::Stop)).unwrap();
+    rig.make(configure(URL, 1, 3)).unwrap();
+    rig.tick(1);
+    rig.upload_all();
+    assert_eq!((prod(&rig), rig.archive().newest), (before, Some(2)));
+}
+
+#[test]
+fn an_archive_that_is_set_again_gets_a_missed_pin_only_with_its_version() {
+    let mut rig = with_a_moved_pin("s3://weights/spare");
+    rig.make(configure(URL, 1, 3)).unwrap();
+    rig.tick(1);
+    while !rig.uploads.is_empty() {
+        rig.end_upload(Ok(()));
+        let prod = rig.catalog.models[MODEL].pin_ledger().unwrap().record.pins["prod"];
+        assert_eq!(prod.series == 3, rig.archive().newest == Some(2));
+    }
+    assert_eq!((rig.archive().newest, rig.archive().unrecorded_pins), (Some(2), None));
+}
+
 #[test]
 fn a_record_overrules_a_manifest_whose_pin_was_removed_while_it_went_up() {
     let mut rig = Rig::archiving_at_second_level(1);
