@@ -188,22 +188,24 @@ def test_something_ends_a_job_that_loses_its_first_host_at_its_start():
 def test_a_job_without_an_archive_ends_with_its_first_host_but_not_if_only_slurm_says_so():
     Path("prolog").write_text("#!/bin/sh\necho print Welcome to this site\n")
     Path("prolog").chmod(0o755)
-    slurm = Slurm(6, more=f"TaskProlog={os.getcwd()}/prolog\n")
+    slurm = Slurm(9, more=f"TaskProlog={os.getcwd()}/prolog\n")
     hosts = slurm.hosts
     script = f"""{CLIENT} publish 1; touch published; until [[ -e go ]]; do sleep 0.1; done
         {CLIENT} check 1; touch checked"""
     live = slurm.submit("cluster.sbatch", script, "-whost[0-2]")
     slurm.submit("cluster.sbatch", "sleep infinity", "-whost[3-5]")
+    slurm.submit("cluster.sbatch", "sleep infinity", "-whost[6-8]")
     until("the job has published", Path("published").exists)
-    until("the other hosts stand by", lambda: stand_by(*hosts[1:3], *hosts[4:]))
+    until("the other hosts stand by", lambda: stand_by(*hosts[1:3], *hosts[4:6], *hosts[7:]))
     hosts[0].send(signal.SIGKILL, "slurmd", "-D")
-    hosts[3].lose_power()
-    call_down("host[0,3]")
-    until("the other job has ended", lambda: running_jobs() <= {live})
+    for it in 3, 6, 8:
+        hosts[it].lose_power()
+    call_down("host[0,3,6,8]")
+    until("the other jobs have ended", lambda: running_jobs() <= {live})
     heard = {it: bytes_heard(it) for it in hosts[1:3]}
     until("the live script is still heard", lambda: all(bytes_heard(it) > heard[it] for it in heard))
     assert running_jobs() == {live}
-    assert all(list(hosts[it].root.glob("var/tmp/*/job.env")) for it in (0, 1, 2, 4, 5))
+    assert all(list(hosts[it].root.glob("var/tmp/*/job.env")) for it in (0, 1, 2, 4, 5, 7))
     Path("go").touch()
     until("the command has read its version", Path("checked").exists)
 
