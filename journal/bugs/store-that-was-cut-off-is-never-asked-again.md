@@ -27,3 +27,6 @@ Forgetting the failure as soon as the store is replaced would be quicker. But re
 ## Cost
 
 A version that has no other store to go to waits for those 20 s. A store that always fails its read-backs may be given a copy again after each 20 s.
+
+A slow copy doesn't make two failing stores pass a version back and forth. The first is asked until it is replaced, so its 20 s start when the copy ends. The second is an obstacle 3 s after its first failure, and repair picks the next store then.
+By reading, the version can still come back to the first if the second takes most of those 20 s to fail, or if a third store fails too after a slow copy. It stays committed meanwhile, but unsaved. Neither case was run.

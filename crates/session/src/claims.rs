@@ -53,6 +53,8 @@ struct State {
     lifeline: Option<SharedLifeline>,
     /// The files that should be there.
     files: BTreeSet<OsString>,
+    /// The last token that this process made.
+    own_token: Option<u64>,
 }
 
 /// The folder of one node's claims. Its calls may block.
@@ -74,7 +76,7 @@ impl Claims {
 
     /// Makes a claim's descriptors. `serial` tells it from the other claims on the hold.
     pub fn make(&self, hold: HoldId, serial: u64, with_lifeline: bool) -> Result<Vec<OwnedFd>> {
-        let State { lifeline, files } = &mut *self.lock()?;
+        let State { lifeline, files, .. } = &mut *self.lock()?;
         let shared = lifeline.as_ref().and_then(|(name, fd)| Some((*name, fd.as_ref()?)));
         let (name, fd) = shared.filter(|_| with_lifeline).unzip();
         let path = self.folder.join(format!("{:x}-{:x}-{serial:x}", hold.0, name.unwrap_or(0)));
@@ -123,16 +125,22 @@ impl Claims {
         }
         state.files = locked;
         survey.closed.retain(|hold| !survey.holds.contains(hold));
-        survey.token = survey.token.or_else(|| spare.filter(|token| self.make_token(*token).is_ok()));
+        if survey.token.is_none() {
+            state.own_token = spare.filter(|token| self.make_token(*token).is_ok());
+            survey.token = state.own_token;
+        }
         // This fails unless it is empty.
         _ = fs::remove_dir(&self.folder);
         Ok(survey)
     }
 
     /// Deletes the folder if it has only its token, for a node that leaves no hold to disown.
+    ///
+    /// An earlier process's token stays, since the catalog may still have holds that were taken under it.
     pub fn remove(&self) -> Result<()> {
         if let Survey { token: Some(token), holds, .. } = self.survey(None)?
             && holds.is_empty()
+            && self.lock()?.own_token == Some(token)
         {
             fs::remove_file(self.token_path(token))?;
             fs::remove_dir(&self.folder)?;
@@ -192,5 +200,19 @@ mod tests {
             assert_eq!(node.survey(Some(3)).unwrap().token, Some(3));
             assert_eq!(start().survey(None).unwrap().token, Some(3));
         }
+    }
+
+    #[test]
+    fn only_the_process_that_made_a_token_deletes_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let [maker, heir] = [1, 2].map(|spare| {
+            let node = Claims::beside(&dir.path().join("node.sock"));
+            assert_eq!(node.survey(Some(spare)).unwrap().token, Some(1));
+            node
+        });
+        heir.remove().unwrap();
+        assert_eq!(heir.survey(None).unwrap().token, Some(1));
+        maker.remove().unwrap();
+        assert!(!maker.folder.exists());
     }
 }

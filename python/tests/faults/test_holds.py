@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from known import known_bug
 
 from .clock import Clock
-from .rig import HERE, PATIENCE, Remote, publish, shell, until
+from .rig import HERE, PATIENCE, Remote, publish, shell, until, within
 
 
 class Holders:
@@ -149,3 +149,19 @@ def test_a_hold_ends_if_its_reader_dies_while_its_node_gets_a_new_id(make_cluste
     holders.add("dies later", Remote(host)).process.kill()
     until(lambda: "dies later" not in holders.silent(), "the later hold to end")
     assert list(holders.silent()) == ["lives"]
+
+
+@known_bug("hold-without-a-claim-outlives-its-close", certain=True)
+def test_a_hold_that_was_taken_beside_a_full_disk_ends_when_it_is_closed(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager"])
+    holders, host = Holders(cluster.up(cluster.hosts[:2])), cluster.hosts[2]
+    host.socket = cluster.folder / "small/node.sock"
+    shell(f"cd {cluster.folder}; mkdir small; mount -t tmpfs -o nr_inodes=16,mode=700 none small")
+    cluster.up([host])
+    shell(f"cd {host.socket.parent}; touch $(seq 16) || true")
+    holder = holders.add("closed", Remote(host))
+    host.stop()
+    shell(f"cd {host.socket.parent}; rm [0-9]*")
+    cluster.up([host])
+    assert holder("held.close()") == "None"
+    assert within(10, lambda: not holders.silent())

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -134,3 +135,20 @@ def test_a_reader_with_no_network_finishes_from_a_file_that_has_failed_in_mid_wr
     assert worker(f"checked = staged._check({PATIENCE})\n0") == "0"
     os.truncate(file, out.nbytes // 2)
     assert worker(f"checked.write({PATIENCE})\nbool((out == 1).all())") == "True"
+
+
+@known_bug("read-gets-full-while-its-node-has-no-files")
+def test_a_read_does_without_a_node_that_can_open_neither_a_buffer_nor_a_spill_file(make_cluster):
+    cluster = make_cluster(["voter"] * 2 + ["stager"]).up()
+    host, out = cluster.hosts[2], np.zeros(1 << 18, np.int32)
+    store = reshard.connect(cluster.url, socket=host.socket, timeout=PATIENCE)
+    publish(cluster.connect(), "m", 1, out.size)
+    # The node must have the layout and all its links already.
+    small = store.reader("m", [reshard.Shard("w", np.zeros(8, np.int32), shape=out.shape, offset=(0,))])
+    small.fetch(timeout=PATIENCE)
+    reader = store.reader("m", [reshard.Shard("w", out)])
+    for held in [store.hold("m", timeout=PATIENCE) for _ in range(4)]:
+        held.close()
+    until(lambda: not cluster.status()["holds"], "the links to be idle")
+    resource.prlimit(host.node.pid, resource.RLIMIT_NOFILE, (3, 3))
+    assert reader.fetch(timeout=PATIENCE) == 1 and out.all()
