@@ -18,8 +18,8 @@ All came with [the rule for a version's code](../own-code-of-a-version.md). Savi
 
 ## Fix
 
-A class is known by its own name, and must be in the file where the checkpoint defines it. If the checkpoint takes it from a package, that file isn't compared, as on a host that has no files.
-An adapter's version has `own_defaults.json` too. An assignment is no read. Arguments, fields and attributes of `self` count only in a class of config, or in a file that makes a dict of one.
+A class is known by its own name, and must be in the file where the checkpoint defines it, or [that its `auto_map` names](engine-refuses-its-own-auto-map.md). If the checkpoint takes it from a package, that file isn't compared, as on a host that has no files.
+We gave an adapter `own_defaults.json` too, and [took that back](adapter-of-code-with-another-default-passes.md). An assignment is no read. Arguments, fields and attributes of `self` count only in a class of config, or [where a dict of settings may reach them](engine-ignores-a-setting-passed-as-keywords.md).
 Our first version of that passed over a setting which the class only assigns, if the model assigns it too. Another developer (a model) caught it.
 
 **Still open:** a class from a package is compared only by its name, since the engine may lack the package. So any other class of that name passes.

@@ -14,7 +14,7 @@ from .fallbacks import declares, falls_back_on, nodes_of
 CODE = "*.py"
 OF_CONFIG, OF_MODEL = "configuration", "modeling"
 #: The ways to make a dict of a config, which may then become a call's arguments.
-TAKES_ALL = re.compile(r"\b(to_dict|to_diff_dict|vars|asdict)\(|__dict__")
+TAKES_ALL = re.compile(r"\b(to_dict|to_diff_dict|vars|asdict)\(|__dict__|getattr\([\w.]*config, *\w")
 
 
 @dataclass(frozen=True)
@@ -47,14 +47,15 @@ class OwnCode:
     def strangers(self, config: Mapping[str, Any], ours: OwnCode, *our_configs: Any) -> Iterator[str]:
         """The classes and files that the engine's checkpoint lacks. Its host may have none of the files."""
         # A checkpoint may name a file that imports its class, while saving names the one that defines it.
-        known = {_class_of(name) for it in our_configs for name in _classes(it)}
+        entries = {name for it in our_configs for name in _classes(it)}
+        known = set(map(_class_of, entries))
         nodes = [(file, it) for file, code in ours.files.items() for it in nodes_of(code)]
         known |= {it.name for _, it in nodes if isinstance(it, ast.alias) and it.asname in known}
         defined = {(file, it.name) for file, it in nodes if isinstance(it, ast.ClassDef)}
         classes, elsewhere = [it for it in _classes(config) if _file_of(it) in self.files], set()
         for it in classes:
             homes = {file for file, name in defined if name == _class_of(it)}
-            if _class_of(it) not in known or (homes and _file_of(it) not in homes):
+            if _class_of(it) not in known or (it not in entries and homes and _file_of(it) not in homes):
                 yield it
             elif not homes:
                 elsewhere.add(_file_of(it))
@@ -67,9 +68,12 @@ class OwnCode:
         configs = [it for file, it in self.files.items() if file.startswith(OF_CONFIG)]
         models = [it for file, it in self.files.items() if not file.startswith(OF_CONFIG)]
         # A class of config may take a setting in, and keep it under another name, which is compared.
-        is_declared = _spell(configs, name, are_configs=True)
+        is_declared = _spell(configs, name, get_all=True)
+        # A dict of settings may become the arguments of a call in any file.
+        get_all = "." in name or any(map(TAKES_ALL.search, self.files.values()))
         if not (is_added and is_declared) and (
-            not _spell(models, name) or any(falls_back_on(it, name, settings) for it in models)
+            not _spell(models, name, get_all=get_all)
+            or any(falls_back_on(it, name, settings) for it in models)
         ):
             return False
         if not is_added:
@@ -83,24 +87,25 @@ class OwnCode:
         return name not in self.defaults or self.defaults[name] != settings[name]
 
 
-def _spell(codes: Iterable[str], name: str, *, are_configs: bool = False) -> bool:
+def _spell(codes: Iterable[str], name: str, *, get_all: bool) -> bool:
     """However code reads a setting, it spells its name, or that of a dict which has it."""
     *outer, own = name.split(".")
-    names = {own, *(it for it in outer if not it.endswith("config"))}
-    return any(names & _words(it, are_configs) for it in codes)
+    names = {own, *(it for it in outer if not it.endswith("config")), *(f"**{it}" for it in outer)}
+    return any(names & _words(it, get_all) for it in codes)
 
 
 @functools.cache
-def _words(code: str, is_config: bool) -> set[str]:
+def _words(code: str, gets_all: bool) -> set[str]:
     """An argument, a field or an attribute of `self` is a setting only in code that is given them all."""
     nodes, words = nodes_of(code), set()
-    gets_all = is_config or bool(TAKES_ALL.search(code))
     classes = (it for it in nodes if isinstance(it, ast.ClassDef) and it.name.endswith("Config"))
     in_a_config = {node for it in classes for node in ast.walk(it)}
     for node in nodes:
         match node:
             case ast.Attribute(ctx=ast.Store()):
                 pass
+            case ast.keyword(None, ast.Attribute(_, word) | ast.Name(word)):
+                words.add(f"**{word}")
             case ast.Attribute(ast.Name("self"), word) | ast.arg(word) | ast.AnnAssign(ast.Name(word)):
                 if gets_all or node in in_a_config:
                     words.add(word)

@@ -103,10 +103,9 @@ class Settings:
         with contextlib.suppress(reshard.Error):
             self.check(store, model, info, LOOK_AHEAD_S)
 
-    def check_base(self, contents: bytes, path: str, defaults: bytes | None = None) -> None:
+    def check_base(self, contents: bytes, path: str) -> None:
         """Refuse an adapter whose base model had this config, if that computes otherwise."""
-        files, advice = {OWN_DEFAULTS: defaults} if defaults else {}, "train it on the engine's base model"
-        self._refuse_others(contents, BASE_CONFIG, f"adapter {path}", advice, files)
+        self._refuse_others(contents, BASE_CONFIG, f"adapter {path}", "train it on the engine's base model")
 
     def _compare(self, contents: bytes, version: int, files: Mapping[str, bytes] | None = None) -> None:
         """`files` have the model's own code, if the version has that."""

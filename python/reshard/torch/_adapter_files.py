@@ -22,7 +22,6 @@ from reshard._files import FILE_PREFIX
 from reshard._info import file_size
 
 from ._adapters import BASE_CONFIG, ONE_CONFIG, _computed_with
-from ._own_defaults import OWN_DEFAULTS
 from ._sampled import BASE_SAMPLES
 from ._weights import _room
 
@@ -56,7 +55,7 @@ class AdapterFiles(Closing):
         self.path = path
         self.info, configs, tensors = _read(store, *version_at(path), timeout)
         config, self.base_config = configs[ONE_CONFIG], configs.get(BASE_CONFIG)
-        self.base_samples, self.base_defaults = configs.get(BASE_SAMPLES), configs.get(OWN_DEFAULTS)
+        self.base_samples = configs.get(BASE_SAMPLES)
         try:
             self._settings = dict(json.loads(config))
         except (TypeError, ValueError) as error:
@@ -109,7 +108,7 @@ def _read(
         )
     configs = {
         name: Shard(FILE_PREFIX + name, torch.empty(size, dtype=torch.uint8, device="cpu"))
-        for name in (ONE_CONFIG, BASE_CONFIG, BASE_SAMPLES, OWN_DEFAULTS)
+        for name in (ONE_CONFIG, BASE_CONFIG, BASE_SAMPLES)
         if (size := file_size(info, name)) is not None
     }
     shards = [_room(it) for it in info.tensors.values()]

@@ -126,10 +126,7 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
     if _has_adapter(model):
         files = {ONE_CONFIG: _adapter_config(model), **Adapters(model).layers_file(active_config(model))}
         if any(_is_instance(it, "transformers", "PreTrainedModel") for it in model.modules()):
-            base = model_within(model)
-            files[BASE_CONFIG] = base.config.to_json_string()
-            if base._auto_class or base.config._auto_class:
-                files[OWN_DEFAULTS] = own_defaults(base.config)
+            files[BASE_CONFIG] = model_within(model).config.to_json_string()
         return files
     config = copy.deepcopy(model.config)
     config.architectures, config.dtype = [type(model).__name__], dtype or config.dtype

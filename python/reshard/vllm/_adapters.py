@@ -82,9 +82,7 @@ class Adapters:
         if nowhere := set.intersection(*of_all_ranks(unplaced)):
             raise reshard.InvalidArgument(f"the engine has no layer that takes a LoRA for {min(nowhere)!r}")
         if self._staged.base_config:
-            self._engine._settings.check_base(
-                self._staged.base_config, self._staged.path, self._staged.base_defaults
-            )
+            self._engine._settings.check_base(self._staged.base_config, self._staged.path)
         return self._staged, loaded
 
     def _close_unused(self, *candidates: AdapterFiles | None) -> None:

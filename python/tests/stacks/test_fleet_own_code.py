@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+from copy import deepcopy
 from unittest import mock
 
 import peft
@@ -14,6 +15,7 @@ from known import known_bug
 
 import reshard
 from reshard._engines.settings import Settings
+from reshard._info import file_size
 from reshard.torch import Publisher, _own_defaults
 from reshard.torch._adapter_files import AdapterFiles
 
@@ -104,6 +106,10 @@ def check(engine, store, model, trainer):
         ("gains: list = field(default_factory=lambda: [1, 1])", "config.gains[0]", {"gains": [2, 1]}),
         ("pass", "config.to_dict().get('gain', 1)", {"gain": 2}),
         ("pass", "(lambda gain=1, **_: gain)(**config.to_dict())", {"gain": 2}),
+        *(
+            (INIT("head_config=(), ", "self.head_config = dict(head_config)"), it, {"head_config": {"a": 2}})
+            for it in ["(lambda a=1: a)(**dict(config.head_config))", "1 + len(dict(**config.head_config))"]
+        ),
     ],
 )
 def test_a_setting_counts_unless_it_is_at_its_classs_default(store, model, checkpoint, body, factor, change):
@@ -178,18 +184,54 @@ def test_a_checkpoints_file_may_import_its_class(store, model, checkpoint, tmp_p
         check(engine_of(folder), store, model, trainer)
 
 
+def test_an_entry_of_the_checkpoints_auto_map_may_name_a_file_that_imports(store, model, checkpoint):
+    config = json.loads((path := (folder := checkpoint()) / "config.json").read_text())
+    path.write_text(json.dumps(config | {"auto_map": CLASSES | {"AutoModel": "modeling_own.Backbone"}}))
+    (folder / "backbone.py").write_text("class Backbone: pass")
+    (folder / "modeling_own.py").write_text(f"from .backbone import Backbone\n{MODEL}")
+    check(engine_of(folder), store, model, trainer := trainer_of(folder))
+
+    (folder / "backbone.py").write_text("class Backbone: gain = 2")
+    with pytest.raises(reshard.InvalidArgument, match=r"its own backbone\.py"):
+        check(engine_of(folder), store, model, trainer)
+
+
+def test_a_setting_counts_if_it_is_passed_to_another_file_as_a_keyword(store, model, checkpoint):
+    folder = checkpoint(factor="factor(**config.to_dict())")
+    (folder / "layers.py").write_text("def factor(gain=1, **_): return gain")
+    (path := folder / "scaling.py").write_text(f"from .layers import factor\n{path.read_text()}")
+    check(engine_of(folder), store, model, trainer_of(folder, label="ours"))
+    with pytest.raises(reshard.InvalidArgument, match="gain=3"):
+        check(engine_of(folder), store, model, trainer_of(folder, gain=3))
+
+
+def check_adapter(engine, store, model, base):
+    lora = peft.get_peft_model(base, peft.LoraConfig(target_modules=["q_proj"]))
+    version = Publisher(store, model, lora, names="checkpoint").publish().wait()
+    with AdapterFiles(store, f"reshard:{model}@{version}", None) as files:
+        # An adapter brings no code, so an engine could not tell whose defaults these are.
+        assert file_size(files.info, _own_defaults.OWN_DEFAULTS) is None
+        engine.check_base(files.base_config, files.path)
+
+
+def test_an_adapters_base_must_have_the_default_of_the_engines_code(store, model, checkpoint):
+    base = trainer_of(folder := checkpoint(INIT("gain=3, ", "self.gain = gain"), "config.gain"))
+    check_adapter(engine_of(folder), store, model, deepcopy(base))
+    (folder / "configuration_own.py").write_text(CONFIG.format(INIT("gain=1, ", "self.gain = gain")))
+    with pytest.raises(reshard.InvalidArgument, match="gain=3"):
+        check_adapter(engine_of(folder), store, model, base)
+
+
+@known_bug("adapter-of-code-with-another-default-passes", certain=True)
 def test_an_adapters_base_may_have_a_default_that_its_class_works_out(store, model, checkpoint):
     folder = checkpoint(INIT("gain=max(0, 1), ", "self.gain = gain"), "config.gain")
+    check_adapter(engine_of(folder), store, model, trainer_of(folder))
 
-    def check_adapter(**changes):
-        lora = peft.get_peft_model(trainer_of(folder, **changes), peft.LoraConfig(target_modules=["q_proj"]))
-        version = Publisher(store, model, lora, names="checkpoint").publish().wait()
-        with AdapterFiles(store, f"reshard:{model}@{version}", None) as files:
-            engine_of(folder).check_base(files.base_config, files.path, files.base_defaults)
 
-    check_adapter()
+def test_but_no_other_value_for_such_a_setting(store, model, checkpoint):
+    folder = checkpoint(INIT("gain=max(0, 1), ", "self.gain = gain"), "config.gain")
     with pytest.raises(reshard.InvalidArgument, match="gain=3"):
-        check_adapter(gain=3)
+        check_adapter(engine_of(folder), store, model, trainer_of(folder, gain=3))
 
 
 def test_a_name_that_the_code_never_reads_from_a_config_is_a_label(store, model, checkpoint):

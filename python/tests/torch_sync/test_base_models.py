@@ -185,6 +185,14 @@ def test_a_checkpoint_is_compared_though_it_has_other_names_than_the_modules(sto
         assert base_named(store, model) == name
 
 
+@known_bug("changed-base-is-missed-if-loading-moves-the-prefix", certain=True)
+def test_a_checkpoint_is_compared_though_loading_drops_its_prefix(store, model, tmp_path):
+    build("llama", 1).save_pretrained(tmp_path)
+    (base := transformers.AutoModel.from_pretrained(tmp_path)).norm.weight.data *= 2
+    publish(store, model, peft.get_peft_model(base, peft.LoraConfig(target_modules=["q_proj"])))
+    assert base_named(store, model) == "<changed in training>"
+
+
 def test_a_worker_that_loads_another_base_between_two_fetches_is_refused(store, model):
     publisher = Publisher(store, model, normed(), names="checkpoint")
     subscriber = Subscriber(store, model, worker := normed(), names="checkpoint")
