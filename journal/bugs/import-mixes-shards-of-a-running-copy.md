@@ -27,7 +27,8 @@ A real shard takes longer than 5 s to upload, but goes in parts. So before its c
 uploads, and refuses if one began after that object was written. The remains of an earlier upload don't count. SeaweedFS gives
 an upload no time, so there its first part's counts. A caller who may not list uploads has only the 5 s.
 
-An upload that stops [between two shards](import-mixes-two-checkpoints-during-save-pretrained.md) is refused only if it began with the config and went by the alphabet.
+An upload that stops [between two shards](import-mixes-two-checkpoints-during-save-pretrained.md) is still taken for a whole one.
+I didn't extend the refusal by the order of times to buckets, since a sound parallel upload can end in any order.
 
 ## Test
 

@@ -10,16 +10,17 @@ A parallel upload's large first shard landed over 5 s after its index. Later som
 
 ## Cause
 
-[The rule for buckets](import-mixes-two-checkpoints-during-save-pretrained.md) took any config that was newer than the index for the start of another upload.
+[The rule for buckets](import-mixes-two-checkpoints-during-save-pretrained.md) once took any config that was newer than the index for the start of another upload.
 
 ## Fix
 
-An upload that goes by the alphabet writes its config before its first shard. So a config that is over 5 s newer than that shard doesn't count.
+That rule is undone. A first fix let a config that was over 5 s newer than the first shard count as an edit. Another tester then showed both of its errors: an edit within those 5 s was still refused,
+and a retried upload that had sent its config again and stopped passed as edited. Those two have the same times, so the rule could only guess.
 
 ## Test
 
-`an_upload_that_has_stopped_between_two_shards_is_refused_and_a_parallel_one_is_not` in `crates/cli/tests/remote/bucket.rs`.
+None is new. The testers' scripts import their sound prefixes again.
 
 ## Cost
 
-An upload that has stopped passes if somebody then edits its config.
+An upload that stops between two shards passes, as the known issues say.

@@ -29,8 +29,10 @@ pub struct Checkpoint {
     homes: BTreeMap<String, usize>,
     /// The other files of the folder, if a folder was named.
     pub extras: Extras,
-    /// The place in `parts` at which a save seems to have stopped.
-    half_saved: Option<usize>,
+    /// When its index was written, if it has one on this machine.
+    indexed_at: Option<SystemTime>,
+    /// The same for the config beside its index.
+    configured_at: Option<SystemTime>,
     /// Until when the files must stay the same.
     settled_at: Instant,
     /// Whether an unfinished upload over one of several shards is a `Conflict`.
@@ -111,7 +113,8 @@ impl Checkpoint {
             parts,
             homes,
             extras: Extras::default(),
-            half_saved: None,
+            indexed_at: None,
+            configured_at: None,
             settled_at,
             minds_uploads: false,
         })
@@ -155,18 +158,34 @@ impl Checkpoint {
             );
         }
         let file = volume.open(path)?;
-        let settled_at = Instant::now() + time_to_settle(&parts, Some(&file));
-        let half_saved = find_half_save(&parts, &file, || volume.open(&index.locate(CONFIG_FILE)).ok());
-        Ok(Self { parts, homes, extras: Extras::default(), half_saved, settled_at, minds_uploads: false })
+        let (indexed_at, settled_at) =
+            (file.written_at(), Instant::now() + time_to_settle(&parts, Some(&file)));
+        let configured_at =
+            indexed_at.and_then(|_| volume.open(&index.locate(CONFIG_FILE)).ok()?.written_at());
+        Ok(Self {
+            parts,
+            homes,
+            extras: Extras::default(),
+            indexed_at,
+            configured_at,
+            settled_at,
+            minds_uploads: false,
+        })
     }
 
-    /// Fails if the files' times show the end of one save, and then only the start of another.
+    /// A save writes the config, then each shard in turn, and then the index. This fails if the files' times show the end
+    /// of one save, and then only the start of another.
     pub fn check_save_has_ended(&self) -> Result<()> {
-        let Some(place) = self.half_saved else { return Ok(()) };
+        let is_new = |part: &Part| part.file.written_at() > self.indexed_at;
+        let (new, rest) = self.parts.split_at(self.parts.iter().take_while(|part| is_new(part)).count());
+        let (Some(indexed_at), [first, ..], [old, ..]) = (self.indexed_at, new, rest) else { return Ok(()) };
+        if rest.iter().any(is_new) || self.configured_at.is_some_and(|at| at < indexed_at) {
+            return Ok(());
+        }
         Err(Error::conflict(format!(
             "{:?} is newer than the index and {:?} is older, so a save is under way or has stopped half way; import \
              again once one has ended, or add --ignore-times if the shards belong together",
-            self.parts[0].path, self.parts[place].path
+            first.path, old.path
         )))
     }
 
@@ -213,28 +232,6 @@ impl Checkpoint {
     pub fn homes(&self) -> impl Iterator<Item = usize> {
         self.homes.values().copied()
     }
-}
-
-/// A save writes the config, then each shard in turn, and then the index, and so does an upload by the alphabet.
-/// Returns the place of the first shard that the last one hasn't reached.
-fn find_half_save(
-    parts: &[Part],
-    index: &OpenFile,
-    config: impl FnOnce() -> Option<OpenFile>,
-) -> Option<usize> {
-    let is_local = matches!(index, OpenFile::Local(_));
-    let time = if is_local { OpenFile::written_at } else { OpenFile::arrived_at };
-    // A parallel upload's small files land at once and its shards later, so in a bucket only a new config shows another.
-    let indexed_at = time(index)? + if is_local { Duration::ZERO } else { SETTLED_AFTER };
-    let is_new = |part: &Part| time(&part.file) > Some(indexed_at);
-    let place = parts.iter().position(|part| !is_new(part))?;
-    // A config that has come well after the first shard is an edit, and not the start of that upload.
-    let began_by = time(&parts[0].file)? + SETTLED_AFTER;
-    let is_start = |at| at >= indexed_at && (is_local || at <= began_by);
-    let has_stopped = place > 0
-        && !parts[place..].iter().any(is_new)
-        && config().and_then(|it| time(&it)).map_or(is_local, is_start);
-    has_stopped.then_some(place)
 }
 
 /// How long a save or a copy that may be under way gets for its next shard.

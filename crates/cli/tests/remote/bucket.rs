@@ -448,28 +448,6 @@ fn an_import_gives_a_running_upload_time_for_its_next_shard() {
 }
 
 #[test]
-fn an_upload_that_has_stopped_between_two_shards_is_refused_and_a_parallel_one_is_not() {
-    let Some(_s3) = S3Server::for_this_test() else { return };
-    let cluster = Cluster::start();
-    let put_config = || on_bucket(async |bucket| bucket.put("config.json", "{}").await);
-    put_config();
-    put_shard(&cluster, "b");
-    put_index();
-    (0..6).for_each(|_| wait_for_the_next_second());
-    put_shard(&cluster, "a");
-    cluster.json(&["import", "m", OUT]);
-    (0..6).for_each(|_| wait_for_the_next_second());
-    put_config();
-    cluster.json(&["import", "m", OUT]);
-
-    put_config();
-    put_shard(&cluster, "a");
-    cluster.run(&["import", "m", OUT]).fails(Conflict, &["a.safetensors", "b.safetensors", "--ignore-times"]);
-    put_shard(&cluster, "b");
-    cluster.json(&["import", "m", OUT]);
-}
-
-#[test]
 fn an_import_waits_for_an_upload_over_an_exports_shards() {
     let Some(_s3) = S3Server::for_this_test() else { return };
     let cluster = Cluster::start();
