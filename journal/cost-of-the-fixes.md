@@ -101,6 +101,23 @@ The checks of memory are the likely cause, which wasn't traced.
 
 Sparse syncs take as long as in 0.5. The scale model's saving takes 14% longer, beyond the old range, and its trainer is blocked for 3 ms more.
 
+## With claims that outlive their versions
+
+ecf2a6d2 adds a few checks to each commit and each round of saving, among other fixes. It was timed against 0.5 in the same way. Of `real-slice`, only the last version's line was kept.
+
+| Workload | Figure | 0.5 | ecf2a6d2 |
+|---|---|---|---|
+| `real-slice` | Sync of version 6 | 0.540, 0.591, 0.478 | 0.495, 0.497, 0.508 |
+| `halvard-delta` | Sync | 0.910, 0.911, 0.891 | 0.907, 0.908, 0.964 |
+| | Worst sync | 1.04, 1.10, 1.12 | 1.07, 0.938, 1.17 |
+| | Saved | 0.551, 0.709, 0.612 | 0.728, 0.619, 0.719 |
+| | First sync | 6.73, 6.84, 6.84 | 7.34, 7.25, 7.15 |
+| | Pause in the first sync | 0.360, 0.287, 0.322 | 0.842, 0.612, 0.671 |
+| `halvard-small` | Sync | 0.280, 0.286, 0.321 | 0.357, 0.357, 0.466 |
+| | Reader's pause | 0.043, 0.041, 0.040 | 0.123, 0.124, 0.151 |
+
+Sparse syncs take as long as in 0.5, though the scale model's saving takes 17% longer. A dense sync still takes 25% longer, and its pause three times as long. The third new run, whose cores waited longest for the host's, was the worst.
+
 ## An engine's pause
 
 Release 0.5 (2ff2d229) and 834d4ae7 ran in turn, three times each, on one VM of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
@@ -191,4 +208,4 @@ How long a later version takes to be archived, and the cost on a slow link, rema
 
 ## Not measured
 
-The PyTorch and JAX connectors, whose merged and quantised publishes now go over gloo. The later checks of mirrors and patches, after a vote and between the parts of a read. A pin's read-back, and the sums of a device's host buffers.
+The PyTorch and JAX connectors, whose merged and quantised publishes now go over gloo. The later checks of mirrors and patches, after a vote and between the parts of a read. A pin's read-back, and the sums of a device's host buffers. The survey of a model that TRL gathers, and the samples of a base under a merged adapter.
