@@ -19,11 +19,11 @@ import reshard
 COMMAND = [sys.executable, "-m", "reshard"]
 
 
-def is_stopped(pid: int) -> bool:
-    """Whether no thread of the process runs."""
+def is_stopped(pid: int, states: str = "TtZX") -> bool:
+    """Whether no thread of the process runs. With the states "ZX", whether it is dead."""
     for thread in Path(f"/proc/{pid}/task").glob("*/stat"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if thread.read_text().rpartition(")")[2].split()[0] not in "TtZX":
+            if thread.read_text().rpartition(")")[2].split()[0] not in states:
                 return False
     return True
 
@@ -53,7 +53,10 @@ class Cluster:
         self.nodes: list[dict] = ready["nodes"]
 
     def kill(self, index: int) -> None:
-        os.kill(self.nodes[index]["pid"], signal.SIGKILL)
+        os.kill(pid := self.nodes[index]["pid"], signal.SIGKILL)
+        # It keeps its port until its last thread has ended.
+        while not is_stopped(pid, "ZX"):
+            time.sleep(0.01)
 
     def restart(self, index: int) -> None:
         node = subprocess.Popen(self.nodes[index]["command"], env=self.environment)

@@ -157,10 +157,13 @@ async fn repair_adds_no_delta_to_a_full_chain_that_cannot_be_compacted() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_survivor_hands_a_chain_over_and_repair_copies_only_what_is_missing() {
     let rig = Rig::launch(&[VOTER, STORE, STORE, STORE], &[]).await;
+    let (holders, survivor, heir) = ([1, 2], 2, 3);
+    // Otherwise it would stand in for a holder that a busy machine has held up.
+    set_draining(&rig, heir, true).await;
     let mut trainer = Trainer::launch(&rig, 0).await;
     trainer.run_to(6).await;
-    let (holders, idle): (Vec<_>, Vec<_>) = (1..=3).partition(|host| !files(&rig, *host).is_empty());
-    let (survivor, heir) = (holders[1], idle[0]);
+    assert!(files(&rig, heir).is_empty());
+    set_draining(&rig, heir, false).await;
     rig.kill(holders[0]);
     let before = rig.store.traffic().sent;
     trainer.run_to(7).await;
