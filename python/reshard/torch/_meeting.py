@@ -33,6 +33,8 @@ from ._signals import interruptible
 
 #: Ranks in step still arrive a little apart, so even the shortest timeout waits this long.
 MIN_WAIT_S = 2.0
+#: How long the thread may take to close its group. One that outlasts this can abort the exit.
+END_WAIT_S = 20.0
 #: A rank was in one call with another if it had been waiting this long when that one left.
 TOGETHER_S = 1.0
 #: The pause between two looks is this share of the time waited, within these bounds.
@@ -239,7 +241,7 @@ class Meetings:
         if self._thread.is_alive() and self._thread is not threading.current_thread():
             with self._changed:
                 self._changed.notify_all()
-            self._thread.join(MIN_WAIT_S)
+            self._thread.join(END_WAIT_S)
 
 
 def wait_for(work: _Ending, timeout: float | None, lapse: str) -> None:
