@@ -18,10 +18,10 @@ from megatron.core.utils import unwrap_model
 
 from reshard import InvalidArgument
 from reshard._arguments import natural, refuse
+from reshard._torch.tensors.boxes import Cut, views, whole_cut
+from reshard._torch.tensors.tracing import boxes_from, stand_in
+from reshard._torch.tensors.values import is_wrapper
 from reshard.torch import Part
-from reshard.torch._boxes import Cut, views, whole_cut
-from reshard.torch._tracing import boxes_from, stand_in
-from reshard.torch._values import is_wrapper
 
 #: The keys of Megatron's distributed checkpoints, which are the same for all its kinds of layer, and their
 #: names in Hugging Face's. Where there are several, the tensor's rows are dealt out among them.

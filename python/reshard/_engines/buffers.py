@@ -14,8 +14,8 @@ from collections.abc import Iterable
 import torch
 
 import reshard
-from reshard.torch._dtypes import dtype_of
-from reshard.torch._modules import persistent_buffers
+from reshard._torch.tensors.dtypes import dtype_of
+from reshard._torch.tensors.modules import persistent_buffers
 
 from .forms import ending
 

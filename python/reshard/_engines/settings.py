@@ -19,9 +19,9 @@ import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
-from reshard.torch._adapters import BASE_CONFIG
-from reshard.torch._own_defaults import OWN_DEFAULTS
-from reshard.torch._pretrained import CONFIG
+from reshard._torch.hf.own_defaults import OWN_DEFAULTS
+from reshard._torch.hf.pretrained import CONFIG
+from reshard._torch.peft.adapters import BASE_CONFIG
 
 from .fallbacks import Fallbacks
 from .fingerprint import fingerprint_of

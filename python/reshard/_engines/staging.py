@@ -6,8 +6,8 @@ from collections.abc import Iterable
 
 import torch
 
-from reshard.torch._mirrors import Mirrors
-from reshard.torch._slices import Bounds
+from reshard._torch.device.mirrors import Mirrors
+from reshard._torch.streams.slices import Bounds
 
 
 def buffers_for(boxes: Iterable[tuple[Bounds, torch.dtype]], device: torch.device) -> list[torch.Tensor]:

@@ -8,7 +8,7 @@ from typing import Any
 import torch
 
 import reshard
-from reshard.torch._dtypes import dtype_of
+from reshard._torch.tensors.dtypes import dtype_of
 
 from .forms import ending
 

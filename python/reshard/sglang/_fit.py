@@ -16,10 +16,10 @@ from sglang.srt.runtime_context import get_exec
 import reshard
 from reshard._engines.forms import Form, check_form, forms_in, forms_of, quantisation_of
 from reshard._engines.settings import Settings
-from reshard.torch._adapter_files import config_size
-from reshard.torch._dtypes import dtype_of
-from reshard.torch._frozen import declared, is_within
-from reshard.torch._quantising.served import check_cast, check_format
+from reshard._torch.peft.adapter_files import config_size
+from reshard._torch.quantising.served import check_cast, check_format
+from reshard._torch.tensors.dtypes import dtype_of
+from reshard._torch.tensors.frozen import declared, is_within
 
 from ._rehearsal import Rehearsed, rehearse
 

@@ -13,9 +13,9 @@ from reshard._engines import buffers
 from reshard._engines.forms import forms_of, tensors_of
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
-from reshard.torch._dtypes import dtype_of
-from reshard.torch._frozen import declared
-from reshard.torch._slices import Reads, Unforeseen, sliced
+from reshard._torch.streams.slices import Reads, Unforeseen, sliced
+from reshard._torch.tensors.dtypes import dtype_of
+from reshard._torch.tensors.frozen import declared
 
 from ._fit import Served
 from ._rehearsal import load

@@ -18,7 +18,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 import reshard
-from reshard.torch._slices import Reads, rehearsal, sliced, written_by
+from reshard._torch.streams.slices import Reads, rehearsal, sliced, written_by
 
 aten = torch.ops.aten
 

@@ -12,7 +12,7 @@ from sglang.srt.utils.common import TypeBasedDispatcher
 
 import reshard
 from reshard._engines.errand import PATIENCE_S, Errand, Steps
-from reshard.torch._team import describe
+from reshard._torch.ranks.team import describe
 
 from ._calls import Outcome, Report, ReshardCall, ReshardReports
 from ._rank import Rank, logger

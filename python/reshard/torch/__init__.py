@@ -6,11 +6,12 @@ reshard.torch.Subscriber(store, "policy", model).fetch()             # on every 
 
 from typing import TYPE_CHECKING
 
-from ._keys import KeyMismatch
+from reshard._torch.hf.keys import KeyMismatch
+from reshard._torch.streams.weights import iter_weights
+from reshard._torch.tensors.state import Part, parts
+
 from ._publisher import Publisher
-from ._state import Part, parts
 from ._subscriber import StagedWeights, Subscriber
-from ._weights import iter_weights
 
 if TYPE_CHECKING:
     from ._checkpoint import CheckpointReader, CheckpointWriter

@@ -14,13 +14,14 @@ from torch.nn import Module
 from torch.nn.parameter import is_lazy
 
 from reshard import Error, Info, InvalidArgument, TensorInfo
-
-from . import _fsdp, _fsdp1, _names
-from ._dtypes import dtype_of
-from ._keys import Keys, pair
-from ._modules import may_take_other_keys, state_dict_of
-from ._state import PlainScanner, Scan, Scanner, stem
-from ._values import assign, identity, is_packed
+from reshard._torch.hf.keys import Keys, pair
+from reshard._torch.tensors import fsdp as _fsdp
+from reshard._torch.tensors import fsdp1 as _fsdp1
+from reshard._torch.tensors import names as _names
+from reshard._torch.tensors.dtypes import dtype_of
+from reshard._torch.tensors.modules import may_take_other_keys, state_dict_of
+from reshard._torch.tensors.state import PlainScanner, Scan, Scanner, stem
+from reshard._torch.tensors.values import assign, identity, is_packed
 
 EXTRA_STATE_KEY = "_extra_state"
 

@@ -16,22 +16,21 @@ from reshard import Commit, InvalidArgument, Store, Writer
 from reshard._arguments import flag, refuse, text
 from reshard._closing import ClosingAfterCommits
 from reshard._shard import examine
-
-from . import _names
-from ._adapters import Adapters
-from ._base_model import BaseWatch, trained_keys
-from ._binding import Binding
-from ._dtypes import CASTABLE
-from ._exchange import Exchange, sharded_sizes
-from ._frozen import declarations
-from ._model_files import ModelFiles
-from ._naming import Names, scanner
-from ._offloading import named, refuse_offloaded, with_elements
-from ._quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of
-from ._state import Entry, Scan, Source, resolve_source, scan_of
-from ._team import Team
-from ._ties import agree_on_aliases
-from ._yielded import Copies, OfAModel, Survey
+from reshard._torch.hf.model_files import ModelFiles
+from reshard._torch.hf.naming import Names, scanner
+from reshard._torch.peft.adapters import Adapters
+from reshard._torch.peft.base_model import BaseWatch, trained_keys
+from reshard._torch.quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of
+from reshard._torch.ranks.exchange import Exchange, sharded_sizes
+from reshard._torch.ranks.team import Team
+from reshard._torch.ranks.ties import agree_on_aliases
+from reshard._torch.streams.yielded import Copies, OfAModel, Survey
+from reshard._torch.tensors import names as _names
+from reshard._torch.tensors.binding import Binding
+from reshard._torch.tensors.dtypes import CASTABLE, BySource
+from reshard._torch.tensors.frozen import declarations
+from reshard._torch.tensors.offloading import named, refuse_offloaded, with_elements
+from reshard._torch.tensors.state import Entry, Scan, Source, resolve_source, scan_of
 
 
 class _Agreed(NamedTuple):
@@ -59,12 +58,6 @@ class _Past(NamedTuple):
     family: str | None
     #: Whether it merges a LoRA that is sharded.
     gathers: bool
-
-
-class BySource(NamedTuple):
-    """A `store_as` that is also given the source's keys and tensors from which this rank has the name."""
-
-    dtype_of: Callable[[str, Mapping[str, torch.Tensor]], torch.dtype | None]
 
 
 _OTHER_QUANTIZE = "the ranks differ in `quantize`; give all the same"

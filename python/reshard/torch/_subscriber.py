@@ -24,13 +24,13 @@ from reshard._arguments import (
 from reshard._closing import Closing
 from reshard._fleet import group_name
 from reshard._threads import Turns
+from reshard._torch.hf import keys as _keys
+from reshard._torch.hf.naming import Names, scanner
+from reshard._torch.ranks.signals import deferred, finish
+from reshard._torch.ranks.team import Call, Team
+from reshard._torch.tensors.state import State
 
-from . import _keys
-from ._naming import Names, scanner
-from ._signals import deferred, finish
-from ._state import State
 from ._target import Look, Target
-from ._team import Call, Team
 
 
 class _Vote(NamedTuple):

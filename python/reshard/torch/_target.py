@@ -15,21 +15,22 @@ from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, selector
 from reshard._dtypes import name_of
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
+from reshard._torch.device.devices import make_ready, refuse_unmapped
+from reshard._torch.hf.keys import Keys, match
+from reshard._torch.peft.adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
+from reshard._torch.peft.base_samples import BaseCheck
+from reshard._torch.peft.sampled import BASE_SAMPLES
+from reshard._torch.tensors import fsdp as _fsdp
+from reshard._torch.tensors import names as _names
+from reshard._torch.tensors.binding import Binding, shards_of
+from reshard._torch.tensors.modules import plain_state_dict
+from reshard._torch.tensors.offloading import named, refuse_offloaded, with_elements
+from reshard._torch.tensors.overlap import refuse_mapped_twice
+from reshard._torch.tensors.ownership import Ownership
+from reshard._torch.tensors.sharing import Left
+from reshard._torch.tensors.state import Found, Scan, Scanner, State, resolve
 
-from . import _fsdp, _names
-from ._adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
-from ._base_samples import BaseCheck
-from ._binding import Binding, shards_of
-from ._devices import make_ready, refuse_unmapped
-from ._keys import Keys, match
 from ._loading import Loader
-from ._modules import plain_state_dict
-from ._offloading import named, refuse_offloaded, with_elements
-from ._overlap import refuse_mapped_twice
-from ._ownership import Ownership
-from ._sampled import BASE_SAMPLES
-from ._sharing import Left
-from ._state import Found, Scan, Scanner, State, resolve
 
 
 class Look:

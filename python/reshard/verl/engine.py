@@ -114,7 +114,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         """verl doesn't pass `rollout.dtype` on to a checkpoint engine, so rank 0 asks the replicas."""
         from vllm.distributed.weight_transfer.clients import RayVLLMWeightSyncClient
 
-        from reshard.torch._team import Team
+        from reshard._torch.ranks.team import Team
         from reshard.vllm._questions import served_dtype
 
         dtype: torch.dtype = self.rollout_dtype

@@ -14,7 +14,7 @@ from vllm.v1.engine.core import EngineCore
 from vllm.v1.engine.llm_engine import LLMEngine
 
 from reshard._engines.access import REFUSAL
-from reshard.torch._adapter_files import is_version
+from reshard._torch.peft.adapter_files import is_version
 
 from ._guard import is_called_by_a_stranger
 from ._patch import arguments_of, replace

@@ -10,7 +10,7 @@ from vllm.lora.utils import is_base_embedding_weights
 
 import reshard
 from reshard._engines.forms import ending
-from reshard.torch._adapter_files import AdapterFiles
+from reshard._torch.peft.adapter_files import AdapterFiles
 
 #: The numbers of inputs and outputs that a layer may have.
 Sizes: TypeAlias = list[tuple[int, int]]

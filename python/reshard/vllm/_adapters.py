@@ -11,7 +11,7 @@ from vllm.lora.peft_helper import PEFTHelper
 import reshard
 from reshard._engines.errand import Steps, aside
 from reshard._engines.fingerprint import fingerprint_of
-from reshard.torch._adapter_files import AdapterFiles, is_version
+from reshard._torch.peft.adapter_files import AdapterFiles, is_version
 
 from ._adapter_fit import check_adapter
 from ._ranks import of_all_ranks, on_all_ranks

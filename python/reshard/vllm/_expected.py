@@ -10,8 +10,8 @@ import transformers
 from vllm.config import ModelConfig
 
 from reshard._engines.forms import Form
-from reshard.torch._pretrained import saved_form
-from reshard.torch._tracing import stand_in
+from reshard._torch.hf.pretrained import saved_form
+from reshard._torch.tensors.tracing import stand_in
 
 from ._log import logger
 

@@ -14,7 +14,7 @@ import torch
 from vllm.config import ModelConfig
 
 import reshard
-from reshard.torch._dtypes import dtype_of
+from reshard._torch.tensors.dtypes import dtype_of
 
 FUSED = re.compile(r".*\.experts\.(gate_up_proj|down_proj)")
 #: What tells the loader of a layer's experts to transpose them.

@@ -8,9 +8,9 @@ from typing import Any
 
 import reshard
 from reshard._engines.forms import files_of, quantisation_of
-from reshard.torch._adapter_files import AdapterFiles
-from reshard.torch._sampled import BASE_SAMPLES, Samples, differences, parsed
-from reshard.torch._saved_base import saved_like
+from reshard._torch.peft.adapter_files import AdapterFiles
+from reshard._torch.peft.sampled import BASE_SAMPLES, Samples, differences, parsed
+from reshard._torch.peft.saved_base import saved_like
 
 from ._log import logger
 

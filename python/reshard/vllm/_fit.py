@@ -16,11 +16,11 @@ from vllm.distributed.parallel_state import get_tp_group
 import reshard
 from reshard._engines.forms import Form, check_form, ending, forms_of, quantisation_of
 from reshard._engines.ties import HEAD, embedding_for, says_tied
-from reshard.torch._adapter_files import config_size
-from reshard.torch._frozen import declared, is_within
-from reshard.torch._modules import persistent_buffers
-from reshard.torch._quantising.served import check_format
-from reshard.torch._slices import Bounds
+from reshard._torch.peft.adapter_files import config_size
+from reshard._torch.quantising.served import check_format
+from reshard._torch.streams.slices import Bounds
+from reshard._torch.tensors.frozen import declared, is_within
+from reshard._torch.tensors.modules import persistent_buffers
 
 from ._experts import Experts
 from ._prefixes import renamed

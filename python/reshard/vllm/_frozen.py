@@ -12,7 +12,7 @@ from typing import Any
 import torch
 
 import reshard
-from reshard.torch._frozen import declared, is_within
+from reshard._torch.tensors.frozen import declared, is_within
 
 
 def modules_of(model: Any, info: reshard.Info) -> list[str]:

@@ -23,10 +23,10 @@ from transformers.pytorch_utils import Conv1D
 from trl.generation.vllm_generation import _merge_lora
 
 from reshard import InvalidArgument
-from reshard.torch import _names
-from reshard.torch._bare import Bare, _shallow_copy
-from reshard.torch._pretrained import _has_adapter, config_files, model_within, ties
-from reshard.torch._values import identity
+from reshard._torch.hf.pretrained import _has_adapter, config_files, model_within, ties
+from reshard._torch.tensors import names as _names
+from reshard._torch.tensors.bare import Bare, _shallow_copy
+from reshard._torch.tensors.values import identity
 
 from ._joining import for_a_part, in_groups
 

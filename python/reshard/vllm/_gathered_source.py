@@ -7,9 +7,9 @@ from typing import Any
 
 import torch
 
-from reshard.torch import _pretrained
-from reshard.torch._state import Origin, Scan
-from reshard.torch._yielded import OfAModel
+from reshard._torch.hf import pretrained as _pretrained
+from reshard._torch.streams.yielded import OfAModel
+from reshard._torch.tensors.state import Origin, Scan
 
 from ._gathered import Gathered
 from ._precision import Precision

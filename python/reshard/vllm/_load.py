@@ -21,11 +21,11 @@ from reshard._engines.buffers import marks_of, unfamiliar
 from reshard._engines.forms import Form, ending, forms_of, tensors_of
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
-from reshard.torch import _spare_buffers
-from reshard.torch._dtypes import dtype_of
-from reshard.torch._frozen import declared
-from reshard.torch._quantising.served import check_cast
-from reshard.torch._slices import Bounds, Reads, Unforeseen, sliced
+from reshard._torch.device import spare_buffers as _spare_buffers
+from reshard._torch.quantising.served import check_cast
+from reshard._torch.streams.slices import Bounds, Reads, Unforeseen, sliced
+from reshard._torch.tensors.dtypes import dtype_of
+from reshard._torch.tensors.frozen import declared
 
 from . import _frozen, _reload
 from ._copies import Copies

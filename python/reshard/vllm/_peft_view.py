@@ -11,8 +11,8 @@ from peft.utils.other import TrainableTokensWrapper
 from torch.nn import Module
 
 from reshard import InvalidArgument
-from reshard.torch._bare import Bare
-from reshard.torch._lora import _inside_any_wrapper
+from reshard._torch.peft.lora import _inside_any_wrapper
+from reshard._torch.tensors.bare import Bare
 
 
 class _View(PeftModel):

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import torch
 
-from reshard.torch._publisher import BySource
+from reshard._torch.tensors.dtypes import BySource
 
 #: Layers that several families compute in f32: routers of experts, indexers and hyper-connections.
 _IN_F32 = r"(^|\.)(gate|router|\w+_experts_gate|\w*indexer|hc_\w+)\."

@@ -10,10 +10,10 @@ import torch.distributed as dist
 
 import reshard
 from reshard._engines.buffers import endings_of, meta_for
+from reshard._torch.quantising.scheme import Served
+from reshard._torch.ranks.team import Call, Team
+from reshard._torch.tensors.state import refuse_state_dict
 from reshard.torch import Publisher
-from reshard.torch._quantising.scheme import Served
-from reshard.torch._state import refuse_state_dict
-from reshard.torch._team import Call, Team
 
 from . import _questions
 from ._renaming import with_checkpoints_names

@@ -16,7 +16,7 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, R
 
 import reshard
 from reshard._arguments import seconds
-from reshard.torch._meeting import MIN_WAIT_S
+from reshard._torch.ranks.meeting import MIN_WAIT_S
 
 from ._signing import several_replicas, signed
 

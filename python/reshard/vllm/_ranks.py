@@ -10,7 +10,7 @@ import torch.distributed as dist
 from vllm.distributed.parallel_state import get_pcp_group, get_pp_group, get_tp_group
 
 import reshard
-from reshard.torch._team import describe
+from reshard._torch.ranks.team import describe
 
 T = TypeVar("T")
 

@@ -10,7 +10,7 @@ from vllm.config import ModelConfig, get_current_vllm_config
 from vllm.distributed.weight_transfer.base import ParamMeta
 
 import reshard
-from reshard.torch._slices import Reads, rehearsal, sliced
+from reshard._torch.streams.slices import Reads, rehearsal, sliced
 
 from . import _reload
 from ._log import logger

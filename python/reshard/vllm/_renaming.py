@@ -6,9 +6,9 @@ from typing import Any
 
 import torch
 
-from reshard.torch import _names
-from reshard.torch._modules import persistent_buffers
-from reshard.torch._naming import WITHOUT_CONFIG, saved_otherwise
+from reshard._torch.hf.naming import WITHOUT_CONFIG, saved_otherwise
+from reshard._torch.tensors import names as _names
+from reshard._torch.tensors.modules import persistent_buffers
 
 from ._sources import module_of
 

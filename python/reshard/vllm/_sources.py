@@ -10,10 +10,11 @@ import torch
 from torch.distributed.tensor import DTensor
 from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard, WeightSource
 
-from reshard.torch import Part, _names
-from reshard.torch._fsdp import at_rest
-from reshard.torch._modules import persistent_buffers
-from reshard.torch._state import Chosen
+from reshard._torch.tensors import names as _names
+from reshard._torch.tensors.fsdp import at_rest
+from reshard._torch.tensors.modules import persistent_buffers
+from reshard._torch.tensors.state import Chosen
+from reshard.torch import Part
 
 
 def module_of(source: Any) -> torch.nn.Module | None:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterator
 import torch
 
 import reshard
-from reshard.torch._weights import BATCH_BYTES, whole_tensors
+from reshard._torch.streams.weights import BATCH_BYTES, whole_tensors
 
 from ._log import logger
 

@@ -33,10 +33,10 @@ from reshard._engines.follower import Ahead, Follower
 from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._engines.listing import RankListing
 from reshard._engines.settings import Settings
+from reshard._torch.peft.adapter_files import AdapterFiles
+from reshard._torch.quantising.served import wanted
+from reshard._torch.ranks.team import describe
 from reshard.serving import Update
-from reshard.torch._adapter_files import AdapterFiles
-from reshard.torch._quantising.served import wanted
-from reshard.torch._team import describe
 
 from . import _fit, _frozen, _packing, _reload
 from ._expected import forms_by_config

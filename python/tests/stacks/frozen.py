@@ -1,7 +1,7 @@
 """Versions of a trainer that lacks parts of the model."""
 
+from reshard._torch.tensors.frozen import is_within
 from reshard.torch import Publisher, iter_weights
-from reshard.torch._frozen import is_within
 
 
 def without(store, model: str, version: int, frozen: list[str]) -> int:

@@ -20,7 +20,8 @@ from vllm.model_executor.model_loader.weight_utils import default_weight_loader
 from vllm.model_executor.models import registry
 
 import reshard.vllm
-from reshard.torch import _flat, _workspace
+from reshard._torch.device import flat as _flat
+from reshard._torch.device import workspace as _workspace
 
 now = SimpleNamespace(engine=None, patches=[], stumbles=False)
 
@@ -130,7 +131,7 @@ def cold_start(config: VllmConfig) -> torch.nn.Module:
 
 def stream_in_batches(rank: int, has_disk: bool) -> None:
     mock.patch("reshard.vllm._streamed.BATCH_BYTES", 1 << 19).start()
-    mock.patch("reshard.torch._spool._is_on_disk", return_value=has_disk).start()
+    mock.patch("reshard._torch.streams.spool._is_on_disk", return_value=has_disk).start()
 
 
 def boot_behind_rust(rank: int, checkpoint: Path) -> None:

@@ -16,8 +16,9 @@ from known import known_bug
 import reshard
 from reshard._engines.settings import Settings
 from reshard._info import file_size
-from reshard.torch import Publisher, _own_defaults
-from reshard.torch._adapter_files import AdapterFiles
+from reshard._torch.hf import own_defaults as _own_defaults
+from reshard._torch.peft.adapter_files import AdapterFiles
+from reshard.torch import Publisher
 
 from .models import llama
 

@@ -18,7 +18,7 @@ from torch.distributed.checkpoint import _async_process_executor
 from torch.distributed.tensor import DeviceMesh
 
 import reshard
-from reshard.torch import _team
+from reshard._torch.ranks import team as _team
 
 WORLD = 8
 PATIENCE = timedelta(seconds=180)

@@ -11,7 +11,9 @@ import weakref
 import pytest
 import torch
 
-from reshard.torch import _devices, _flat, _workspace
+from reshard._torch.device import devices as _devices
+from reshard._torch.device import flat as _flat
+from reshard._torch.device import workspace as _workspace
 
 _queued: list[tuple[torch.Tensor, torch.Tensor]] = []
 

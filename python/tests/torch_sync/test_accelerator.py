@@ -11,7 +11,8 @@ from torch import nn
 from torch.distributed.fsdp import CPUOffloadPolicy, fully_shard
 
 from reshard import InvalidArgument
-from reshard.torch import CheckpointReader, CheckpointWriter, Part, Publisher, Subscriber, _mirrors
+from reshard._torch.device import mirrors as _mirrors
+from reshard.torch import CheckpointReader, CheckpointWriter, Part, Publisher, Subscriber
 
 from . import simulated_device
 from .ranks import noise, same_bits

@@ -229,7 +229,7 @@ def test_an_edited_config_of_another_kind_is_refused_on_either_side(
         with pytest.raises(InvalidArgument, match="Editing a config"):
             publish(store, model, made(8, 16), names=names)
         # Earlier releases published it.
-        monkeypatch.setattr("reshard.torch._adapters.Adapters.check_config", lambda *_: None)
+        monkeypatch.setattr("reshard._torch.peft.adapters.Adapters.check_config", lambda *_: None)
     publish(store, model, trained(made(8, 16)), names=names)
     assert_refused(store, model, made(16, 16), names, "Editing a config")
 

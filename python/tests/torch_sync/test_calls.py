@@ -14,7 +14,9 @@ import torch
 import torch.distributed as dist
 
 import reshard
-from reshard.torch import Part, Publisher, Subscriber, _gloo, _meeting
+from reshard._torch.ranks import gloo as _gloo
+from reshard._torch.ranks import meeting as _meeting
+from reshard.torch import Part, Publisher, Subscriber
 
 from .traits import publish
 

@@ -10,7 +10,9 @@ import torch.distributed as dist
 from torch.distributed.fsdp import fully_shard
 
 import reshard
-from reshard.torch import Part, Publisher, _exchange, _meeting
+from reshard._torch.ranks import exchange as _exchange
+from reshard._torch.ranks import meeting as _meeting
+from reshard.torch import Part, Publisher
 
 from .families import build
 from .ranks import mesh

@@ -14,7 +14,9 @@ from conftest import listed
 from known import known_bug
 
 import reshard
-from reshard.torch import Subscriber, _gloo, _spool, iter_weights
+from reshard._torch.ranks import gloo as _gloo
+from reshard._torch.streams import spool as _spool
+from reshard.torch import Subscriber, iter_weights
 
 from .ranks import same_bits
 from .test_calls import ODD_ONE, PATIENT_S, Replica, around_ballots, is_odd_one

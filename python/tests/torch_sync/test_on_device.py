@@ -11,7 +11,9 @@ import pytest
 import torch
 
 import reshard
-from reshard.torch import Part, Publisher, Subscriber, _flat, _workspace
+from reshard._torch.device import flat as _flat
+from reshard._torch.device import workspace as _workspace
+from reshard.torch import Part, Publisher, Subscriber
 
 from . import simulated_device
 from .ranks import noise, same_bits

@@ -10,8 +10,10 @@ from conftest import extent_sizes
 
 import reshard
 from reshard._shard import Views
-from reshard.torch import Publisher, Subscriber, _comparing, _workspace
-from reshard.torch._quantising.buffers import Extended
+from reshard._torch.device import comparing as _comparing
+from reshard._torch.device import workspace as _workspace
+from reshard._torch.quantising.buffers import Extended
+from reshard.torch import Publisher, Subscriber
 
 from . import simulated_device
 from .ranks import noise, same_bits

@@ -9,7 +9,9 @@ import torch.distributed.checkpoint as dcp
 from known import known_bug
 
 import reshard
-from reshard.torch import CheckpointReader, CheckpointWriter, Publisher, Subscriber, _flat, _workspace
+from reshard._torch.device import flat as _flat
+from reshard._torch.device import workspace as _workspace
+from reshard.torch import CheckpointReader, CheckpointWriter, Publisher, Subscriber
 
 from . import simulated_device
 from .traits import publish

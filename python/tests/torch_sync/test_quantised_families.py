@@ -12,8 +12,8 @@ from conftest import COMMAND
 from known import known_bug
 from safetensors.torch import load_file
 
+from reshard._torch.quantising.scheme import PRESETS
 from reshard.torch import Publisher
-from reshard.torch._quantising.scheme import PRESETS
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

@@ -13,9 +13,9 @@ from torch.distributed.tensor import Replicate, Shard, distribute_tensor
 from torch.distributed.tensor.placement_types import _StridedShard
 
 import reshard
+from reshard._torch.quantising import buffers, kernels, scheme
+from reshard._torch.ranks.gloo import PrivateGroup
 from reshard.torch import Part, Publisher
-from reshard.torch._gloo import PrivateGroup
-from reshard.torch._quantising import buffers, kernels, scheme
 
 from .families import assert_same, build, logits, saved, stored, under_fsdp
 from .ranks import mesh

@@ -6,7 +6,7 @@ import math
 import pytest
 import torch
 
-from reshard.torch._slices import Reads, Unforeseen, rehearsal, sliced
+from reshard._torch.streams.slices import Reads, Unforeseen, rehearsal, sliced
 
 WHOLE = torch.arange(4 * 6 * 8.0).view(4, 6, 8)
 #: What a loader takes, and how many elements that needs.

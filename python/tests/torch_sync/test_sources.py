@@ -13,8 +13,8 @@ from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, 
 from torch.distributed.tensor.placement_types import _StridedShard
 
 import reshard
+from reshard._torch.tensors.state import Scan
 from reshard.torch import Part, Publisher, Subscriber, iter_weights, parts
-from reshard.torch._state import Scan
 
 from . import simulated_device
 from .families import assert_same, build, stored, under_fsdp, wholes

@@ -18,7 +18,8 @@ import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint import _async_thread_executor, state_dict_loader, state_dict_saver
 
 import reshard
-from reshard.torch import CheckpointReader, CheckpointWriter, Subscriber, _gloo
+from reshard._torch.ranks import gloo as _gloo
+from reshard.torch import CheckpointReader, CheckpointWriter, Subscriber
 
 from .test_checkpoint_saves import Slow, at
 from .traits import publish

@@ -9,9 +9,9 @@ import transformers
 from transformers import conversion_mapping
 from transformers.core_model_loading import revert_weight_conversion
 
-from reshard.torch._boxes import Box, Cut, views
-from reshard.torch._pretrained import saved_form
-from reshard.torch._tracing import Computes, boxes_from, inputs_of, stand_in
+from reshard._torch.hf.pretrained import saved_form
+from reshard._torch.tensors.boxes import Box, Cut, views
+from reshard._torch.tensors.tracing import Computes, boxes_from, inputs_of, stand_in
 
 SHAPE = (4, 6, 2)
 

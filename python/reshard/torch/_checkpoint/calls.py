@@ -21,8 +21,7 @@ from torch.distributed.checkpoint.utils import _DistWrapper
 from torch.futures import Future
 
 from reshard import Error
-
-from .._team import Team
+from reshard._torch.ranks.team import Team
 
 T = TypeVar("T")
 

@@ -20,11 +20,10 @@ from torch.distributed.checkpoint.planner import SavePlan, SavePlanner, TensorWr
 
 from reshard import Error, Held, InvalidArgument, Shard, TensorInfo
 from reshard._dtypes import FRAMEWORK_NAMES
-
-from .._devices import make_ready
-from .._dtypes import dtype_of
-from .._mirrors import Mirrors
-from .._values import is_packed, is_wrapper, values_of
+from reshard._torch.device.devices import make_ready
+from reshard._torch.device.mirrors import Mirrors
+from reshard._torch.tensors.dtypes import dtype_of
+from reshard._torch.tensors.values import is_packed, is_wrapper, values_of
 
 #: No item's own name may start with this.
 RESERVED_PREFIX = ".dcp/"

@@ -18,8 +18,8 @@ import torch
 
 from reshard import Conflict, InvalidArgument
 from reshard._store import FirstLaunch
+from reshard._torch.ranks.team import Team
 
-from .._team import Team
 from .calls import meet_before_each_step
 from .launches import Sight
 

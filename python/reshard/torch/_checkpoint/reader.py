@@ -20,12 +20,12 @@ from torch.futures import Future
 
 from reshard import Conflict, Held, Info, InvalidArgument, NotFound, Shard, Staged, Store, Unavailable
 from reshard._arguments import ASK_TIMEOUT, seconds, selector
+from reshard._torch.device.devices import make_ready
+from reshard._torch.tensors.dtypes import dtype_of
+from reshard._torch.tensors.overlap import is_foreign, overwritten, refuse_mapped_twice
+from reshard._torch.tensors.sharing import SummedTensor, WeakTensor
+from reshard._torch.tensors.values import assign, is_direct, storages
 
-from .._devices import make_ready
-from .._dtypes import dtype_of
-from .._overlap import is_foreign, overwritten, refuse_mapped_twice
-from .._sharing import SummedTensor, WeakTensor
-from .._values import assign, is_direct, storages
 from . import items, pairing
 from .calls import done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .launches import note_load, note_look

@@ -13,9 +13,9 @@ from torch.distributed.checkpoint.staging import AsyncStager
 
 from reshard import Store
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
+from reshard._torch.ranks.saving import EarlierSaves
+from reshard._torch.ranks.team import Team
 
-from .._saving import EarlierSaves
-from .._team import Team
 from . import outcomes, pipe
 from .calls import has_saving_process
 from .launches import Kin, SharedLaunch, Sight, Sights

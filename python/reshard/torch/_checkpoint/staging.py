@@ -12,8 +12,9 @@ from torch.distributed._shard.sharded_tensor.api import ShardedTensor
 from torch.distributed.checkpoint._state_dict_stager import StateDictStager
 from torch.distributed.tensor import DTensor
 
-from .._devices import make_ready
-from .._values import is_direct, is_wrapper
+from reshard._torch.device.devices import make_ready
+from reshard._torch.tensors.values import is_direct, is_wrapper
+
 from .items import has_no_memory, is_dense, naming, pickled
 
 #: With these a plain tensor is a shard, and not a replica: torch's `CheckpointableTensor`.

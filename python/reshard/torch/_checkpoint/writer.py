@@ -20,9 +20,9 @@ from torch.futures import Future
 from reshard import Error, InvalidArgument, Shard, Store, Writer
 from reshard._arguments import TRANSFER_TIMEOUT, seconds
 from reshard._store import FirstLaunch
+from reshard._torch.ranks.team import Team, describe
 from reshard._writer import encode_meta
 
-from .._team import Team, describe
 from . import pairing
 from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .items import to_shards

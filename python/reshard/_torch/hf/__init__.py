@@ -1,0 +1,1 @@
+"""The names and small files that transformers gives a model."""

@@ -1,0 +1,130 @@
+"""The small files of a publisher's versions. Each has the model's configs as they are at its publish."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+
+from reshard import InvalidArgument
+from reshard._files import FILE_PREFIX, file_shards
+from reshard._torch.peft.adapters import ONE_CONFIG, change_of_base
+from reshard._torch.peft.base_samples import resampled
+from reshard._torch.peft.sampled import BASE_SAMPLES, IN_A_LAYER, Samples, differences, parsed
+from reshard._torch.tensors.state import Scan
+
+from .own_defaults import OWN_DEFAULTS
+from .pretrained import CONFIG, GENERATION_CONFIG
+
+#: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
+#: with this many spaces, into which they can grow.
+ROOM_BYTES = 512
+#: Tells `reshard export` of stacked experts in FP8, whose scales transformers would drop.
+STACKS = "reshard_fp8_stacks.json"
+#: No hub allows this name, so a loader fails and quotes it. It fits in the room of a config's indentation.
+CHANGED_BASE = "<changed in training>"
+
+
+class ModelFiles:
+    """The files that the caller gave, in groups, and the model's own. A given one replaces the model's.
+
+    Attributes:
+        shards: All of them, for the writer.
+    """
+
+    def __init__(self, *given: Mapping[str, bytes | str] | None) -> None:
+        self.shards = file_shards(*given)
+        self._given = {it.name.removeprefix(FILE_PREFIX): it.array.tobytes() for it in self.shards}
+        self._own: dict[str, bytes | str] = {}
+        self._sizes: dict[str, int] = {}
+        self._dtype: torch.dtype | None = None
+        self._settings: object = None
+        self._quantisation: Mapping[str, Any] | None = None
+        self._stacks: Mapping[str, Any] = {}
+        #: Those of the base that an adapter's config names, and whether the model's is now another.
+        self._named_base: Samples = {}
+        self._has_new_base = False
+
+    def add_own(self, scan: Scan, dtype: torch.dtype | None) -> None:
+        """Take the files of a model that is stored as `dtype`."""
+        self._dtype, self._settings, self._own = dtype, scan.settings(), scan.files(dtype)
+        self._note_base()
+        self._write()
+
+    def add_quantisation(
+        self, config: Mapping[str, Any], stacks: Mapping[str, Any], without_stacks: Mapping[str, Any]
+    ) -> None:
+        """Give the model's config, if that is among the files, this `quantization_config`."""
+        self._quantisation = config
+        self._stacks = {"stacks": stacks, "quantization_config": without_stacks} if stacks else {}
+        self._sizes.clear()
+        self._write()
+
+    def follow(self, scan: Scan) -> bool:
+        """Take the model's files again if its settings or base have changed, and say whether they have."""
+        if has_changed := self._settings is not None and scan.settings() != self._settings:
+            self.add_own(scan, self._dtype)
+        elif (last := self._own.get(BASE_SAMPLES)) and (samples := resampled(scan, last)) != last:
+            self._own[BASE_SAMPLES], has_changed = samples, True
+            self._note_base()
+            self._write()
+        return has_changed
+
+    def _note_base(self) -> None:
+        """The base that the config names is as its files have it, or else as the trainer first had it."""
+        if BASE_SAMPLES not in self._own:
+            return
+        samples, config = parsed(self._own[BASE_SAMPLES]), json.loads(self._own[ONE_CONFIG])
+        new = {name: it for name, it in samples.items() if it.values and name not in self._named_base}
+        self._named_base |= new
+        # A loader repeats what an initialisation has done to the adapted weights.
+        as_loaded = {name: it for name, it in new.items() if not (it.bits and change_of_base(config))}
+        if config.get("layer_replication"):
+            # It repeats that too, after which a layer's number isn't the checkpoint's.
+            as_loaded = {name: it for name, it in as_loaded.items() if not IN_A_LAYER.search(name)}
+        if as_loaded and (checkpoint := config.get("base_model_name_or_path")):
+            from reshard._torch.peft.saved_base import saved_like
+
+            self._named_base |= saved_like(as_loaded, str(checkpoint), config.get("revision"))
+        self._has_new_base = any(differences(self._named_base, samples))
+
+    def family(self) -> str | None:
+        """What transformers calls the model's kind, if its config is among the files."""
+        kind = (self._config() or {}).get("model_type")
+        return kind if isinstance(kind, str) else None
+
+    def _config(self) -> dict[str, Any] | None:
+        """The model's config, if that is among the files."""
+        if (contents := (self._own | self._given).get(CONFIG)) is None:
+            return None
+        try:
+            return {**json.loads(contents)}
+        except (TypeError, ValueError) as error:
+            raise InvalidArgument(f"quantize adds to {CONFIG}, which is no JSON object: {error}") from error
+
+    def _write(self) -> None:
+        files = self._own | self._given
+        if self._has_new_base and ONE_CONFIG in self._own.keys() - self._given.keys():
+            # A loader would otherwise put the adapter on the base that the trainer began with.
+            unnamed = json.loads(files[ONE_CONFIG]) | {"base_model_name_or_path": CHANGED_BASE}
+            files[ONE_CONFIG] = json.dumps(unnamed, separators=(",", ":")).ljust(len(files[ONE_CONFIG]))
+        if self._quantisation is not None and (config := self._config()) is not None:
+            files[CONFIG] = json.dumps(config | {"quantization_config": self._quantisation}, indent=2) + "\n"
+            if self._stacks:
+                files[STACKS] = json.dumps(self._stacks)
+        for name in sorted(self._own.keys() & {CONFIG, GENERATION_CONFIG, OWN_DEFAULTS} - self._given.keys()):
+            files[name] = self._padded(name, files[name])
+        self.shards = file_shards(files)
+
+    def _padded(self, name: str, contents: bytes | str) -> bytes:
+        data = contents.encode() if isinstance(contents, str) else contents
+        size = self._sizes.setdefault(name, len(data) + ROOM_BYTES)
+        if len(data) > size:
+            raise InvalidArgument(
+                f"the model's {name} has grown by more than {ROOM_BYTES} bytes since the Publisher was made; "
+                "make a new one on every rank",
+                code="tensors_changed",
+            )
+        return data.ljust(size)

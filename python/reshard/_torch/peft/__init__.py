@@ -1,0 +1,1 @@
+"""PEFT's adapters, and their base models."""

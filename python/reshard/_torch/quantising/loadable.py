@@ -1,0 +1,128 @@
+"""Which matrices of a transformers model its loaders take with scales. All others stay plain.
+
+A loader that doesn't expect a weight's scales takes the FP8 codes for the weight, and says nothing.
+"""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+from reshard import InvalidArgument
+from reshard._torch.tensors.state import Entry, Origin, Scan
+
+from .scheme import COMPRESSED, MATRIX, MX_BLOCK, NEVER, Scheme, is_matrix, layer_of
+
+#: A layer of one of a model's repeated blocks. Heads, poolers and projectors are outside those.
+IN_A_BLOCK = re.compile(r"\.\d+\.")
+ONE_EXPERT = re.compile(r"(.*experts)\.(expert_)?\d+\..*")
+#: The layers that engines join into one, which is either quantised or plain.
+JOINED = (
+    ("q_proj", "k_proj", "v_proj"),
+    ("query", "key", "value"),
+    ("wq", "wk", "wv", "weights_proj"),
+    ("gate_proj", "up_proj"),
+    ("w1", "w3"),
+    ("q_a_proj", "kv_a_proj_with_mqa"),
+    ("wq_a", "wkv"),
+    ("in_proj_qkv", "in_proj_z"),
+    ("in_proj_a", "in_proj_b"),
+)
+#: By `quant_method`, the families whose conversions transformers can't run on a quantised checkpoint.
+CLOSED_FAMILIES = {
+    "fp8": {"ernie4_5_vl_moe", "hrm_text", "inkling_mm_model", "qianfan_ocr", "unlimited_ocr"}
+    | {"molmo2", "molmo2_text", "molmo3", "molmo3_text"},
+    COMPRESSED: {"ernie4_5_vl_moe", "llama4", "llama4_text"},
+}
+#: In any other family's FP8 checkpoint, transformers renames the tensors that are called `scale`.
+KEEPS_ITS_SCALES = "inkling2"
+#: T5Gemma 2's vision layers. transformers 5.18 gives their scales names in the text model, and drops them.
+LOSES_ITS_SCALES = re.compile(r"(^|\.)encoder\.vision_tower\.encoder\.layers\.")
+_FIRST_JOINED = {name: names[0] for names in JOINED for name in names}
+
+
+def joined(layer: str) -> str:
+    """A name that is the same for the layers which an engine makes one of."""
+    if experts := ONE_EXPERT.fullmatch(layer):
+        return experts[1]
+    parent, dot, own = layer.rpartition(".")
+    return parent + dot + _FIRST_JOINED.get(own, own)
+
+
+def check_family(scheme: Scheme, family: str, names: Iterable[str]) -> None:
+    """Refuse a model whose export transformers would misread, or can't open, whichever layers stay plain."""
+    method = scheme.config["quant_method"]
+    if scheme.is_preset and family in CLOSED_FAMILIES[method]:
+        raise InvalidArgument(
+            f"transformers opens no checkpoint of model_type={family!r} with quant_method={method!r}; use a "
+            "preset with another method, or the quantization_config of a checkpoint that your engine serves"
+        )
+    scale = next((it for it in names if ".scale" in it), None)
+    if scale is not None and method != COMPRESSED and not family.startswith(KEEPS_ITS_SCALES):
+        raise InvalidArgument(
+            f"with quant_method={method!r}, transformers takes {scale!r} for a weight's scale, and drops it; "
+            "use quantize='fp8-channel'"
+        )
+
+
+def unloadable(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> list[str]:
+    """The `joined` names of this rank's layers that aren't known to load in this scheme."""
+    origins = scan.origins()
+    return sorted(
+        {
+            joined(layer_of(name))
+            for name, entry in entries.items()
+            if is_matrix(name, shape := entry.locals[0].cut.shape)
+            and not all(_loads(scheme, name, shape, it) for it in origins.get(name) or [Origin(name)])
+        }
+    )
+
+
+def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> bool:
+    if len(shape) == 3:
+        # Not all loaders take a stack's scales, so it needs a config which says that a checkpoint has them.
+        return scheme.lists_its_layers and origin.is_whole and origin.has_inputs_last
+    # Loading may cut, join or permute a weight. It does the same to the scales only for experts.
+    keeps_scales = origin.is_whole or bool(ONE_EXPERT.fullmatch(name))
+    if not keeps_scales or origin.is_shared or NEVER.search(layer_of(origin.key)):
+        return False
+    is_ours_to_choose = scheme.is_preset or not scheme.lists_its_layers
+    if is_ours_to_choose and scheme.config["quant_method"] != COMPRESSED and LOSES_ITS_SCALES.search(name):
+        return False
+    if not scheme.is_preset:
+        return True
+    # transformers joins no experts that are in MXFP8.
+    is_readable = origin.is_whole or scheme.block != MX_BLOCK
+    return is_readable and bool(IN_A_BLOCK.search(layer_of(name))) and _fills_blocks(scheme, shape)
+
+
+def _fills_blocks(scheme: Scheme, shape: Sequence[int]) -> bool:
+    """transformers takes all of a matrix's blocks to be of one size, and engines join only whole blocks."""
+    block = scheme.block_of(shape)
+    are_equal = all(length < step or length % step == 0 for length, step in zip(shape, block, strict=True))
+    return are_equal and not (shape[0] < block[0] and shape[1] >= block[1])
+
+
+def names_of_layers(scheme: Scheme, scan: Scan, plain: Mapping[str, Sequence[int]]) -> Iterator[str]:
+    """All that loaders call these plain weights' layers. They compare the config with their own modules."""
+    origins = scan.origins()
+    yield from (layer_of(key) for key in scan.declared_ties() if key.endswith(".weight"))
+    for name, shape in plain.items():
+        for key in {name, *(it.key for it in origins.get(name, ()))}:
+            if not (is_matrix(key, shape) or (len(shape) == 3 and MATRIX.fullmatch(key))):
+                continue
+            yield layer_of(key)
+            if (experts := _experts(key, shape)) is not None:
+                yield experts
+                if scheme.config["quant_method"] == COMPRESSED:
+                    # vLLM looks for each expert's own layers, and puts no prefix of its own into a pattern.
+                    start = found.start() if (found := IN_A_BLOCK.search(experts)) else 0
+                    yield rf"re:.*{re.escape(experts[start:])}\..*"
+
+
+def _experts(name: str, shape: Sequence[int]) -> str | None:
+    """What engines call the module that has this weight, if it is an expert's or a stack of experts'."""
+    if found := re.fullmatch(r"(.*\.experts)\..*", name):
+        return found[1]
+    found = re.fullmatch(r"(.*moe)\.\w+\.weight", name)
+    return f"{found[1]}.experts" if found and len(shape) == 3 else None

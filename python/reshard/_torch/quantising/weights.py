@@ -1,0 +1,154 @@
+"""Which of a rank's tensors are quantised, and what the ranks must know of each other's."""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Mapping
+from typing import Any, NamedTuple
+
+import torch
+
+from reshard import InvalidArgument
+from reshard._torch.peft.adapters import Adapters
+from reshard._torch.ranks.team import Call
+from reshard._torch.tensors import names as _names
+from reshard._torch.tensors.boxes import Box
+from reshard._torch.tensors.dtypes import CASTABLE
+from reshard._torch.tensors.state import Entry, Scan
+
+from .loadable import check_family, joined, names_of_layers, unloadable
+from .scheme import NEVER, Scheme, is_matrix, layer_of
+
+#: A checkpoint leaves out a head that is tied, but its config must still say that the head is plain.
+HEAD = "lm_head"
+
+
+class Totals(NamedTuple):
+    """The matrices of one rank, or of all."""
+
+    #: The shapes of those that have a block which no one box covers. Only their maxima are exchanged.
+    straddled: dict[str, tuple[int, ...]]
+    #: The layers whose matrices stay plain.
+    plain: list[str]
+    quantises: bool
+    #: The shapes of the stacks of experts that are quantised, and their layers.
+    stacks: dict[str, tuple[int, ...]]
+    stacked: list[str]
+    #: The layers that stay plain because some rank has found them `unloadable`.
+    held_back: frozenset[str] = frozenset()
+
+    def config(self, scheme: Scheme) -> dict[str, Any]:
+        """The `quantization_config` of the published model."""
+        return scheme.without({HEAD, *self.plain})
+
+    def for_export(self, scheme: Scheme) -> tuple[dict[str, Any], dict[str, Any]]:
+        """How an export dequantises each stack, and its `quantization_config` if it does."""
+        stacks = {
+            name: {"scales": name + scheme.suffix, "block": scheme.block_of(shape)}
+            for name, shape in sorted(self.stacks.items())
+        }
+        return stacks, scheme.without({HEAD, *self.plain, *self.stacked})
+
+
+def weights_of(
+    scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], held_back: Collection[str]
+) -> tuple[list[str], Totals]:
+    """The names that this rank quantises, and its share of the totals."""
+    if Adapters(scan.live):
+        raise InvalidArgument("quantize needs merge_lora=True for a model that has adapters")
+    matrices = {
+        name: shape
+        for name, entry in entries.items()
+        if is_matrix(name, shape := entry.locals[0].cut.shape)
+        and all(scan.tensors[at].dtype in CASTABLE for at, _ in entry.locals)
+    }
+    chosen, others = scheme.chosen(matrices), _of_other_layers(scan.keyed_by)
+    chosen -= {it for it in chosen if any(scan.key(at) in others for at, _ in entries[it].locals)}
+    chosen = {it for it in chosen if joined(layer_of(it)) not in held_back}
+    names, straddled = [it for it in matrices if it in chosen], {}
+    for name in sorted(names):
+        if name + scheme.suffix in entries:
+            raise InvalidArgument(
+                f"the source has {name + scheme.suffix!r}, which quantize would make itself"
+            )
+        shape = matrices[name]
+        boxes = [
+            _checked(name, box, cut.shape, shape) for _, cut in entries[name].locals for box in cut.boxes
+        ]
+        if not all(_covers_its_blocks(it, shape, scheme.block_of(shape)) for it in boxes):
+            straddled[name] = shape
+    plain = _plain_layers(scheme, scan, entries, chosen)
+    stacks = {name: matrices[name] for name in names if len(matrices[name]) == 3}
+    stacked = sorted(set(names_of_layers(scheme, scan, stacks))) if stacks else []
+    return names, Totals(straddled, plain, bool(names) or scheme.is_served, stacks, stacked)
+
+
+def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chosen: set[str]) -> list[str]:
+    """A loader rounds a weight to FP8, with no scale, unless the config lists its layer."""
+    plain = {
+        name: shape
+        for name, entry in entries.items()
+        if name not in chosen
+        and len(shape := entry.locals[0].cut.shape) > 1
+        and all(scan.tensors[at].dtype in CASTABLE for at, _ in entry.locals)
+    }
+    return sorted(set(names_of_layers(scheme, scan, plain)))
+
+
+def agree_on_totals(
+    call: Call, scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], family: str | None
+) -> Totals:
+    """`family` is the `model_type` in the version's config, if it has one. Its export must then load."""
+    held_back: frozenset[str] = frozenset()
+    # An engine has shown what it loads.
+    if family is not None and not scheme.is_served:
+        call.agree(lambda: check_family(scheme, family, entries))
+        held_back = held_back.union(*call.distinct(lambda: unloadable(scheme, scan, entries)))
+    sent = call.distinct(lambda: weights_of(scheme, scan, entries, held_back)[1])
+    if not any(it.quantises for it in sent):
+        if misfit := min((it for it in held_back if not NEVER.search(it)), default=None):
+            raise InvalidArgument(
+                f"quantize found nothing to quantise, since loaders wouldn't take {misfit!r} or any other "
+                "layer with scales; if the layers' sizes aren't multiples of the block's, use 'fp8-channel'"
+            )
+        raise InvalidArgument(
+            "quantize found nothing to quantise: it takes the f32, bf16 and f16 matrices of linear layers "
+            "and experts, whose names end in 'weight', unless the config leaves them out"
+        )
+    straddled: dict[str, tuple[int, ...]] = {}
+    for name, shape in sorted(item for it in sent for item in it.straddled.items()):
+        if straddled.setdefault(name, shape) != shape:
+            raise InvalidArgument(f"the ranks give tensor {name!r} the shapes {straddled[name]} and {shape}")
+    plain = sorted({layer for it in sent for layer in it.plain})
+    stacks = {name: shape for it in sent for name, shape in it.stacks.items()}
+    stacked = sorted({layer for it in sent for layer in it.stacked})
+    return Totals(straddled, plain, True, stacks, stacked, held_back)
+
+
+def _of_other_layers(module: torch.nn.Module | None) -> set[str]:
+    """The keys of the weights that no linear layer has, such as an embedding's. A dict doesn't tell."""
+    return {
+        f"{_names.key_prefix(path)}weight"
+        for path, layer in (module.named_modules(remove_duplicate=False) if module is not None else ())
+        # FSDP1 may leave only a view of its flat parameter.
+        if ("weight" in layer._parameters or "weight" in vars(layer)) and not _loads_as_linear(layer)
+    }
+
+
+def _loads_as_linear(layer: torch.nn.Module) -> bool:
+    """For bitsandbytes, transformers puts a linear layer in place of a `Conv1D`, and notes the old class."""
+    return any("Linear" in it.__name__ for it in getattr(layer, "source_cls", type(layer)).__mro__)
+
+
+def _checked(name: str, box: Box, declared: tuple[int, ...], shape: tuple[int, ...]) -> Box:
+    axes = zip(box.offset, box.size, shape, strict=False)
+    is_inside = all(0 <= start <= length - size for start, size, length in axes)
+    if not (is_inside and declared == shape and len(box.offset) == len(box.size) == len(shape)):
+        raise InvalidArgument(f"tensor {name!r} has a part of {box.size} at {box.offset}, outside {shape}")
+    return box
+
+
+def _covers_its_blocks(box: Box, shape: tuple[int, ...], block: tuple[int, ...]) -> bool:
+    return all(
+        start % step == 0 and (size % step == 0 or start + size == length)
+        for start, size, length, step in zip(box.offset, box.size, shape, block, strict=True)
+    )

@@ -1,0 +1,1 @@
+"""What a module or a state dict holds on one rank, and how it maps to the core's shards."""
