@@ -8,11 +8,11 @@ use std::{
 use rayon::prelude::*;
 use reshard_base::{Hash, NodeId};
 use reshard_plan::{Layout, Plan, Profile};
-use reshard_proto::{
+use reshard_rosters::Rosters;
+use reshard_transfer::pull::{Owners, Routes};
+use reshard_wire::{
     Located,
-    leader::Rosters,
     message::{Interest, Reading, Roster, RosterKey, Tier},
-    pull::{Owners, Routes},
 };
 
 /// One demand, and how many hosts or lone readers have it.

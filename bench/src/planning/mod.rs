@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use reshard_base::{Error, Result};
 use reshard_kit::proc_bytes;
 use reshard_plan::{ApplyPlan, Declaration, Demand, Layout, Plan, Shard, View};
-use reshard_proto::{Copies, sizing};
+use reshard_wire::{Copies, sizing};
 use serde::Serialize;
 use sites::{Site, SiteReport};
 

@@ -5,7 +5,7 @@ use std::fmt;
 use reshard_base::Result;
 use reshard_kit::HOME_SITE;
 use reshard_plan::{Layout, Profile};
-use reshard_proto::sizing;
+use reshard_wire::sizing;
 use serde::Serialize;
 
 use super::{demands, flag_size};

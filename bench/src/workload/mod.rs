@@ -26,7 +26,7 @@ pub use mesh::Mesh;
 pub use part::{Part, shards};
 use relaunch::{Relaunch, relaunches};
 use reshard_base::{Context, Error, Hash, Result};
-use reshard_proto::Settings;
+use reshard_wire::Settings;
 use serde_json::Value;
 pub use shares::Shares;
 

@@ -2,7 +2,7 @@
 
 use reshard_base::{Context, Result};
 use reshard_kit::HOME_SITE;
-use reshard_proto::Place;
+use reshard_wire::Place;
 
 use super::{file::File, require};
 

@@ -14,7 +14,7 @@ use reshard_base::{Context, Error, ErrorKind, Hash, Result, checksum};
 use reshard_memory::Memory;
 use reshard_objects::{Bucket, Payload};
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_wire::{
     ExtentId, PublishId, VersionInfo,
     message::{ArchiveDescent, ArchiveOrigin, ArchivedPins, ManifestName, PinRecord},
 };

@@ -2,7 +2,7 @@
 
 use reshard_base::{Hash, Result, checksum, decode, encode};
 use reshard_plan::{CHUNK_BYTES, Delta, Summed};
-use reshard_proto::{ExtentId, Seal};
+use reshard_wire::{ExtentId, Seal};
 use serde::{Deserialize, Serialize};
 
 use crate::{FORMAT, damaged};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::BoxFuture;
 use reshard_base::{Error, Result};
 use reshard_objects::{Bucket, Variables};
-use reshard_proto::message::ManifestName;
+use reshard_wire::message::ManifestName;
 use tokio::sync::OnceCell;
 
 use crate::{

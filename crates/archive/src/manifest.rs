@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{Error, ErrorCode, Hash, Result, checksum};
-use reshard_proto::message::ArchiveOrigin;
+use reshard_wire::message::ArchiveOrigin;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
 

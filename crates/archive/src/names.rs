@@ -3,7 +3,7 @@
 use std::fmt;
 
 use reshard_base::Hash;
-use reshard_proto::message::ManifestName;
+use reshard_wire::message::ManifestName;
 
 use crate::Origin;
 

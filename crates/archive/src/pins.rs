@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use reshard_base::{Context, Error, ErrorKind, Result};
-use reshard_proto::message::ArchiveDescent;
+use reshard_wire::message::ArchiveDescent;
 
 use crate::{
     Entry, Listing, Origin, Pins,

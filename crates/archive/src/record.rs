@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reshard_proto::message::{ArchivedPin, PinRecord};
+use reshard_wire::message::{ArchivedPin, PinRecord};
 use serde::{Deserialize, Serialize};
 
 use crate::{

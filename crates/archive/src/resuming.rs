@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{Error, ErrorKind, Hash, Result, encode};
-use reshard_proto::message::{ArchiveDescent, PinRecord};
+use reshard_wire::message::{ArchiveDescent, PinRecord};
 
 use crate::{
     Choice, Entry, Listing, Origin, Pins,

@@ -8,6 +8,8 @@ mod creator;
 mod error;
 mod hash;
 mod id;
+pub mod metered;
+pub mod multimap;
 #[cfg(feature = "pretend")]
 pub mod pretend;
 mod release;

@@ -3,7 +3,7 @@
 use reshard_base::Result;
 use reshard_client::{ArchiveOptions, Selector, Store};
 use reshard_net::Role;
-use reshard_proto::Durability;
+use reshard_wire::Durability;
 use serde_json::json;
 
 use crate::{

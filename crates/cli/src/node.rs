@@ -230,7 +230,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         listen: given.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.into()),
         advertise: given.advertise.or(file.advertise),
         host_id: given.host_id.or(file.host_id),
-        place: reshard_proto::Place::new(
+        place: reshard_wire::Place::new(
             given.site.or(file.site).as_deref(),
             given.rack.or(file.rack).as_deref(),
         )?,

@@ -2,7 +2,7 @@
 
 use reshard_base::Result;
 use reshard_net::Role;
-use reshard_proto::PublishId;
+use reshard_wire::PublishId;
 use serde_json::json;
 
 use crate::{client::Client, inspect::find_model, output};

@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use reshard_base::{Result, Scope};
-use reshard_proto::Quota;
+use reshard_wire::Quota;
 use serde_json::json;
 
 use crate::{client::Client, output};

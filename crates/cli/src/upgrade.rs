@@ -1,7 +1,7 @@
 //! `reshard upgrade`.
 
 use reshard_base::{Release, Result};
-use reshard_proto::UpgradeStatus;
+use reshard_wire::UpgradeStatus;
 use serde_json::{Value, json};
 
 use crate::{client::Client, output};

@@ -18,9 +18,9 @@ use reshard_base::{Hash, NodeId, Result, wire::decode};
 use reshard_client::{DType, Durability, ErrorKind::*, PublishOptions, Selector, Shard};
 use reshard_net::{Address, Lane, MAX_FRAME_BYTES, Url};
 use reshard_plan::{Gather, MAX_EXTENT_BYTES};
-use reshard_proto::{
+use reshard_wire::{
     ExtentId, HoldId, PublishId, Seal,
-    catalog::Change,
+    change::Change,
     limits::{MAX_META_BYTES, MAX_NAME_BYTES, MAX_WORLD_SIZE},
     message::{
         Ask, CatalogRequest, Closing, DataRequest, DataResponse, Form, Goal, Order, ParcelName, Receipt, Tier,
@@ -110,7 +110,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
             publish,
             extents: vec![],
             durability,
-            occasion: reshard_proto::message::Occasion::Revert,
+            occasion: reshard_wire::message::Occasion::Revert,
         },
         DataRequest::ReadExtent { id, digest: extent.digest },
         DataRequest::Survey { id, digest: extent.digest },
@@ -118,7 +118,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         DataRequest::ReadChunk { seal: Seal::of(id, b"x"), chunk: 0 },
         DataRequest::Repair {
             store: holder,
-            order: reshard_proto::salvage::RepairOrder {
+            order: reshard_wire::salvage::RepairOrder {
                 archived: None,
                 insists: false,
                 lacks_only_deltas: false,

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use reshard_base::{Error, ErrorCode, ErrorKind, Result};
-use reshard_proto::{
+use reshard_session::expect;
+use reshard_wire::{
     ArchiveSettings, ArchiveState, ArchiveStatus, Durability, Selector, Settings,
-    catalog::{ArchiveChange, Change},
+    change::{ArchiveChange, Change},
     message::{CatalogRequest, CatalogResponse},
 };
-use reshard_session::expect;
 
 use crate::{FOREVER, Store};
 

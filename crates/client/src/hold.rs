@@ -13,8 +13,8 @@ use std::{
 use reshard_base::{Error, ErrorKind, Hash, Result};
 use reshard_memory::Pool;
 use reshard_plan::{ApplyPlan, DType, Demand, Destinations, Layout, Shard, View};
-use reshard_proto::{HoldId, Selector, Tenure, VersionInfo, message::Resolved};
 use reshard_stager::{Loan, Need};
+use reshard_wire::{HoldId, Selector, Tenure, VersionInfo, message::Resolved};
 use tokio::sync::OnceCell;
 
 use crate::{

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use reshard_base::Result;
-use reshard_proto::{
-    catalog::Change,
+use reshard_session::expect;
+use reshard_wire::{
+    change::Change,
     message::{CatalogRequest, CatalogResponse},
 };
-use reshard_session::expect;
 
 use crate::Store;
 

@@ -7,8 +7,8 @@ use reshard_base::{
     timing::{HOLD_RENEWAL, NODE_PATIENCE},
 };
 use reshard_net::{Address, Connection, Lane};
-use reshard_proto::{HoldId, Selector, Tenure, message::DataRequest};
 use reshard_session::{Lease, Renewal, Session, exchange};
+use reshard_wire::{HoldId, Selector, Tenure, message::DataRequest};
 use tokio::{sync::watch, time::sleep};
 
 use crate::local::{LOOK_FOR_NODE_EVERY, NodeHold};

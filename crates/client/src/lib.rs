@@ -53,13 +53,13 @@ pub use reshard_base::{Error, ErrorCode, ErrorKind, NodeId, Result};
 pub use reshard_memory::Sharing;
 pub use reshard_net::{Address, Traffic, Url};
 pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources, Sum, TensorInfo, View};
-pub use reshard_proto::{
+pub use reshard_wire::{
     Among, ArchiveSettings, ArchiveState, ArchiveStatus, ClusterStatus, Durability, Fleet, Footprint,
     GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats, NodeStatus, PublishOptions,
     Quota, ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus, Usage,
     VersionInfo, VersionState, VoterStatus,
 };
-pub use reshard_proto::{launch::LaunchId, limits::check_pin};
+pub use reshard_wire::{launch::LaunchId, limits::check_pin};
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{
     Commit, Compared, Comparer, DeviceSnapshot, DeviceSource, ExtentSource, HostMemory, Inlet, LaunchState,

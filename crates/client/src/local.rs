@@ -13,12 +13,12 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, checksum, timing::NODE_PATIENCE};
 use reshard_net::{Address, Connection, Lane, SocketFd};
-use reshard_proto::{
+use reshard_session::expect;
+use reshard_session::{Mark, Session};
+use reshard_wire::{
     HoldId, NodeStats, Selector, Tenure, VersionInfo,
     message::{DataRequest, DataResponse, Patch, Shapes, Waiter},
 };
-use reshard_session::expect;
-use reshard_session::{Mark, Session};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -173,7 +173,7 @@ impl LocalNode {
     }
 
     /// The keepers of a model at the node's site. The session learns its place with them.
-    pub async fn keepers(&self, model: &str) -> Option<reshard_proto::message::Keepers> {
+    pub async fn keepers(&self, model: &str) -> Option<reshard_wire::message::Keepers> {
         let mut connection = self.connect().await.ok()?;
         let answer =
             self.exchange(&mut connection, &DataRequest::Keepers { model: model.into() }).await.ok()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind};
-use reshard_proto::Selector;
+use reshard_wire::Selector;
 
 use crate::{Held, Store};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use reshard_base::{Error, ErrorCode, ErrorKind, FeatureLevel, Result};
 use reshard_net::Role;
-use reshard_proto::{Selector, catalog::Change, message::CatalogRequest};
 use reshard_session::Lease;
+use reshard_wire::{Selector, change::Change, message::CatalogRequest};
 
 use crate::{FOREVER, Store};
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use reshard_base::{Result, Scope};
-use reshard_proto::{
+use reshard_session::expect;
+use reshard_wire::{
     Quota,
-    catalog::Change,
+    change::Change,
     message::{CatalogRequest, CatalogResponse},
 };
-use reshard_session::expect;
 
 use crate::Store;
 

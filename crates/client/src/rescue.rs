@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
 use reshard_base::{Result, timing::FAR_PATIENCE};
-use reshard_proto::{
+use reshard_session::{Lease, exchange, expect};
+use reshard_stager::Survivors;
+use reshard_wire::{
     PublishOptions, Selector,
     message::{DataRequest, DataResponse, Keepers},
 };
-use reshard_session::{Lease, exchange, expect};
-use reshard_stager::Survivors;
 
 use crate::{ExtentSource, Store};
 

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use reshard_base::Result;
 use reshard_net::Role;
-use reshard_proto::{
+use reshard_session::{Lease, expect, unexpected_answer};
+use reshard_wire::{
     PublishId, Selector,
-    catalog::{Change, RequestId},
+    change::{Change, RequestId},
     message::{CatalogRequest, CatalogResponse},
 };
-use reshard_session::{Lease, expect, unexpected_answer};
 use tokio::time::Instant;
 
 use crate::Store;

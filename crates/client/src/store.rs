@@ -14,16 +14,16 @@ use reshard_base::{
 use reshard_memory::{Budget, Pool};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role, Traffic, Url};
 use reshard_plan::{Layout, Shard};
-use reshard_proto::{
-    ClusterStatus, Durability, FeatureLevel, Manifest, ModelSummary, NodeStats, Selector, Settings,
-    SyncReport, Tenure, VersionInfo,
-    catalog::Change,
-    launch::LaunchId,
-    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse, SaveQuery},
-};
 use reshard_session::expect;
 use reshard_session::{Environment, Session};
 use reshard_stager::Stagings;
+use reshard_wire::{
+    ClusterStatus, Durability, FeatureLevel, Manifest, ModelSummary, NodeStats, Selector, Settings,
+    SyncReport, Tenure, VersionInfo,
+    change::Change,
+    launch::LaunchId,
+    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse, SaveQuery},
+};
 
 use crate::{
     Held, HostMemory, ListingOptions, RankLayout, Reader, Tensor, Writer, WriterMemory, WriterOptions,

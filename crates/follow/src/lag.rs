@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use reshard_proto::message::History;
+use reshard_wire::message::History;
 
 /// How many of the versions that a replica has missed are counted.
 pub const MAX_COUNTED: usize = 4096;

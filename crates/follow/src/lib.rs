@@ -23,7 +23,7 @@ use std::{
 pub use proof::{Admission, admit, proof};
 use reshard_base::{Error, Result};
 use reshard_client::{Selector, Store};
-use reshard_proto::limits::{check_name, check_pin};
+use reshard_wire::limits::{check_name, check_pin};
 pub use state::{Status, Update};
 pub use token::engine_token;
 use tokio::{

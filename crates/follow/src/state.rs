@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshard_base::timing::{ENGINE_PATIENCE, TURN_LEASE, WITHDRAWN_SERVES, WITHDRAWN_SERVES_AT_MOST};
-use reshard_proto::message::{History, ReplicaProgress, RolloutOrder};
+use reshard_wire::message::{History, ReplicaProgress, RolloutOrder};
 use serde::Serialize;
 use tokio::time::Instant;
 

@@ -7,7 +7,7 @@ use reshard_base::{
     timing::{FOLLOWER_REPORTS_EVERY, PEER_PATIENCE},
 };
 use reshard_client::Store;
-use reshard_proto::message::{FollowerReport, ReplicaProgress, RolloutOrder};
+use reshard_wire::message::{FollowerReport, ReplicaProgress, RolloutOrder};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Follower, state::State};

@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, FeatureLevel, FeatureLevels, Introduction, Result};
 use reshard_net::Connection;
-use reshard_proto::{
+use reshard_wire::{
     ClientRelease,
     message::{CatalogRequest, DataRequest},
 };

@@ -7,12 +7,12 @@ use reshard_base::{
     timing::{NODE_PATIENCE, PEER_PATIENCE},
 };
 use reshard_net::Connection;
-use reshard_proto::message::{CatalogRequest, DataRequest, DataResponse, Subject, Tier};
 use reshard_session::{
     Recent,
     serve::{Failure, Served, reply, working},
 };
 use reshard_store::{Offer, Store};
+use reshard_wire::message::{CatalogRequest, DataRequest, DataResponse, Subject, Tier};
 
 use crate::{Node, needs::Needs, readers};
 

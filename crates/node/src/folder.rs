@@ -30,8 +30,8 @@ use parking_lot::Mutex;
 use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
 use reshard_net::{FolderLock, OpenDir, create_dir, shown};
-use reshard_proto::catalog::Warrants;
 use reshard_raft::{LogState, LogSummary};
+use reshard_wire::change::Warrants;
 pub(crate) use watch::LogFiles;
 
 /// A node that has just been killed keeps its lock until its last thread has exited.

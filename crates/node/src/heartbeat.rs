@@ -17,11 +17,11 @@ use reshard_base::{
     Error, ErrorKind, NodeId, Release, Result,
     timing::{HEARTBEAT, NODE_READY_FOR},
 };
-use reshard_proto::{
+use reshard_session::expect;
+use reshard_wire::{
     Condition, DiskTrouble, Generation, Standing,
     message::{CatalogRequest, CatalogResponse, ClientList, Heartbeat},
 };
-use reshard_session::expect;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;

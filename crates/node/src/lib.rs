@@ -43,12 +43,12 @@ pub use recovery::{Restoration, force_majority};
 use reshard_base::{Context, Error, NodeId, Result};
 use reshard_memory::Budget;
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
-use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
 pub use reshard_raft::{LogSummary, MAX_MEMBERS as MAX_VOTERS};
 use reshard_raft::{Voter, VoterConfig};
 use reshard_session::Session;
 use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
+use reshard_wire::{NodeStats, Peer, Usage, limits::check_name};
 use server::Lanes;
 use socket::LocalSocket;
 pub use socket::spare_socket;
@@ -80,7 +80,7 @@ pub struct NodeConfig {
     /// Its failure domain. The default names the running kernel.
     pub host_id: Option<String>,
     /// Its site and rack.
-    pub place: reshard_proto::Place,
+    pub place: reshard_wire::Place,
     /// The Unix socket for this host's clients. The default is where they look.
     pub socket: Option<PathBuf>,
     /// The socket's permissions, for clients that run as other users. The default is `0o600`.
@@ -291,7 +291,7 @@ fn host_id(config: &NodeConfig) -> Result<String> {
 struct Node {
     peer: Peer,
     host: String,
-    place: reshard_proto::Place,
+    place: reshard_wire::Place,
     session: Arc<Session>,
     stager: Stager,
     store: Option<Arc<Store>>,

@@ -4,9 +4,9 @@
 
 use reshard_base::Result;
 use reshard_net::{Access, Role};
-use reshard_proto::{
+use reshard_wire::{
     Condition,
-    catalog::Change,
+    change::Change,
     message::{CatalogRequest, DataRequest, Heartbeat, Subject},
 };
 

@@ -6,11 +6,11 @@ use futures::{FutureExt, future::OptionFuture};
 use reshard_base::Result;
 use reshard_memory::Budget;
 use reshard_net::Connection;
-use reshard_proto::Peer;
 pub use reshard_raft::{Leadership, VoterInfo};
 use reshard_session::Session;
 use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
+use reshard_wire::Peer;
 
 pub use crate::catalog::Consensus;
 use crate::{Node, catalog::CatalogServer, folder::Folder, heartbeat, server};
@@ -22,7 +22,7 @@ pub struct Parts {
     /// Its failure domain.
     pub host: String,
     /// Its site and rack.
-    pub place: reshard_proto::Place,
+    pub place: reshard_wire::Place,
     /// Its way to the cluster.
     pub session: Arc<Session>,
     /// The memory of its stager.
@@ -92,7 +92,7 @@ pub struct Embedded(Arc<Node>);
 
 impl Embedded {
     /// Its counters.
-    pub fn stats(&self) -> reshard_proto::NodeStats {
+    pub fn stats(&self) -> reshard_wire::NodeStats {
         self.0.stats()
     }
 

@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use reshard_base::{Error, ErrorCode, timing::READER_SILENT_AFTER};
 use reshard_net::Connection;
-use reshard_proto::message::{DataRequest, DataResponse, ReaderReport};
 use reshard_session::{
     Heard,
     serve::{Failure, Served, reply},
 };
+use reshard_wire::message::{DataRequest, DataResponse, ReaderReport};
 use tokio::time::sleep;
 
 use crate::Node;

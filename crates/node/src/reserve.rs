@@ -3,11 +3,11 @@
 
 use reshard_base::{Error, Result, timing::PATIENCE};
 use reshard_net::{Connection, Lane, MAX_CONNECTIONS, Role, share_of_files};
-use reshard_proto::{
+use reshard_session::{CatalogCall, CatalogReply};
+use reshard_wire::{
     limits::MAX_WORLD_SIZE,
     message::{DataRequest, DataResponse},
 };
-use reshard_session::{CatalogCall, CatalogReply};
 
 /// The share of the descriptors up to which the host's own clients are served. They can do without their node.
 const FOR_LOCAL_CLIENTS: f64 = 5.0 / 8.0;

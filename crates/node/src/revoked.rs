@@ -11,8 +11,8 @@ use std::{
 
 use reshard_base::{Context, Result};
 use reshard_net::{Access, Endpoint};
-use reshard_proto::catalog::Warrants;
 use reshard_session::Session;
+use reshard_wire::change::Warrants;
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},

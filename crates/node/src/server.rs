@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, Result};
 use reshard_net::{Connection, Greeted, Lane, Listener};
-use reshard_proto::message::CatalogResponse;
 use reshard_session::{CatalogCall, CatalogReply};
+use reshard_wire::message::CatalogResponse;
 use tokio::runtime::Handle;
 
 use crate::{Node, catalog::CurrentVoter, crowd::Crowd, data, reserve, waiting};

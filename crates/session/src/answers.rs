@@ -16,7 +16,7 @@ use reshard_base::{
     wire::{decode, encode},
 };
 use reshard_net::Address;
-use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use reshard_wire::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use tokio::time::timeout;
 
 use crate::Session;

@@ -15,7 +15,7 @@ use reshard_base::{
     timing::{ATTEND_PATIENCE, CLIENTS_RECONNECT_WITHIN, KEEPALIVE, PATIENCE},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
-use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use reshard_wire::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -479,7 +479,7 @@ impl Session {
     /// It also learns this client's place: from `$RESHARD_SITE`, or else from that node once it answers.
     pub fn follow_voters(self: &Arc<Self>, node: Option<Address>) {
         if let Some(site) = self.environment.variable("RESHARD_SITE") {
-            self.set_place(reshard_proto::Place { site: Some(site.into()), rack: None });
+            self.set_place(reshard_wire::Place { site: Some(site.into()), rack: None });
         }
         self.environment.spawn(follow_voters(Arc::downgrade(self), node));
     }

@@ -24,7 +24,7 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use reshard_base::{Error, Result};
-use reshard_proto::HoldId;
+use reshard_wire::HoldId;
 
 /// How long a renewal waits for the folder, whose disk may hang, before it goes by its last survey.
 pub(crate) const SURVEY_WITHIN: Duration = Duration::from_secs(1);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use reshard_proto::PublishId;
+use reshard_wire::PublishId;
 
 /// How many publishes are counted apart.
 const PUBLISHES_KEPT: usize = 64;

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use reshard_base::{Error, ErrorCode, FeatureLevel, Result, Sighting, Stamp, wire::encode};
 use reshard_net::{Endpoint, Voucher};
-use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest};
+use reshard_wire::message::{CatalogRequest, CatalogResponse, DataRequest};
 use serde::{Deserialize, Serialize};
 
 /// A call to a voter.

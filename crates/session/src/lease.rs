@@ -20,7 +20,7 @@ use reshard_base::{
     timing::{HOLD_LEASE, HOLD_OVERDUE_AFTER, HOLD_RENEWAL, PATIENCE, RENEWAL_ROUND},
 };
 use reshard_net::Connection;
-use reshard_proto::{
+use reshard_wire::{
     HoldId, HolderId, Selector, Tenure, VersionInfo,
     message::{CatalogRequest, CatalogResponse, Resolved},
 };

@@ -45,7 +45,7 @@ pub use reporter::Heard;
 use reshard_base::{Error, Hash, Result, timing::PATIENCE};
 use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_wire::{
     Place,
     message::{CatalogRequest, CatalogResponse, Crossing, DataRequest, DataResponse},
 };

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{Error, Result};
-use reshard_proto::{
+use reshard_wire::{
     Selector, VersionInfo,
-    catalog::{BAND, GROUPS_PER_ERA},
+    limits::{BAND, GROUPS_PER_ERA},
     message::{CatalogRequest, CatalogResponse},
 };
 

@@ -4,8 +4,8 @@
 //! made younger here, whenever that is known to be safe. It keeps its number, so its attempts still exclude each other.
 
 use reshard_base::{Error, ErrorCode, ErrorKind, Result, timing::HEARTBEAT};
-use reshard_proto::{
-    catalog::RequestId,
+use reshard_wire::{
+    change::RequestId,
     message::{CatalogRequest, CatalogResponse},
 };
 use tokio::time::sleep;

@@ -9,7 +9,7 @@ use reshard_base::{
     timing::{MAX_FLEET_SPREAD, MAX_HEARTBEAT_GAP},
     wire::decode,
 };
-use reshard_proto::message::CatalogRequest;
+use reshard_wire::message::CatalogRequest;
 
 const SPREAD_PER_NODE: Duration = Duration::from_millis(2);
 

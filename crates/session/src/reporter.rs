@@ -12,7 +12,7 @@ use reshard_base::{
     timing::{READER_FORGOTTEN_AFTER, READER_REPORTS_EVERY},
 };
 use reshard_net::Connection;
-use reshard_proto::message::{CatalogRequest, CatalogResponse, ReaderReport, Report, Roll};
+use reshard_wire::message::{CatalogRequest, CatalogResponse, ReaderReport, Report, Roll};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use parking_lot::Mutex;
 use reshard_base::Era;
 use reshard_net::Role;
-use reshard_proto::{
-    catalog::Warrants,
+use reshard_wire::{
+    change::Warrants,
     message::{CatalogRequest, CatalogResponse},
 };
 use tokio::sync::watch;

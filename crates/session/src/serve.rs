@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_net::Connection;
-use reshard_proto::message::DataResponse;
+use reshard_wire::message::DataResponse;
 
 /// How an exchange failed.
 pub enum Failure {

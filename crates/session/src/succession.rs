@@ -10,7 +10,7 @@ use reshard_base::{
     timing::{KEEPALIVE, PATIENCE, QUIET_SHARE_OF_PATIENCE},
 };
 use reshard_net::{Address, Lane};
-use reshard_proto::message::CatalogResponse;
+use reshard_wire::message::CatalogResponse;
 use tokio::time::sleep;
 
 use crate::{CatalogCall, Errand, Session, call_voter, catalog::probe};

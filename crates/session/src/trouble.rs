@@ -18,7 +18,7 @@ pub enum Effort {
     /// Having the leader grant a call.
     Call,
     /// Pulling this publish.
-    Pull(reshard_proto::PublishId),
+    Pull(reshard_wire::PublishId),
     /// Storing the extent with this index.
     Put(u32),
     /// Archiving a version.

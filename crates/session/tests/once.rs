@@ -2,12 +2,12 @@
 
 use reshard_base::{ErrorKind, Result};
 use reshard_net::{Address, Endpoint, Url};
-use reshard_proto::{
+use reshard_session::{CatalogCall, CatalogReply, Errand, Session};
+use reshard_wire::{
     Selector,
-    catalog::forgotten_request,
+    change::forgotten_request,
     message::{CatalogRequest, CatalogResponse},
 };
-use reshard_session::{CatalogCall, CatalogReply, Errand, Session};
 
 /// Makes one call to a voter that gives these answers, and whose count of changes grows by 100 with each.
 /// It gives the outcome, and the `after` of each attempt.

@@ -3,8 +3,8 @@
 use reshard_base::{Hash, Result, wire};
 use reshard_golden::Golden;
 use reshard_plan::{DType, Declaration, Demand, Layout, Plan, Profile, Shard};
-use reshard_proto::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse, Fingerprint};
 use reshard_session::{CatalogCall, CatalogReply};
+use reshard_wire::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse, Fingerprint};
 
 #[test]
 fn golden_messages_are_still_read() {

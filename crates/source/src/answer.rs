@@ -5,8 +5,8 @@ use std::{collections::VecDeque, pin::pin};
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::{ErrorKind, Result};
 use reshard_net::Connection;
-use reshard_proto::message::{Head, Order};
 use reshard_session::serve::{Served, working};
+use reshard_wire::message::{Head, Order};
 
 use crate::{Outlet, Parcel};
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_net::{BLOCK_BYTES, BlockEncoder};
-use reshard_proto::message::{Crossing, Head};
 use reshard_session::Environment;
+use reshard_wire::message::{Crossing, Head};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Parcel;

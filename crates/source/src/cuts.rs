@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result};
 use reshard_plan::{Cutter, Delta, Stencil};
-use reshard_proto::{
+use reshard_wire::{
     Seal,
     message::{Head, Hop, Patch},
 };

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Deref, sync::Arc};
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, encode};
 use reshard_plan::Stencil;
-use reshard_proto::message::{Fingerprint, ParcelName, Patch};
+use reshard_wire::message::{Fingerprint, ParcelName, Patch};
 use tokio::sync::OnceCell;
 
 use crate::{Parcel, Workshop};
@@ -32,7 +32,7 @@ impl Workshop {
     /// them, and hashes it before it calls `check`. The caller has checked the stencils.
     pub async fn fingerprints<E: Deref<Target = [u8]> + Send + 'static>(
         &self,
-        state: reshard_proto::chain::State,
+        state: reshard_wire::chain::State,
         extent: impl Future<Output = Result<E>>,
         check: impl FnOnce(&E) -> Result<()> + Send + 'static,
         name: ParcelName,

@@ -9,7 +9,7 @@ use std::{
 
 use reshard_base::{Hash, timing::NOTICE_LASTS};
 use reshard_plan::Stencil;
-use reshard_proto::message::{Goal, Notice};
+use reshard_wire::message::{Goal, Notice};
 use tokio::time::Instant;
 
 /// The stencils that are cut on notice take at most this many times their extent, which bounds the work that hosts

@@ -12,8 +12,8 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::Error;
 use reshard_net::Connection;
-use reshard_proto::message::{DataResponse, Head};
 use reshard_session::serve::{Failure, Served, working};
+use reshard_wire::message::{DataResponse, Head};
 use tokio::time::{Instant, timeout};
 
 use crate::{Parcel, turns::Turns};

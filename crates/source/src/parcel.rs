@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use reshard_base::Result;
 use reshard_plan::Stencil;
-use reshard_proto::{
+use reshard_wire::{
     PublishId,
     message::{Head, ParcelName, Patch, PatchesHead},
 };

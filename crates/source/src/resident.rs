@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use reshard_memory::Buffer;
 use reshard_plan::{CHUNK_BYTES, MAX_PARCEL_BYTES};
-use reshard_proto::Seal;
 use reshard_session::Environment;
+use reshard_wire::Seal;
 
 /// An extent's bytes with their seal. Its clones share both.
 #[derive(Clone)]

@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Result, timing::CUTS_LAST};
 use reshard_memory::{Budget, Buffer, Pool};
 use reshard_plan::{Cutter, Gather, Stencil};
-use reshard_proto::message::{Goal, Head, MAX_STENCIL_BYTES, Notice, ParcelName, Patch};
 use reshard_session::Environment;
+use reshard_wire::message::{Goal, Head, MAX_STENCIL_BYTES, Notice, ParcelName, Patch};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::Instant,

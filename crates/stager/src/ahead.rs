@@ -5,11 +5,11 @@ use std::sync::{Arc, Weak};
 
 use reshard_base::{ErrorKind, Result};
 use reshard_plan::{Demand, Layout};
-use reshard_proto::{
+use reshard_session::{Lease, expect};
+use reshard_wire::{
     Manifest, PublishId, Selector,
     message::{Announcement, Basis, CatalogRequest, CatalogResponse, Cursor, Waiter},
 };
-use reshard_session::{Lease, expect};
 
 use super::{
     Need, Stagings, Want,

@@ -10,7 +10,7 @@ use std::{
 
 use reshard_base::Hash;
 use reshard_plan::{Plan, chunk_checksum};
-use reshard_proto::message::ParcelName;
+use reshard_wire::message::ParcelName;
 
 const PAGE_BYTES: usize = 32 << 10;
 

@@ -8,12 +8,12 @@ use reshard_base::{
     timing::{NOTICE_RENEWAL, PATIENCE},
 };
 use reshard_plan::{Demand, Layout};
-use reshard_proto::{
+use reshard_session::{Session, exchange};
+use reshard_transfer::pull::Routes;
+use reshard_wire::{
     Manifest,
     message::{DataRequest, Notice},
-    pull::Routes,
 };
-use reshard_session::{Session, exchange};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{

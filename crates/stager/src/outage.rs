@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reshard_proto::{ClusterStatus, Located};
+use reshard_wire::{ClusterStatus, Located};
 use tokio::{sync::Notify, time::Instant};
 
 /// How long the leader's word counts. A store may be back at any time.

@@ -5,11 +5,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use reshard_base::{Hash, encode};
 use reshard_plan::Layout;
-use reshard_proto::{
-    message::{PullTime, Roster},
-    pull::{Hindsight, Owners, Routes},
-};
 use reshard_session::{Environment, Recent};
+use reshard_transfer::pull::{Hindsight, Owners, Routes};
+use reshard_wire::message::{PullTime, Roster};
 use tokio::sync::watch;
 
 use crate::{depot::Depot, keep::Keep};

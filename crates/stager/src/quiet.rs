@@ -10,8 +10,8 @@ use reshard_base::{
     timing::{FAR_PATIENCE, FAR_STORE_QUIET_AFTER},
 };
 use reshard_net::{Address, Connection};
-use reshard_proto::message::{DataRequest, DataResponse};
 use reshard_session::Session;
+use reshard_wire::message::{DataRequest, DataResponse};
 
 /// One request's waits. Each gives `None` if the store is quiet and the rival answers, and the connection is then useless.
 #[derive(Clone, Copy)]

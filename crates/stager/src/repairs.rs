@@ -3,12 +3,12 @@
 use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use reshard_base::{Error, Result, timing::UNREADABLE_AFTER};
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_transfer::pull::LossCheck;
+use reshard_wire::{
     ExtentId, HoldId, Selector,
     message::{CatalogRequest, CatalogResponse, Resolved},
-    pull::LossCheck,
 };
-use reshard_session::Session;
 
 use crate::{outage::Outage, pull::Pull};
 

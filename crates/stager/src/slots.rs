@@ -10,11 +10,11 @@ use reshard_base::{Checksum, Error, Hash, Result};
 use reshard_memory::Buffer;
 use reshard_net::Connection;
 use reshard_plan::{Gather, Parcel, Plan, copy_past_cache};
-use reshard_proto::{
+use reshard_session::{Environment, expect};
+use reshard_wire::{
     Located, PublishId,
     message::{Form, Head, ParcelName, Tier},
 };
-use reshard_session::{Environment, expect};
 
 use crate::{pull::Sink, spill::SpillFile, spilled::Record};
 

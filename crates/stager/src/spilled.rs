@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, checksum};
 use reshard_plan::{MAX_PARCEL_BYTES, Plan, Seams, Sorting};
-use reshard_proto::message::ParcelName;
+use reshard_wire::message::ParcelName;
 
 use crate::spill::SpillFile;
 

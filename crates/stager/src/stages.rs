@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_memory::Pool;
 use reshard_plan::{Demand, Layout, Plan, Seams};
-use reshard_proto::{Manifest, PublishId, message::Goal};
 use reshard_session::{Recent, Session};
+use reshard_wire::{Manifest, PublishId, message::Goal};
 use tokio::sync::{Notify, watch};
 
 use super::{

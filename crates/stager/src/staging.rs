@@ -11,12 +11,12 @@ use std::{
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Buffer;
 use reshard_plan::{Demand, Plan, Seams};
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_source::Parcel;
+use reshard_wire::{
     HoldId, Located, Manifest, PublishId, Selector,
     message::{Head, ParcelName, Resolved},
 };
-use reshard_session::Session;
-use reshard_source::Parcel;
 
 use crate::{
     Tally,

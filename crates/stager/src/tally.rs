@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_proto::{MAX_SOURCES, SourceKey, SourceShare, StagingReport, StagingState};
+use reshard_wire::{MAX_SOURCES, SourceKey, SourceShare, StagingReport, StagingState};
 use tokio::time::Instant;
 
 use super::Staging;

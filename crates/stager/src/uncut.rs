@@ -7,8 +7,8 @@ use reshard_base::{Error, Result};
 use reshard_memory::Pool;
 use reshard_net::Connection;
 use reshard_plan::{CHUNK_BYTES, Layout};
-use reshard_proto::{Located, Seal, message::Hop};
 use reshard_source::Resident;
+use reshard_wire::{Located, Seal, message::Hop};
 
 /// The bytes that follow these hops, unless they are too many for their extent.
 pub(crate) fn bytes_of_deltas(hops: &[Hop], extent_len: u64) -> Result<u64> {
@@ -66,7 +66,7 @@ mod tests {
     use reshard_memory::Budget;
     use reshard_net::{Address, Endpoint, Lane, Url};
     use reshard_plan::{DType, Declaration, Shard};
-    use reshard_proto::ExtentId;
+    use reshard_wire::ExtentId;
 
     use super::*;
 

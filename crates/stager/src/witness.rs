@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::timing::FAR_PATIENCE;
 use reshard_net::Address;
-use reshard_proto::{Located, message::DataRequest};
 use reshard_session::Session;
+use reshard_wire::{Located, message::DataRequest};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep},

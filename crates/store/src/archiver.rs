@@ -11,12 +11,12 @@ use reshard_archive::{Archive, Archived, Contents, Header};
 use reshard_base::{Error, ErrorKind, Hash, Result};
 use reshard_memory::{Budget, Buffer, Memory, Pool};
 use reshard_plan::{Lanes, Summed};
-use reshard_proto::{
+use reshard_session::{Recent, Session};
+use reshard_source::Resident;
+use reshard_wire::{
     chain::State,
     message::{ArchiveOrder, ArchivePart, ArchivedExtent, ManifestName, Uploaded},
 };
-use reshard_session::{Recent, Session};
-use reshard_source::Resident;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{

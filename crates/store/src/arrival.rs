@@ -4,7 +4,7 @@ use reshard_base::{Error, ErrorCode, Result, checksum};
 use reshard_memory::Buffer;
 use reshard_net::Connection;
 use reshard_plan::{CHUNK_BYTES, Checksums, Delta};
-use reshard_proto::{Durability, Seal, chain::Link, message::Witness};
+use reshard_wire::{Durability, Seal, chain::Link, message::Witness};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::parity::Tail;
@@ -91,7 +91,7 @@ pub(super) fn check_delta(link: &Link, delta: &[u8]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use reshard_plan::{Lanes, Sum, changes};
-    use reshard_proto::{ExtentId, PublishId, chain::State};
+    use reshard_wire::{ExtentId, PublishId, chain::State};
 
     use super::*;
 

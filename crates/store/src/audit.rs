@@ -5,8 +5,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, checksum};
 use reshard_memory::Budget;
-use reshard_proto::{ExtentId, chain::State};
 use reshard_session::Environment;
+use reshard_wire::{ExtentId, chain::State};
 
 use super::{
     Disk, Store,

@@ -7,8 +7,8 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_plan::{CHUNK_BYTES, Delta};
-use reshard_proto::{Durability, PublishId};
 use reshard_source::Resident;
+use reshard_wire::{Durability, PublishId};
 
 use super::{
     copy::ExtentCopy,
@@ -38,7 +38,7 @@ impl Chain {
         self.deltas.last().unwrap_or(&self.base)
     }
 
-    /// The [`count`](reshard_proto::chain::Link::count) of the next delta.
+    /// The [`count`](reshard_wire::chain::Link::count) of the next delta.
     pub fn next_count(&self, index: &Index) -> u32 {
         let delta = index.delta(self.head().state());
         let last = delta.and_then(|delta| delta.link.as_ref()).map_or(0, |link| link.count);

@@ -14,13 +14,13 @@ use std::{
 use reshard_base::{Hash, checksum};
 use reshard_net::{Endpoint, Url};
 use reshard_plan::{Lanes, changes};
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_wire::{
     Durability, Seal,
     chain::{Link, State},
     message::Occasion,
     salvage::RepairOrder,
 };
-use reshard_session::Session;
 use tempfile::TempDir;
 use tokio::time::sleep;
 

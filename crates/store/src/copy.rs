@@ -13,12 +13,12 @@ use parking_lot::Mutex;
 use reshard_base::{Hash, Result, checksum};
 use reshard_memory::Buffer;
 use reshard_plan::CHUNK_BYTES;
-use reshard_proto::{
+use reshard_source::Resident;
+use reshard_wire::{
     Seal,
     chain::{Link, State},
     salvage::{Outline, Scraps},
 };
-use reshard_source::Resident;
 use tokio::time::Instant;
 
 use super::{

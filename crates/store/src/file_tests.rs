@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::ErrorKind;
-use reshard_proto::{Durability, Seal, chain::State};
+use reshard_wire::{Durability, Seal, chain::State};
 use rustix::io::Errno;
 use tempfile::TempDir;
 use tokio::{

@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use reshard_base::{Error, Result, checksum, decode, encode};
 use reshard_plan::Sum;
-use reshard_proto::{
+use reshard_wire::{
     Seal, SealRecord,
     chain::{Link, LinkRecord},
 };
@@ -154,7 +154,7 @@ impl DeltaFrame {
 #[cfg(test)]
 mod tests {
     use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};
-    use reshard_proto::{ExtentId, PublishId, chain::State};
+    use reshard_wire::{ExtentId, PublishId, chain::State};
 
     use super::*;
 

@@ -17,7 +17,7 @@ use std::{
 pub(super) use ancestry::Anchor;
 use heirlooms::Heirlooms;
 use reshard_base::{Error, Result};
-use reshard_proto::{Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, chain::State};
+use reshard_wire::{Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, chain::State};
 
 use super::{
     chain::Chain,

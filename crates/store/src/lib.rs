@@ -53,8 +53,8 @@ pub use repairer::Repairer;
 use reshard_base::{Context, NodeId, Result};
 use reshard_memory::Budget;
 use reshard_net::OpenDir;
-use reshard_proto::{Discard, DiskTrouble, ExtentId, Generation, Inventory, NodeStats, PublishId, Standing};
 use reshard_session::{Environment, serve::Failure};
+use reshard_wire::{Discard, DiskTrouble, ExtentId, Generation, Inventory, NodeStats, PublishId, Standing};
 pub use server::Server;
 pub use verifier::Verifier;
 
@@ -146,7 +146,7 @@ impl Store {
     }
 
     /// The room that it would have after each round of deletions.
-    pub async fn forecast(&self, deletions: reshard_proto::message::Deletions) -> Result<Vec<u64>> {
+    pub async fn forecast(&self, deletions: reshard_wire::message::Deletions) -> Result<Vec<u64>> {
         self.compactor.blocking(move |compactor| compactor.forecast(&deletions)).await
     }
 

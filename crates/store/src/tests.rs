@@ -3,7 +3,7 @@
 use std::{os::unix::fs::symlink, path::Path, time::Duration};
 
 use reshard_base::ErrorKind;
-use reshard_proto::{Durability, Seal};
+use reshard_wire::{Durability, Seal};
 use tokio::time::sleep;
 
 use super::*;

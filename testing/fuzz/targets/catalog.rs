@@ -8,12 +8,13 @@ use reshard_base::{
     Hash, NodeId,
     wire::{decode, encode},
 };
+use reshard_catalog::{Catalog, Command};
 use reshard_fuzz::{declarations, seed};
+use reshard_leader::{Action, Call, Clock, Event, Leader};
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_wire::{
     Condition, HoldId, Peer, Placed, PublishId, Selector,
-    catalog::{Catalog, Change, Command},
-    leader::{Action, Call, Clock, Event, Leader},
+    change::Change,
     message::{CatalogRequest as Request, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
 };
 use serde::Deserialize;
@@ -54,7 +55,7 @@ fn conversation(group: u64) -> Vec<u8> {
             token,
             host,
             declaration,
-            launch: reshard_proto::launch::LaunchId::draw(|| 1),
+            launch: reshard_wire::launch::LaunchId::draw(|| 1),
             process: token,
             has_opened: false,
             has_heard_of: None,

@@ -8,7 +8,7 @@ use reshard_base::{
 };
 use reshard_fuzz::{LAYOUT, check_plan, demand, seed};
 use reshard_plan::{Plan, Profile};
-use reshard_proto::{
+use reshard_wire::{
     ExtentId, Located, Seal, Selector,
     message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
 };

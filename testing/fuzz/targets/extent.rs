@@ -7,12 +7,12 @@ use std::{fs, sync::LazyLock};
 use reshard_base::checksum;
 use reshard_fuzz::seed;
 use reshard_plan::{Lanes, changes};
-use reshard_proto::{
+use reshard_session::Environment;
+use reshard_store::{Audit, Folder};
+use reshard_wire::{
     ExtentId, PublishId, Seal,
     chain::{Link, State},
 };
-use reshard_session::Environment;
-use reshard_store::{Audit, Folder};
 
 const HEADER_BYTES: usize = 4096;
 const OLD: &[u8] = b"the extent's bytes, as they were";

@@ -7,7 +7,7 @@ use std::{sync::LazyLock, time::Duration};
 use reshard_base::wire::encode;
 use reshard_fuzz::{RUNTIME, URL, seed};
 use reshard_net::{Address, Connection, Endpoint, Lane, Listener};
-use reshard_proto::message::DataRequest;
+use reshard_wire::message::DataRequest;
 
 static FOLDER: LazyLock<tempfile::TempDir> = LazyLock::new(|| tempfile::tempdir().unwrap());
 static SERVER: LazyLock<(Endpoint, Listener)> = LazyLock::new(|| {

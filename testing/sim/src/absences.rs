@@ -6,10 +6,11 @@ use reshard_base::{
     NodeId,
     timing::{HOLDER_LATE_AT_LEAST, NODE_DEAD_AFTER, PATIENCE, STORE_LOST_AFTER},
 };
+use reshard_catalog::Version;
 use reshard_client::{
     Commit, Destinations, PublishOptions, Reader, Selector, Sources, Store, Writer, WriterOptions,
 };
-use reshard_proto::{NodeStats, VersionState, catalog::Version};
+use reshard_wire::{NodeStats, VersionState};
 use tokio::time::sleep;
 
 use crate::{

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use reshard_base::NodeId;
-use reshard_proto::{
+use reshard_catalog::Catalog;
+use reshard_session::Session;
+use reshard_wire::{
     ExtentId,
-    catalog::{Catalog, Change},
+    change::Change,
     message::{CatalogRequest, CatalogResponse},
     sizing::Job,
 };
-use reshard_session::Session;
 use tokio::time::sleep;
 
 use crate::{
@@ -74,7 +75,7 @@ pub async fn until_healthy(session: &Session) {
             panic!("the leader gives no status")
         };
         // The simulation's voters keep their seats when they lose their disks, so only stores are judged.
-        let problems = reshard_proto::ClusterStatus { voters: Vec::new(), ..status }.problems();
+        let problems = reshard_wire::ClusterStatus { voters: Vec::new(), ..status }.problems();
         if problems.is_empty() {
             return;
         }

@@ -3,7 +3,7 @@
 use std::{ops::Range, rc::Rc, time::Duration};
 
 use reshard_base::NodeId;
-use reshard_proto::{Durability, PublishId};
+use reshard_wire::{Durability, PublishId};
 use tokio::time::sleep;
 
 use crate::{

@@ -4,10 +4,8 @@
 use std::{collections::VecDeque, future::pending, rc::Rc};
 
 use reshard_base::{Result, decode, encode};
-use reshard_proto::{
-    Time,
-    catalog::{Catalog, Command, Outcome},
-};
+use reshard_catalog::{Catalog, Command, Outcome};
+use reshard_wire::Time;
 use tokio::sync::oneshot;
 
 use crate::{

@@ -4,9 +4,9 @@ use std::{rc::Rc, sync::Arc};
 
 use reshard_memory::Budget;
 use reshard_node::parts::{Embedded, Parts};
-use reshard_proto::{Peer, Place};
 use reshard_session::Session;
 use reshard_store::Store;
+use reshard_wire::{Peer, Place};
 
 use crate::{
     disk::Mounted,

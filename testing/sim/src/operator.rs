@@ -7,12 +7,12 @@ use reshard_base::{
     ErrorKind, Result,
     timing::{HOLD_LEASE, HOLD_RENEWAL},
 };
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_wire::{
     Durability, Selector,
-    catalog::Change,
+    change::Change,
     message::{CatalogRequest, CatalogResponse},
 };
-use reshard_session::Session;
 
 use crate::{
     judge::{self, Question},

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use reshard_client::{
     Commit, Error, FOREVER, LaunchId, PublishOptions, Result, Sources, Writer, WriterOptions,
 };
-use reshard_proto::PublishId;
+use reshard_wire::PublishId;
 use tokio::sync::oneshot;
 
 use crate::{

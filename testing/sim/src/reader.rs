@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use reshard_base::Hash;
 use reshard_client::{Destinations, Error, ErrorKind, FOREVER, Reader, Result, Selector, Store, VersionInfo};
-use reshard_proto::{HoldId, Tenure};
+use reshard_wire::{HoldId, Tenure};
 
 use crate::{
     faults,

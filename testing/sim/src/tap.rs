@@ -3,11 +3,11 @@
 use std::cell::Cell;
 
 use reshard_base::{Result, wire::decode};
-use reshard_proto::{
+use reshard_session::{CatalogCall, Errand};
+use reshard_wire::{
     HoldId, PublishId,
     message::{Ask, CatalogRequest, DataRequest, DataResponse, Tier},
 };
-use reshard_session::{CatalogCall, Errand};
 use tokio::task;
 
 use crate::{

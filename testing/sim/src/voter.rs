@@ -10,11 +10,11 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use reshard_base::{Error, NodeId, Result, Sighting, Stamp};
+use reshard_catalog::{Catalog, Command, Outcome};
+use reshard_leader::{Action, Call, Clock, Event, Leader, SealJob, Ticket};
 use reshard_node::parts::{Consensus, Leadership, VoterInfo};
-use reshard_proto::{
+use reshard_wire::{
     HoldId,
-    catalog::{Catalog, Command, Outcome},
-    leader::{Action, Call, Clock, Event, Leader, SealJob, Ticket},
     message::{CatalogRequest, CatalogResponse},
 };
 use send_wrapper::SendWrapper;

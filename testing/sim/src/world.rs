@@ -12,7 +12,7 @@ use std::{
 use fastrand::Rng;
 use reshard_base::{Checksum, NodeId, encode};
 use reshard_net::Url;
-use reshard_proto::{Place, Time};
+use reshard_wire::{Place, Time};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},

@@ -5,7 +5,7 @@ mod restore;
 
 use reshard_base::Result;
 use reshard_client::{ArchiveOptions, Selector};
-use reshard_proto::ArchiveStatus;
+use reshard_wire::ArchiveStatus;
 use serde_json::json;
 
 pub use self::restore::publish;

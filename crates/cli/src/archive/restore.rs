@@ -6,7 +6,7 @@ use futures::FutureExt;
 use reshard_archive::{Archive, Choice, Contents, Entry, Restore};
 use reshard_base::{Context, Result};
 use reshard_client::{ExtentSource, PublishOptions};
-use reshard_proto::message::ArchiveDescent;
+use reshard_wire::message::ArchiveDescent;
 use serde_json::json;
 
 use crate::{client::Client, output, runtime, safetensors::preflight};

@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, Result};
 use reshard_client::Store;
-use reshard_proto::{ArchiveState, ModelSummary, VersionInfo, message::Subject};
+use reshard_wire::{ArchiveState, ModelSummary, VersionInfo, message::Subject};
 use serde_json::{Value, json};
 
 use super::{footprint_cells, version_json};

@@ -7,7 +7,7 @@ mod status;
 
 pub use ls::{LsArgs, find_model, ls};
 pub use readers::{ReadersArgs, readers};
-use reshard_proto::{Footprint, VersionInfo, percent};
+use reshard_wire::{Footprint, VersionInfo, percent};
 use serde_json::{Value, json};
 pub use show::{ShowArgs, show};
 pub use status::{StatusArgs, once_saved, status};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshard_base::Result;
-use reshard_proto::Fleet;
+use reshard_wire::Fleet;
 use serde_json::{Value, json};
 
 use super::find_model;

@@ -2,7 +2,7 @@
 
 use reshard_base::Result;
 use reshard_client::{Info, Layout, Selector, TensorInfo};
-use reshard_proto::{ClusterStatus, HostReport, SyncReport};
+use reshard_wire::{ClusterStatus, HostReport, SyncReport};
 use serde::Serialize;
 use serde_json::{
     Value, json,

@@ -7,7 +7,7 @@ use std::{
 
 use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_client::Store;
-use reshard_proto::{ClusterStatus, ParkedStatus, UnsavedStatus, limits::MAX_CATALOG_BYTES, list_ranks};
+use reshard_wire::{ClusterStatus, ParkedStatus, UnsavedStatus, limits::MAX_CATALOG_BYTES, list_ranks};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};

@@ -7,7 +7,7 @@ use futures::future::{join, join_all, try_join_all};
 use reshard_archive::{Archive, Entry, Listing, Restore, Resumption};
 use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_client::{ArchiveOptions, Selector, Store};
-use reshard_proto::ClusterStatus;
+use reshard_wire::ClusterStatus;
 use tokio::time::Instant;
 
 use crate::{archive, client::Client, output};

@@ -11,8 +11,8 @@ use std::{
 use reshard_base::{Error, ErrorKind, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
 use reshard_net::Role;
-use reshard_proto::{ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
-use reshard_proto::{GroupPhase, GroupStatus, ModelSummary, VersionState, list_ranks};
+use reshard_wire::{ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
+use reshard_wire::{GroupPhase, GroupStatus, ModelSummary, VersionState, list_ranks};
 
 use crate::output;
 

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use reshard_base::{Error, Result};
 use reshard_client::{ConnectOptions, Store};
 use reshard_net::Role;
-use reshard_proto::ClusterStatus;
+use reshard_wire::ClusterStatus;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 

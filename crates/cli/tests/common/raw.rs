@@ -6,11 +6,11 @@ use reshard_base::{NodeId, Result};
 use reshard_client::{DType, Shard};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Declaration;
-use reshard_proto::{
+use reshard_session::{CatalogCall, Errand, call_voter};
+use reshard_wire::{
     Peer,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse, Heartbeat, Opening},
 };
-use reshard_session::{CatalogCall, Errand, call_voter};
 
 use super::{Cluster, Node, WAIT};
 

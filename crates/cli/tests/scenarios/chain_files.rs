@@ -3,7 +3,7 @@
 use std::{fs, ops::Range, os::unix::fs::FileExt, path::PathBuf};
 
 use reshard_base::{checksum, decode};
-use reshard_proto::{Seal, chain::Link};
+use reshard_wire::{Seal, chain::Link};
 
 use crate::{
     common::{WAIT, tensors::Model},
@@ -78,10 +78,10 @@ impl File {
         let bytes = fs::read(&path).ok()?;
         let (magic, fields) = (bytes.get(8..15)?, bytes.get(16..HEADER_BYTES)?);
         let link = (magic == b"RSHDDLT")
-            .then(|| decode::<reshard_proto::chain::LinkRecord>(fields, "a link").unwrap().into());
+            .then(|| decode::<reshard_wire::chain::LinkRecord>(fields, "a link").unwrap().into());
         (link.is_some() || magic == b"RSHDEXT").then(|| Self {
             path,
-            seal: decode::<reshard_proto::SealRecord>(fields, "a seal").unwrap().into(),
+            seal: decode::<reshard_wire::SealRecord>(fields, "a seal").unwrap().into(),
             link,
         })
     }

@@ -4,8 +4,8 @@ use futures::future::join_all;
 use reshard_base::{Error, wire::encode};
 use reshard_client::Selector;
 use reshard_net::{Address, Endpoint};
-use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse, Resolved};
 use reshard_session::{Lease, Session};
+use reshard_wire::message::{CatalogResponse, DataRequest, DataResponse, Resolved};
 
 use crate::{
     common::{WAIT, free_addresses},

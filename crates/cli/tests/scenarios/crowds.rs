@@ -5,7 +5,7 @@ use std::{future::pending, sync::Arc};
 use futures::future::join_all;
 use reshard_client::{Durability, Result, Selector};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role};
-use reshard_proto::{
+use reshard_wire::{
     ExtentId, PublishId, Seal,
     message::{DataRequest, DataResponse},
 };

@@ -4,11 +4,11 @@ use reshard_base::{Result, Stamp};
 use reshard_client::ErrorKind::Denied;
 use reshard_kit::{Cluster, ClusterSpec, Network};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role};
-use reshard_proto::{
-    catalog::Change,
+use reshard_session::{CatalogCall, Errand, Session, Signed, call_voter};
+use reshard_wire::{
+    change::Change,
     message::{CatalogRequest, CatalogResponse, DataRequest},
 };
-use reshard_session::{CatalogCall, Errand, Session, Signed, call_voter};
 
 use crate::{
     common::{WAIT, assert_error, tensors::publish},

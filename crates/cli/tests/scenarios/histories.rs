@@ -9,8 +9,8 @@ use reshard_client::{
 };
 use reshard_kit::{Process, Source};
 use reshard_net::{Address, Endpoint, Role};
-use reshard_proto::{
-    catalog::BAND,
+use reshard_wire::{
+    limits::BAND,
     message::{DataRequest, DataResponse},
 };
 

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use reshard_net::{Address, Endpoint, Lane};
 use reshard_plan::{DType, Declaration, Shard};
-use reshard_proto::message::{CatalogRequest, CatalogResponse, Opening};
 use reshard_session::{CatalogCall, Errand, Session, call_voter};
+use reshard_wire::message::{CatalogRequest, CatalogResponse, Opening};
 
 use crate::{common::WAIT, rig::*};
 

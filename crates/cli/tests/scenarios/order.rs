@@ -5,7 +5,7 @@ use reshard_client::{ConnectOptions, Selector, Store, VersionInfo};
 use reshard_memory::Memory;
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::{Demand, Plan};
-use reshard_proto::{
+use reshard_wire::{
     HoldId,
     message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
 };

@@ -71,7 +71,7 @@ impl Fleet {
     async fn counted_sync(&mut self) -> Sent {
         let count = async |rig: &Rig| {
             let all = join_all((1..FIRST_READER_HOST + QUARTERS.len()).map(|host| rig.counters(host))).await;
-            let sum = |each: fn(&reshard_proto::NodeStats) -> u64| all.iter().map(each).sum::<u64>();
+            let sum = |each: fn(&reshard_wire::NodeStats) -> u64| all.iter().map(each).sum::<u64>();
             [sum(|it| it.stored_bytes) / 2, sum(|it| it.store_sent_bytes), sum(|it| it.relay_sent_bytes)]
         };
         let before = count(&self.rig).await;

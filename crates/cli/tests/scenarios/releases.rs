@@ -6,8 +6,8 @@ use bytes::Bytes;
 use reshard_base::{ErrorCode, Result, Stamp, wire};
 use reshard_client::Selector;
 use reshard_net::{Address, Endpoint, Lane};
-use reshard_proto::{Place, message::DataResponse};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Signed, call_voter};
+use reshard_wire::{Place, message::DataResponse};
 use serde::Serialize;
 
 use crate::{common::WAIT, rig::*};

@@ -1,7 +1,7 @@
 //! Stores with little room, and stores that have more than their share.
 
 use reshard_client::{Durability, ErrorKind, PublishOptions, Selector};
-use reshard_proto::sizing::Job;
+use reshard_wire::sizing::Job;
 
 use crate::{
     common::{

@@ -18,8 +18,8 @@ use reshard_client::{
 };
 use reshard_net::Endpoint;
 use reshard_plan::ReplicaSums;
-use reshard_proto::Manifest;
 use reshard_session::{Lease, Session};
+use reshard_wire::Manifest;
 
 use crate::{
     common::{

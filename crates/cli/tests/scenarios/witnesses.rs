@@ -5,11 +5,11 @@ use std::{fs, time::Duration};
 use reshard_client::{Store, Writer, WriterOptions};
 use reshard_kit::Process;
 use reshard_net::{Endpoint, Role};
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_wire::{
     Condition, Inventory, Peer, Standing,
     message::{CatalogRequest, Heartbeat},
 };
-use reshard_session::Session;
 
 use crate::{
     common::{

@@ -10,17 +10,17 @@ use reshard_base::{
 use reshard_client::{Durability, ErrorKind::*, Selector, WriterOptions};
 use reshard_net::{Address, Endpoint, Lane, Url};
 use reshard_plan::{Demand, Gather};
-use reshard_proto::{
+use reshard_session::{CatalogCall, Errand, Session, Signed, call_voter};
+use reshard_wire::{
     ExtentId, HoldId, HolderId, Located, NodeStats, PublishId, Seal, Tenure, Usage, WholeRead,
-    catalog::Change,
     chain::{Link, State},
+    change::Change,
     message::{
         self, Ask, Base, CatalogRequest, CatalogResponse, DataRequest, DataResponse, Descent, Form, Goal,
         Heartbeat, Notice, Order, ParcelName, Receipt, RosterKey, Subject, Tier,
     },
     salvage::RepairOrder,
 };
-use reshard_session::{CatalogCall, Errand, Session, Signed, call_voter};
 use serde::Serialize;
 
 use crate::{
@@ -171,7 +171,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Versions { model: model() },
         History { model: model(), pin: Some(SECRET.into()) },
         NextNumber { model: model() },
-        AwaitSaved(reshard_proto::message::SaveQuery::new(model(), 1, None)),
+        AwaitSaved(reshard_wire::message::SaveQuery::new(model(), 1, None)),
         Archiving { model: model(), version: 1 },
         Info { model: model(), selector: selector() },
         IsLost(ExtentId { publish, index: 0 }),
@@ -204,7 +204,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         ArchivedModels,
         Verify { model: model(), version: 1, pin: "pin".into() },
         AwaitArchive,
-        WaitApplied { model: model(), version: 1, among: reshard_proto::Among::count(1), within_ms: 0 },
+        WaitApplied { model: model(), version: 1, among: reshard_wire::Among::count(1), within_ms: 0 },
         Follow(message::FollowerReport {
             site: None,
             model: model(),
@@ -249,7 +249,7 @@ fn changes(store: NodeId) -> [Change; 17] {
             retain: None,
             durability: None,
             copies: None,
-            archive: Some(reshard_proto::catalog::ArchiveChange::Stop),
+            archive: Some(reshard_wire::change::ArchiveChange::Stop),
         },
         Change::Discard { model: model(), publish: PublishId::default() },
         Change::MovePin { model: model(), version: 1, name: name() },

@@ -4,7 +4,7 @@ use std::fs;
 
 use reshard_client::{ConnectOptions, ErrorKind::*, Selector, Store};
 use reshard_net::Address;
-use reshard_proto::message::DataRequest;
+use reshard_wire::message::DataRequest;
 use serde_json::json;
 
 use crate::{

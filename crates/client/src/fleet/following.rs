@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use reshard_base::Result;
-use reshard_proto::message::{CatalogRequest, CatalogResponse, FollowerReport, History, RolloutOrder};
 use reshard_session::expect;
+use reshard_wire::message::{CatalogRequest, CatalogResponse, FollowerReport, History, RolloutOrder};
 
 use crate::Store;
 

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_base::{Result, timing::READER_LISTED_WITHIN};
-use reshard_proto::message::{ReaderReport, Subject};
 use reshard_session::Session;
+use reshard_wire::message::{ReaderReport, Subject};
 use tokio::{
     sync::{Notify, SetOnce},
     task::JoinHandle,

@@ -8,11 +8,11 @@ use std::{collections::BTreeSet, fmt, time::Duration};
 
 pub use listing::{BeingWritten, Listing, ListingOptions};
 use reshard_base::{Error, Result, timing::ROLL_CALL_LASTS};
-use reshard_proto::{
+use reshard_session::{expect, unexpected_answer};
+use reshard_wire::{
     Among, FeatureLevel, Fleet, ReaderState, ReaderStatus,
     message::{CatalogRequest, CatalogResponse, Shortfall},
 };
-use reshard_session::{expect, unexpected_answer};
 use tokio::time::Instant;
 
 use crate::Store;

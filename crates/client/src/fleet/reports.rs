@@ -8,8 +8,8 @@ use reshard_base::{
     timing::{NODE_PATIENCE, READER_REPORTS_EVERY},
 };
 use reshard_net::{Connection, Lane};
-use reshard_proto::message::{DataRequest, DataResponse, ReaderReport, Roll};
 use reshard_session::{Session, expect};
+use reshard_wire::message::{DataRequest, DataResponse, ReaderReport, Roll};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::listing::Target;

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use reshard_base::{Error, Result};
 use reshard_plan::{ApplyPlan, Layout, PatchPlan, Plan, Sum, View};
-use reshard_proto::message::Patch;
+use reshard_wire::message::Patch;
 
 use super::threads::Threads;
 

@@ -15,7 +15,7 @@ use reshard_plan::{
     DeviceArrays, PatchPlan, PlanId, Sum, View,
     flat::{Batch, Sink, StepBatcher, Totals},
 };
-use reshard_proto::message::Patch;
+use reshard_wire::message::Patch;
 
 use super::{
     ViewMemory,

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use reshard_plan::{PieceWriter, Sum};
-use reshard_proto::message::Patch;
+use reshard_wire::message::Patch;
 
 use super::batches::{PatchSet, Patched, Pieces};
 

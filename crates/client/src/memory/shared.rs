@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_plan::{PieceWriter, Sum};
-use reshard_proto::message::Patch;
+use reshard_wire::message::Patch;
 
 use super::batches::{PatchSet, Patched, Pieces};
 

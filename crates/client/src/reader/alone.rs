@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use reshard_base::Result;
-use reshard_proto::{HoldId, Selector, message::Resolved};
 use reshard_stager::{Guard, LoneReader, Need, Stagings};
+use reshard_wire::{HoldId, Selector, message::Resolved};
 use tokio::time::Instant;
 
 use super::{

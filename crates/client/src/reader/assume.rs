@@ -3,9 +3,9 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use reshard_base::{Error, Result};
-use reshard_proto::{Selector, message::Fingerprint};
 use reshard_session::Lease;
 use reshard_stager::pull_fingerprints;
+use reshard_wire::{Selector, message::Fingerprint};
 use tokio::time::Instant;
 
 use super::{

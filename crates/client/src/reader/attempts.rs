@@ -17,7 +17,7 @@ use std::{
 use futures::FutureExt;
 use parking_lot::{Mutex, Once};
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{Relapse, Selector, Tenure};
+use reshard_wire::{Relapse, Selector, Tenure};
 use tokio::time::Instant;
 
 use super::{

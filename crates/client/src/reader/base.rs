@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use reshard_base::Hash;
 use reshard_memory::Sharing;
 use reshard_plan::Sum;
-use reshard_proto::{PublishId, Relapse, VersionInfo, VersionState};
 use reshard_session::Session;
+use reshard_wire::{PublishId, Relapse, VersionInfo, VersionState};
 
 use super::{
     last_read::Meter,

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use reshard_base::{Error, Result};
 use reshard_net::Connection;
 use reshard_plan::{Demand, Plan};
-use reshard_proto::{
+use reshard_session::unexpected_answer;
+use reshard_stager::{Guard, Spilled, check_order};
+use reshard_wire::{
     HoldId,
     message::{DataRequest, DataResponse, Waiter},
 };
-use reshard_session::unexpected_answer;
-use reshard_stager::{Guard, Spilled, check_order};
 use tokio::time::Instant;
 
 use super::{

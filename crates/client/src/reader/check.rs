@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use reshard_base::Result;
 use reshard_memory::Sharing;
 use reshard_plan::{ApplyPlan, Demand, Plan, Shard, View};
-use reshard_proto::Relapse;
+use reshard_wire::Relapse;
 
 use super::{
     base::{Base, Standing},

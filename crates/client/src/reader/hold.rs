@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reshard_proto::{HoldId, VersionInfo};
+use reshard_wire::{HoldId, VersionInfo};
 use tokio::time::Instant;
 
 use super::plans::Bound;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_proto::{Relapse, message::Patch};
+use reshard_wire::{Relapse, message::Patch};
 use tokio::time::Instant;
 
 use super::{hold::Hold, supply::Supply};

@@ -37,7 +37,7 @@ use std::{
 
 use reshard_base::Result;
 use reshard_plan::{Layout, Shard};
-use reshard_proto::{Selector, Tenure, VersionInfo, limits::check_name};
+use reshard_wire::{Selector, Tenure, VersionInfo, limits::check_name};
 
 use self::{attempts::Attempts, base::Standing, plans::Wanted, source::Source};
 pub use self::{

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reshard_base::{Checksum, Error, Hash, Result};
 use reshard_plan::{PatchPlan, Sum};
-use reshard_proto::message::{Basis, Bridge, Patch};
+use reshard_wire::message::{Basis, Bridge, Patch};
 
 use super::{
     plans::Bound,

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
 use reshard_plan::{ApplyPlan, Demand, Layout, PatchPlan, Plan, Shard, View};
-use reshard_proto::VersionInfo;
+use reshard_wire::VersionInfo;
 
 use crate::{
     Store,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, os::fd::OwnedFd, sync::Arc};
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_memory::Mapping;
-use reshard_proto::message::{DataRequest, DataResponse};
+use reshard_wire::message::{DataRequest, DataResponse};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::plans::Wanted;

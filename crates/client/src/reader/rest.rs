@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use reshard_base::Result;
 use reshard_plan::{Sum, View};
-use reshard_proto::{Relapse, Selector};
+use reshard_wire::{Relapse, Selector};
 
 use super::{
     last_read::Meter,

@@ -11,9 +11,9 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{HoldId, Relapse, Selector, message::Resolved};
 use reshard_session::Session;
 use reshard_stager::{Stagings, pull_pieces};
+use reshard_wire::{HoldId, Relapse, Selector, message::Resolved};
 
 use super::{
     alone::Alone,
@@ -191,7 +191,7 @@ impl Source {
     }
 
     /// The keepers that this process may ask itself. Without a node it knows of none.
-    pub async fn keepers(&self) -> reshard_proto::message::Keepers {
+    pub async fn keepers(&self) -> reshard_wire::message::Keepers {
         let Some(node) = self.store.node() else { return Default::default() };
         node.keepers(&self.wanted.model).await.unwrap_or_default()
     }

@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::Result;
-use reshard_proto::{Relapse, Selector};
+use reshard_wire::{Relapse, Selector};
 
 use super::{
     buffer::Place,

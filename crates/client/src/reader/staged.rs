@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_memory::Sharing;
 use reshard_plan::{Layout, Shard};
-use reshard_proto::{HoldId, VersionInfo};
+use reshard_wire::{HoldId, VersionInfo};
 
 use super::{
     aside::Aside,

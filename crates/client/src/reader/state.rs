@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reshard_base::Hash;
 use reshard_plan::Sum;
-use reshard_proto::{VersionInfo, message::Basis};
+use reshard_wire::{VersionInfo, message::Basis};
 
 /// Names a version by what it holds, and never by its number.
 #[derive(Clone, PartialEq, Eq)]

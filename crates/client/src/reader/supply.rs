@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
-use reshard_proto::{Relapse, Selector, message::Patch};
 use reshard_session::Session;
+use reshard_wire::{Relapse, Selector, message::Patch};
 
 use super::{
     buffer::Buffer,

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use reshard_base::Result;
-use reshard_proto::{
+use reshard_wire::{
     list_ranks,
     message::{CatalogRequest, CatalogResponse},
 };

@@ -6,12 +6,12 @@ use reshard_base::{
     Result,
     timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
 };
-use reshard_proto::{
+use reshard_session::Effort;
+use reshard_wire::{
     Copies, Durability, ExtentId, Footprint, Place, Placed, PublishId,
     message::{Base, Unstored},
     placement::{StoreEntry, Wish},
 };
-use reshard_session::Effort;
 use tokio::time::{Instant, sleep};
 
 use super::{

@@ -4,8 +4,8 @@ use std::sync::{Arc, Once, OnceLock};
 
 use parking_lot::Mutex;
 use reshard_base::Error;
-use reshard_proto::launch::Unanswered;
 use reshard_session::Session;
+use reshard_wire::launch::Unanswered;
 use tokio::sync::watch;
 
 use super::{

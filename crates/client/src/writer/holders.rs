@@ -8,7 +8,7 @@ use std::{
 };
 
 use reshard_base::NodeId;
-use reshard_proto::{
+use reshard_wire::{
     Copies, Durability, Holders, Peer, PublishId,
     message::{Base, Predecessor},
     placement::{Fit, Sender, Shift, StoreEntry, Stores},

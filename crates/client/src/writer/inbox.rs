@@ -8,8 +8,8 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::Hash;
 use reshard_plan::ReplicaSums;
-use reshard_proto::PublishOptions;
 use reshard_session::Session;
+use reshard_wire::PublishOptions;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::timeout,

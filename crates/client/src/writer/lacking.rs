@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{ErrorKind, FeatureLevel};
-use reshard_proto::{
+use reshard_wire::{
     Durability,
     message::{CatalogRequest, CatalogResponse, Lack, Unstored},
 };

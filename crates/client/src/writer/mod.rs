@@ -50,7 +50,7 @@ pub use options::WriterOptions;
 use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Declaration, Shard};
-use reshard_proto::{PublishOptions, launch::LaunchId, limits::check_name};
+use reshard_wire::{PublishOptions, launch::LaunchId, limits::check_name};
 pub use seat::StepLog;
 use seat::{Place, Seat};
 use snapshot::Snapshot;

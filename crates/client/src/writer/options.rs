@@ -1,7 +1,7 @@
 //! What a rank says of itself when it opens.
 
 use reshard_base::{Error, Result};
-use reshard_proto::{
+use reshard_wire::{
     launch::LaunchId,
     limits::{check_name, check_rank},
 };

@@ -1,7 +1,7 @@
 //! How far one rank has come in one group, and what its caller has heard of that.
 
 use reshard_base::{Error, Result};
-use reshard_proto::launch::Footing;
+use reshard_wire::launch::Footing;
 
 /// The most publishes in a row that a rank skips to catch up. One failure leaves it one or two behind.
 const MAX_SKIPS: u64 = 16;

@@ -8,12 +8,12 @@ use std::{
 use reshard_base::{Context, Error, ErrorCode, ErrorKind, NodeId, Result, timing::PATIENCE};
 use reshard_net::Lane;
 use reshard_plan::{Sum, Summed};
-use reshard_proto::{
+use reshard_session::{exchange, expect};
+use reshard_wire::{
     Durability, ExtentId, Peer,
     message::{Body, Change, DataRequest, DataResponse, Descent, Witness},
     placement::StoreEntry,
 };
-use reshard_session::{exchange, expect};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{holders::Parent, memory::WholeBytes, rank::Rank, sealed::Sealed, snapshot::Difference};

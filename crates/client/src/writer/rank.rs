@@ -9,13 +9,13 @@ use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
-use reshard_proto::{
+use reshard_session::{Session, expect, unexpected_answer};
+use reshard_wire::{
     HoldStatus, Peer, Place, Placed, PublishId,
     launch::LaunchId,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
     placement::{Sender, Stores},
 };
-use reshard_session::{Session, expect, unexpected_answer};
 use tokio::time::timeout;
 
 use super::{

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use reshard_base::{Error, ErrorKind, NodeId, Result};
-use reshard_proto::{
+use reshard_wire::{
     Durability,
     placement::{StoreEntry, share_a_rack},
 };

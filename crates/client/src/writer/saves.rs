@@ -4,11 +4,11 @@ use std::sync::{Arc, Once, OnceLock};
 
 use parking_lot::Mutex;
 use reshard_base::{ErrorKind, Result};
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_wire::{
     PublishId,
     message::{CatalogRequest, SaveQuery, Trail},
 };
-use reshard_session::Session;
 use tokio::sync::watch;
 
 /// A committed version.

@@ -3,8 +3,8 @@
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result};
 use reshard_plan::Checksums;
-use reshard_proto::{ExtentId, Seal};
 use reshard_session::Environment;
+use reshard_wire::{ExtentId, Seal};
 
 use super::memory::WholeBytes;
 

@@ -5,8 +5,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use reshard_proto::launch::LaunchId;
 use reshard_session::Session;
+use reshard_wire::launch::LaunchId;
 
 use super::{progress::Progress, steps::Steps};
 

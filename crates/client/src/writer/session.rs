@@ -5,11 +5,11 @@ use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_plan::ReplicaSums;
-use reshard_proto::{
+use reshard_session::expect;
+use reshard_wire::{
     Durability, Placed, PublishId, PublishOptions,
     message::{CatalogRequest, CatalogResponse, Closing, Trail},
 };
-use reshard_session::expect;
 use tokio::{
     sync::{mpsc, oneshot},
     time::sleep,

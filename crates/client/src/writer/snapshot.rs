@@ -11,7 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_plan::{Checksums, ReplicaSums, Summed, Updated};
-use reshard_proto::Footprint;
+use reshard_wire::Footprint;
 
 use super::{
     fill::{Fill, Filled, Sluice},

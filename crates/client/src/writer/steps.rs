@@ -5,7 +5,7 @@
 //! its next epoch until it met a rank that is still in the last one.
 
 use reshard_base::{Error, Result};
-use reshard_proto::launch::{Beginning, RELAUNCH};
+use reshard_wire::launch::{Beginning, RELAUNCH};
 
 /// The steps that one rank has given in one launch, whatever became of those calls.
 #[derive(Debug, Default)]

@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_proto::launch::LaunchId;
+use reshard_wire::launch::LaunchId;
 
 use super::{fate::Fate, progress::Progress, rank::Rank};
 

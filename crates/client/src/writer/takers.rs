@@ -1,7 +1,7 @@
 //! Which stores have taken one extent of a publish.
 
 use reshard_base::NodeId;
-use reshard_proto::{
+use reshard_wire::{
     Copies, Holders, Peer, StandIn,
     placement::{Racks, StoreEntry},
 };

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{FutureExt, future::OptionFuture};
 use reshard_base::{NodeId, Result};
-use reshard_proto::{Durability, Footprint, Placed, PublishId, placement::Racks};
+use reshard_wire::{Durability, Footprint, Placed, PublishId, placement::Racks};
 use tokio::{
     sync::mpsc,
     task::JoinSet,

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
 use reshard_memory::Memory;
 use reshard_plan::{Checksums, Declaration, Layout, ReplicaSums};
-use reshard_proto::{Footprint, PublishOptions, limits::check_name, message::Unstored};
+use reshard_wire::{Footprint, PublishOptions, limits::check_name, message::Unstored};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{

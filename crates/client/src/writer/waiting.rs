@@ -6,7 +6,7 @@ use reshard_base::{
     Error, ErrorKind,
     timing::{STORE_LOST_AFTER, STORES_UNREACHABLE_FOR},
 };
-use reshard_proto::Copies;
+use reshard_wire::Copies;
 
 /// How long it waits for full stores to free something, once only that can help.
 const FULL_FOR: Duration = Duration::from_secs(5);

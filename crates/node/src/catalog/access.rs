@@ -2,11 +2,11 @@
 
 use reshard_base::{Error, ErrorKind, Result, Scope, wire::decode};
 use reshard_net::{Access, Connection};
-use reshard_proto::{
+use reshard_session::Signed;
+use reshard_wire::{
     limits::MAX_NAME_BYTES,
     message::{CatalogRequest, Subject},
 };
-use reshard_session::Signed;
 
 use super::{CatalogServer, answers::no_answer};
 use crate::needs::Needs;
@@ -141,7 +141,7 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use reshard_base::{NodeId, Release, wire::encode};
-    use reshard_proto::{ClientRelease, message::ClientList};
+    use reshard_wire::{ClientRelease, message::ClientList};
 
     use super::*;
 

@@ -9,11 +9,8 @@ use reshard_base::{
     Result,
     timing::{LEADER_TICK, MAX_CLOCK_STEP},
 };
-use reshard_proto::{
-    Time,
-    leader::{Call, Event},
-    message::CatalogResponse,
-};
+use reshard_leader::{Call, Event};
+use reshard_wire::{Time, message::CatalogResponse};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until},

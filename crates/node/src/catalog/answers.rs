@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, wire::encode};
-use reshard_proto::message::{CatalogResponse, Subject};
 use reshard_session::Recent;
+use reshard_wire::message::{CatalogResponse, Subject};
 
 /// A shorter answer is sent as it is: its packet would hardly shrink.
 const MIN_HASHED_BYTES: usize = 256;

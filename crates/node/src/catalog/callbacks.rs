@@ -13,7 +13,7 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result};
-use reshard_proto::message::{DataRequest, DataResponse, Heartbeat};
+use reshard_wire::message::{DataRequest, DataResponse, Heartbeat};
 use tokio::time::{sleep, timeout};
 
 use super::passing::Routes;

@@ -5,10 +5,8 @@ use std::sync::Arc;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
 use reshard_base::{Error, NodeId, Result, Sighting, Stamp};
-use reshard_proto::{
-    catalog::{Catalog, Command, Outcome},
-    leader::{Action, Clock, Event, Leader, SealJob, Ticket},
-};
+use reshard_catalog::{Catalog, Command, Outcome};
+use reshard_leader::{Action, Clock, Event, Leader, SealJob, Ticket};
 use reshard_raft::{Leadership, Voter, VoterConfig, VoterInfo};
 use tokio::sync::watch;
 

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_proto::DirectReads;
+use reshard_wire::DirectReads;
 use tokio::time::Instant;
 
 /// How long after its last read a host is still listed.

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result};
-use reshard_proto::message::{DataRequest, DataResponse, Heartbeat};
+use reshard_wire::message::{DataRequest, DataResponse, Heartbeat};
 
 use super::{Consensus, passing::Routes};
 

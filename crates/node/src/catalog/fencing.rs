@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use reshard_base::Stamp;
-use reshard_proto::message::Opening;
+use reshard_wire::message::Opening;
 
 use super::Consensus;
 

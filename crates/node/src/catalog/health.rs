@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use reshard_base::{NodeId, Result, Scope};
-use reshard_proto::{
+use reshard_leader::{Call, Event};
+use reshard_raft::VoterInfo;
+use reshard_wire::{
     ClusterStatus, NodeStats, NodeStatus, VoterStatus,
-    leader::{Call, Event},
     message::{CatalogResponse, DataRequest, DataResponse},
 };
-use reshard_raft::VoterInfo;
 
 use super::CatalogServer;
 

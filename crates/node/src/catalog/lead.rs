@@ -7,14 +7,14 @@ use reshard_base::{
     Error, Result,
     timing::{LEADER_TICK, REPAIR_DEADLINE},
 };
-use reshard_proto::{
-    Peer, Time,
-    catalog::{Catalog, Command},
-    leader::{Action, Clock, Event, Leader},
-    message::{DataRequest, DataResponse},
-};
+use reshard_catalog::{Catalog, Command};
+use reshard_leader::{Action, Clock, Event, Leader};
 use reshard_raft::Leadership;
 use reshard_session::{Environment, expect};
+use reshard_wire::{
+    Peer, Time,
+    message::{DataRequest, DataResponse},
+};
 use tokio::sync::mpsc;
 
 use super::{

@@ -38,15 +38,16 @@ use reshard_base::{
     timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
     wire::decode,
 };
+use reshard_catalog::{Catalog, Command, Outcome};
+use reshard_leader::{Call, Event};
 use reshard_net::{Access, Connection, Role};
-use reshard_proto::{
-    NodeStats,
-    catalog::{Catalog, Change, Command, Outcome},
-    leader::{Call, Event},
-    message::{CatalogRequest, CatalogResponse},
-};
 use reshard_raft::{Frozen, Leadership, Machine, Saved};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session, patience_for};
+use reshard_wire::{
+    NodeStats,
+    change::Change,
+    message::{CatalogRequest, CatalogResponse},
+};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::clients::Clients;

@@ -9,10 +9,10 @@ use reshard_base::{
     wire::{decode, encode},
 };
 use reshard_net::{Address, Lane};
-use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse};
 use reshard_raft::Leadership;
 use reshard_session::expect;
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session, Signed, call_voter, patience_for};
+use reshard_wire::message::{CatalogResponse, DataRequest, DataResponse};
 
 use super::{CatalogServer, Traffic, frame_bytes};
 

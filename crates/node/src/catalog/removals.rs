@@ -1,7 +1,7 @@
 //! Acknowledging a removal only once no poll can return its version. See `journal/polls-and-removals.md`.
 
 use reshard_base::timing::{LEADER_TICK, PRESENCE_TRUSTED_FOR};
-use reshard_proto::catalog::Catalog;
+use reshard_catalog::Catalog;
 use tokio::time::{Instant, sleep};
 
 /// The removal of a version, or of all of a model's.

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result, Stamp};
-use reshard_proto::{
-    NodeStats,
-    catalog::{Command, Warrants},
-    message::{CatalogResponse, Heartbeat},
-};
+use reshard_catalog::Command;
 use reshard_raft::{Leadership, VoterInfo};
 use reshard_session::fingerprint;
+use reshard_wire::{
+    NodeStats,
+    change::Warrants,
+    message::{CatalogResponse, Heartbeat},
+};
 
 use super::CatalogServer;
 

@@ -6,13 +6,13 @@ use parking_lot::Mutex;
 use reshard_base::{
     Error, FeatureLevel, FeatureLevels, NodeId, Result, Scope, timing::CLIENTS_RECONNECT_WITHIN,
 };
-use reshard_proto::{
+use reshard_catalog::Command;
+use reshard_leader::{Call, Event};
+use reshard_session::expect;
+use reshard_wire::{
     UpgradeStatus,
-    catalog::Command,
-    leader::{Call, Event},
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
-use reshard_session::expect;
 
 use super::CatalogServer;
 

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::Stamp;
-use reshard_proto::message::DataRequest;
+use reshard_wire::message::DataRequest;
 use tokio::{sync::Mutex, time::timeout};
 
 use super::{Consensus, passing::Routes};

@@ -4,7 +4,7 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use reshard_proto::ArchiveStatus;
+use reshard_wire::ArchiveStatus;
 
 type Labels = [(&'static str, String); 1];
 type Series = (&'static str, &'static str, fn(&ArchiveStatus) -> u64);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use maud::{Markup, html};
-use reshard_proto::{ClusterStatus, HostReport, NodeStatus, SourceKey};
+use reshard_wire::{ClusterStatus, HostReport, NodeStatus, SourceKey};
 
 use super::page::size;
 

@@ -7,7 +7,7 @@ use prometheus_client::{
     metrics::{family::Family, gauge::Gauge},
     registry::Registry,
 };
-use reshard_proto::{Fleet, ReaderState};
+use reshard_wire::{Fleet, ReaderState};
 
 /// How many of a model's readers the page names.
 const SHOWN_READERS: usize = 8;

@@ -11,7 +11,7 @@ use prometheus_client::{
     },
     registry::Registry,
 };
-use reshard_proto::{
+use reshard_wire::{
     ClusterStatus, ModelSummary, NodeStats,
     message::{CatalogRequest, CatalogResponse},
 };

@@ -16,11 +16,11 @@ use http_body_util::Full;
 use hyper::{Method, Request, StatusCode, body::Bytes, header};
 pub(crate) use listener::Server;
 use reshard_base::{Error, Result};
-use reshard_proto::{
+use reshard_session::expect;
+use reshard_wire::{
     ClusterStatus, PublishId,
     message::{CatalogRequest, CatalogResponse},
 };
-use reshard_session::expect;
 
 use crate::Node;
 

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytesize::ByteSize;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use reshard_base::Error;
-use reshard_proto::{
+use reshard_wire::{
     ClusterStatus, Fleet, Footprint, HostReport, ModelSummary, PublishId, StagingState, SyncReport,
     list_ranks, percent,
 };

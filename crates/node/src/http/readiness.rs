@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshard_base::NodeId;
-use reshard_proto::ClusterStatus;
+use reshard_wire::ClusterStatus;
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::Node;

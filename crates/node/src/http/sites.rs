@@ -7,7 +7,7 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use reshard_proto::SiteStatus;
+use reshard_wire::SiteStatus;
 
 use super::{
     fleets::label,

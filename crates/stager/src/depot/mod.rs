@@ -15,12 +15,12 @@ use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
 use reshard_memory::{Budget, Pool};
 use reshard_net::Connection;
 use reshard_plan::{Layout, MAX_OWNED_BYTES};
-use reshard_proto::{
+use reshard_session::{Session, unexpected_answer};
+use reshard_source::{Deltas, Parcel, Resident, Workshop, check_stencils};
+use reshard_wire::{
     Located, Seal,
     message::{Form, Goal, Head, Hop, Order, Tier},
 };
-use reshard_session::{Session, unexpected_answer};
-use reshard_source::{Deltas, Parcel, Resident, Workshop, check_stencils};
 pub(crate) use shelves::Due;
 use shelves::{Shelves, Uncut};
 

@@ -10,8 +10,8 @@ use std::{
 };
 
 use reshard_base::Hash;
-use reshard_proto::{Located, Seal};
 use reshard_source::{Deltas, Resident};
+use reshard_wire::{Located, Seal};
 use tokio::time::Instant;
 
 /// An extent may go once other hosts have taken this share of what they were expected to.

@@ -21,13 +21,13 @@ use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_memory::{Budget, Pool};
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_source::{Outlet, Workshop};
+use reshard_wire::{
     WholeRead,
     limits::check_name,
     message::{KeeperNews, Keepers, Keeping, Reading, Resolved, Roster, RosterKey},
 };
-use reshard_session::Session;
-use reshard_source::{Outlet, Workshop};
 use tokio::sync::Notify;
 
 use crate::{
@@ -213,7 +213,7 @@ impl Stager {
             if roster.members.len() > couriers.len() {
                 let fit = roster.members.iter().filter(|member| !member.is_slow);
                 // A host that is loading has a full link, so it is a courier only if few others are.
-                let has_joined = |member: &&reshard_proto::message::Member| {
+                let has_joined = |member: &&reshard_wire::message::Member| {
                     roster.interests.get(member.interest as usize).is_some_and(|it| !it.is_joining)
                 };
                 let are_most_joining = 4 * fit.clone().filter(has_joined).count() < roster.members.len();

@@ -14,13 +14,13 @@ use reshard_base::{
 use reshard_memory::Budget;
 use reshard_net::Connection;
 use reshard_plan::{Demand, Layout};
-use reshard_proto::{
-    HoldId, PublishId, Relapse, Selector, Tenure,
-    message::{Basis, DataRequest, DataResponse, Waiter},
-};
 use reshard_session::{
     Claim, Lease, Renewal,
     serve::{Failure, Served, reply, working},
+};
+use reshard_wire::{
+    HoldId, PublishId, Relapse, Selector, Tenure,
+    message::{Basis, DataRequest, DataResponse, Waiter},
 };
 use tokio::time::Instant;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reshard_base::Hash;
 use reshard_plan::Profile;
-use reshard_proto::message::{Interest, Reading};
+use reshard_wire::message::{Interest, Reading};
 use tokio::sync::Notify;
 
 use super::Model;

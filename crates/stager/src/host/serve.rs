@@ -7,9 +7,9 @@ use std::{
 
 use reshard_base::{Error, Result, timing::OWNER_WAITS_FOR_READERS};
 use reshard_net::Connection;
-use reshard_proto::message::{Ask, Form, Goal, Notice, Order, ParcelName, Tier};
 use reshard_session::serve::{Served, working};
 use reshard_source::Parcel;
+use reshard_wire::message::{Ask, Form, Goal, Notice, Order, ParcelName, Tier};
 use tokio::time::Instant;
 
 use super::{Model, Stager};

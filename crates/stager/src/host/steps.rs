@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use reshard_net::Connection;
 use reshard_plan::Demand;
-use reshard_proto::{PublishId, Selector, message::Waiter};
 use reshard_session::{
     Lease,
     serve::{Failure, working},
 };
+use reshard_wire::{PublishId, Selector, message::Waiter};
 use tokio::sync::{oneshot, watch};
 
 use super::Model;

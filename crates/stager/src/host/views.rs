@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::Hash;
 use reshard_plan::Demand;
-use reshard_proto::{
+use reshard_wire::{
     PublishId,
     message::{Basis, Waiter},
 };

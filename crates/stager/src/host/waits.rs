@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use reshard_base::Result;
-use reshard_proto::{PublishId, StagingReport, StagingState};
+use reshard_wire::{PublishId, StagingReport, StagingState};
 use tokio::time::Instant;
 
 use crate::Tally;

@@ -7,11 +7,11 @@ use reshard_base::{
     timing::{FAR_PATIENCE, PATIENCE},
 };
 use reshard_net::Connection;
-use reshard_proto::{
+use reshard_session::{Session, unexpected_answer};
+use reshard_wire::{
     Located,
     message::{Ask, DataRequest, DataResponse, Goal, Head, Order, Tier},
 };
-use reshard_session::{Session, unexpected_answer};
 
 use crate::quiet::UnlessQuiet;
 

@@ -9,8 +9,8 @@ use reshard_base::{
     timing::{CUTS_LAST, KEEPER_LINGERS},
 };
 use reshard_plan::{CHUNK_BYTES, Delta};
-use reshard_proto::{PublishId, Seal, chain::State, message::Hop};
 use reshard_source::{Deltas, Resident};
+use reshard_wire::{PublishId, Seal, chain::State, message::Hop};
 use tokio::time::Instant;
 
 use super::room::{Charge, Room};

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, timing::KEEPER_LINGERS, wire};
 use reshard_net::Connection;
-use reshard_proto::{
+use reshard_session::{Effort, unexpected_answer};
+use reshard_source::{Deltas, Parcel, check_stencils};
+use reshard_wire::{
     PublishId,
     message::{Form, Head, Order, Tier},
 };
-use reshard_session::{Effort, unexpected_answer};
-use reshard_source::{Deltas, Parcel, check_stencils};
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::Instant,

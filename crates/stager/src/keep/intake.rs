@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
 use reshard_net::Connection;
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_session::unexpected_answer;
+use reshard_wire::{
     ExtentId, Located, Seal,
     chain::State,
     message::{Form, Goal, Head, Hop, Order, Tier},
 };
-use reshard_session::unexpected_answer;
 use tokio::time::Instant;
 
 use super::{
@@ -37,7 +37,7 @@ pub(super) const EARLIER_BASES: usize = 4;
 const FAILURE_STANDS: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// The fetches of one extent that have lately failed: each with its base, its state and whether it could have come whole.
-pub(super) type Failures = Vec<((Option<reshard_proto::PublishId>, State, bool), Instant)>;
+pub(super) type Failures = Vec<((Option<reshard_wire::PublishId>, State, bool), Instant)>;
 
 /// The pull of one publish from one base. It asks the stores only for what it is told to.
 pub(super) struct Intake {

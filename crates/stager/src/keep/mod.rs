@@ -28,13 +28,13 @@ use reshard_base::{
     timing::{KEEPERS_KNOWN_WITHIN, SOURCE_LATE_AT_LEAST},
 };
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_source::{Resident, Workshop};
+use reshard_wire::{
     ExtentId, Located, Manifest, PublishId,
     chain::State,
     message::{Buckets, Goal, KeeperNews, Keepers, Keeping},
 };
-use reshard_session::Session;
-use reshard_source::{Resident, Workshop};
 pub use room::Room;
 use tokio::{
     sync::{Mutex as AsyncMutex, Notify, Semaphore, watch},

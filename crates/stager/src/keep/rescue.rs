@@ -6,11 +6,11 @@ use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_memory::{Budget, Memory, Pool};
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_session::{Session, expect};
+use reshard_wire::{
     Located,
     message::{Form, Goal, Head, Keepers, Order, Resolved, Tier},
 };
-use reshard_session::{Session, expect};
 
 use super::ask::Source;
 use crate::uncut::read_whole;

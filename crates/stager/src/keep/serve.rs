@@ -8,11 +8,11 @@ use std::{
 use futures::StreamExt;
 use reshard_base::{Error, Result};
 use reshard_plan::{Layout, MAX_PARCEL_BYTES, Stencil};
-use reshard_proto::{
+use reshard_source::{Deltas, Parcel, Resident, check_stencils};
+use reshard_wire::{
     Located, PublishId,
     message::{Form, Goal, Head, Order, Patch, Tier},
 };
-use reshard_source::{Deltas, Parcel, Resident, check_stencils};
 
 use super::{Job, Keep, ask::Source, chain::Base, intake::EARLIER_BASES};
 

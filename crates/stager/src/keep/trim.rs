@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY};
-use reshard_proto::PublishId;
+use reshard_wire::PublishId;
 use tokio::time::Instant;
 
 use super::{Job, Keep, chain::Chain, room::Charge};

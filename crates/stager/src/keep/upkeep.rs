@@ -7,7 +7,7 @@ use std::{
 
 use reshard_base::{ErrorKind, timing::HEARTBEAT};
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_wire::{
     Manifest,
     message::{Goal, Keepers, Tier},
 };

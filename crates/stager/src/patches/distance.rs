@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use reshard_base::{Result, timing::SOURCE_LATE_AT_LEAST};
-use reshard_proto::{
+use reshard_session::{Session, exchange, expect};
+use reshard_wire::{
     ExtentId, Manifest, PublishId,
     chain::State,
     message::{DataRequest, DataResponse},
 };
-use reshard_session::{Session, exchange, expect};
 
 use super::orders::Orders;
 

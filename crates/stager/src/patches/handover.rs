@@ -9,11 +9,11 @@ use std::{
 use futures::future::maybe_done;
 use reshard_base::{Hash, Result, checksum};
 use reshard_net::Connection;
-use reshard_proto::{
+use reshard_session::serve::{Failure, Served, reply, working};
+use reshard_wire::{
     Manifest,
     message::{DataResponse, Patch, Shapes},
 };
-use reshard_session::serve::{Failure, Served, reply, working};
 
 use super::{Patching, shelf::Contents};
 

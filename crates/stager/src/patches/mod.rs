@@ -17,11 +17,11 @@ pub(crate) use patching::Patching;
 pub use patching::{ViewPatches, pull_fingerprints, pull_pieces};
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Demand, Layout};
-use reshard_proto::{
+use reshard_session::Recent;
+use reshard_wire::{
     HoldId, Manifest, PublishId, Selector,
     message::{Basis, Goal, Resolved, Waiter},
 };
-use reshard_session::Recent;
 use shelf::ALWAYS_FITS_BYTES;
 pub(crate) use shelf::longest_patches;
 

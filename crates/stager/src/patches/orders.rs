@@ -4,11 +4,11 @@ use std::{ops::Range, sync::Arc};
 
 use reshard_base::{Error, Hash, encode};
 use reshard_plan::{Demand, Layout, Plan, Stencil};
-use reshard_proto::{
+use reshard_session::{Environment, Recent};
+use reshard_wire::{
     Manifest,
     message::{MAX_STENCIL_BYTES, ParcelName},
 };
-use reshard_session::{Environment, Recent};
 
 use crate::planning::PlanBudget;
 

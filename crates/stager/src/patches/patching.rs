@@ -6,12 +6,12 @@ use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Pool;
 use reshard_plan::{Layout, Stencil};
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_source::Parcel;
+use reshard_wire::{
     HoldId, Located, Manifest, Selector,
     message::{Fingerprint, Goal, Head, Keepers, ParcelName, Patch, Resolved},
 };
-use reshard_session::Session;
-use reshard_source::Parcel;
 
 use super::{
     orders::{Orders, Wanted},

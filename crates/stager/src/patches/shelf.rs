@@ -6,11 +6,11 @@ use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Pool;
 use reshard_net::Connection;
-use reshard_proto::{
+use reshard_session::expect;
+use reshard_wire::{
     Located, PublishId,
     message::{Form, Head, Patch, PatchesHead, Tier},
 };
-use reshard_session::expect;
 use tokio::sync::watch;
 
 use super::orders::Orders;

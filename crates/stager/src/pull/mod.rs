@@ -11,11 +11,11 @@ use std::{
 use reshard_base::{Hash, Result};
 use reshard_net::Connection;
 use reshard_plan::Layout;
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_wire::{
     Located, Manifest,
     message::{Form, Goal, Head, Keepers, Tier},
 };
-use reshard_session::Session;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{Tally, peers::Peers, repairs::Progress};

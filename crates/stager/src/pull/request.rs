@@ -10,12 +10,12 @@ use std::{
 
 use reshard_base::{Context, Error, Result, timing::FAR_PATIENCE};
 use reshard_net::{Address, Lane};
-use reshard_proto::{
+use reshard_session::{Effort, expect};
+use reshard_transfer::pull::{Ending, RequestId};
+use reshard_wire::{
     Located,
     message::{Ask, DataRequest, DataResponse, Head, Order, Tier},
-    pull::{Ending, RequestId},
 };
-use reshard_session::{Effort, expect};
 use tokio::{sync::mpsc, time::Instant};
 
 use super::{Sink, Transfer};

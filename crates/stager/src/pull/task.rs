@@ -15,12 +15,12 @@ use reshard_base::{
     Result,
     timing::{FAR_PATIENCE, PATIENCE},
 };
-use reshard_proto::{
+use reshard_session::Effort;
+use reshard_transfer::pull::{Action, Circumstances, Ending, FarWindow, Meter, RequestId, Routes, Scheduler};
+use reshard_wire::{
     Located,
     message::{PullTime, Roster, Tier},
-    pull::{Action, Circumstances, Ending, FarWindow, Meter, RequestId, Routes, Scheduler},
 };
-use reshard_session::Effort;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::{self, AbortHandle, JoinError, JoinSet},

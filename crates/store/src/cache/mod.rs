@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 pub(crate) use read::{Span, Whole};
 use reshard_base::{Result, timing::STORE_MEMORY_WAIT};
 use reshard_memory::{Budget, Pool, memory_available, memory_limit};
-use reshard_proto::{
+use reshard_wire::{
     ExtentId, PublishId, Seal,
     chain::{Link, check_seal},
 };

@@ -13,8 +13,8 @@ use std::{
 use reshard_base::Result;
 use reshard_memory::{Budget, Buffer, Pool};
 use reshard_plan::{CHUNK_BYTES, Gather};
-use reshard_proto::Seal;
 use reshard_source::Resident;
+use reshard_wire::Seal;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::Instant,

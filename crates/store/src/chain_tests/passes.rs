@@ -1,6 +1,6 @@
 //! Reading committed versions back.
 
-use reshard_proto::message::UnsavedPart;
+use reshard_wire::message::UnsavedPart;
 
 use super::*;
 use crate::server::Asker;

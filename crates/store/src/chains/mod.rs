@@ -17,9 +17,9 @@ pub(crate) use part::Part;
 use reshard_base::{Error, Hash, NodeId, Result};
 use reshard_memory::Budget;
 use reshard_plan::{CHUNK_BYTES, Delta, Lanes, Summed, changes};
-use reshard_proto::{Durability, ExtentId, Seal, chain::State};
 use reshard_session::Environment;
 use reshard_source::Resident;
+use reshard_wire::{Durability, ExtentId, Seal, chain::State};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reshard_base::timing::DISK_CALL_STUCK_AFTER;
-use reshard_proto::ExtentId;
+use reshard_wire::ExtentId;
 use tokio::time::Instant;
 
 use super::Chains;

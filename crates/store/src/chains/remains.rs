@@ -5,7 +5,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
 use reshard_base::{Hash, Result};
-use reshard_proto::{
+use reshard_wire::{
     ExtentId, Seal,
     chain::{Link, State},
     salvage::{MAX_OUTLINES, Outline, Remains, Scraps},

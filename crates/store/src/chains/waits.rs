@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
-use reshard_proto::{DiskTrouble, ExtentId};
+use reshard_wire::{DiskTrouble, ExtentId};
 use tokio::time::{Instant, sleep};
 
 use super::{Chains, Part};

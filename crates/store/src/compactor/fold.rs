@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use reshard_proto::chain::{Link, State};
+use reshard_wire::chain::{Link, State};
 
 use crate::{
     chain::{CHAIN_LENGTH, Chain, RECENT_DELTAS},
@@ -97,7 +97,7 @@ impl Fold {
 #[cfg(test)]
 mod tests {
     use reshard_base::Hash;
-    use reshard_proto::{ExtentId, Seal};
+    use reshard_wire::{ExtentId, Seal};
 
     use super::*;
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
-use reshard_proto::{ExtentId, chain::State};
+use reshard_wire::{ExtentId, chain::State};
 use tokio::sync::Notify;
 
 use self::{

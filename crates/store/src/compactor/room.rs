@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{Durability, PublishId, Standing, chain::Link, message::Deletions, salvage::RepairOrder};
+use reshard_wire::{Durability, PublishId, Standing, chain::Link, message::Deletions, salvage::RepairOrder};
 
 use super::{Compactor, fold::Fold};
 use crate::{arrival::Offer, chains::Part, copy::ExtentCopy, fault::Fault, index::Index, parity::file_bytes};

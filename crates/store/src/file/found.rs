@@ -7,7 +7,7 @@ use std::{
 };
 
 use reshard_base::{Context, Error, Result};
-use reshard_proto::{Seal, chain::Link};
+use reshard_wire::{Seal, chain::Link};
 
 use super::{
     ExtentFile, Files, PROBE, SUFFIX, Slot,

@@ -5,7 +5,7 @@ use std::{io, ops::Range, path::Path};
 use bytes::Bytes;
 use reshard_base::{Checksum, Context, Result, checksum};
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES, chunk_checksum};
-use reshard_proto::{
+use reshard_wire::{
     Seal,
     chain::Link,
     salvage::{Outline, Scraps},

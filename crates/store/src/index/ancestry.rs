@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use reshard_proto::{
+use reshard_wire::{
     ExtentId, PublishId,
     chain::{Ancestor, Condition, State},
 };

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshard_proto::{ExtentId, PublishId};
+use reshard_wire::{ExtentId, PublishId};
 
 #[derive(Clone, Default)]
 pub(super) struct Heirlooms {

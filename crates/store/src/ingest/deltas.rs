@@ -7,14 +7,14 @@ use futures::future::OptionFuture;
 use reshard_base::{Error, Result};
 use reshard_net::Connection;
 use reshard_plan::Lanes;
-use reshard_proto::{
-    Durability,
-    chain::{Link, State},
-    message::{Body, Change, DataResponse, Witness},
-};
 use reshard_session::{
     Session,
     serve::{Failure, Served, reply},
+};
+use reshard_wire::{
+    Durability,
+    chain::{Link, State},
+    message::{Body, Change, DataResponse, Witness},
 };
 
 use super::Ingest;

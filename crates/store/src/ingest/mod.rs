@@ -10,14 +10,14 @@ use std::sync::{
 
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_net::Connection;
-use reshard_proto::{
-    Durability, ExtentId, Seal,
-    chain::{Link, State, check_seal},
-    message::{Body, Change, DataResponse, Descent},
-};
 use reshard_session::{
     Session,
     serve::{Failure, Served, reply, working},
+};
+use reshard_wire::{
+    Durability, ExtentId, Seal,
+    chain::{Link, State, check_seal},
+    message::{Body, Change, DataResponse, Descent},
 };
 use tokio::sync::Semaphore;
 use tokio_util::task::task_tracker::TaskTrackerToken;

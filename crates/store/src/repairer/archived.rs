@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use reshard_plan::Sum;
-use reshard_proto::{Durability, Seal, message::ArchivedExtent};
+use reshard_wire::{Durability, Seal, message::ArchivedExtent};
 
 use super::{Repairer, mend::Mending};
 use crate::{chains::Part, copy::ExtentCopy, fault::Fault};

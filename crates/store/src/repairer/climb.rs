@@ -7,13 +7,13 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use reshard_base::{Error, ErrorKind, Result, timing::SOURCE_ANSWERS_WITHIN};
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_wire::{
     Durability,
     chain::{Ancestor, Condition, Link, State},
     message::ArchivedExtent,
     salvage::RepairOrder,
 };
-use reshard_session::Session;
 use tokio::time::{Instant, timeout};
 
 use super::{

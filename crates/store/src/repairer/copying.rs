@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_proto::{ExtentId, chain::State};
+use reshard_wire::{ExtentId, chain::State};
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use crate::gates::Gates;
@@ -84,7 +84,7 @@ impl Copying {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use reshard_proto::PublishId;
+    use reshard_wire::PublishId;
 
     use super::*;
 

@@ -7,13 +7,13 @@ use std::{
 
 use reshard_base::Result;
 use reshard_plan::{CHUNK_BYTES, Sum};
-use reshard_proto::{
+use reshard_session::expect;
+use reshard_wire::{
     Durability, Seal,
     chain::{Ancestor, Condition, Link, State},
     message::{DataRequest, DataResponse},
     salvage::{Remains, Scraps, join_scraps, recover_seal},
 };
-use reshard_session::expect;
 use tokio::time::sleep;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 

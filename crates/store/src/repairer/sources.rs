@@ -8,13 +8,13 @@ use reshard_base::{
 };
 use reshard_net::Connection;
 use reshard_plan::CHUNK_BYTES;
-use reshard_proto::{
+use reshard_session::{Session, exchange, expect};
+use reshard_wire::{
     Seal,
     chain::{Ancestor, Link, State},
     message::{DataRequest, DataResponse},
     salvage::{Remains, Scraps},
 };
-use reshard_session::{Session, exchange, expect};
 use tokio::time::{Instant, timeout};
 
 use super::copying::Copying;

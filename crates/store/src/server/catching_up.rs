@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reshard_base::Result;
 use reshard_plan::Delta;
-use reshard_proto::{ExtentId, PublishId, chain::State, message::Hop};
+use reshard_wire::{ExtentId, PublishId, chain::State, message::Hop};
 
 use super::Server;
 use crate::{chains::Part, copy::ExtentCopy, fault::Fault, index::Index};

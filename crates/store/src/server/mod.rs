@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use reshard_base::{ErrorKind, Hash, Result, checksum, timing::CUTS_LAST};
 use reshard_net::Connection;
 use reshard_plan::{Delta, Gather, Stencil};
-use reshard_proto::{
+use reshard_session::serve::{Served, reply, working};
+use reshard_source::{Deltas, FarSites, Outlet, Parcel, Workshop, check_stencils};
+use reshard_wire::{
     ExtentId, PublishId,
     chain::State,
     message::{Ask, Bridge, DataResponse, Form, Goal, Head, Hop, Notice, Order, ParcelName, Patch},
 };
-use reshard_session::serve::{Served, reply, working};
-use reshard_source::{Deltas, FarSites, Outlet, Parcel, Workshop, check_stencils};
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::Instant,
@@ -229,7 +229,7 @@ impl Server {
         hops: &[(Hop, Bytes)],
         copy: &Arc<ExtentCopy>,
         base: PublishId,
-    ) -> Vec<reshard_proto::Seal> {
+    ) -> Vec<reshard_wire::Seal> {
         let copies = self.chains.index.lock().deltas_since(copy.state(), base).unwrap_or_default();
         let seal = |(hop, _): &(Hop, _)| {
             Some(copies.iter().chain([copy]).find(|it| it.digest == hop.to)?.seal.clone())

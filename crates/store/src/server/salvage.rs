@@ -5,13 +5,13 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use reshard_base::{Error, Hash, Result};
 use reshard_net::Connection;
-use reshard_proto::{
+use reshard_session::serve::{Served, reply, working};
+use reshard_wire::{
     ExtentId, Seal,
     chain::{Link, State, check_seal},
     message::DataResponse,
     salvage::Scraps,
 };
-use reshard_session::serve::{Served, reply, working};
 
 use super::Server;
 use crate::{chains::Part, fault::Fault};

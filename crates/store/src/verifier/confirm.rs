@@ -8,7 +8,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use reshard_base::{Error, Hash, Result};
-use reshard_proto::{Durability, ExtentId, PublishId, chain::State, message::Occasion};
+use reshard_wire::{Durability, ExtentId, PublishId, chain::State, message::Occasion};
 use tokio::time::Instant;
 
 use super::{Check, Verifier};

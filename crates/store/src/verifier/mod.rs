@@ -13,7 +13,7 @@ use std::sync::{
 };
 
 use reshard_base::{Error, Result};
-use reshard_proto::{Durability, chain::State};
+use reshard_wire::{Durability, chain::State};
 use tokio::time::Instant;
 
 use crate::{

@@ -16,7 +16,7 @@ use reshard_base::{
     Result,
     timing::{SAVING_YIELDS_AT_MOST, SAVING_YIELDS_TO_FILLS_AT_MOST},
 };
-use reshard_proto::{
+use reshard_wire::{
     Durability, ExtentId, PublishId, chain::State, limits::MAX_UNSAVED_VERSIONS, message::UnsavedPart,
 };
 use tokio::time::Instant;

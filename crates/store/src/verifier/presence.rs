@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_proto::chain::State;
+use reshard_wire::chain::State;
 use tokio::time::sleep;
 
 use super::Verifier;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use reshard_base::{Hash, Result};
-use reshard_proto::{Durability, ExtentId, PublishId, chain::State};
+use reshard_wire::{Durability, ExtentId, PublishId, chain::State};
 
 use super::Verifier;
 use crate::copy::ExtentCopy;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reshard_proto::chain::{Link, State};
+use reshard_wire::chain::{Link, State};
 
 use super::Verifier;
 use crate::{

@@ -1,6 +1,6 @@
 //! What a forced majority may lose: the changes that its survivor hadn't received, and nothing older.
 
-use reshard_proto::catalog::BAND;
+use reshard_wire::limits::BAND;
 
 use crate::record::{Entry, Event, Time};
 

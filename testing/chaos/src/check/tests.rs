@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use reshard_base::{Error, checksum};
 use reshard_client::{Durability, Selector, VersionState};
-use reshard_proto::catalog::BAND;
+use reshard_wire::limits::BAND;
 
 use super::{
     judge,

@@ -32,7 +32,7 @@ pub use promoter::MOVING_PIN;
 pub use recovering::Manner;
 use reshard_base::Result;
 use reshard_client::{ConnectOptions, Reader, Selector, Shard, Store, VersionInfo};
-use reshard_proto::{Copies, sizing};
+use reshard_wire::{Copies, sizing};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 

@@ -9,7 +9,7 @@ use std::{
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_client::{Durability, HoldStatus, Info, ModelSummary, Selector, Store, Usage};
 use reshard_net::{Address, Endpoint, Lane};
-use reshard_proto::{
+use reshard_wire::{
     ExtentId,
     chain::{Ancestor, Condition, State},
     message::{DataRequest, DataResponse},

@@ -7,7 +7,7 @@ use std::{
 use futures::{FutureExt, future::select_all};
 use reshard_base::Result;
 use reshard_kit::{Brake, Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles, Site};
-use reshard_proto::Copies;
+use reshard_wire::Copies;
 use tokio::{
     runtime::Runtime,
     time::{sleep, timeout},

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{NodeId, wire::decode};
-use reshard_proto::{
+use reshard_session::{CatalogCall, CatalogReply, Errand, Lease};
+use reshard_wire::{
     HoldId, Peer,
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
-use reshard_session::{CatalogCall, CatalogReply, Errand, Lease};
 
 use super::*;
 use crate::{
@@ -97,7 +97,7 @@ async fn feign_a_large_fleet() {
     for node in 0..2048 {
         let (place, store, inventory, standing, readings, keeping, usage) = Default::default();
         let feature_levels = reshard_base::FeatureLevels::own();
-        let condition = reshard_proto::Condition { feature_levels, ..Default::default() };
+        let condition = reshard_wire::Condition { feature_levels, ..Default::default() };
         let (peer, host) =
             (Peer { id: NodeId(1 << 40 | node), address: format!("gone{node}:7000") }, "gone".into());
         let beat =

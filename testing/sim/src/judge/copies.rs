@@ -7,8 +7,8 @@ use std::{
 };
 
 use reshard_base::Hash;
-use reshard_proto::{Durability, ExtentId, Generation, Inventory};
 use reshard_store::Audit;
+use reshard_wire::{Durability, ExtentId, Generation, Inventory};
 
 use super::{deletion, saving};
 use crate::{

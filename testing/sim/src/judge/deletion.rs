@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Result, timing::HOLD_LEASE};
-use reshard_proto::{
-    ExtentId, HoldId, PublishId, Tenure, Time, VersionInfo, VersionState,
-    catalog::{Catalog, Change, Command, Outcome},
+use reshard_catalog::{Catalog, Command, Outcome};
+use reshard_wire::{
+    ExtentId, HoldId, PublishId, Tenure, Time, VersionInfo, VersionState, change::Change,
     message::CatalogRequest,
 };
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reshard_proto::ExtentId;
+use reshard_wire::ExtentId;
 
 use super::copies;
 use crate::world::world;

@@ -34,10 +34,8 @@ use std::{
 };
 
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{
-    PublishId, Selector, Time, VersionInfo, VersionState,
-    catalog::{Catalog, Command, Outcome, Version},
-};
+use reshard_catalog::{Catalog, Command, Outcome, Version};
+use reshard_wire::{PublishId, Selector, Time, VersionInfo, VersionState};
 
 use crate::{
     tensor::Content,

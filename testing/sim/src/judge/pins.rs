@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{ErrorKind, Result};
-use reshard_proto::{
-    Time, VersionInfo, VersionState,
-    catalog::{Catalog, Model, Version},
-};
+use reshard_catalog::{Catalog, Model, Version};
+use reshard_wire::{Time, VersionInfo, VersionState};
 
 use super::{Question, racks, saving, window};
 use crate::world::{note, now, world};

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use futures::future::join_all;
-use reshard_proto::{
+use reshard_session::Session;
+use reshard_wire::{
     Selector,
-    catalog::Change,
+    change::Change,
     message::{CatalogRequest, CatalogResponse},
 };
-use reshard_session::Session;
 use tokio::time::{sleep, timeout};
 
 use super::{Promise, broken, deletion, order, pins, recovery, reverting, saving, window};

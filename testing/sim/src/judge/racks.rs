@@ -6,7 +6,8 @@ use std::{
 };
 
 use reshard_base::FeatureLevel;
-use reshard_proto::{Copies, ExtentId, Placed, PublishId, Time, VersionState, catalog::Catalog};
+use reshard_catalog::Catalog;
+use reshard_wire::{Copies, ExtentId, Placed, PublishId, Time, VersionState};
 
 use super::saving;
 use crate::world::{note, now, world};

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{Error, Result};
-use reshard_proto::{
-    VersionInfo,
-    catalog::{Command, Outcome},
-};
+use reshard_catalog::{Command, Outcome};
+use reshard_wire::VersionInfo;
 
 use crate::{
     tensor::{Content, Part},

@@ -1,6 +1,7 @@
 //! Promise 6, as far as it isn't Raft's: state that is rebuilt from a disk is the cluster's state.
 
-use reshard_proto::{ClusterStatus, catalog::Catalog};
+use reshard_catalog::Catalog;
+use reshard_wire::ClusterStatus;
 
 use super::saving;
 

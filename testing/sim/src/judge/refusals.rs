@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use reshard_base::{Error, ErrorKind};
-use reshard_proto::{HoldId, PublishId, Selector, Tenure, VersionInfo, VersionState, catalog::Version};
+use reshard_catalog::Version;
+use reshard_wire::{HoldId, PublishId, Selector, Tenure, VersionInfo, VersionState};
 
 use super::{Committed, Question, deletion, pins, saving, window};
 use crate::world::{note, world};

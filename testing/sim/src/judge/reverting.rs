@@ -1,7 +1,8 @@
 //! A revert is a commit of an earlier version's contents: asked for, made once, and on two hosts.
 
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{Time, catalog::Version};
+use reshard_catalog::Version;
+use reshard_wire::Time;
 
 use super::{Question, committed, order, saving};
 use crate::world::{note, now, world};
@@ -23,7 +24,7 @@ pub fn asked(model: &'static str, original: u64) -> Question {
 }
 
 /// Whether a committed version is the same publish as `version`, with the same `meta`, by which reads are judged.
-fn has_contents_of(model: &str, original: u64, version: &reshard_proto::VersionInfo) -> bool {
+fn has_contents_of(model: &str, original: u64, version: &reshard_wire::VersionInfo) -> bool {
     committed(model, original)
         .is_some_and(|it| (it.info.publish, &it.info.meta) == (version.publish, &version.meta))
 }
@@ -75,7 +76,7 @@ fn names_lost_revert(question: &Question, original: u64, error: &Error) -> bool 
     let named = numbers.into_iter().find(is_named).and_then(|number| committed(question.model, number));
     error.kind == ErrorKind::Lost
         && named.is_some_and(|it| {
-            it.info.state == reshard_proto::VersionState::Lost
+            it.info.state == reshard_wire::VersionState::Lost
                 && it.info.reverted_to.is_some()
                 && has_contents_of(question.model, original, &it.info)
         })

@@ -7,10 +7,8 @@ use std::{
 };
 
 use reshard_base::NodeId;
-use reshard_proto::{
-    Durability, ExtentId, Placed, PublishId, Time, VersionState,
-    catalog::{Catalog, Command, Version},
-};
+use reshard_catalog::{Catalog, Command, Version};
+use reshard_wire::{Durability, ExtentId, Placed, PublishId, Time, VersionState};
 
 use super::{
     copies::{self, Replica},
@@ -247,7 +245,7 @@ fn placed(catalog: &Catalog, id: ExtentId) -> Option<&Placed> {
     Some(&catalog.version_of(id.publish)?.extents[id.index as usize])
 }
 
-fn holders(catalog: &Catalog, id: ExtentId) -> Option<reshard_proto::Holders> {
+fn holders(catalog: &Catalog, id: ExtentId) -> Option<reshard_wire::Holders> {
     placed(catalog, id).map(|placed| placed.holders)
 }
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use reshard_base::Error;
-use reshard_proto::{
+use reshard_catalog::{Catalog, Command, Version};
+use reshard_wire::{
     VersionState::{self, *},
-    catalog::{Catalog, Change, Command, Version},
+    change::Change,
 };
 
 use super::{Promise, copies, pins, progress::launch_succeeds, racks, refusals, saving, window};

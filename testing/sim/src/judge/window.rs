@@ -8,10 +8,8 @@ use std::{
 };
 
 use reshard_base::NodeId;
-use reshard_proto::{
-    Durability, ExtentId, PublishId, Time, VersionState,
-    catalog::{Catalog, Version},
-};
+use reshard_catalog::{Catalog, Version};
+use reshard_wire::{Durability, ExtentId, PublishId, Time, VersionState};
 
 use super::{copies, joining, saving};
 use crate::world::{note, now, world};

@@ -4,8 +4,8 @@ mod stories;
 
 use std::collections::BTreeSet;
 
-use reshard_proto::catalog::Change;
 use reshard_session::Session;
+use reshard_wire::change::Change;
 pub use stories::RackStory;
 use tokio::time::timeout;
 

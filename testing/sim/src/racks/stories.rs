@@ -6,7 +6,7 @@ use reshard_base::{
     ErrorKind,
     timing::{HOLDER_LATE_AT_LEAST, STORE_LOST_AFTER},
 };
-use reshard_proto::{PublishOptions, VersionState};
+use reshard_wire::{PublishOptions, VersionState};
 use tokio::time::sleep;
 
 use super::{name_rack, store_hosts, stores_in};

@@ -2,8 +2,8 @@
 
 use std::{fmt::Debug, time::Duration};
 
-use reshard_proto::{Tenure, catalog::Change};
 use reshard_session::Session;
+use reshard_wire::{Tenure, change::Change};
 use tokio::time::sleep;
 
 use super::sleeper::{Sleeper, machine, publish};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use reshard_base::timing::PATIENCE;
-use reshard_proto::message::CatalogRequest;
 use reshard_session::Session;
+use reshard_wire::message::CatalogRequest;
 use tokio::time::{sleep, timeout};
 
 use crate::{Promise, judge::broken, log, world::world};

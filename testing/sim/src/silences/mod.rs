@@ -6,8 +6,8 @@ mod sleeper;
 
 pub use cases::Case;
 use reshard_base::timing::{HOLD_LEASE, HOLD_RENEWAL};
-use reshard_proto::{Tenure, catalog::Change};
 use reshard_session::Session;
+use reshard_wire::{Tenure, change::Change};
 use sleeper::Sleeper;
 use tokio::time::sleep;
 

@@ -7,9 +7,9 @@ use reshard_client::{ConnectOptions, Selector, Store};
 use reshard_memory::{Budget, Pool};
 use reshard_net::{Address, Connection, Endpoint};
 use reshard_plan::Demand;
-use reshard_proto::message::{Basis, DataRequest, DataResponse, Patch, Shapes};
 use reshard_session::{Lease, Session};
 use reshard_stager::Stagings;
+use reshard_wire::message::{Basis, DataRequest, DataResponse, Patch, Shapes};
 
 use super::job::{Cost::*, *};
 use crate::{

@@ -10,12 +10,12 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Hash, NodeId, Result, encode, timing::PATIENCE};
 use reshard_net::{Address, Connection, Lane};
 use reshard_plan::Gather;
-use reshard_proto::{
+use reshard_session::{exchange, expect, unexpected_answer};
+use reshard_wire::{
     ExtentId, Located, Peer, PublishId, Seal,
     chain::State,
     message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
 };
-use reshard_session::{exchange, expect, unexpected_answer};
 use tokio::time::{Instant, sleep};
 
 use crate::{

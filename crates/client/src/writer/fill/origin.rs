@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use reshard_base::{Error, Result, timing::PEER_PATIENCE};
 use reshard_memory::Memory;
 use reshard_plan::{Checksums, Translation};
-use reshard_proto::{Footprint, PublishId, Selector};
+use reshard_wire::{Footprint, PublishId, Selector};
 use tokio::sync::OnceCell;
 
 use super::fetch::Fetcher;

@@ -8,7 +8,7 @@ use std::sync::{
 use reshard_base::Result;
 use reshard_memory::Memory;
 use reshard_net::Connection;
-use reshard_proto::message::Body;
+use reshard_wire::message::Body;
 
 /// One extent's bytes on the host. They never change while an upload has them.
 pub struct Pages {

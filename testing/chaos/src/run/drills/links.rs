@@ -6,8 +6,8 @@ use fastrand::Rng;
 use reshard_base::{Error, Result};
 use reshard_client::Store;
 use reshard_net::Endpoint;
-use reshard_proto::message::CatalogRequest;
 use reshard_session::Session;
+use reshard_wire::message::CatalogRequest;
 
 use super::{Run, Step};
 use crate::{

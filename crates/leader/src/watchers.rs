@@ -1,0 +1,230 @@
+//! Hosts that wait for a newer version, and what they can pull before it commits.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshard_base::timing::ANNOUNCE_DELTAS_WITHIN;
+
+use super::{
+    Call, Step,
+    publishing::{OpenPublish, Publishes},
+};
+use reshard_base::{metered::Metered, multimap::MultiMap};
+use reshard_catalog::NewGroup;
+use reshard_wire::{
+    PublishId, Time,
+    message::{Announcement, CatalogResponse, Cursor},
+};
+
+/// The longest that a stored extent goes unannounced while it waits for a batch to fill.
+const ANNOUNCE_WITHIN: Duration = Duration::from_millis(250);
+/// It waits only for one part in this many of the publish's time so far, since hosts' links are idle meanwhile. But it
+/// waits for the second of these, and for the third for each host that must be told.
+const WAITS_ONE_IN: u32 = 16;
+const WAITS_AT_LEAST: Duration = Duration::from_millis(50);
+const WAIT_PER_WATCHER: Duration = Duration::from_millis(2);
+/// With at least this many extents, the last deltas are worth pulling while the commit is on its way.
+const MIN_EXTENTS_FOR_LAST_BATCH: usize = 64;
+/// Deltas needn't wait once they stand for one part in this many of the model, and for this many bytes.
+const DELTA_BATCHES: u64 = 32;
+const MIN_DELTA_BATCH_BYTES: u64 = 32 << 20;
+/// Such batches are this far apart for each host that waits, so the leader sends 2,000 announcements a second at most.
+const BATCH_GAP_PER_WATCHER: Duration = Duration::from_micros(500);
+
+/// The batches of one open publish.
+#[derive(Debug, Default)]
+struct Batches {
+    /// How many extents are in them.
+    extents: usize,
+    /// When the last was made.
+    made: Option<Time>,
+    /// The most hosts that have waited at once. Those that have just been answered are away for a moment.
+    watchers: usize,
+}
+
+/// A [`Cursor`], as a key.
+type Seen = (u64, PublishId, u32);
+
+/// What one call waits for.
+#[derive(Debug)]
+enum Wait {
+    /// A version after this one. With a cursor, the host pulls ahead.
+    Version(u64, Option<Seen>),
+    /// This pin to name another version than this one.
+    Pin((String, u64)),
+    /// The model's layout, to prepare buffers.
+    Group,
+}
+
+/// The calls that wait on one model. Those that wait for the same thing are looked at together.
+#[derive(Debug, Default)]
+struct Waiting {
+    calls: Metered<Call, Wait>,
+    /// How many of them wait for a version.
+    watchers: usize,
+    by_version: MultiMap<u64, Call>,
+    by_cursor: MultiMap<Seen, Call>,
+    by_pin: MultiMap<(String, u64), Call>,
+    preparing: MultiMap<(), Call>,
+}
+
+impl Waiting {
+    fn insert(&mut self, call: Call, wait: Wait) {
+        match &wait {
+            Wait::Version(after, seen) => {
+                self.watchers += 1;
+                self.by_version.insert(*after, call);
+                seen.iter().for_each(|seen| self.by_cursor.insert(*seen, call));
+            }
+            Wait::Pin(pin) => self.by_pin.insert(pin.clone(), call),
+            Wait::Group => self.preparing.insert((), call),
+        }
+        self.calls.insert(call, wait);
+    }
+
+    fn remove(&mut self, call: Call) {
+        match self.calls.remove(&call).expect("the call waits on this model") {
+            Wait::Version(after, seen) => {
+                self.watchers -= 1;
+                self.by_version.remove(&after, &call);
+                seen.iter().for_each(|seen| self.by_cursor.remove(seen, &call));
+            }
+            Wait::Pin(pin) => self.by_pin.remove(&pin, &call),
+            Wait::Group => self.preparing.remove(&(), &call),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Watchers {
+    term: u64,
+    by_model: Metered<String, Waiting>,
+    model_of: Metered<Call, String>,
+    /// All hosts get the same batches, so that they can fetch them from each other.
+    batched: BTreeMap<PublishId, Batches>,
+}
+
+impl Watchers {
+    pub fn new(term: u64) -> Self {
+        let (by_model, model_of, batched) = Default::default();
+        Self { term, by_model, model_of, batched }
+    }
+
+    pub fn watch(&mut self, call: Call, model: &str, after: u64, seen: Option<Cursor>) {
+        self.park(call, model, Wait::Version(after, seen.map(|it| (it.term, it.publish, it.count))));
+    }
+
+    pub fn watch_pin(&mut self, call: Call, model: &str, pin: String, from: u64) {
+        self.park(call, model, Wait::Pin((pin, from)));
+    }
+
+    pub fn await_group(&mut self, call: Call, model: &str) {
+        self.park(call, model, Wait::Group);
+    }
+
+    fn park(&mut self, call: Call, model: &str, wait: Wait) {
+        self.model_of.insert(call, model.to_owned());
+        self.by_model.entry(model.to_owned()).or_default().insert(call, wait);
+    }
+
+    pub fn hangup(&mut self, call: Call) {
+        let Some(name) = self.model_of.remove(&call) else { return };
+        let waiting = self.by_model.get_mut(&name).expect("a call waits on it");
+        waiting.remove(call);
+        if waiting.calls.is_empty() {
+            self.by_model.remove(&name);
+        }
+    }
+
+    /// Answers the watchers of all models for whom there is news.
+    pub fn answer(&mut self, step: &mut Step, publishes: &Publishes) {
+        self.batched.retain(|publish, _| matches!(step.catalog.outcome(*publish), Ok(None)));
+        for name in Vec::from_iter(self.by_model.keys().cloned()) {
+            self.answer_model(step, publishes, &name);
+        }
+    }
+
+    /// Answers the watchers of one model for whom there is news. The others cost nothing.
+    pub fn answer_model(&mut self, step: &mut Step, publishes: &Publishes, name: &str) {
+        let ended = self.ended(step, name);
+        self.reply(step, ended);
+        let announced = self.announced(step, publishes, name);
+        self.reply(step, announced);
+    }
+
+    fn reply(&mut self, step: &mut Step, answers: Option<Vec<(Call, CatalogResponse)>>) {
+        for (call, response) in answers.into_iter().flatten() {
+            self.hangup(call);
+            step.reply(call, Ok(response));
+        }
+    }
+
+    /// The answers to the calls whose wait is over.
+    fn ended(&self, step: &Step, name: &str) -> Option<Vec<(Call, CatalogResponse)>> {
+        let (waiting, model) = (self.by_model.get(name)?, step.catalog.models.get(name)?);
+        let newest = model.newest().unwrap_or(0);
+        let moved =
+            waiting.by_pin.iter().filter(|((pin, from), _)| model.pinned_other_than(pin, *from).is_some());
+        let behind = waiting.by_version.iter().take_while(|(after, _)| newest > **after);
+        let done = moved.flat_map(|(_, calls)| calls).chain(behind.flat_map(|(_, calls)| calls));
+        let mut answers = Vec::from_iter(done.map(|call| (*call, CatalogResponse::Done)));
+        if let Some(group) = model.group.and_then(|id| step.catalog.groups.get(&id)) {
+            let upcoming = |call: &Call| (*call, CatalogResponse::Upcoming(group.sealed.layout));
+            answers.extend(waiting.preparing.get(&()).map(upcoming));
+        }
+        Some(answers)
+    }
+
+    /// Makes the next batch if it is due, and gives the answers to the hosts that lack some batches.
+    fn announced(
+        &mut self,
+        step: &Step,
+        publishes: &Publishes,
+        name: &str,
+    ) -> Option<Vec<(Call, CatalogResponse)>> {
+        let (catalog, waiting) =
+            (step.catalog, self.by_model.get(name).filter(|it| !it.by_version.is_empty())?);
+        let group = catalog.models.get(name)?.group?;
+        let (open, sealed) = (publishes.open_in(catalog, group)?, &catalog.groups[&group].sealed);
+        let publish = PublishId { group, sequence: catalog.groups[&group].committed };
+        let batches = self.batched.entry(publish).or_default();
+        batches.watchers = batches.watchers.max(waiting.watchers);
+        if batches.is_next_due(step.now, open, sealed) {
+            (batches.extents, batches.made) = (open.arrivals.len(), Some(step.now));
+        }
+        let (cursor, mut answers) =
+            (Cursor { term: self.term, publish, count: batches.extents as u32 }, Vec::new());
+        for (&(term, of, count), calls) in waiting.by_cursor.iter() {
+            let told = if (term, of) == (self.term, publish) { count as usize } else { 0 };
+            if told < batches.extents {
+                let new = open.arrivals[told..batches.extents]
+                    .iter()
+                    .map(|(index, _)| (*index, open.extents[index]));
+                let news = Announcement { cursor, layout: sealed.layout, manifest: catalog.manifest(new) };
+                answers.extend(calls.iter().map(|call| (*call, CatalogResponse::Announced(news.clone()))));
+            }
+        }
+        Some(answers)
+    }
+}
+
+impl Batches {
+    /// Whether the extents that are in no batch make one. Those of whole extents start small, so that links fill early,
+    /// and then grow, so that a publish costs each host only a few messages. Hosts pull deltas as fast as they come.
+    fn is_next_due(&self, now: Time, open: &OpenPublish, group: &NewGroup) -> bool {
+        let (batched, total) = (self.extents, group.extent_count() as usize);
+        let new @ [(index, oldest), ..] = &open.arrivals[batched..] else { return false };
+        if open.extents[index].is_delta {
+            let is_last = open.arrivals.len() == total && total >= MIN_EXTENTS_FOR_LAST_BATCH;
+            let bytes = group.bytes / total as u64 * new.len() as u64;
+            let is_full = bytes >= MIN_DELTA_BATCH_BYTES.max(group.bytes / DELTA_BATCHES);
+            let has_rested =
+                self.made.is_none_or(|made| now >= made + BATCH_GAP_PER_WATCHER * self.watchers as u32);
+            return is_last || is_full && has_rested || now >= *oldest + ANNOUNCE_DELTAS_WITHIN;
+        }
+        // With everything in, the commit is about to bring the whole manifest.
+        let full = open.arrivals.len() < total && new.len() >= (3 * batched).clamp(total / 10, total / 2);
+        let wait = (oldest.saturating_sub(open.arrivals[0].1) / WAITS_ONE_IN)
+            .max(WAIT_PER_WATCHER * self.watchers as u32);
+        full || now >= *oldest + wait.clamp(WAITS_AT_LEAST, ANNOUNCE_WITHIN)
+    }
+}

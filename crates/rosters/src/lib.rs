@@ -1,0 +1,419 @@
+//! The lists of hosts that serve each other, and which of them are slow.
+//!
+//! A large fleet is split into parts, and each part takes its own copy from the stores. Whole, it would leave each
+//! host too few parcels to keep its link busy, and need a connection between every two hosts.
+//!
+//! Each site has rosters of its own. So no host serves another site, waits for one, or is compared with one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use reshard_base::{Hash, NodeId, checksum, encode};
+
+use reshard_base::{metered::Metered, multimap::MultiMap};
+use reshard_wire::{
+    Place, PublishId,
+    message::{Member, PullTime, Reading, Roster, RosterKey},
+};
+
+/// More hosts with one demand than this form several sets of twins. It isn't a power of two, so that the usual sizes
+/// of a fleet are far from the points where one host more or less changes every list.
+const MAX_TWINS: usize = 48;
+/// A fleet of more hosts than this is split into parts.
+const MAX_MEMBERS: usize = 2 * MAX_TWINS;
+/// But sets and parts are large enough that the stores are busy for at most one part in this many of a sync.
+const STORE_HEADROOM: usize = 3;
+/// A host becomes slow if its pull takes this many times the usual, and stays so until it is under the second.
+const SLOW_OVER: f64 = 1.5;
+const SLOW_UNTIL: f64 = 1.25;
+/// A pull that is late by less than this many milliseconds isn't slow: a busy core costs as much.
+const LATE_AT_LEAST_MS: f64 = 300.0;
+/// At most one host in this many is called slow. The others must carry its share.
+const HOSTS_PER_SLOW_ONE: usize = 4;
+/// Hosts are compared once over one in this many have told of a new pull, or else at the next tick.
+const HOSTS_PER_NEW_PULL: usize = 32;
+
+/// Into how many pieces `members` hosts are split, when `hosts` hosts read from `stores` stores.
+fn pieces(members: usize, most: usize, hosts: usize, stores: usize) -> usize {
+    // A piece has at least half of this. Rounded down, the count could double and halve with every few hosts that join.
+    let most = most.max((2 * STORE_HEADROOM * hosts).div_ceil(stores.max(1)));
+    members.div_ceil(most).next_power_of_two()
+}
+
+/// By hash, so that a host that comes or goes moves no other. Pieces needn't be equal: each is whole by itself.
+fn piece_of(name: &[u8], pieces: usize) -> u8 {
+    (usize::from(Hash::of(name).0[0]) % pieces) as u8
+}
+
+#[derive(Debug)]
+struct Host {
+    address: String,
+    reading: Reading,
+}
+
+/// How hosts are split. While it stays the same, a host changes only its own part.
+#[derive(Debug, Default, PartialEq)]
+struct Shape {
+    stores: usize,
+    parts: usize,
+    /// How many sets of twins each demand has. One that isn't listed has one.
+    sets: BTreeMap<Hash, usize>,
+}
+
+impl Shape {
+    /// A host's part and its set. Twins stay in one part, or each part would take a copy of what they could have shared.
+    fn place(&self, host: &Host) -> (usize, u8) {
+        let demand = host.reading.interest.demand;
+        let set = self.sets.get(&demand).map_or(0, |sets| piece_of(host.address.as_bytes(), *sets));
+        ((usize::from(piece_of(&demand.0, self.parts)) + usize::from(set)) % self.parts, set)
+    }
+}
+
+#[derive(Debug, Default)]
+struct Part {
+    /// Each member's set, by its address.
+    members: Metered<(String, NodeId), u8>,
+    /// It is dropped at any change, and built when asked for.
+    roster: Option<Roster>,
+}
+
+/// The hosts under one key.
+#[derive(Debug, Default)]
+struct Readers {
+    hosts: Metered<NodeId, Host>,
+    by_demand: MultiMap<Hash, NodeId>,
+    /// The demands that have over [`MAX_TWINS`] hosts.
+    crowded: BTreeSet<Hash>,
+    shape: Shape,
+    parts: Vec<Part>,
+    /// Each host's part. The others are `unplaced` until a roster is asked for.
+    places: Metered<NodeId, usize>,
+    unplaced: BTreeSet<NodeId>,
+    has_changed: bool,
+    /// The publish of each pull that was told of since the hosts were last compared.
+    new_pulls: Vec<PublishId>,
+    /// How many times the usual a host's last pull took, if that made it slow.
+    slowness: Metered<NodeId, f64>,
+    /// The slowest of those hosts, which the rosters name.
+    called_slow: BTreeSet<NodeId>,
+}
+
+/// Who reads what.
+#[derive(Debug, Default)]
+pub struct Rosters {
+    sites: BTreeMap<Option<Arc<str>>, Site>,
+    /// The site of each host that reads something.
+    homes: Metered<NodeId, Option<Arc<str>>>,
+}
+
+impl Rosters {
+    /// Notes all that a node's host reads now.
+    pub fn note(
+        &mut self,
+        node: NodeId,
+        address: &str,
+        place: &Place,
+        readings: &BTreeMap<RosterKey, Reading>,
+    ) {
+        if readings.is_empty() || self.homes.get(&node) != Some(&place.site) {
+            self.forget(node);
+        }
+        if !readings.is_empty() {
+            self.homes.insert(node, place.site.clone());
+            self.sites.entry(place.site.clone()).or_default().note(node, address, readings);
+        }
+    }
+
+    /// Takes a node out of every roster.
+    pub fn forget(&mut self, node: NodeId) {
+        let Some(home) = self.homes.remove(&node) else { return };
+        let site = self.sites.get_mut(&home).expect("a host's site lasts as long as the host");
+        site.note(node, "", &BTreeMap::new());
+        if site.keys.is_empty() {
+            self.sites.remove(&home);
+        }
+    }
+
+    /// Compares the pulls that have yet to be.
+    pub fn tick(&mut self) {
+        self.sites.values_mut().flat_map(|site| site.readers.values_mut()).for_each(Readers::judge_new_pulls);
+    }
+
+    /// The roster of a node that was noted under `key`.
+    pub fn roster(&mut self, key: &RosterKey, node: NodeId, stores: usize) -> &Roster {
+        self.sites.get_mut(&self.homes[&node]).expect("the node was noted").roster(key, node, stores)
+    }
+}
+
+/// Who reads what at one site.
+#[derive(Debug, Default)]
+struct Site {
+    readers: Metered<RosterKey, Readers>,
+    /// What each host reads.
+    keys: Metered<NodeId, Vec<RosterKey>>,
+}
+
+impl Site {
+    fn note(&mut self, node: NodeId, address: &str, readings: &BTreeMap<RosterKey, Reading>) {
+        let keys = self.keys.entry(node).or_default();
+        if !keys.iter().eq(readings.keys()) {
+            let before = std::mem::replace(keys, readings.keys().cloned().collect());
+            for key in before.iter().filter(|key| !readings.contains_key(key)) {
+                let readers = self.readers.get_mut(key).expect("the host was noted there");
+                readers.forget(node);
+                if readers.hosts.is_empty() {
+                    self.readers.remove(key);
+                }
+            }
+        }
+        if readings.is_empty() {
+            self.keys.remove(&node);
+        }
+        for (key, reading) in readings {
+            self.readers.entry(key.clone()).or_default().note(node, address, reading);
+        }
+    }
+
+    fn roster(&mut self, key: &RosterKey, node: NodeId, stores: usize) -> &Roster {
+        let readers = self.readers.get_mut(key).expect("the node was noted");
+        if std::mem::take(&mut readers.has_changed) || readers.shape.stores != stores {
+            readers.place_hosts(self.keys.len(), stores);
+        }
+        readers.roster(node)
+    }
+}
+
+impl Readers {
+    fn note(&mut self, node: NodeId, address: &str, reading: &Reading) {
+        let last_pull = self.hosts.get(&node).and_then(|old| old.reading.last_pull);
+        match self.hosts.get_mut(&node) {
+            Some(old) if old.address == address && old.reading.interest == reading.interest => {
+                old.reading.last_pull = reading.last_pull;
+            }
+            _ => self.insert(node, Host { address: address.to_owned(), reading: reading.clone() }),
+        }
+        self.new_pulls.extend(reading.last_pull.filter(|pull| Some(*pull) != last_pull).map(|it| it.publish));
+        if self.new_pulls.len() > self.hosts.len() / HOSTS_PER_NEW_PULL {
+            self.judge_new_pulls();
+        }
+    }
+
+    fn insert(&mut self, node: NodeId, host: Host) {
+        self.remove(node);
+        let demand = host.reading.interest.demand;
+        self.by_demand.insert(demand, node);
+        self.crowded.extend((self.by_demand.count(&demand) > MAX_TWINS).then_some(demand));
+        self.hosts.insert(node, host);
+        self.unplaced.insert(node);
+        self.has_changed = true;
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        let Some(Host { address, reading }) = self.hosts.remove(&node) else { return };
+        self.by_demand.remove(&reading.interest.demand, &node);
+        if self.by_demand.count(&reading.interest.demand) <= MAX_TWINS {
+            self.crowded.remove(&reading.interest.demand);
+        }
+        self.unplaced.remove(&node);
+        if let Some(place) = self.places.remove(&node) {
+            self.parts[place].members.remove(&(address, node));
+            self.parts[place].roster = None;
+        }
+        self.has_changed = true;
+    }
+
+    fn forget(&mut self, node: NodeId) {
+        self.remove(node);
+        self.slowness.remove(&node);
+        self.called_slow.remove(&node);
+    }
+
+    fn judge_new_pulls(&mut self) {
+        for publish in BTreeSet::from_iter(std::mem::take(&mut self.new_pulls)) {
+            self.judge(publish);
+        }
+    }
+
+    /// Compares the hosts that have pulled this publish, once those are at least half.
+    fn judge(&mut self, publish: PublishId) {
+        let pulls = self.hosts.iter().filter_map(|(id, host)| Some((*id, host.reading.last_pull?)));
+        let pulls: Vec<(NodeId, PullTime)> = pulls.filter(|(_, pull)| pull.publish == publish).collect();
+        if pulls.is_empty() || 2 * pulls.len() < self.hosts.len() {
+            return;
+        }
+        let usual_ms = lower_median(pulls.iter().map(|(_, pull)| pull.busy_ms));
+        let usual_bytes = lower_median(pulls.iter().map(|(_, pull)| pull.bytes)).max(1.0);
+        for (id, own) in pulls {
+            let due_ms = usual_ms * (own.bytes as f64 / usual_bytes).max(1.0);
+            let factor = if self.slowness.remove(&id).is_some() { SLOW_UNTIL } else { SLOW_OVER };
+            let is_slow = own.busy_ms as f64 > (factor * due_ms).max(due_ms + LATE_AT_LEAST_MS);
+            self.slowness.extend(is_slow.then(|| (id, own.busy_ms as f64 / due_ms.max(1.0))));
+        }
+        self.call_the_slowest_slow();
+    }
+
+    fn slow_count(&self) -> usize {
+        self.slowness.len().min(self.hosts.len().div_ceil(HOSTS_PER_SLOW_ONE))
+    }
+
+    fn call_the_slowest_slow(&mut self) {
+        let mut slow = Vec::from_iter(self.slowness.iter());
+        slow.sort_by(|a, b| b.1.total_cmp(a.1));
+        let slowest: BTreeSet<_> = slow.into_iter().take(self.slow_count()).map(|(id, _)| *id).collect();
+        for place in slowest.symmetric_difference(&self.called_slow).filter_map(|id| self.places.get(id)) {
+            self.parts[*place].roster = None;
+        }
+        self.called_slow = slowest;
+    }
+
+    /// Gives the new hosts their parts, or all hosts if the shape has changed.
+    fn place_hosts(&mut self, all_hosts: usize, stores: usize) {
+        let sets =
+            |demand: &Hash| (*demand, pieces(self.by_demand.count(demand), MAX_TWINS, all_hosts, stores));
+        let parts = pieces(self.hosts.len(), MAX_MEMBERS, all_hosts, stores);
+        let sets = self.crowded.iter().map(sets).filter(|(_, sets)| *sets > 1).collect();
+        let shape = Shape { stores, parts, sets };
+        if shape != self.shape {
+            (self.shape, self.parts) = (shape, (0..parts).map(|_| Part::default()).collect());
+            self.unplaced = self.hosts.keys().copied().collect();
+        }
+        for id in std::mem::take(&mut self.unplaced) {
+            let host = &self.hosts[&id];
+            let (place, set) = self.shape.place(host);
+            self.parts[place].members.insert((host.address.clone(), id), set);
+            self.parts[place].roster = None;
+            self.places.insert(id, place);
+        }
+        if self.called_slow.len() != self.slow_count() {
+            self.call_the_slowest_slow();
+        }
+    }
+
+    fn roster(&mut self, node: NodeId) -> &Roster {
+        let Part { members, roster } = &mut self.parts[self.places[&node]];
+        roster.get_or_insert_with(|| {
+            let mut roster = Roster {
+                stores: self.shape.stores as u32,
+                parts: self.shape.parts as u32,
+                ..Roster::default()
+            };
+            let mut known = BTreeMap::new();
+            for ((address, id), set) in members.iter() {
+                let interest =
+                    *known.entry(&self.hosts[id].reading.interest).or_insert_with_key(|interest| {
+                        roster.interests.push((*interest).clone());
+                        roster.interests.len() as u32 - 1
+                    });
+                let is_slow = self.called_slow.contains(id);
+                roster.members.push(Member { address: address.clone(), interest, set: *set, is_slow });
+            }
+            Roster { epoch: checksum(&encode(&roster)), ..roster }
+        })
+    }
+}
+
+fn lower_median(values: impl Iterator<Item = u64>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values[(values.len() - 1) / 2] as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use reshard_wire::message::Interest;
+
+    const KEY: RosterKey = RosterKey { model: String::new(), lag: 0 };
+
+    fn note(rosters: &mut Rosters, host: u64, demand: u64, last_pull: Option<PullTime>) {
+        note_at(rosters, None, host, demand, last_pull);
+    }
+
+    fn note_at(
+        rosters: &mut Rosters,
+        site: Option<&str>,
+        host: u64,
+        demand: u64,
+        last_pull: Option<PullTime>,
+    ) {
+        let place = Place::new(site, Some(&format!("r{host}"))).unwrap();
+        let interest = Interest { demand: Hash::of(&demand.to_le_bytes()), ..Interest::default() };
+        let readings = [(KEY, Reading { interest, last_pull, epoch: None })].into();
+        rosters.note(NodeId(host), &format!("10.0.0.{host}:7400"), &place, &readings);
+    }
+
+    /// Each host's roster, when host `h` has the demand `h % demands`.
+    fn rosters(hosts: u64, demands: u64, stores: usize) -> Vec<Roster> {
+        let mut rosters = Rosters::default();
+        (0..hosts).for_each(|host| note(&mut rosters, host, host % demands, None));
+        (0..hosts).map(|host| rosters.roster(&KEY, NodeId(host), stores).clone()).collect()
+    }
+
+    #[test]
+    fn only_many_twins_with_enough_stores_form_several_sets() {
+        let sizes = [(32, 32), (48, 32), (64, 32), (256, 32), (512, 32), (512, 128), (512, 4), (0, 0)];
+        assert_eq!(
+            sizes.map(|(hosts, stores)| pieces(hosts, MAX_TWINS, hosts, stores)),
+            [1, 1, 2, 8, 8, 16, 1, 1]
+        );
+        assert_eq!(pieces(256, MAX_TWINS, 2048, 32), 1);
+    }
+
+    #[test]
+    fn the_members_of_a_part_agree_on_it_and_one_that_leaves_changes_no_other_part() {
+        let (before, after) = (rosters(256, 1, 32), rosters(255, 1, 32));
+        assert_eq!(before.iter().map(|roster| roster.epoch).collect::<BTreeSet<_>>().len(), 4);
+        for (host, roster) in before.iter().enumerate() {
+            let sharers =
+                (0..256).filter(|other| before[*other] == *roster).map(|it| format!("10.0.0.{it}:7400"));
+            let members: BTreeSet<_> = roster.members.iter().map(|member| member.address.clone()).collect();
+            assert_eq!(sharers.collect::<BTreeSet<_>>(), members);
+            assert_eq!(after.get(host) == Some(roster), !members.contains("10.0.0.255:7400"));
+        }
+    }
+
+    #[test]
+    fn another_site_changes_nothing_in_a_roster_and_is_not_slow_for_its_link() {
+        let (mut alone, mut both) = (Rosters::default(), Rosters::default());
+        let pull =
+            |busy_ms| Some(PullTime { publish: PublishId { group: 1, sequence: 0 }, bytes: 9, busy_ms });
+        for host in 0..128 {
+            note(&mut alone, host, 0, pull(1000));
+            note(&mut both, host, 0, pull(1000));
+        }
+        (128..160).for_each(|host| note_at(&mut both, Some("far"), host, 0, pull(9000)));
+        assert!((0..128).all(|it| alone.roster(&KEY, NodeId(it), 7) == both.roster(&KEY, NodeId(it), 7)));
+        let fit_beside = |rosters: &mut Rosters, host| {
+            rosters.roster(&KEY, NodeId(host), 7).members.iter().filter(|member| !member.is_slow).count()
+        };
+        assert_eq!(fit_beside(&mut both, 128), 32);
+        note_at(&mut both, Some("third"), 159, 0, None);
+        assert_eq!([128, 159].map(|host| fit_beside(&mut both, host)), [31, 1]);
+        (0..160).for_each(|host| both.forget(NodeId(host)));
+        assert!(both.sites.is_empty() && both.homes.is_empty());
+    }
+
+    #[test]
+    fn twins_stay_in_one_part() {
+        let rosters = rosters(512, 64, 128);
+        assert!(rosters[0].parts > 1 && (64..512).all(|host| rosters[host] == rosters[host % 64]));
+    }
+
+    #[test]
+    fn a_host_is_slow_while_it_takes_much_longer_than_its_bytes_explain() {
+        let mut rosters = Rosters::default();
+        let mut slow_after = |sequence, pulls: [(u64, u64); 5]| {
+            for (host, (bytes, busy_ms)) in (0..).zip(pulls) {
+                let publish = PublishId { group: 1, sequence };
+                note(&mut rosters, host, 0, Some(PullTime { publish, bytes, busy_ms }));
+            }
+            let members = &rosters.roster(&KEY, NodeId(0), 2).members;
+            Vec::from_iter((0..5).filter(|host| members[*host].is_slow))
+        };
+        assert_eq!(slow_after(0, [(10, 2000), (10, 2100), (10, 1900), (20, 4000), (10, 4000)]), [4]);
+        assert_eq!(slow_after(1, [(10, 2000), (10, 2000), (10, 2000), (10, 2800), (10, 2800)]), [4]);
+        assert_eq!(slow_after(2, [(10, 20), (10, 20), (10, 20), (10, 200), (10, 20)]), [0; 0]);
+    }
+}

@@ -1,0 +1,5 @@
+//! How bytes move between hosts.
+
+#![forbid(unsafe_code)]
+
+pub mod pull;
