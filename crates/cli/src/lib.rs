@@ -30,10 +30,12 @@ use std::ffi::OsString;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use reshard_base::{ErrorKind, Result};
 
-/// `bench` saw a wrong or failed read, or `chaos` a broken promise.
+/// `bench` saw a wrong or failed read.
 const CHECK_FAILED: u8 = 1;
 const USAGE: u8 = 2;
 const INTERRUPTED: u8 = 130;
+/// What a command that is no server logs.
+const QUIET: &str = "warn,openraft=off";
 
 /// Weight sync: sharded models from a trainer's ranks to inference workers, cut another way.
 #[derive(Parser)]
@@ -96,10 +98,6 @@ enum Command {
     Bench(Box<reshard_bench::BenchArgs>),
     #[command(hide = true)]
     BenchWorker(reshard_bench::WorkerArgs),
-    /// Break a cluster of its own under load, and check every promise
-    Chaos(Box<reshard_chaos::ChaosArgs>),
-    #[command(hide = true)]
-    ChaosWorker(reshard_chaos::WorkerArgs),
     /// Issue or revoke a credential, or print a status token
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
@@ -139,6 +137,16 @@ pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
             Ok(USAGE)
         }
     };
+    finish(outcome, is_server)
+}
+
+/// Runs another program's `work` with this command's logs, error messages and exit codes.
+pub fn tool(work: impl FnOnce() -> Result<u8>) -> u8 {
+    logs::start(QUIET, false);
+    finish(work(), false)
+}
+
+fn finish(outcome: Result<u8>, is_server: bool) -> u8 {
     match &outcome {
         // A service manager starts a server again only once it has exited, so that doesn't wait for a reader.
         Err(error) if is_server => logs::say_last(&output::clean(format_args!("error: {error}"))),
@@ -152,7 +160,7 @@ pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
 fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result<u8> {
     // The settings of a node or a follower choose the form of its logs.
     if !matches!(command, Command::Node(_) | Command::Follow(_)) {
-        logs::start("warn,openraft=off", false);
+        logs::start(QUIET, false);
     }
     match command {
         Command::Up(args) => up::up(args, &program).map(|()| 0),
@@ -170,10 +178,6 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
             reshard_bench::bench(*args, program).map(|right| if right { 0 } else { CHECK_FAILED })
         }
         Command::BenchWorker(args) => reshard_bench::worker(args).map(|()| 0),
-        Command::Chaos(args) => {
-            reshard_chaos::chaos(*args, program).map(|kept| if kept { 0 } else { CHECK_FAILED })
-        }
-        Command::ChaosWorker(args) => reshard_chaos::worker(args).map(|()| 0),
         Command::Ls(args) => runtime::run(inspect::ls(args)),
         Command::Show(args) => runtime::run(inspect::show(args)),
         Command::Status(args) => runtime::run(inspect::status(args)),

@@ -12,7 +12,7 @@ const MAX_SECONDS: u64 = 7 * 24 * 3600;
 /// The most that two machines' clocks may differ: an hour.
 const MAX_SKEW_MS: i64 = 3_600_000;
 
-/// The arguments of `reshard chaos`.
+/// The arguments of `reshard-chaos`.
 #[derive(Args, Debug)]
 pub struct ChaosArgs {
     /// Picks the faults and the clients' choices, but not their timing [default: random]
@@ -71,7 +71,7 @@ fn voter_counts() -> impl TypedValueParser<Value = usize> {
     clap::builder::PossibleValuesParser::new(["3", "5"]).try_map(|count| count.parse::<usize>())
 }
 
-/// The arguments of `reshard chaos-worker`.
+/// The arguments of one client.
 #[derive(Args, Debug)]
 pub struct WorkerArgs {
     /// What to do, as JSON

@@ -5,7 +5,7 @@
 use reshard_fuzz::seed;
 
 const SEEDS: [&[u8]; 2] = [
-    include_bytes!("../../../bench/src/workload/quick.json"),
+    include_bytes!("../../../crates/bench/src/workload/quick.json"),
     include_bytes!("../../../bench/workloads/halvard-faults.json"),
 ];
 

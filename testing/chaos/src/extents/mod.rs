@@ -87,7 +87,7 @@ impl Holdings {
     }
 }
 
-/// Runs `reshard chaos --list-extents`.
+/// Runs `reshard-chaos --list-extents`.
 pub fn write_listing(node: &Path, survey: &str, out: &Path) -> Result<()> {
     // Its id tells two nodes from one that was listed twice.
     let path = node.join("node.json");

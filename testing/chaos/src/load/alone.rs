@@ -1,7 +1,6 @@
-//! `reshard chaos --load`: one machine's part of the clients, against a cluster that somebody else breaks.
+//! `reshard-chaos --load`: one machine's part of the clients, against a cluster that somebody else breaks.
 
 use std::{
-    ffi::OsString,
     path::Path,
     thread::sleep,
     time::{Duration, Instant},
@@ -17,13 +16,13 @@ use crate::{
     record::{Clock, Event, Recorder},
 };
 
-pub fn alone(args: &ChaosArgs, seed: u64, out: &Path, program: Vec<OsString>) -> Result<()> {
+pub fn alone(args: &ChaosArgs, seed: u64, out: &Path) -> Result<()> {
     let (url, runtime) = (args.url.clone().unwrap_or_default(), crate::runtime()?);
     let options = ConnectOptions { url: Some(url.clone()), no_node: true, ..Default::default() };
     let store = runtime.block_on(connect(options, RECOVER_WITHIN))?;
     runtime.block_on(configure(store.clone()))?;
     let command_on = |_host| {
-        let mut command = reshard_kit::command(&program)?;
+        let mut command = reshard_kit::command(&crate::tool())?;
         command.env("RESHARD_URL", &url);
         Ok(command)
     };

@@ -97,7 +97,7 @@ impl Launcher<'_> {
         };
         let job = serde_json::to_string(&job).map_err(|error| Error::invalid(format!("--out: {error}")))?;
         let mut command = (self.command_on)(member.host)?;
-        command.args(["chaos-worker", &job]).stdin(Stdio::null()).stdout(Stdio::null());
+        command.args(["worker", &job]).stdin(Stdio::null()).stdout(Stdio::null());
         let log = self.out.join("logs").join(format!("{}.log", member.name));
         member.process = Some(Process::spawn(member.name.clone(), command, &log)?);
         Ok(())

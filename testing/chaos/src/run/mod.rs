@@ -88,7 +88,7 @@ fn play(args: &ChaosArgs, seed: u64, program: &[OsString], folder: &Path, out: &
         recorder.write(recorder.now(), Event::ThreeCopies(testbed::TRIPLED))?;
     }
     let mut planner = Planner::new(seed, &args.faults, &bed)?;
-    let command_on = Box::new(|host| bed.cluster.command_on(host, program, Role::Admin));
+    let command_on = Box::new(|host| bed.cluster.command_on(host, &crate::tool(), Role::Admin));
     let mut run = Run {
         bed: &bed,
         recorder: &recorder,
