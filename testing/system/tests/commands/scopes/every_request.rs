@@ -23,7 +23,7 @@ use reshard_wire::{
 };
 use serde::Serialize;
 
-use super::issue;
+use super::{OTHER, OWN, SECRET, issue};
 use crate::common::{
     Cluster, Home, WAIT, assert_error,
     raw::{ask_catalog, ask_data, connect, doors, heartbeat, opening},

@@ -7,7 +7,7 @@ use reshard_net::Address;
 use reshard_wire::message::DataRequest;
 use serde_json::json;
 
-use super::issue;
+use super::{OTHER, OWN, SECRET, issue};
 use crate::common::{
     Cluster, Home, Process, WAIT, assert_error, eventually, free_addresses,
     http::{bearer, get},
