@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorCode, Result};
 
 /// The levels of this release.
-const SUPPORTED: FeatureLevels = FeatureLevels { lowest: FeatureLevel::FIRST, highest: FeatureLevel::SECOND };
+const SUPPORTED: FeatureLevels = FeatureLevels { lowest: FeatureLevel::FIRST, highest: FeatureLevel::THIRD };
 
 /// A feature level. Whatever doesn't name one is at the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ impl FeatureLevel {
     pub const FIRST: Self = Self(1);
     /// The level that release 0.6 adds.
     pub const SECOND: Self = Self(2);
+    /// The level that release 0.7 adds.
+    pub const THIRD: Self = Self(3);
     /// The level of the [pretended release](crate::pretend).
     #[cfg(feature = "pretend")]
     pub const PRETENDED: Self = Self(SUPPORTED.highest.0 + 1);
