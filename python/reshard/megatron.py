@@ -10,10 +10,12 @@ import re
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
+import megatron.core
 import torch
 from megatron.core.dist_checkpointing.dict_utils import nested_values
 from megatron.core.dist_checkpointing.mapping import ShardedTensor, ShardedTensorFactory
 from megatron.core.models.gpt import GPTModel
+from megatron.core.transformer import TransformerConfig
 from megatron.core.utils import unwrap_model
 
 from reshard import InvalidArgument
@@ -52,7 +54,10 @@ REQUIRED_SETTINGS = {
     "layernorm_zero_centered_gamma": False,
     "rotary_interleaved": False,
     "attention_output_gate": False,
+    "moe_mlp_glu_interleave_size": None,
 }
+#: The release whose settings were checked. Any other may store a tensor otherwise under the same key.
+CHECKED_RELEASE = "0.16."
 
 
 def source(
@@ -135,6 +140,18 @@ def _check(chunk: Any, vocab_size: int | None) -> None:
             raise InvalidArgument(
                 f"reshard.megatron knows Llama-style and Qwen3-MoE models, which have "
                 f"{setting}={required!r}, and this one has {found!r}"
+            )
+    if not megatron.core.__version__.startswith(CHECKED_RELEASE):
+        raise InvalidArgument(
+            f"reshard.megatron knows how megatron-core {CHECKED_RELEASE}x stores its tensors, and this is "
+            f"{megatron.core.__version__}; publish a generator over Megatron-Bridge's export"
+        )
+    known = {it.name for it in dataclasses.fields(TransformerConfig)}
+    for field in dataclasses.fields(chunk.config):
+        if field.name not in known and getattr(chunk.config, field.name) != field.default:
+            raise InvalidArgument(
+                f"the setting {field.name} is not megatron-core's own, and may change how tensors are "
+                "stored; publish a generator over Megatron-Bridge's export"
             )
     if vocab_size is not None and not 0 < vocab_size <= chunk.vocab_size:
         raise InvalidArgument(f"vocab_size is {vocab_size}, and the model has {chunk.vocab_size} rows")

@@ -1,5 +1,8 @@
 """From Megatron's ranks to a transformers model, which must compute Megatron's own logits."""
 
+import dataclasses
+from unittest import mock
+
 import pytest
 import torch
 import transformers
@@ -127,6 +130,16 @@ def refusals(store, model: str) -> None:
             "shared_experts.*has no name": chunks_like(config, 52, moe_shared_expert_intermediate_size=4),
             "must be a GPTModel": torch.nn.Linear(2, 2),
         }
+        (interleaved,), (forked,) = chunks_like(config, 52), chunks_like(config, 52)
+        interleaved.config.moe_mlp_glu_interleave_size = 2
+        fork = dataclasses.make_dataclass("Fork", [("swaps", bool, False)], bases=(type(forked.config),))
+        forked.config.__class__, forked.config.swaps = fork, True
+        cases |= {"moe_mlp_glu_interleave_size=None": interleaved, "setting swaps is not": forked}
+        with (
+            mock.patch("megatron.core.__version__", "0.21.0"),
+            pytest.raises(reshard.InvalidArgument, match=r"this is 0\.21\.0"),
+        ):
+            Publisher(store, model, reshard.megatron.source(chunks_like(config, 52)))
         for message, chunks in cases.items():
             with pytest.raises(reshard.InvalidArgument, match=message):
                 Publisher(store, model, reshard.megatron.source(chunks))
