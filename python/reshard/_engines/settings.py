@@ -11,12 +11,10 @@ from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
 from typing import Any
 
-import numpy as np
 import transformers
 from transformers.models.auto.configuration_auto import CONFIG_MAPPING_NAMES  # type: ignore[attr-defined]
 
 import reshard
-from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
 from reshard._torch.hf.own_defaults import OWN_DEFAULTS
@@ -27,6 +25,7 @@ from .fallbacks import Fallbacks
 from .fingerprint import fingerprint_of
 from .forms import folder_of
 from .own_code import CODE, OwnCode
+from .version_files import VersionFiles
 
 #: An update may be waiting for the thread that looks ahead.
 LOOK_AHEAD_S = 2.0
@@ -60,7 +59,7 @@ class Settings:
     """
 
     def __init__(self, live: Any, checkpoint: str, revision: str | None) -> None:
-        self._live = live
+        self._live, self.files = live, VersionFiles()
         self._saved: dict[str, Any] | None = None
         self._own_code = OwnCode({})
         # A later export may replace these files. Some formats of checkpoint have none.
@@ -84,16 +83,8 @@ class Settings:
             return
         sizes: dict[str, int] = getattr(info.tensors, "file_sizes", {})
         code = (it for kind in (CODE, OWN_DEFAULTS) for it in fnmatch.filter(sizes, FILE_PREFIX + kind))
-        names = [FILE_PREFIX + CONFIG, *code]
-        files = [reshard.Shard(it, np.empty(sizes[it], np.uint8)) for it in names]
-        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
-        # A reader goes through the host's node, which may be all that an engine can reach.
-        with (
-            store._unlisted_reader(model, files, deadline.left()) as reader,
-            reader.stage(info.version, lease=True, timeout=deadline.left()) as staged,
-        ):
-            staged.apply(deadline.left())
-        contents = {it.name.removeprefix(FILE_PREFIX): it.array.tobytes() for it in files}
+        names = [CONFIG, *(it.removeprefix(FILE_PREFIX) for it in code)]
+        contents = self.files.read(store, model, info, names, timeout)
         if contents != self._passed_files:
             self._compare(contents[CONFIG], info.version, contents)
         self._passed, self._passed_files = (model, info.version, fingerprint_of(info)), contents

@@ -431,9 +431,13 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             yield from aside(self._follower.thaw)
 
     def _drop_load(self) -> Callable[[], None]:
-        """Return the call that closes its follower, which may wait."""
+        """Return the call that closes its readers, which may wait."""
         follower, self._follower, self._load = self._follower, None, None
-        return follower.close if follower else lambda: None
+        closing = contextlib.ExitStack()
+        closing.callback(self._settings.files.close)
+        if follower:
+            closing.callback(follower.close)
+        return closing.close
 
     def _detach(self) -> Callable[[], None]:
         """Forget the model that the engine reads, and return the call that closes the connection."""
