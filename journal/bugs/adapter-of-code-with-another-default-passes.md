@@ -16,11 +16,15 @@ The trainer's revision of the remote code had the default `gain=3`, and the engi
 
 We took that back. An adapter has no such file, and the engine reads the defaults from its own code.
 
-**Still open:** it can read only literals. So a sound adapter is refused if the code reads a setting whose default is worked out, and the engine's config lacks it. Put the setting into the engine's `config.json`. An untried rule is for an adapter to bring hashes of its base's code.
+**Left open at first:** it can read only literals. So a sound adapter is refused if the code reads a setting whose default is worked out, and the engine's config lacks it. Put the setting into the engine's `config.json`. An untried rule is for an adapter to bring hashes of its base's code.
+
+## How it ended
+
+[Settings must now be equal, and code must have the same hash](../equal-settings.md). An adapter brings the hashes of its base's code, and is then judged as a whole model is.
 
 ## Test
 
-`test_an_adapters_base_must_have_the_default_of_the_engines_code` in `python/tests/stacks/test_fleet_own_code.py`. `test_an_adapters_base_may_have_a_default_that_its_class_works_out` there is an expected failure.
+`test_an_engine_that_runs_its_checkpoints_class_of_config_knows_the_defaults` and the one after it, in `python/tests/stacks/test_fleet_own_code.py`.
 
 ## Cost
 

@@ -22,14 +22,18 @@ A class is known by its own name, and must be in the file where the checkpoint d
 We gave an adapter `own_defaults.json` too, and [took that back](adapter-of-code-with-another-default-passes.md). An assignment is no read. Arguments, fields and attributes of `self` count only in a class of config, or [where a dict of settings may reach them](engine-ignores-a-setting-passed-as-keywords.md).
 Our first version of that passed over a setting which the class only assigns, if the model assigns it too. Another developer (a model) caught it.
 
-**Still open:** a class from a package is compared only by its name, since the engine may lack the package. So any other class of that name passes.
+**Left open at first:** a class from a package is compared only by its name, since the engine may lack the package. So any other class of that name passes.
 
 And a class that the checkpoint renames is still refused, if it does so with `Own = Inner`, or if the engine's host lacks the file. Start the engine from the version's export.
 The engine follows `import Inner as Own`, and we taught it no further form. An untried rule is for the trainer to say which `auto_map` it was loaded with.
 
+## How it ended
+
+[Settings must now be equal, and code must have the same hash](../equal-settings.md). A file that imports its class from a package has another hash than the one that defines it, so it no longer passes for it. A checkpoint that renames its class needs the allowance that the error prints.
+
 ## Test
 
-`test_a_checkpoints_file_may_import_its_class` and those that follow it in `python/tests/stacks/test_fleet_own_code.py`. `test_a_class_from_a_package_is_not_any_class_of_that_name` and `test_a_checkpoints_file_may_rename_its_class` there are expected failures.
+`test_other_code_must_be_allowed_by_its_hash` and the one after it, in `python/tests/stacks/test_fleet_own_code.py`.
 
 ## Cost
 

@@ -26,7 +26,7 @@ Between those two releases, that refuses no more of 710 classes' default configs
 
 A model whose class came with its checkpoint has its code among the version's files, and [has a rule of its own](../own-code-of-a-version.md).
 
-**Still open:** a setting that only code which neither the engine nor the version has looks for, such as a newer transformers. To the engine it is the same as a trainer's label.
+**Left open at first:** a setting that only code which neither the engine nor the version has looks for, such as a newer transformers. To the engine it is the same as a trainer's label.
 We tried a trainer of transformers 5.27 against engines of 5.18, on 707 classes' default configs:
 
 | A setting that only the version has counts | Sound families refused |
@@ -43,9 +43,13 @@ For transformers' own classes alone it refused nothing sound. That part still ne
 
 `max_position_embeddings` is compared under dynamic RoPE, and under LongRoPE or YaRN without a `factor`.
 
+## How it ended
+
+[Settings must now be equal, and code must have the same hash](../equal-settings.md). The first option above won, with a way for the operator to allow a value. No source is read any more.
+
 ## Test
 
-`test_a_setting_that_one_side_lacks_differs_if_the_model_looks_for_it` and those after it, in `python/tests/stacks/test_fleet_settings.py`. `test_so_does_one_that_only_the_trainers_code_looks_for` is an expected failure.
+`test_a_setting_that_one_side_lacks_must_be_allowed`, in `python/tests/stacks/test_fleet_settings.py`.
 
 ## Cost
 

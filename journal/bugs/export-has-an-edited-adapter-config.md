@@ -19,9 +19,13 @@ Comparing those with the config's settings by name doesn't work: of PEFT 0.22's 
 
 Of 128 sound adapters, of every kind and on three models, none was refused. A kind whose initialisation reads the weights or the model, such as FRoD, can't be made on stand-ins. It is published unchecked, with a warning. BOFT and UniLoRA are checked on [one layer of each name and shape](publisher-of-a-fourierft-adapter-makes-it-again.md).
 
+## How it ended
+
+A warning was no check. An adapter that can't be made on stand-ins is now refused, unless the caller gives `trust_config=True`.
+
 ## Test
 
-`test_an_adapters_export_computes_alike_and_an_edited_config_is_refused`, in `python/tests/torch_sync/test_adapter_bases.py`. Its case with FRoD is expected to fail.
+`test_an_adapters_export_computes_alike_and_an_edited_config_is_refused` and `test_a_config_that_cannot_be_checked_needs_the_callers_word`, in `python/tests/torch_sync/test_adapter_bases.py`.
 
 ## Cost
 

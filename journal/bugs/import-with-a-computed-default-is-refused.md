@@ -17,7 +17,7 @@ It takes a setting that the checkpoint's `config.json` lacks, and whose default 
 
 ## Fix
 
-It is open. Start the engine from the version's export, whose config has the setting, or publish with a `Publisher`.
+It was open at first. Start the engine from the version's export, whose config has the setting, or publish with a `Publisher`.
 
 | Option | Verdict |
 |---|---|
@@ -25,9 +25,13 @@ It is open. Start the engine from the version's export, whose config has the set
 | Pass a setting whose default is unknown | Not built. A changed setting would be [served silently](settings-of-own-code.md). |
 | Let `import` run the class | Not built. It would run a folder's code, and need Python. |
 
+## How it ended
+
+[Settings must now be equal, and code must have the same hash](../equal-settings.md). An import is judged as any other version. An engine that runs its checkpoint's class knows every default, and any other is told by an allowance.
+
 ## Test
 
-`test_an_import_may_have_a_default_that_its_class_works_out` in `python/tests/stacks/test_fleet_own_code.py` is expected to fail. `test_an_import_passes_if_the_engine_can_know_its_default` beside it shows a literal default, and the way out.
+`test_an_engine_that_runs_its_checkpoints_class_of_config_knows_the_defaults` and the one after it, in `python/tests/stacks/test_fleet_own_code.py`.
 
 ## Cost
 

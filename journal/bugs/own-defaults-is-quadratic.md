@@ -16,11 +16,15 @@ A model with remote code had a dict of 3,000 entries in its config. Making a `Pu
 
 A dict of more than 200 entries is a default only as a whole, unless it is the config of a part of the model. The same calls take 0.6 s and 0.8 s.
 
-**Still open:** the limit is for each dict. With 15 dicts of 190 entries, the list took 44 s on a loaded machine. We didn't try a limit for the whole config, which would turn this delay into refusals of sound versions.
+**Left open at first:** the limit is for each dict. With 15 dicts of 190 entries, the list took 44 s on a loaded machine. We didn't try a limit for the whole config, which would turn this delay into refusals of sound versions.
+
+## How it ended
+
+[Settings must now be equal, and code must have the same hash](../equal-settings.md). The list of defaults is gone, and with it this cost.
 
 ## Test
 
-`test_a_table_in_a_config_is_not_tried_entry_by_entry` in `python/tests/stacks/test_fleet_own_code.py`. `test_small_tables_are_not_tried_entry_by_entry` there is an expected failure.
+None is left, since the code is gone.
 
 ## Cost
 

@@ -21,9 +21,13 @@ With no room for it a rank still reads in the load, since the only other choice 
 It used to affect every large model under layerwise reload, `--enable-lora` or online quantisation. Those now keep [only their own boxes](../rehearsed-loads.md), and stream nothing.
 EPLB is left, and loaders that compute with a whole tensor before they slice it.
 
+## How it ended
+
+An update that can't spool now fails with `Full` before the engine pauses. Refusing every version is loud and has a remedy, while the fallback showed only when the cluster was away too.
+
 ## Test
 
-`test_a_streamed_version_is_loaded_without_the_cluster`, in `python/tests/stacks/test_vllm_engine.py`, which is expected to fail in its case with no disk.
+`test_a_version_that_cannot_be_spooled_is_refused_and_changes_nothing` and the one before it, in `python/tests/stacks/test_vllm_engine.py`.
 
 ## Cost
 

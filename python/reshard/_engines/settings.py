@@ -1,4 +1,4 @@
-"""A version's `config.json` against the engine's. The same tensors compute otherwise with another."""
+"""A version's `config.json` and code against the engine's. The same tensors compute otherwise with others."""
 
 from __future__ import annotations
 
@@ -7,8 +7,7 @@ import copy
 import fnmatch
 import json
 import re
-from collections.abc import Container, Iterator, Mapping
-from dataclasses import replace
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import transformers
@@ -17,16 +16,15 @@ from transformers.models.auto.configuration_auto import CONFIG_MAPPING_NAMES  # 
 import reshard
 from reshard._files import FILE_PREFIX
 from reshard._info import file_size
-from reshard._torch.hf.own_defaults import OWN_DEFAULTS
-from reshard._torch.hf.pretrained import CONFIG
+from reshard._torch.hf.pretrained import CODE_HASHES, CONFIG, hashes_of
 from reshard._torch.peft.adapters import BASE_CONFIG
 
-from .fallbacks import Fallbacks
+from .allowances import refuse_unless_allowed
 from .fingerprint import fingerprint_of
 from .forms import folder_of
-from .own_code import CODE, OwnCode
 from .version_files import VersionFiles
 
+CODE = "*.py"
 #: An update may be waiting for the thread that looks ahead.
 LOOK_AHEAD_S = 2.0
 #: The settings that may differ. Any other must be equal, so one that a new family adds is compared.
@@ -46,10 +44,6 @@ FREE = re.compile(
         ]
     )
 )
-#: The others are old names, or copies of settings outside `rope_parameters`.
-OPTIONAL_FOR_ROPE = re.compile(
-    r"rope_parameters\.(?!(.*\.)?(type|rope_type|rope_theta|partial_rotary_factor|original_max_\w+)$)"
-)
 
 
 class Settings:
@@ -61,14 +55,12 @@ class Settings:
     def __init__(self, live: Any, checkpoint: str, revision: str | None) -> None:
         self._live, self.files = live, VersionFiles()
         self._saved: dict[str, Any] | None = None
-        self._own_code = OwnCode({})
+        self._code: dict[str, str] = {}
         # A later export may replace these files. Some formats of checkpoint have none.
         with contextlib.suppress(OSError, ValueError):
             folder = folder_of(checkpoint, revision)
             self._saved = _parsed((folder / CONFIG).read_bytes())
-            self._own_code = OwnCode.among(
-                {it.name: it.read_bytes() for it in folder.glob(CODE)}, self._saved
-            )
+            self._code = hashes_of({it.name: it.read_bytes() for it in folder.glob(CODE)})
         #: The last version that has passed, and its config and code.
         self._passed: tuple[str, int, str] | None = None
         self._passed_files: dict[str, bytes] = {}
@@ -78,15 +70,14 @@ class Settings:
         return self._passed == (model, info.version, fingerprint_of(info)) or not file_size(info, CONFIG)
 
     def check(self, store: reshard.Store, model: str, info: reshard.Info, timeout: float | None) -> None:
-        """Refuse a version whose config computes otherwise. It reads a version's files once."""
+        """Refuse a version whose config or code is another. It reads a version's files once."""
         if self.has_passed(model, info):
             return
         sizes: dict[str, int] = getattr(info.tensors, "file_sizes", {})
-        code = (it for kind in (CODE, OWN_DEFAULTS) for it in fnmatch.filter(sizes, FILE_PREFIX + kind))
-        names = [CONFIG, *(it.removeprefix(FILE_PREFIX) for it in code)]
-        contents = self.files.read(store, model, info, names, timeout)
+        code = [it.removeprefix(FILE_PREFIX) for it in fnmatch.filter(sizes, FILE_PREFIX + CODE)]
+        contents = self.files.read(store, model, info, [CONFIG, *code], timeout)
         if contents != self._passed_files:
-            self._compare(contents[CONFIG], info.version, contents)
+            self._compare(contents[CONFIG], info.version, {it: contents[it] for it in code})
         self._passed, self._passed_files = (model, info.version, fingerprint_of(info)), contents
 
     def look_ahead(self, store: reshard.Store, model: str, info: reshard.Info) -> None:
@@ -95,69 +86,77 @@ class Settings:
             self.check(store, model, info, LOOK_AHEAD_S)
 
     def check_base(self, contents: bytes, path: str) -> None:
-        """Refuse an adapter whose base model had this config, if that computes otherwise."""
+        """Refuse an adapter whose base model had this config, if that or its code is another."""
         self._refuse_others(contents, BASE_CONFIG, f"adapter {path}", "train it on the engine's base model")
 
-    def _compare(self, contents: bytes, version: int, files: Mapping[str, bytes] | None = None) -> None:
-        """`files` have the model's own code, if the version has that."""
-        self._refuse_others(
-            contents, CONFIG, f"version {version}", "start the engine from this version's export", files
-        )
+    def _compare(self, contents: bytes, version: int, code: Mapping[str, bytes] | None = None) -> None:
+        advice = "start the engine from this version's export"
+        self._refuse_others(contents, CONFIG, f"version {version}", advice, hashes_of(code or {}))
 
     def _refuse_others(
-        self, contents: bytes, file: str, owner: str, advice: str, files: Mapping[str, bytes] | None = None
+        self, contents: bytes, file: str, owner: str, advice: str, code: Mapping[str, str] | None = None
     ) -> None:
+        """`code` has the hashes of the version's files. An adapter has them in its base's config."""
         try:
-            code = _own_code(files or {}, given := _parsed(contents))
-            difference = next(self._differences(given, code.beside(self._own_code)), None)
-            stranger = next(code.strangers(given, self._own_code, self._saved or {}, vars(self._live)), None)
+            given = _parsed(contents)
+            differences = {
+                f"{name}={theirs}": f"its {file} has {_shown(name, theirs)}, "
+                f"and the engine's has {_shown(name, ours)}"
+                for name, theirs, ours in (*self._differences(given), *self._other_classes(given))
+            }
+            # Without classes of its own, a model runs none of its files.
+            hashes = given.get(CODE_HASHES, {}) | dict(code or {}) if given.get("auto_map") else {}
         except Exception as error:
             # Each class of config has checks of its own.
             raise reshard.InvalidArgument(f"the engine can't read {file} of {owner}: {error!r}") from error
-        if difference is not None:
-            name, theirs, ours = difference
-            raise reshard.InvalidArgument(
-                f"{owner} is of another model: its {file} has {name}={theirs!r}, and the engine's has "
-                f"{ours!r}; {advice}"
+        for name, digest in sorted(hashes.items() - self._code.items()):
+            ours = "has another" if name in self._code else "lacks that file"
+            differences[f"{name}={digest}"] = (
+                f"it computes with its own {name}, and the engine's checkpoint {ours}"
             )
-        if stranger is not None:
-            raise reshard.InvalidArgument(
-                f"{owner} is of another model: it computes with its own {stranger}, and the engine's "
-                f"checkpoint doesn't have that code; {advice}"
-            )
+        refuse_unless_allowed(differences, f"{owner} is of another model", advice)
 
-    def _differences(self, given: dict[str, Any], code: OwnCode) -> Iterator[tuple[str, object, object]]:
+    def _other_classes(self, given: Mapping[str, Any]) -> Iterator[tuple[str, str, str]]:
+        """A trainer may use built-in code where the engine's checkpoint has its own, as engines do."""
+        ours = (self._saved or vars(self._live)).get("auto_map") or {}
+        for kind, name in (given.get("auto_map") or {}).items():
+            if name != ours.get(kind):
+                yield f"auto_map.{kind}", _text(name), _text_of(kind, ours)
+
+    def _differences(self, given: dict[str, Any]) -> Iterator[tuple[str, str, str]]:
+        """Each setting's name, with the version's value and the engine's. An absent one is empty."""
         if "model_type" not in given:
             return
         live, saved = self._live, self._saved or self._live.to_dict()
         # Either side may be only the other's language model.
         if _kind(given) not in (live.model_type, _kind(saved)):
-            code = code.within("text_config") if given.get("text_config") else code
             given, live = given.get("text_config") or given, live.get_text_config()
             saved = saved.get("text_config") or (saved if live is self._live else live.to_dict())
         if _kind(given) not in (live.model_type, _kind(saved)):
-            yield "model_type", _kind(given), live.model_type
-            return
+            yield "model_type", _text(_kind(given)), _text(live.model_type)
         # The engine's class fills in defaults, and gives a setting one name whatever release wrote the file.
         theirs, first = (_flat(type(live).from_dict(copy.deepcopy(it)).to_dict()) for it in (given, saved))
-        others = _flat(live.to_dict()), _after_a_trainer(saved, type(live))
-        either, fallbacks = first | theirs, Fallbacks(given)
-        lone = {
-            it for it in theirs.keys() ^ first.keys() if _counts_alone(it, either, theirs, fallbacks, code)
-        }
-        for name in sorted(theirs.keys() & first.keys() | lone):
-            if theirs.get(name) not in (first.get(name), *(it[name] for it in others if name in it)):
-                yield name, theirs.get(name), first.get(name)
+        ours = first, _flat(live.to_dict()), _after_a_trainer(saved, type(live)) or first
+        for name in sorted(theirs.keys() | first.keys()):
+            if all(theirs.get(name, ...) != it.get(name, ...) for it in ours):
+                yield name, _text_of(name, theirs), _text_of(name, first)
+
+
+def _text(value: object) -> str:
+    return json.dumps(value, separators=(",", ":"))
+
+
+def _text_of(name: str, settings: Mapping[str, object]) -> str:
+    return _text(settings[name]) if name in settings else ""
+
+
+def _shown(name: str, text: str) -> str:
+    return f"{name}={text}" if text else f"no {name}"
 
 
 def _parsed(contents: bytes) -> Any:
     """transformers writes a float that JSON lacks, such as infinity, as an object."""
     return json.loads(contents, object_hook=lambda it: float(it["__float__"]) if "__float__" in it else it)
-
-
-def _own_code(files: Mapping[str, bytes], config: Mapping[str, Any]) -> OwnCode:
-    code = OwnCode.among(files, config)
-    return replace(code, defaults=_flat(_parsed(files[OWN_DEFAULTS]))) if OWN_DEFAULTS in files else code
 
 
 def _after_a_trainer(saved: dict[str, Any], engines_class: Any) -> dict[str, object]:
@@ -173,17 +172,6 @@ def _after_a_trainer(saved: dict[str, Any], engines_class: Any) -> dict[str, obj
 
 def _kind(settings: Mapping[str, Any]) -> object:
     return settings.get("model_type")
-
-
-def _counts_alone(
-    name: str, settings: Mapping[str, object], given: Container[str], fallbacks: Fallbacks, code: OwnCode
-) -> bool:
-    """Whether a model computes otherwise with this setting than without. Its class has no default for it."""
-    if OPTIONAL_FOR_ROPE.search(name):
-        return True
-    if (is_like_none := fallbacks.is_like_none(name, settings)) is not None:
-        return not is_like_none
-    return "rope_parameters." not in name and code.minds(name, settings, is_added=name in given)
 
 
 def _is_unused(name: object, settings: Mapping[Any, Any]) -> bool:

@@ -90,6 +90,8 @@ class Publisher(ClosingAfterCommits):
         relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
             rank. All ranks must then go on from one step. With no failure, each Publisher starts one.
             It also accepts an adapter's base model whose change an earlier Publisher has refused.
+        trust_config: Your word that an adapter's config wasn't edited after its layers were made. It is
+            needed for kinds whose layers can't be made again without the model, such as FRoD.
         timeout: Seconds to wait for the other ranks.
     """
 
@@ -107,6 +109,7 @@ class Publisher(ClosingAfterCommits):
         frozen: Collection[str] = (),
         files: Mapping[str, bytes | str] | None = None,
         relaunch: bool = False,
+        trust_config: bool = False,
         timeout: float | None = None,
     ) -> None:
         self._source, self._store_as = source, store_as
@@ -128,6 +131,7 @@ class Publisher(ClosingAfterCommits):
 
         def prepare(survey: Survey | None = None) -> tuple[_Past, str | None]:
             _check_store_as(store_as)
+            self._trusts_config = flag("trust_config", trust_config)
             self._scheme = None if quantize is None else scheme_of(quantize)
             declared = declarations(frozen)
             self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
@@ -238,7 +242,7 @@ class Publisher(ClosingAfterCommits):
             scan = scan_of(found, self._scanner)
             entries, self._configs = self._entries(scan), Adapters(scan.live).computed_with()
             self._check_adapters(scan)
-            if len(scan.adapters) == 1:
+            if len(scan.adapters) == 1 and not self._trusts_config:
                 Adapters(scan.live).check_config(scan.lone_adapter())
             return scan, entries
         # This refuses the options that need a module.

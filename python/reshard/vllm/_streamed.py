@@ -10,8 +10,6 @@ import torch
 import reshard
 from reshard._torch.streams.weights import BATCH_BYTES, whole_tensors
 
-from ._log import logger
-
 
 def spooled(
     held: reshard.Held, names: Collection[str], timeout: Callable[[], float | None]
@@ -20,13 +18,9 @@ def spooled(
     tensors = whole_tensors(held, names.__contains__, BATCH_BYTES, timeout(), spool=True)
     try:
         return itertools.chain(iter([next(tensors)]), tensors)
-    except reshard.Full:
-        logger.warning(
-            "reshard has no room in $TMPDIR or /var/tmp for this rank's whole tensors, so it reads them from "
-            "the stores while the engine waits"
-        )
-
-    def streamed() -> Iterator[tuple[str, torch.Tensor]]:
-        yield from whole_tensors(held, names.__contains__, BATCH_BYTES, timeout())
-
-    return streamed()
+    except reshard.Full as error:
+        raise reshard.Full(
+            f"version {held.version} has tensors that this rank needs whole and has no memory for, and "
+            "neither $TMPDIR nor /var/tmp is a disk with room for them; free room there, or start the engine "
+            "with another $TMPDIR"
+        ) from error

@@ -108,4 +108,4 @@ def test_an_engine_there_compares_a_versions_config(start):
         writer.publish().wait(PATIENCE)
     worker("import transformers; from reshard._engines.settings import Settings\n0")
     worker("settings = Settings(transformers.LlamaConfig(), '.', None)\n0")
-    assert "model_type='gemma'" in worker(f"settings.check(store, 'c', store.hold('c').info, {PATIENCE})")
+    assert 'model_type="gemma"' in worker(f"settings.check(store, 'c', store.hold('c').info, {PATIENCE})")

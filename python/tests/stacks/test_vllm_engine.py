@@ -6,7 +6,6 @@ import socket
 
 import pytest
 from conftest import listed
-from known import known_bug
 from safetensors.torch import load_file
 
 import reshard
@@ -159,14 +158,10 @@ def test_even_a_first_version_is_staged_with_the_model_untouched(
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
-@pytest.mark.parametrize(
-    "has_disk",
-    [True, pytest.param(False, marks=known_bug("vllm-streamed-load-waits-for-the-cluster", certain=True))],
-)
-def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, model, publish, start, has_disk):
+def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, model, publish, start):
     init = {"model": model, "url": own_cluster.url}
     pair.run(rank.boot, start, init, **WAYS["no room"][0])
-    pair.run(rank.stream_in_batches, has_disk)
+    pair.run(rank.stream_in_batches, True)
     with reshard.connect(own_cluster.url) as store:
         version, folder = publish(llama(1), store)
         pair.run(rank.receive, version)
@@ -174,6 +169,14 @@ def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, mod
     with own_cluster.paused():
         assert [it.exception() for it in pair.start(rank.finish)] == [None, None]
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+def test_a_version_that_cannot_be_spooled_is_refused_and_changes_nothing(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model}, **WAYS["no room"][0])
+    pair.run(rank.stream_in_batches, False)
+    old, (version, _) = pair.run(rank.weights), publish(llama(1))
+    assert errors(pair, version) == [reshard.Full] * 2
+    assert pair.run(rank.weights) == old
 
 
 def test_no_worker_starts_behind_the_front_end_that_has_no_guard(pair, start):

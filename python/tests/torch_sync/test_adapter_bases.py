@@ -7,7 +7,6 @@ import peft
 import pytest
 import torch
 from conftest import COMMAND
-from known import known_bug
 from torch.distributed.fsdp import FullyShardedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
 
@@ -170,11 +169,6 @@ def test_a_kind_that_needs_real_tensors_is_made_once_for_alike_layers(store, mod
         (peft.HRAConfig, {"apply_GS": True}),
         (peft.VeraConfig, {"target_modules": {"q_proj"}}),
         (peft.OFTConfig, {"use_cayley_neumann": False}),
-        pytest.param(
-            peft.FrodConfig,
-            {"target_modules": {"q_proj"}},
-            marks=known_bug("export-has-an-edited-adapter-config", certain=True),
-        ),
     ],
 )
 def test_an_adapters_export_computes_alike_and_an_edited_config_is_refused(
@@ -188,6 +182,17 @@ def test_an_adapters_export_computes_alike_and_an_edited_config_is_refused(
     vars(config).update(edit)
     with pytest.raises(InvalidArgument, match="Editing a config"):
         publish(store, model, trainer, names="checkpoint")
+    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+    loaded = peft.PeftModel.from_pretrained(build("llama", 1), tmp_path)
+    torch.testing.assert_close(logits(loaded), logits(trainer))
+
+
+def test_a_config_that_cannot_be_checked_needs_the_callers_word(store, model, tmp_path):
+    config = peft.FrodConfig(target_modules=["q_proj", "v_proj"])
+    trainer = trained(peft.get_peft_model(build("llama", 1), config).eval())
+    with pytest.raises(InvalidArgument, match="trust_config=True"):
+        publish(store, model, trainer, names="checkpoint")
+    publish(store, model, trainer, names="checkpoint", trust_config=True)
     subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
     loaded = peft.PeftModel.from_pretrained(build("llama", 1), tmp_path)
     torch.testing.assert_close(logits(loaded), logits(trainer))

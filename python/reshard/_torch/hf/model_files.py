@@ -15,7 +15,6 @@ from reshard._torch.peft.base_samples import resampled
 from reshard._torch.peft.sampled import BASE_SAMPLES, IN_A_LAYER, Samples, differences, parsed
 from reshard._torch.tensors.state import Scan
 
-from .own_defaults import OWN_DEFAULTS
 from .pretrained import CONFIG, GENERATION_CONFIG
 
 #: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
@@ -114,7 +113,7 @@ class ModelFiles:
             files[CONFIG] = json.dumps(config | {"quantization_config": self._quantisation}, indent=2) + "\n"
             if self._stacks:
                 files[STACKS] = json.dumps(self._stacks)
-        for name in sorted(self._own.keys() & {CONFIG, GENERATION_CONFIG, OWN_DEFAULTS} - self._given.keys()):
+        for name in sorted(self._own.keys() & {CONFIG, GENERATION_CONFIG} - self._given.keys()):
             files[name] = self._padded(name, files[name])
         self.shards = file_shards(files)
 

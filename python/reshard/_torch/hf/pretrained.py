@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import hashlib
 import json
 import re
 import sys
@@ -17,11 +18,12 @@ from reshard import InvalidArgument
 from reshard._torch.peft.adapters import BASE_CONFIG, ONE_CONFIG, Adapters
 from reshard._torch.tensors.tracing import Computes, StandIn, inputs_of
 
-from .own_defaults import OWN_DEFAULTS, own_defaults
-
 #: What PEFT's files put before a model's keys.
 ADAPTER_PREFIX = "base_model.model."
 CONFIG, GENERATION_CONFIG = "config.json", "generation_config.json"
+#: An adapter brings no code, so its base's config has the hashes of that under this key.
+CODE_HASHES = "_code_hashes"
+HASH_DIGITS = 32
 
 
 def saved_form(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:
@@ -126,7 +128,7 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
     if _has_adapter(model):
         files = {ONE_CONFIG: _adapter_config(model), **Adapters(model).layers_file(active_config(model))}
         if any(_is_instance(it, "transformers", "PreTrainedModel") for it in model.modules()):
-            files[BASE_CONFIG] = model_within(model).config.to_json_string()
+            files[BASE_CONFIG] = _base_config(model_within(model))
         return files
     config = copy.deepcopy(model.config)
     config.architectures, config.dtype = [type(model).__name__], dtype or config.dtype
@@ -136,10 +138,8 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
     if _unties(model, adapted):
         for it in (config, config.get_text_config()):
             it.tie_word_embeddings = False
-    files = (code := _own_code(model, config)) | {CONFIG: config.to_json_string()}
-    if code:
-        # It may grow as far as the config.
-        files[OWN_DEFAULTS] = own_defaults(config).ljust(len(files[CONFIG]))
+    files = _own_code(model, config)
+    files[CONFIG] = config.to_json_string()
     if model.can_generate():
         generation = copy.copy(model.generation_config)
         # Saving drops this setting, and loading refuses a file that has it.
@@ -176,6 +176,17 @@ def settings(module: torch.nn.Module) -> list[dict[str, Any]]:
     return [
         it.to_dict() for it in (model.config, getattr(model, "generation_config", None)) if it is not None
     ]
+
+
+def hashes_of(files: Mapping[str, bytes | str]) -> dict[str, str]:
+    encoded = {name: it.encode() if isinstance(it, str) else it for name, it in files.items()}
+    return {name: hashlib.sha256(it).hexdigest()[:HASH_DIGITS] for name, it in encoded.items()}
+
+
+def _base_config(base: Any) -> str:
+    if code := _own_code(base, config := copy.deepcopy(base.config)):
+        setattr(config, CODE_HASHES, hashes_of(code))
+    return str(config.to_json_string())
 
 
 def _own_code(model: Any, config: Any) -> dict[str, bytes | str]:

@@ -104,8 +104,7 @@ class Adapters:
             return
         bases = {key: layer.get_base_layer() for _, key, layer, _ in self._layers() if key in ours}
         tuner, keys = remade(active, bases)
-        if not (again := Adapters(tuner)):
-            return
+        again = Adapters(tuner)
         (config,) = again._configs.values()
         theirs = again._layers_settings(config)
         for key, settings in ours.items():

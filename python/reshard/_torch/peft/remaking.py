@@ -3,18 +3,18 @@
 from __future__ import annotations
 
 import copy
-import logging
 from collections.abc import Mapping
 from typing import Any
 
 import torch
 from torch.nn import Linear, Module
 
+from reshard import InvalidArgument
 from reshard._torch.tensors.bare import with_tensors
 
 
-def remade(config: Any, bases: Mapping[str, Module]) -> tuple[Module | None, set[str]]:
-    """A new adapter on stand-ins for layers, and their keys. None if its kind needs more than shapes."""
+def remade(config: Any, bases: Mapping[str, Module]) -> tuple[Module, set[str]]:
+    """A new adapter on stand-ins for layers, and their keys. Some kinds need more than shapes."""
     from peft import PEFT_TYPE_TO_TUNER_MAPPING
 
     # Some kinds seed the trainer's generators.
@@ -32,9 +32,11 @@ def remade(config: Any, bases: Mapping[str, Module]) -> tuple[Module | None, set
                 return kind(root, copy.deepcopy(config), "default"), set(keys)
         except Exception as error:
             reason = repr(error)
-    message = "the config of the %s adapter can't be checked against its layers: %s"
-    logging.getLogger("reshard").warning(message, config.peft_type, reason)
-    return None, set()
+    raise InvalidArgument(
+        f"the config of a {config.peft_type} adapter can't be checked against its layers, since PEFT can't "
+        f"make those without the model ({reason}); give trust_config=True if it hasn't been edited since "
+        "they were made"
+    )
 
 
 def _place(parent: Module, path: list[str], layer: Module) -> None:

@@ -1,0 +1,23 @@
+"""The differences from a trainer that an engine's operator has allowed, each by its name and value."""
+
+from __future__ import annotations
+
+import os
+import shlex
+from collections.abc import Mapping
+
+import reshard
+
+#: It has words such as `gain=3`, with spaces between them.
+VARIABLE = "RESHARD_ALLOW"
+
+
+def refuse_unless_allowed(differences: Mapping[str, str], problem: str, advice: str) -> None:
+    """`differences` has the word that allows each, with its description."""
+    allowed = os.environ.get(VARIABLE, "").split()
+    escaped = {word.replace(" ", r"\u0020"): it for word, it in differences.items()}
+    if refused := {word: it for word, it in escaped.items() if word not in allowed}:
+        raise reshard.InvalidArgument(
+            f"{problem}: {'; '.join(refused.values())}. To mend that, {advice}. If the engine is meant to "
+            f"serve it all the same, start it with {VARIABLE}={shlex.quote(' '.join([*allowed, *refused]))}"
+        )
