@@ -27,6 +27,7 @@ None of the rejected ones was built or timed.
 
 A call of 0 s can ask nobody, so it goes by the last answer while that is fresh. To be exact, either it gets nothing or the removal waits until no answer is fresh. The removal waits: the leader acknowledges it once the version has no hold,
 or after 2 s. It takes effect at once, and its log entry is unchanged. A poll can therefore return the version only if it began before the removal returned. This trusts the rate of the reader's clock, and not its time.
+An answer's age counts from when its request was sent. A hold's at first counted from when it was read, which [a pause defeated](bugs/paused-poller-applies-a-removed-version.md).
 
 | Question | Choice |
 |---|---|

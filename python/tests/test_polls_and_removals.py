@@ -95,6 +95,56 @@ def test_a_reader_that_cannot_hear_of_a_removal_waits_for_the_catalog(own_cluste
         assert tell("") == ("removed" if removes else "1")
 
 
+SLEEPER = """
+import contextlib, itertools, sys, numpy as np, reshard
+
+def poll(reader, **arguments):
+    with contextlib.suppress(reshard.Timeout, reshard.NotFound):
+        return reader.fetch(**arguments)
+
+model, polls = sys.argv[1], []
+choices = [{"after": 1}, {"version": 2}, {"version": "prod"}, {"version": "prod", "changed_from": 1}]
+for has_node, choice, timeout in itertools.product([False, True], choices, [0, 0.01, 0.5]):
+    reader = reshard.connect(node=has_node).reader(model, [reshard.Shard("w", np.zeros(1024, np.int32))])
+    reader.fetch(1)
+    polls.append((reader, choice, timeout))
+input("ready\\n")
+for reader, choice, _ in polls:
+    poll(reader, **choice, timeout=0.02)
+input("asked\\n")
+for _ in range(3):
+    for reader, choice, timeout in sorted(polls, key=lambda it: it[2]):
+        poll(reader, **choice, timeout=timeout)
+print([(choice, timeout) for reader, choice, timeout in polls if reader.version != 1])
+"""
+
+
+def test_a_hold_that_was_granted_during_a_pause_proves_nothing_after_it(own_cluster, model):
+    def tell() -> str:
+        print(file=sleeper.stdin, flush=True)
+        return sleeper.stdout.readline().strip()
+
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with reshard.connect() as store:
+        for value in (1, 2):
+            publish(store, model, value)
+        store.pin(model, 2, "prod")
+        with subprocess.Popen([sys.executable, "-c", SLEEPER, model], **pipes) as sleeper:
+            try:
+                assert sleeper.stdout.readline() == "ready\n"
+                with own_cluster.paused():
+                    assert tell() == "asked"
+                    sleeper.send_signal(signal.SIGSTOP)
+                    until(lambda: is_stopped(sleeper.pid), "the worker to stop")
+                until(lambda: any(it["version"] == 2 for it in own_cluster.status()["holds"]), "its holds")
+                store.pin(model, 1, "prod", move=True)
+                store.remove(model, 2)
+                sleeper.send_signal(signal.SIGCONT)
+                assert tell() == "[]"
+            finally:
+                sleeper.kill()
+
+
 def test_a_poll_does_not_raise_for_a_version_that_has_come_and_gone(store, model):
     with reshard.connect() as own:
         reader = own.reader(model, [reshard.Shard("w", np.zeros(1024, np.int32))])

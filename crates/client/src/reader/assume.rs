@@ -25,12 +25,13 @@ pub(super) async fn assume(
     arrays: &dyn ViewMemory,
 ) -> Result<()> {
     let (session, model) = (source.session(), &source.wanted.model);
+    let asked_at = Instant::now();
     let take = Lease::take(session, model, selector.clone());
     let lease = session.within(PIECES_PATIENCE, || "asking the catalog".into(), take).await?;
     let (id, resolved) = (lease.id(), lease.resolved.clone());
     let (version, keeper) = (resolved.version.clone(), Keeper::Own(Box::new(lease)));
     let bound = source.wanted.bind_version(&source.store, &version).await?;
-    let hold = Arc::new(Hold { id, version, bound: bound.clone(), keeper, since: Instant::now() });
+    let hold = Arc::new(Hold { id, version, bound: bound.clone(), keeper, asked_at, since: Instant::now() });
     let pieces = bound.array_pieces().ok_or_else(|| Error::invalid("its shards cast, or overlap"))?;
     arrays.fits(&bound.view)?;
 

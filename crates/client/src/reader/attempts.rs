@@ -374,7 +374,7 @@ impl Stager {
         };
         // As patches, each newer version would need that pull from its start, and a loop of short applies would starve.
         let whole_for = if let Outcome::Closed(stage) = &earlier { stage.pulled_for() } else { None };
-        let told = self.told();
+        let (told, asked_at) = (self.told(), Instant::now());
         let held = match Held::take(&self.source.store, &self.source.wanted.model, question, true).await {
             Ok(held) => Some(held).filter(|held| Some(held.version().number) != unwanted),
             Err(error) if error.kind == ErrorKind::NotFound && selector.waits() => None,
@@ -395,7 +395,7 @@ impl Stager {
             }
             stale => drop((stale, held)),
         }
-        let again = |number| Tried::Again(self.presence(number, Instant::now(), told));
+        let again = |number| Tried::Again(self.presence(number, asked_at, told));
         let tried = number.filter(|_| whole_for.is_none()).map_or(Tried::First, again);
         self.outcome(self.attempt(&selector, None, tenure, whole_for).await, tried)
     }
@@ -421,7 +421,7 @@ impl Stager {
         }
         standing.note_staged(hold.version.publish, is_dense);
         let siblings = self.stages.upgrade().unwrap_or_default();
-        let presence = self.presence(hold.version.number, hold.since, told);
+        let presence = self.presence(hold.version.number, hold.asked_at, told);
         let stage = Arc::new(Stage::new(hold, supply, selector.clone(), presence, siblings));
         // Then an engine that stages while it sleeps never falls behind. But a mirror that ran ahead of another staged
         // version would cost that one the whole view.

@@ -21,7 +21,7 @@ use crate::{Store, moving_on::LOOK_FOR_REMOVAL_EVERY};
 /// Whether the version of some finished work still exists.
 pub(super) struct Presence {
     version: Arc<Version>,
-    /// When the version was held.
+    /// When the version's hold was asked for.
     since: Instant,
     /// The highest version that the client had been told of when the work began.
     told: u64,
@@ -84,7 +84,7 @@ impl Presence {
         self.is_parked.send_replace(is_parked);
     }
 
-    /// Asks the catalog, unless the version was held after the call `began`. A caller that has cancelled one question
+    /// Asks the catalog, unless the hold was asked for after the call `began`. A caller that has cancelled one question
     /// might cancel every one, so the next call goes without.
     pub async fn refresh(&self, began: Instant, patience: Duration) {
         if self.since < began && !patience.is_zero() && !self.is_being_asked.swap(true, Relaxed) {
