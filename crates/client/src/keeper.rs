@@ -8,7 +8,7 @@ use reshard_base::{
 };
 use reshard_net::{Address, Connection, Lane};
 use reshard_session::{Lease, Renewal, Session, exchange};
-use reshard_wire::{HoldId, Selector, Tenure, message::DataRequest};
+use reshard_wire::{HoldId, Selector, Tenure, message::LocalRequest};
 use tokio::{sync::watch, time::sleep};
 
 use crate::local::{LOOK_FOR_NODE_EVERY, NodeHold};
@@ -117,16 +117,16 @@ impl Keeping {
             let request = tokio::select! {
                 biased;
                 changed = wanted.changed() => match changed {
-                    Ok(()) => DataRequest::Keep(*wanted.borrow_and_update()),
-                    Err(_) => DataRequest::Release,
+                    Ok(()) => LocalRequest::Keep(*wanted.borrow_and_update()),
+                    Err(_) => LocalRequest::Release,
                 },
                 () = connection.closed() => return Err(Error::unavailable("the node has hung up")),
-                () = sleep(HOLD_RENEWAL) => DataRequest::Ping,
+                () = sleep(HOLD_RENEWAL) => LocalRequest::Ping,
             };
             let answer = exchange(connection, &request).await;
             match request {
-                DataRequest::Release => return answer.map(drop),
-                DataRequest::Keep(tenure) => self.note(tenure, answer)?,
+                LocalRequest::Release => return answer.map(drop),
+                LocalRequest::Keep(tenure) => self.note(tenure, answer)?,
                 _ => _ = answer?,
             }
         }
@@ -181,7 +181,7 @@ impl Keeping {
         while self.granted.borrow().refusal.is_none() {
             sleep(LOOK_FOR_NODE_EVERY).await;
             let (model, tenure) = (self.model.clone(), *wanted.borrow_and_update());
-            let adopt = DataRequest::Adopt { model, number: self.number, hold: self.id, tenure };
+            let adopt = LocalRequest::Adopt { model, number: self.number, hold: self.id, tenure };
             if let Ok(connection) = self.session.endpoint.connect(socket, Lane::Data, NODE_PATIENCE).await
                 && let Ok(mut connection) = connection.trusted_with(Some(&self.model))
                 && self.note(tenure, exchange(&mut connection, &adopt).await).is_ok()

@@ -17,7 +17,7 @@ use reshard_session::expect;
 use reshard_session::{Mark, Session};
 use reshard_wire::{
     HoldId, NodeStats, Selector, Tenure, VersionInfo,
-    message::{DataRequest, DataResponse, Patch, Shapes, Waiter},
+    message::{LocalRequest, LocalResponse, Patch, PeerRequest, PeerResponse, Request, Shapes, Waiter},
 };
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -102,12 +102,16 @@ impl LocalNode {
         self.watched(self.session.endpoint.connect(&self.address, Lane::Data, NODE_PATIENCE)).await
     }
 
-    pub async fn exchange(&self, connection: &mut Connection, request: &DataRequest) -> Result<DataResponse> {
-        self.watched(connection.call(request)).await?
+    pub async fn exchange<R: Request>(
+        &self,
+        connection: &mut Connection,
+        request: &R,
+    ) -> Result<R::Response> {
+        self.watched(connection.call(&request.envelope())).await?
     }
 
     /// Receives a further answer to the last request.
-    pub async fn next_answer(&self, connection: &mut Connection) -> Result<DataResponse> {
+    pub async fn next_answer(&self, connection: &mut Connection) -> Result<LocalResponse> {
         self.watched(connection.recv()).await?
     }
 
@@ -153,7 +157,7 @@ impl LocalNode {
         let ask_until_answered = async move {
             loop {
                 let began = Instant::now();
-                let has_failed = session.ask(&address, &DataRequest::Stats, NODE_PATIENCE).await.is_err();
+                let has_failed = session.ask(&address, &PeerRequest::Stats, NODE_PATIENCE).await.is_err();
                 let was_silent = has_failed && began.elapsed() >= NODE_PATIENCE;
                 is_silent.store(was_silent, Relaxed);
                 if !was_silent {
@@ -167,18 +171,18 @@ impl LocalNode {
     /// Who the node is, if there is one.
     pub async fn identify(&self) -> Option<NodeStats> {
         let mut connection = self.connect().await.ok()?;
-        let stats = self.exchange(&mut connection, &DataRequest::Stats).await.ok()?;
+        let stats = self.exchange(&mut connection, &PeerRequest::Stats).await.ok()?;
         connection.recycle();
-        expect!(stats, DataResponse::Stats(stats) => stats).ok()
+        expect!(stats, PeerResponse::Stats(stats) => stats).ok()
     }
 
     /// The keepers of a model at the node's site. The session learns its place with them.
     pub async fn keepers(&self, model: &str) -> Option<reshard_wire::message::Keepers> {
         let mut connection = self.connect().await.ok()?;
         let answer =
-            self.exchange(&mut connection, &DataRequest::Keepers { model: model.into() }).await.ok()?;
+            self.exchange(&mut connection, &PeerRequest::Keepers { model: model.into() }).await.ok()?;
         connection.recycle();
-        let DataResponse::Keepers(keepers, place) = answer else { return None };
+        let PeerResponse::Keepers(keepers, place) = answer else { return None };
         self.session.set_place(place);
         Some(keepers)
     }
@@ -186,10 +190,10 @@ impl LocalNode {
     /// Asks the catalog through the node. One of an earlier release refuses.
     async fn has_version(&self, model: &str, number: u64) -> Result<bool> {
         let mut connection = self.connect().await?.trusted_with(Some(model))?;
-        let request = DataRequest::HasVersion { model: model.into(), number };
+        let request = LocalRequest::HasVersion { model: model.into(), number };
         let answer = self.exchange(&mut connection, &request).await?;
         connection.recycle();
-        expect!(answer, DataResponse::HasVersion(exists) => exists)
+        expect!(answer, LocalResponse::HasVersion(exists) => exists)
     }
 
     /// Has the node resolve and hold a version. Other readers may share the hold, unless it `is_own`.
@@ -206,15 +210,15 @@ impl LocalNode {
         selector: &Selector,
         (waiter, is_own): (Option<Waiter>, bool),
         under: Option<HoldId>,
-    ) -> Result<(AskedHold<'a>, DataResponse)> {
+    ) -> Result<(AskedHold<'a>, LocalResponse)> {
         let mark = (*selector == Selector::Latest).then(|| self.session.marks.lock().of(model));
         let mut connection = self.connect().await?.trusted_with(Some(model))?;
         if let (Some(hold), &Selector::Number(number)) = (under, selector) {
-            let adopt = DataRequest::Adopt { model: model.to_owned(), number, hold, tenure: Tenure::Lease };
+            let adopt = LocalRequest::Adopt { model: model.to_owned(), number, hold, tenure: Tenure::Lease };
             self.exchange(&mut connection, &adopt).await?;
         }
         let request =
-            DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), waiter, is_own };
+            LocalRequest::Hold { model: model.to_owned(), selector: selector.clone(), waiter, is_own };
         let response = self.exchange(&mut connection, &request).await?;
         Ok((AskedHold { node: self, model, mark, is_own, connection }, response))
     }
@@ -278,11 +282,11 @@ pub(crate) struct AskedHold<'a> {
 
 impl AskedHold<'_> {
     /// Takes the answer that grants it.
-    pub async fn into_hold(self, response: DataResponse) -> Result<NodeHold> {
+    pub async fn into_hold(self, response: LocalResponse) -> Result<NodeHold> {
         let Self { node: node @ LocalNode { session, address, .. }, model, mark, is_own, mut connection } =
             self;
         let (id, version, descriptors) =
-            expect!(response, DataResponse::Held { hold, version, claim } => (hold, version, claim))?;
+            expect!(response, LocalResponse::Held { hold, version, claim } => (hold, version, claim))?;
         let claim = node.receive_claim(&mut connection, descriptors).await?;
         mark.map_or(Ok(()), |mark| mark.check(model, version.number))?;
         session.marks.lock().note_version(model, &version)?;

@@ -8,7 +8,7 @@ use reshard_session::{Lease, exchange, expect};
 use reshard_stager::Survivors;
 use reshard_wire::{
     PublishOptions, Selector,
-    message::{DataRequest, DataResponse, Keepers},
+    message::{Keepers, PeerRequest, PeerResponse},
 };
 
 use crate::{ExtentSource, Store};
@@ -44,8 +44,8 @@ impl Store {
             self.status(timeout).await?.nodes.into_iter().filter(|node| node.usage.keep_memory_bytes > 0);
         let ask = |address: String| async move {
             let mut connection = self.session().connect_for(model, &address, FAR_PATIENCE).await?;
-            let answer = exchange(&mut connection, &DataRequest::Keepers { model: model.into() }).await?;
-            expect!(answer, DataResponse::Keepers(table, _) => table)
+            let answer = exchange(&mut connection, &PeerRequest::Keepers { model: model.into() }).await?;
+            expect!(answer, PeerResponse::Keepers(table, _) => table)
         };
         let answers =
             stream::iter(Vec::from_iter(nodes.map(|node| node.address))).map(ask).buffered(NODES_AT_ONCE);

@@ -22,7 +22,7 @@ use reshard_wire::{
     SyncReport, Tenure, VersionInfo,
     change::Change,
     launch::LaunchId,
-    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse, SaveQuery},
+    message::{CatalogRequest, CatalogResponse, PeerRequest, PeerResponse, SaveQuery},
 };
 
 use crate::{
@@ -352,7 +352,7 @@ impl Store {
 
     /// One node's counters.
     pub async fn node_stats(&self, address: &Address, timeout: Duration) -> Result<NodeStats> {
-        expect!(self.session.ask(address, &DataRequest::Stats, timeout).await?, DataResponse::Stats(stats) => stats)
+        expect!(self.session.ask(address, &PeerRequest::Stats, timeout).await?, PeerResponse::Stats(stats) => stats)
     }
 
     /// Waits until a committed version is saved. It fails with `Lost` if the version never will be.

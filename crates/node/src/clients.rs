@@ -16,7 +16,7 @@ use reshard_base::{Error, ErrorKind, FeatureLevel, FeatureLevels, Introduction, 
 use reshard_net::Connection;
 use reshard_wire::{
     ClientRelease,
-    message::{CatalogRequest, DataRequest},
+    message::{CatalogRequest, DataRequest, LocalRequest},
 };
 
 /// The clients on a node's open connections.
@@ -72,8 +72,8 @@ impl Visit<'_> {
     }
 
     pub fn note_request(&self, request: &DataRequest) {
-        use DataRequest::*;
-        self.note(false, matches!(request, Register { .. } | Hold { .. } | Report(_)));
+        use LocalRequest::*;
+        self.note(false, matches!(request, DataRequest::Local(Register { .. } | Hold { .. } | Report(_))));
     }
 
     fn note(&self, writes: bool, reads: bool) {

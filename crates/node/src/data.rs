@@ -12,7 +12,10 @@ use reshard_session::{
     serve::{Failure, Served, reply, working},
 };
 use reshard_store::{Offer, Store};
-use reshard_wire::message::{CatalogRequest, DataRequest, DataResponse, Subject, Tier};
+use reshard_wire::message::{
+    CatalogRequest, DataRequest, LocalRequest, LocalResponse, PeerRequest, PeerResponse, StoreRequest,
+    StoreResponse, Subject, Tier,
+};
 
 use crate::{Node, needs::Needs, readers};
 
@@ -23,56 +26,41 @@ pub(crate) type Vetted = Recent<(), 1024>;
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()> {
     connection.set_patience(PEER_PATIENCE);
     let (visit, level) = (node.clients.visit(&connection), node.session.feature_level());
-    while let Some(request) = connection.next_known_request(Err::<DataResponse, _>).await? {
+    while let Some(request) = connection.next_known_request(Err::<(), _>).await? {
         let checked = visit.check(*level.borrow());
         if let Err(error) = checked {
-            connection.send(&Err::<DataResponse, _>(error)).await?;
+            connection.send(&Err::<(), _>(error)).await?;
             continue;
         }
         visit.note_request(&request);
-        let is_astray = meant_store(&request).is_some_and(|id| id != node.peer.id);
+        let is_astray =
+            matches!(&request, DataRequest::Store(it) if it.store().is_some_and(|id| id != node.peer.id));
         match dispatch(node, &mut connection, request).await {
             Ok(()) => {}
             // The peer then looks its name up again.
             Err(Failure::Refused(error)) if is_astray => {
-                return connection.send(&Err::<DataResponse, _>(error)).await;
+                return connection.send(&Err::<(), _>(error)).await;
             }
-            Err(Failure::Refused(error)) => connection.send(&Err::<DataResponse, _>(error)).await?,
+            Err(Failure::Refused(error)) => connection.send(&Err::<(), _>(error)).await?,
             Err(Failure::Broken(error)) => return Err(error),
         }
     }
     Ok(())
 }
 
+/// Work that may call the catalog or other nodes is boxed. Every idle connection would otherwise have room for it.
 async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest) -> Served {
-    use DataRequest::*;
     admit(node, connection, &request).await?;
-    if matches!(request, Register { .. } | Hold { .. } | Adopt { .. } | Report(_)) && !connection.is_local() {
-        return Err(Error::invalid("a node stages only for the clients on its Unix socket").into());
-    }
-    // Work that may call the catalog or other nodes is boxed. Every idle connection would otherwise have room for it.
     match request {
-        Stats if !connection.peer_access().scope.contains(node.session.endpoint.url().scope()) => {
-            reply(connection, DataResponse::Stats(node.stats().without_counters()), &[]).await
-        }
-        Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
-        Voters => {
-            if let Some(refusal) = node.session.refusal().filter(|_| !node.pulse.reaches_leader()) {
-                return Err(refusal.into());
-            }
-            // A node that is stranded may know former voters only. Without a list, its clients ask for themselves.
-            let mut voters = node.session.sighting().borrow().voters.clone();
-            voters.retain(|_| node.pulse.reaches_leader());
-            reply(connection, DataResponse::Voters(voters, node.session.revocations()), &[]).await
-        }
-        Layout(hash) => {
-            let layout = working(connection, Box::pin(node.session.layout(hash, None))).await?;
-            reply(connection, DataResponse::Layout(layout.encode().into()), &[]).await
-        }
-        Answer(hash) => {
-            let answer = working(connection, Box::pin(node.session.answer(hash))).await?;
-            reply(connection, DataResponse::Answer(answer), &[]).await
-        }
+        DataRequest::Store(request) => serve_as_store(node, connection, request).await,
+        DataRequest::Peer(request) => serve_peer(node, connection, request).await,
+        DataRequest::Local(request) => serve_reader(node, connection, request).await,
+    }
+}
+
+async fn serve_as_store(node: &Node, connection: &mut Connection, request: StoreRequest) -> Served {
+    use StoreRequest::*;
+    match request {
         Put { store: id, turn, insists, seal, durability, base } => {
             store(node, Some(id))?
                 .ingest
@@ -82,35 +70,36 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         CatchUp { store: id, state, holders } => {
             let caught_up = store(node, Some(id))?.repairer.catch_up(&node.session, state, &holders);
             working(connection, Box::pin(caught_up)).await?;
-            reply(connection, DataResponse::Done, &[]).await
+            reply(connection, StoreResponse::Done, &[]).await
         }
         Confirm { store: id, publish, extents, durability, occasion } => {
             let confirmed = store(node, Some(id))?.verifier.confirm(publish, &extents, durability, occasion);
             let is_proven = working(connection, Box::pin(confirmed)).await?;
-            reply(connection, if is_proven { DataResponse::Done } else { DataResponse::Unproven }, &[]).await
+            reply(connection, if is_proven { StoreResponse::Done } else { StoreResponse::Unproven }, &[])
+                .await
         }
         ReadBack { store: id, parts } => {
             let failed =
                 working(connection, Box::pin(store(node, Some(id))?.verifier.read_back_all(&parts))).await?;
-            reply(connection, DataResponse::Unsound(failed), &[]).await
+            reply(connection, StoreResponse::Unsound(failed), &[]).await
         }
         Forecast { store: id, deletions } => {
             let room = working(connection, Box::pin(store(node, Some(id))?.forecast(deletions))).await?;
-            reply(connection, DataResponse::Room(room), &[]).await
+            reply(connection, StoreResponse::Room(room), &[]).await
         }
         Witness => {
             working(connection, Box::pin(node.session.call(&CatalogRequest::Ping))).await?;
-            reply(connection, DataResponse::Done, &[]).await
+            reply(connection, StoreResponse::Done, &[]).await
         }
         Repair { store: id, order } => {
             working(connection, Box::pin(store(node, Some(id))?.repairer.repair(&node.session, &order)))
                 .await?;
-            reply(connection, DataResponse::Done, &[]).await
+            reply(connection, StoreResponse::Done, &[]).await
         }
         Archive { store: id, order } => {
             let upload = store(node, Some(id))?.archiver.upload(&node.session, *order);
             let uploaded = working(connection, Box::pin(upload)).await?;
-            reply(connection, DataResponse::Uploaded(uploaded), &[]).await
+            reply(connection, StoreResponse::Uploaded(uploaded), &[]).await
         }
         ReadExtent { id, digest } => store(node, None)?.server.send_extent(connection, id, digest).await,
         Ancestry(state) => store(node, None)?.server.send_ancestry(connection, state).await,
@@ -122,8 +111,35 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         Survey { id, digest } => store(node, None)?.server.send_remains(connection, id, digest).await,
         ReadChunk { seal, chunk } => store(node, None)?.server.send_chunk(connection, seal, chunk).await,
         CountHops { base, states } => {
-            reply(connection, DataResponse::Hops(store(node, None)?.server.count_hops(base, &states)), &[])
+            reply(connection, StoreResponse::Hops(store(node, None)?.server.count_hops(base, &states)), &[])
                 .await
+        }
+    }
+}
+
+async fn serve_peer(node: &Node, connection: &mut Connection, request: PeerRequest) -> Served {
+    use PeerRequest::*;
+    match request {
+        Stats if !connection.peer_access().scope.contains(node.session.endpoint.url().scope()) => {
+            reply(connection, PeerResponse::Stats(node.stats().without_counters()), &[]).await
+        }
+        Stats => reply(connection, PeerResponse::Stats(node.stats()), &[]).await,
+        Voters => {
+            if let Some(refusal) = node.session.refusal().filter(|_| !node.pulse.reaches_leader()) {
+                return Err(refusal.into());
+            }
+            // A node that is stranded may know former voters only. Without a list, its clients ask for themselves.
+            let mut voters = node.session.sighting().borrow().voters.clone();
+            voters.retain(|_| node.pulse.reaches_leader());
+            reply(connection, PeerResponse::Voters(voters, node.session.revocations()), &[]).await
+        }
+        Layout(hash) => {
+            let layout = working(connection, Box::pin(node.session.layout(hash, None))).await?;
+            reply(connection, PeerResponse::Layout(layout.encode().into()), &[]).await
+        }
+        Answer(hash) => {
+            let answer = working(connection, Box::pin(node.session.answer(hash))).await?;
+            reply(connection, PeerResponse::Answer(answer), &[]).await
         }
         Ask(ask) if ask.tier == Tier::Store => {
             Box::pin(store(node, None)?.server.answer(connection, ask)).await
@@ -132,21 +148,33 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         Expect(notice) => {
             node.store.iter().for_each(|store| store.server.expect(notice.clone()));
             node.stager.expect(notice);
-            reply(connection, DataResponse::Done, &[]).await
+            reply(connection, PeerResponse::Done, &[]).await
         }
         Keepers { model } => {
             reply(
                 connection,
-                DataResponse::Keepers(node.stager.keepers(&model).await, node.place.clone()),
+                PeerResponse::Keepers(node.stager.keepers(&model).await, node.place.clone()),
                 &[],
             )
             .await
+        }
+    }
+}
+
+async fn serve_reader(node: &Node, connection: &mut Connection, request: LocalRequest) -> Served {
+    use LocalRequest::*;
+    match request {
+        Stage { .. } | Keep(_) | Ping | Release => {
+            Err(Error::invalid("this connection holds no version").into())
+        }
+        _ if !connection.is_local() => {
+            Err(Error::invalid("a node stages only for the clients on its Unix socket").into())
         }
         HasVersion { model, number } => {
             let ask = tokio::time::timeout(NODE_PATIENCE, Box::pin(node.session.has_version(&model, number)));
             let late = |_| Err(Error::unavailable("the node doesn't reach the catalog"));
             let exists = working(connection, async { ask.await.unwrap_or_else(late) }).await?;
-            reply(connection, DataResponse::HasVersion(exists), &[]).await
+            reply(connection, LocalResponse::HasVersion(exists), &[]).await
         }
         Register { model, view } => Box::pin(node.stager.register(connection, &model, view)).await,
         Hold { model, selector, waiter, is_own } => {
@@ -156,9 +184,6 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             Box::pin(node.stager.adopt(connection, &model, number, (hold, tenure))).await
         }
         Report(report) => Box::pin(readers::serve(node, connection, report)).await,
-        Stage { .. } | Keep(_) | Ping | Release => {
-            Err(Error::invalid("this connection holds no version").into())
-        }
     }
 }
 
@@ -189,20 +214,6 @@ async fn vet(node: &Node, scope: &Scope, subject: Subject) -> Result<()> {
         Ok(Err(error)) if error.kind == ErrorKind::Conflict => Err(Error::not_found("that version is gone")),
         Ok(vetted) => vetted,
         Err(_) => Err(Error::unavailable("the catalog hasn't said whether the credential is for that data")),
-    }
-}
-
-fn meant_store(request: &DataRequest) -> Option<NodeId> {
-    use DataRequest::*;
-    match request {
-        Put { store, .. }
-        | CatchUp { store, .. }
-        | Confirm { store, .. }
-        | ReadBack { store, .. }
-        | Forecast { store, .. }
-        | Repair { store, .. }
-        | Archive { store, .. } => Some(*store),
-        _ => None,
     }
 }
 

@@ -7,7 +7,7 @@ use reshard_net::{Access, Role};
 use reshard_wire::{
     Condition,
     change::Change,
-    message::{CatalogRequest, DataRequest, Heartbeat, Subject},
+    message::{CatalogRequest, DataRequest, Heartbeat, LocalRequest, PeerRequest, StoreRequest, Subject},
 };
 
 pub(crate) struct Needs {
@@ -144,24 +144,17 @@ impl Needs {
 
     /// For the data lane.
     pub fn of_data(request: &DataRequest) -> Self {
-        use DataRequest::*;
-        use Role::*;
         match request {
-            // A caller with a limited scope is told no counters.
-            Stats | Voters => needs(Reader, []),
-            // These follow a `Hold` on its connection, and concern the version that it holds.
-            Stage { .. } | Keep(_) | Ping | Release => needs(Reader, []),
-            Register { model, .. } | Hold { model, .. } | Keepers { model } | HasVersion { model, .. } => {
-                needs(Reader, [named(model)])
-            }
-            Adopt { model, hold, .. } => needs(Reader, [named(model), Subject::Hold(*hold)]),
-            Report(report) => needs(Reader, [named(&report.model)]),
-            Expect(notice) => needs(Reader, [named(&notice.model)]),
-            Layout(hash) => needs(Reader, [Subject::Layout(*hash)]),
-            Answer(hash) => needs(Reader, [Subject::Answer(*hash)]),
-            // A store finds extents by the publish, and a stager by the model. A base only picks among a chain's
-            // earlier states, and `Put` sees to it that those are the same scope's.
-            Ask(ask) => needs(Reader, [named(&ask.goal.model), Subject::Group(ask.goal.publish.group)]),
+            DataRequest::Store(request) => Self::of_store(request),
+            DataRequest::Peer(request) => Self::of_peer(request),
+            DataRequest::Local(request) => Self::of_local(request),
+        }
+    }
+
+    fn of_store(request: &StoreRequest) -> Self {
+        use Role::*;
+        use StoreRequest::*;
+        match request {
             CountHops { states, .. } => {
                 needs(Reader, states.iter().map(|state| Subject::Group(state.id.publish.group)))
             }
@@ -180,6 +173,36 @@ impl Needs {
             | ReadChunkScraps { .. }
             | ReadDelta(_)
             | ReadScraps { .. } => needs(Node, [Subject::Cluster]),
+        }
+    }
+
+    fn of_peer(request: &PeerRequest) -> Self {
+        use PeerRequest::*;
+        use Role::Reader;
+        match request {
+            // A caller with a limited scope is told no counters.
+            Stats | Voters => needs(Reader, []),
+            Keepers { model } => needs(Reader, [named(model)]),
+            Expect(notice) => needs(Reader, [named(&notice.model)]),
+            Layout(hash) => needs(Reader, [Subject::Layout(*hash)]),
+            Answer(hash) => needs(Reader, [Subject::Answer(*hash)]),
+            // A store finds extents by the publish, and a stager by the model. A base only picks among a chain's
+            // earlier states, and `Put` sees to it that those are the same scope's.
+            Ask(ask) => needs(Reader, [named(&ask.goal.model), Subject::Group(ask.goal.publish.group)]),
+        }
+    }
+
+    fn of_local(request: &LocalRequest) -> Self {
+        use LocalRequest::*;
+        use Role::Reader;
+        match request {
+            // These follow a `Hold` on its connection, and concern the version that it holds.
+            Stage { .. } | Keep(_) | Ping | Release => needs(Reader, []),
+            Register { model, .. } | Hold { model, .. } | HasVersion { model, .. } => {
+                needs(Reader, [named(model)])
+            }
+            Adopt { model, hold, .. } => needs(Reader, [named(model), Subject::Hold(*hold)]),
+            Report(report) => needs(Reader, [named(&report.model)]),
         }
     }
 }

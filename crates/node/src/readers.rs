@@ -11,7 +11,7 @@ use reshard_session::{
     Heard,
     serve::{Failure, Served, reply},
 };
-use reshard_wire::message::{DataRequest, DataResponse, ReaderReport};
+use reshard_wire::message::{DataRequest, LocalRequest, LocalResponse, ReaderReport};
 use tokio::time::sleep;
 
 use crate::Node;
@@ -39,19 +39,19 @@ async fn converse(node: &Node, connection: &mut Connection, mut report: ReaderRe
             listed = report.sequence;
         }
         let host = node.host.clone();
-        reply(connection, DataResponse::Heard { roll: heard.roll, listed, host }, &[]).await?;
+        reply(connection, LocalResponse::Heard { roll: heard.roll, listed, host }, &[]).await?;
         let before = report.clone();
         let is_news = |now: &Heard| now.roll != heard.roll || (listed < before.sequence && now.edit >= edit);
         tokio::select! {
             biased;
             () = connection.has_news() => {
-                let request = match connection.next_request().await {
+                let request = match connection.next_request::<DataRequest>().await {
                     Ok(Some(request)) => request,
                     Ok(None) => return Ok(()),
                     Err(error) if error.code == ErrorCode::UnknownMessage => return Err(Failure::Refused(error)),
                     Err(error) => return Err(Failure::Broken(error)),
                 };
-                let DataRequest::Report(ReaderReport { sequence, version, roll, .. }) = request else {
+                let DataRequest::Local(LocalRequest::Report(ReaderReport { sequence, version, roll, .. })) = request else {
                     return Err(Error::invalid("this connection carries only a reader's reports").into());
                 };
                 report = ReaderReport { sequence, version, roll, is_silent: false, ..report };

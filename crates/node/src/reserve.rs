@@ -4,10 +4,7 @@
 use reshard_base::{Error, Result, timing::PATIENCE};
 use reshard_net::{Connection, Lane, MAX_CONNECTIONS, Role, share_of_files};
 use reshard_session::{CatalogCall, CatalogReply};
-use reshard_wire::{
-    limits::MAX_WORLD_SIZE,
-    message::{DataRequest, DataResponse},
-};
+use reshard_wire::{limits::MAX_WORLD_SIZE, message::DataRequest};
 
 /// The share of the descriptors up to which the host's own clients are served. They can do without their node.
 const FOR_LOCAL_CLIENTS: f64 = 5.0 / 8.0;
@@ -46,6 +43,6 @@ pub(crate) async fn turn_away(mut connection: Connection, address: &str) -> Resu
         connection.send(&CatalogReply::unstamped(Err(error), Vec::new())).await
     } else {
         connection.recv::<DataRequest>().await?;
-        connection.send(&Err::<DataResponse, _>(error)).await
+        connection.send(&Err::<(), _>(error)).await
     }
 }

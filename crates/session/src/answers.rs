@@ -16,7 +16,7 @@ use reshard_base::{
     wire::{decode, encode},
 };
 use reshard_net::Address;
-use reshard_wire::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use reshard_wire::message::{CatalogRequest, CatalogResponse, PeerRequest, PeerResponse};
 use tokio::time::timeout;
 
 use crate::Session;
@@ -100,8 +100,8 @@ impl Session {
         if self.own.as_ref().is_some_and(|(own, _)| *own == courier) {
             return self.answer(hash).await.ok();
         }
-        match self.ask(&Address::Tcp(courier), &DataRequest::Answer(hash), COURIER_TIME).await {
-            Ok(DataResponse::Answer(bytes)) if Hash::of(&bytes) == hash => Some(bytes),
+        match self.ask(&Address::Tcp(courier), &PeerRequest::Answer(hash), COURIER_TIME).await {
+            Ok(PeerResponse::Answer(bytes)) if Hash::of(&bytes) == hash => Some(bytes),
             _ => None,
         }
     }

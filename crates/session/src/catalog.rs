@@ -15,7 +15,7 @@ use reshard_base::{
     timing::{ATTEND_PATIENCE, CLIENTS_RECONNECT_WITHIN, KEEPALIVE, PATIENCE},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
-use reshard_wire::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use reshard_wire::message::{CatalogRequest, CatalogResponse, PeerRequest, PeerResponse};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -427,8 +427,8 @@ impl Session {
             self.environment.spawn(async move {
                 let connected = endpoint.connect(&Address::Tcp(store), Lane::Data, PATIENCE).await;
                 let Ok(connection) = connected else { return };
-                if let Ok(DataResponse::Voters(voters, _)) =
-                    round_trip(connection, &DataRequest::Voters).await
+                if let Ok(PeerResponse::Voters(voters, _)) =
+                    round_trip(connection, &PeerRequest::Voters).await
                 {
                     search.lock().add_hints(&voters);
                 }
@@ -486,8 +486,8 @@ impl Session {
 
     async fn refresh_voters(&self, node: Option<&Address>) {
         if let Some(node) = node {
-            match self.ask(node, &DataRequest::Voters, PATIENCE).await {
-                Ok(DataResponse::Voters(voters, revocations))
+            match self.ask(node, &PeerRequest::Voters, PATIENCE).await {
+                Ok(PeerResponse::Voters(voters, revocations))
                     if !voters.is_empty() && !self.lacks_revocations(revocations) =>
                 {
                     // The node may know less than this client does, so only a leader's list replaces the voters.
@@ -507,7 +507,7 @@ impl Session {
 async fn follow_voters(session: Weak<Session>, node: Option<Address>) {
     while let Some(session) = session.upgrade() {
         if let Some(node) = node.as_ref().filter(|_| session.place().is_none())
-            && let Ok(DataResponse::Stats(stats)) = session.ask(node, &DataRequest::Stats, PATIENCE).await
+            && let Ok(PeerResponse::Stats(stats)) = session.ask(node, &PeerRequest::Stats, PATIENCE).await
         {
             session.set_place(stats.place);
         }

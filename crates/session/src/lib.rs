@@ -47,10 +47,9 @@ use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
 use reshard_plan::Layout;
 use reshard_wire::{
     Place,
-    message::{CatalogRequest, CatalogResponse, Crossing, DataRequest, DataResponse},
+    message::{CatalogRequest, CatalogResponse, Crossing, PeerRequest, PeerResponse, Request},
 };
 pub use revocations::fingerprint;
-use serde::{Serialize, de::DeserializeOwned};
 use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
 pub use trouble::Effort;
@@ -239,12 +238,12 @@ impl Session {
     }
 
     /// Makes one exchange that has no payload with a node.
-    pub async fn ask(
+    pub async fn ask<R: Request>(
         &self,
         address: &Address,
-        request: &DataRequest,
+        request: &R,
         patience: Duration,
-    ) -> Result<DataResponse> {
+    ) -> Result<R::Response> {
         round_trip(self.endpoint.connect(address, Lane::Data, patience).await?, request).await
     }
 
@@ -253,7 +252,7 @@ impl Session {
         let fetch = async {
             let bytes = match node {
                 Some(node) => {
-                    expect!(self.ask(node, &DataRequest::Layout(hash), PATIENCE).await?, DataResponse::Layout(bytes) => bytes)?
+                    expect!(self.ask(node, &PeerRequest::Layout(hash), PATIENCE).await?, PeerResponse::Layout(bytes) => bytes)?
                 }
                 None => {
                     expect!(self.call_alike(&CatalogRequest::Layout(hash)).await?, CatalogResponse::Layout(bytes) => bytes)?
@@ -280,17 +279,14 @@ impl Session {
 }
 
 /// Makes one exchange, and returns the connection to the pool.
-async fn round_trip<T: DeserializeOwned>(
-    mut connection: Connection,
-    request: &(impl Serialize + Sync),
-) -> Result<T> {
-    let response = connection.call(request).await?;
+async fn round_trip<R: Request>(mut connection: Connection, request: &R) -> Result<R::Response> {
+    let response = connection.call(&request.envelope()).await?;
     connection.recycle();
     response
 }
 
 /// Sends a request, and takes the node's refusal as the error. The caller keeps the connection for what
 /// follows.
-pub async fn exchange(connection: &mut Connection, request: &DataRequest) -> Result<DataResponse> {
-    connection.call(request).await?
+pub async fn exchange<R: Request>(connection: &mut Connection, request: &R) -> Result<R::Response> {
+    connection.call(&request.envelope()).await?
 }

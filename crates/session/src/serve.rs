@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_net::Connection;
-use reshard_wire::message::DataResponse;
+use serde::Serialize;
 
 /// How an exchange failed.
 pub enum Failure {
@@ -35,7 +35,7 @@ impl From<Error> for Failure {
 pub type Served = Result<(), Failure>;
 
 /// Answers a request.
-pub async fn reply(connection: &mut Connection, response: DataResponse, payload: &[u8]) -> Served {
+pub async fn reply(connection: &mut Connection, response: impl Serialize + Sync, payload: &[u8]) -> Served {
     connection.send_with(&Ok::<_, Error>(response), payload).await.map_err(Failure::Broken)
 }
 

@@ -4,19 +4,19 @@ use reshard_base::{Hash, Result, wire};
 use reshard_golden::Golden;
 use reshard_plan::{DType, Declaration, Demand, Layout, Plan, Profile, Shard};
 use reshard_session::{CatalogCall, CatalogReply};
-use reshard_wire::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse, Fingerprint};
+use reshard_wire::message::{
+    Body, CatalogRequest, CatalogResponse, DataRequest, Fingerprint, LocalResponse, PeerResponse,
+    StoreResponse,
+};
 
 #[test]
 fn golden_messages_are_still_read() {
-    let demand = Demand::of(&[Shard::part("w", DType::U8, &[4, 6], &[1, 2], &[2, 3])]).unwrap();
+    let demand = demand();
     Golden::default()
         .with("view", &demand)
         .with("demand", &demand)
         .message::<CatalogRequest>("CatalogRequest")
         .message::<Result<CatalogResponse>>("CatalogResponse")
-        .message::<DataRequest>("DataRequest")
-        .message::<Result<DataResponse>>("DataResponse")
-        .message::<Body>("Body")
         .message::<CatalogCall>("CatalogCall")
         .message::<CatalogReply>("CatalogReply")
         .opaque("Declaration", &wire::encode(&declaration()), |bytes| {
@@ -33,6 +33,24 @@ fn golden_messages_are_still_read() {
             Ok(())
         })
         .check();
+}
+
+/// Nothing stores these, and protocol 8 has replaced them all, so their samples begin with it.
+#[test]
+fn golden_messages_of_the_data_lane_are_still_read() {
+    Golden::default()
+        .with("view", &demand())
+        .with("demand", &demand())
+        .message::<DataRequest>("DataRequest")
+        .message::<Result<StoreResponse>>("StoreResponse")
+        .message::<Result<PeerResponse>>("PeerResponse")
+        .message::<Result<LocalResponse>>("LocalResponse")
+        .message::<Body>("Body")
+        .check_as("data");
+}
+
+fn demand() -> Demand {
+    Demand::of(&[Shard::part("w", DType::U8, &[4, 6], &[1, 2], &[2, 3])]).unwrap()
 }
 
 fn declaration() -> Declaration {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use reshard_base::Error;
 use reshard_net::Connection;
 use reshard_session::serve::{Failure, Served, working};
-use reshard_wire::message::{DataResponse, Head};
+use reshard_wire::message::{Head, PeerResponse};
 use tokio::time::{Instant, timeout};
 
 use crate::{Parcel, turns::Turns};
@@ -92,7 +92,7 @@ impl Outlet {
         // What an owner hands to its own host has been counted by the store that sent it.
         let bytes = if self.counts_own_host || !connection.is_local() { parcel.bytes() } else { 0 };
         let Parcel { head, body, is_pooled, is_coded, is_bulk, permit, .. } = parcel;
-        let response = Ok::<_, Error>(DataResponse::Parcel { order, head, is_coded });
+        let response = Ok::<_, Error>(PeerResponse::Parcel { order, head, is_coded });
         let mut write = pin!(async {
             let mut rest = body.into_iter();
             let first = &rest.next().unwrap_or_default();

@@ -12,7 +12,7 @@ use reshard_session::{Session, exchange};
 use reshard_transfer::pull::Routes;
 use reshard_wire::{
     Manifest,
-    message::{DataRequest, Notice},
+    message::{Notice, PeerRequest},
 };
 use tokio::{sync::watch, time::Instant};
 
@@ -128,7 +128,7 @@ impl Herald {
         let stencils = wanted.map(|wanted| (wanted.extent, wanted.stencils.clone())).collect();
         let notice = Notice { model: self.model.clone(), layout, asker: self.asker, stencils };
         let mut connection = self.session.connect_for(&self.model, address, PATIENCE).await?;
-        exchange(&mut connection, &DataRequest::Expect(notice)).await?;
+        exchange(&mut connection, &PeerRequest::Expect(notice)).await?;
         connection.recycle();
         Ok(())
     }

@@ -11,7 +11,7 @@ use reshard_base::{
 };
 use reshard_net::{Address, Connection};
 use reshard_session::Session;
-use reshard_wire::message::{DataRequest, DataResponse};
+use reshard_wire::message::{PeerRequest, PeerResponse};
 
 /// One request's waits. Each gives `None` if the store is quiet and the rival answers, and the connection is then useless.
 #[derive(Clone, Copy)]
@@ -31,9 +31,9 @@ impl UnlessQuiet<'_> {
     }
 
     /// Awaits the store's next message. Each keepalive is a sign of life.
-    pub async fn response(self, connection: &mut Connection) -> Result<Option<DataResponse>> {
+    pub async fn response(self, connection: &mut Connection) -> Result<Option<PeerResponse>> {
         loop {
-            match self.sign(connection.recv_or_keepalive::<Result<DataResponse>>()).await? {
+            match self.sign(connection.recv_or_keepalive::<Result<PeerResponse>>()).await? {
                 Some(Some(response)) => return response.map(Some),
                 Some(None) => {}
                 None => return Ok(None),
@@ -46,7 +46,7 @@ impl UnlessQuiet<'_> {
         tokio::time::sleep(FAR_STORE_QUIET_AFTER + self.session.round_trip().usual).await;
         let (session, rival) = (self.session.clone(), Address::Tcp(rival.to_owned()));
         // Any short question will do. In a task of its own, it returns its connection to the pool whoever is first.
-        let question = async move { session.ask(&rival, &DataRequest::Voters, FAR_PATIENCE).await };
+        let question = async move { session.ask(&rival, &PeerRequest::Voters, FAR_PATIENCE).await };
         if !matches!(self.session.environment.spawn(question).await, Ok(Ok(_))) {
             pending().await
         }

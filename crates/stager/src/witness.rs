@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::timing::FAR_PATIENCE;
 use reshard_net::Address;
 use reshard_session::Session;
-use reshard_wire::{Located, message::DataRequest};
+use reshard_wire::{Located, message::PeerRequest};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep},
@@ -25,7 +25,7 @@ struct LastQuestion(Mutex<Option<(Instant, bool)>>);
 /// Whether any of the extent's stores answers now.
 pub(crate) async fn reaches_a_store(session: &Session, extent: &Located) -> bool {
     let ask = async |address: &str| {
-        session.ask(&Address::Tcp(address.to_owned()), &DataRequest::Voters, FAR_PATIENCE).await.is_ok()
+        session.ask(&Address::Tcp(address.to_owned()), &PeerRequest::Voters, FAR_PATIENCE).await.is_ok()
     };
     let mut answers = FuturesUnordered::new();
     for address in extent.addresses() {

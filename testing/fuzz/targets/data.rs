@@ -10,22 +10,26 @@ use reshard_fuzz::{LAYOUT, check_plan, demand, seed};
 use reshard_plan::{Plan, Profile};
 use reshard_wire::{
     ExtentId, Located, Seal, Selector,
-    message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
+    message::{
+        Ask, DataRequest, Form, Goal, Head, LocalRequest, Order, ParcelName, PeerRequest, PeerResponse,
+        StoreRequest, Tier,
+    },
 };
 
 fn requests() -> [DataRequest; 5] {
     let (id, hash) = (ExtentId { publish: Default::default(), index: 0 }, Hash::of(&[]));
     let name = ParcelName { digest: hash, demand: hash, order: hash, index: 0 };
     [
-        DataRequest::Put {
+        StoreRequest::Put {
             store: NodeId(1),
             seal: Seal::of(id, b"x"),
             durability: Default::default(),
             base: None,
             turn: Default::default(),
             insists: false,
-        },
-        DataRequest::Ask(Ask {
+        }
+        .into(),
+        PeerRequest::Ask(Ask {
             tier: Tier::Store,
             is_optional: false,
             crossing: None,
@@ -40,21 +44,23 @@ fn requests() -> [DataRequest; 5] {
                 .into(),
                 form: Form::Packed(name, Plan::new(&LAYOUT, &demand()).gather(0)),
             }],
-        }),
-        DataRequest::Answer(hash),
-        DataRequest::Register { model: "m".into(), view: demand() },
-        DataRequest::Hold {
+        })
+        .into(),
+        PeerRequest::Answer(hash).into(),
+        LocalRequest::Register { model: "m".into(), view: demand() }.into(),
+        LocalRequest::Hold {
             model: "m".into(),
             selector: Selector::Pin("p".into()),
             waiter: None,
             is_own: false,
-        },
+        }
+        .into(),
     ]
 }
 
 libfuzzer_sys::fuzz_target!(init: seed(requests().iter().map(encode)), |data: &[u8]| {
-    if let Ok(Ok(DataResponse::Parcel { head: Head::Patches(head), .. })) =
-        decode::<reshard_base::Result<DataResponse>>(data, "an answer")
+    if let Ok(Ok(PeerResponse::Parcel { head: Head::Patches(head), .. })) =
+        decode::<reshard_base::Result<PeerResponse>>(data, "an answer")
     {
         let hash = Hash::default();
         _ = head.split(ParcelName { digest: hash, demand: hash, order: hash, index: 0 }, None, &data.to_vec().into());
@@ -64,15 +70,15 @@ libfuzzer_sys::fuzz_target!(init: seed(requests().iter().map(encode)), |data: &[
     let again: DataRequest = decode(&encode(&request), "a request").unwrap();
     assert_eq!(encode(&again), encode(&request));
     match request {
-        DataRequest::Put { seal, .. } => _ = (seal.digest(), seal.matches(0, data)),
-        DataRequest::Ask(ask) => ask.orders.iter().for_each(|order| match &order.form {
+        DataRequest::Store(StoreRequest::Put { seal, .. }) => _ = (seal.digest(), seal.matches(0, data)),
+        DataRequest::Peer(PeerRequest::Ask(ask)) => ask.orders.iter().for_each(|order| match &order.form {
             Form::Uncut | Form::Deltas => {}
             Form::Packed(_, gather) => _ = gather.check(1 << 20),
             Form::Patches(_, stencils) | Form::Fingerprints(_, stencils) => {
                 stencils.iter().for_each(|stencil| _ = stencil.check(1 << 20))
             }
         }),
-        DataRequest::Register { view, .. } => check_plan(&LAYOUT, &view),
+        DataRequest::Local(LocalRequest::Register { view, .. }) => check_plan(&LAYOUT, &view),
         _ => {}
     }
 });

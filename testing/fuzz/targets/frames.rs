@@ -7,7 +7,7 @@ use std::{sync::LazyLock, time::Duration};
 use reshard_base::wire::encode;
 use reshard_fuzz::{RUNTIME, URL, seed};
 use reshard_net::{Address, Connection, Endpoint, Lane, Listener};
-use reshard_wire::message::DataRequest;
+use reshard_wire::message::{DataRequest, LocalRequest, PeerRequest};
 
 static FOLDER: LazyLock<tempfile::TempDir> = LazyLock::new(|| tempfile::tempdir().unwrap());
 static SERVER: LazyLock<(Endpoint, Listener)> = LazyLock::new(|| {
@@ -18,7 +18,8 @@ static SERVER: LazyLock<(Endpoint, Listener)> = LazyLock::new(|| {
 
 fn frames() -> Vec<u8> {
     let frame = |body: Vec<u8>| [&(body.len() as u32).to_le_bytes()[..], &body].concat();
-    let requests = [DataRequest::Ping, DataRequest::Stats, DataRequest::Release];
+    let requests: [DataRequest; 3] =
+        [LocalRequest::Ping.into(), PeerRequest::Stats.into(), LocalRequest::Release.into()];
     requests.iter().flat_map(|request| [frame(encode(request)), frame(Vec::new())].concat()).collect()
 }
 
@@ -26,10 +27,10 @@ fn frames() -> Vec<u8> {
 async fn read(mut connection: Connection) -> reshard_base::Result<()> {
     while let Some(request) = connection.next_request().await? {
         match request {
-            DataRequest::Stats => drop(connection.recv::<DataRequest>().await?),
-            DataRequest::Release => drop(connection.recv_fd().await?),
-            DataRequest::Layout(_) => connection.read_payload(&mut [0; 100]).await?,
-            DataRequest::Voters => {
+            DataRequest::Peer(PeerRequest::Stats) => drop(connection.recv::<DataRequest>().await?),
+            DataRequest::Local(LocalRequest::Release) => drop(connection.recv_fd().await?),
+            DataRequest::Peer(PeerRequest::Layout(_)) => connection.read_payload(&mut [0; 100]).await?,
+            DataRequest::Peer(PeerRequest::Voters) => {
                 connection.expect_coded();
                 connection.read_payload(&mut [0; 100]).await?
             }

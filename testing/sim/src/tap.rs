@@ -6,7 +6,7 @@ use reshard_base::{Result, wire::decode};
 use reshard_session::{CatalogCall, Errand};
 use reshard_wire::{
     HoldId, PublishId,
-    message::{Ask, CatalogRequest, DataRequest, DataResponse, Tier},
+    message::{Ask, CatalogRequest, DataRequest, LocalRequest, LocalResponse, PeerRequest, Tier},
 };
 use tokio::task;
 
@@ -62,7 +62,9 @@ impl Tap {
     }
 
     pub fn asks_node(&self, link: usize, message: &[u8]) {
-        if self.is_in_call() && matches!(decode(message, "a request"), Ok(DataRequest::Hold { .. })) {
+        if self.is_in_call()
+            && matches!(request_in(message), Some(DataRequest::Local(LocalRequest::Hold { .. })))
+        {
             self.hold.set(None);
             self.link.set(Some(link));
         }
@@ -70,8 +72,8 @@ impl Tap {
 
     pub fn hears_node(&self, link: usize, message: &[u8]) {
         if self.link.get() == Some(link)
-            && let Ok(Ok(DataResponse::Held { hold, .. })) =
-                decode::<Result<DataResponse>>(message, "an answer")
+            && let Ok(Ok(LocalResponse::Held { hold, .. })) =
+                decode::<Result<LocalResponse>>(message, "an answer")
         {
             self.hold.set(Some(hold));
             self.link.set(None);
@@ -79,9 +81,15 @@ impl Tap {
     }
 }
 
+fn request_in(message: &[u8]) -> Option<DataRequest> {
+    decode(message, "a request").ok()
+}
+
 /// Judges a node's request for parcels. Those that reach owners and keepers are counted, so that a run without any is noticed.
 pub fn note_ask(message: &[u8], [from, to]: [usize; 2]) {
-    let Ok(DataRequest::Ask(Ask { tier, goal, .. })) = decode(message, "a request") else { return };
+    let Some(DataRequest::Peer(PeerRequest::Ask(Ask { tier, goal, .. }))) = request_in(message) else {
+        return;
+    };
     let world = world();
     if tier != Tier::Store && world.geography.site_of(from) != world.geography.site_of(to) {
         broken(

@@ -9,7 +9,7 @@ use reshard_base::{
 };
 use reshard_net::{Connection, Lane};
 use reshard_session::{Session, expect};
-use reshard_wire::message::{DataRequest, DataResponse, ReaderReport, Roll};
+use reshard_wire::message::{LocalRequest, LocalResponse, ReaderReport, Request, Roll};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::listing::Target;
@@ -71,7 +71,7 @@ impl Reports {
         let mut roll = self.introduce(&mut connection).await?;
         let mut has_changed_ways = self.direct.is_some();
         loop {
-            connection.send(&DataRequest::Report(self.refresh(roll, has_changed_ways))).await?;
+            connection.send(&LocalRequest::Report(self.refresh(roll, has_changed_ways)).envelope()).await?;
             has_changed_ways = timeout(NODE_PATIENCE, connection.has_news()).await.is_err();
             if has_changed_ways {
                 self.directly_until(connection.has_news()).await;
@@ -91,8 +91,8 @@ impl Reports {
 
     /// Waits until the leader has heard of the reader from this node, which may be out of its reach for ever.
     async fn introduce(&mut self, connection: &mut Connection) -> Result<Roll> {
-        let report = DataRequest::Report(self.refresh(Roll::default(), true));
-        connection.send(&report).await?;
+        let report = LocalRequest::Report(self.refresh(Roll::default(), true));
+        connection.send(&report.envelope()).await?;
         loop {
             self.unlisted_until(connection.has_news()).await;
             if let (roll, true) = self.hear(connection).await? {
@@ -100,7 +100,7 @@ impl Reports {
             }
             // A node tells a silent reader nothing. The report keeps its sequence, so a direct one outranks it.
             if self.unlisted_until(timeout(READER_REPORTS_EVERY, connection.has_news())).await.is_err() {
-                connection.send(&report).await?;
+                connection.send(&report.envelope()).await?;
             }
         }
     }
@@ -108,7 +108,7 @@ impl Reports {
     /// Gives the node's last roll call, and whether the leader has had any of its reports of this reader.
     async fn hear(&mut self, connection: &mut Connection) -> Result<(Roll, bool)> {
         let (roll, listed, host) = expect!(connection.recv::<Result<_>>().await??,
-            DataResponse::Heard { roll, listed, host } => (roll, listed, host))?;
+            LocalResponse::Heard { roll, listed, host } => (roll, listed, host))?;
         self.last.host = host;
         if listed > 0 {
             _ = self.target.is_listed.set(());

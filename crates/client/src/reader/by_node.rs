@@ -9,7 +9,7 @@ use reshard_session::unexpected_answer;
 use reshard_stager::{Guard, Spilled, check_order};
 use reshard_wire::{
     HoldId,
-    message::{DataRequest, DataResponse, Waiter},
+    message::{LocalRequest, LocalResponse, Waiter},
 };
 use tokio::time::Instant;
 
@@ -49,7 +49,7 @@ impl ByNode<'_> {
         let (mut asked, mut response) =
             self.node.ask_for_hold(model, held_as, (Some(waiter), *is_own), self.under).await?;
         let mut ahead = None;
-        if let (DataResponse::Patches { .. }, Some(base)) = (&response, first_base) {
+        if let (LocalResponse::Patches { .. }, Some(base)) = (&response, first_base) {
             let bound =
                 self.wanted.bind(self.wanted.layout(self.store, base.contents.basis.layout).await?)?;
             let received = Received::new(&bound, base, None);
@@ -72,9 +72,9 @@ impl ByNode<'_> {
         connection: &mut Connection,
         bound: &Arc<Bound>,
         mut received: Received,
-        mut response: DataResponse,
-    ) -> Result<(Received, DataResponse)> {
-        while let DataResponse::Patches { extents, shapes, sum } = response {
+        mut response: LocalResponse,
+    ) -> Result<(Received, LocalResponse)> {
+        while let LocalResponse::Patches { extents, shapes, sum } = response {
             let patches = self.node.patches(connection, extents, &shapes, sum).await?;
             received = verify(self.store.session(), bound, received, patches).await?;
             response = self.node.next_answer(connection).await?;
@@ -91,7 +91,7 @@ impl ByNode<'_> {
         ahead: Option<Received>,
     ) -> Result<Arrival> {
         let known = bound.known_demand();
-        let request = DataRequest::Stage {
+        let request = LocalRequest::Stage {
             view: self.wanted.demand.hash(),
             known: known.as_ref().map(Demand::hash),
             basis: base.as_ref().map(|base| base.contents.basis),
@@ -100,19 +100,19 @@ impl ByNode<'_> {
             selector: Some(self.request.selector.clone()),
         };
         let mut response = self.node.exchange(&mut held.connection, &request).await?;
-        if let DataResponse::Patching { order, digests } = response {
+        if let LocalResponse::Patching { order, digests } = response {
             let received = Received::new(bound, base.ok_or_else(unexpected_answer)?, ahead);
             check_order(bound.own_plan(), order)?;
             let first = self.node.next_answer(&mut held.connection).await?;
             let (received, last) = self.receive(&mut held.connection, bound, received, first).await?;
-            if let DataResponse::Done = last {
+            if let LocalResponse::Done = last {
                 return Ok(Arrival::Patches(
                     received.into_draft(bound, Contents::new(&held.version, digests)),
                 ));
             }
             response = last;
         }
-        let DataResponse::Staged { demand, order, buffer, live, digests, spilled, sums, is_dense, reason } =
+        let LocalResponse::Staged { demand, order, buffer, live, digests, spilled, sums, is_dense, reason } =
             response
         else {
             return Err(unexpected_answer());

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, os::fd::OwnedFd, sync::Arc};
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_memory::Mapping;
-use reshard_wire::message::{DataRequest, DataResponse};
+use reshard_wire::message::{LocalRequest, LocalResponse};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::plans::Wanted;
@@ -43,12 +43,12 @@ impl Registration {
         }
         let mut connection = node.connect().await?.trusted_with(Some(&wanted.model))?;
         let (model, view) = (wanted.model.clone(), wanted.demand.clone());
-        node.exchange(&mut connection, &DataRequest::Register { model, view }).await?;
+        node.exchange(&mut connection, &LocalRequest::Register { model, view }).await?;
         let mappings = mappings.clone();
         // A buffer that the node has freed stays in memory until every reader has unmapped it.
         let unmap_freed = async move {
-            while let Ok(Some(Ok(DataResponse::Buffers(live)))) =
-                connection.next_request::<Result<DataResponse>>().await
+            while let Ok(Some(Ok(LocalResponse::Buffers(live)))) =
+                connection.next_request::<Result<LocalResponse>>().await
             {
                 mappings.keep_only(&live);
             }

@@ -11,7 +11,7 @@ use reshard_plan::{Sum, Summed};
 use reshard_session::{exchange, expect};
 use reshard_wire::{
     Durability, ExtentId, Peer,
-    message::{Body, Change, DataRequest, DataResponse, Descent, Witness},
+    message::{Body, Change, Descent, StoreRequest, StoreResponse, Witness},
     placement::StoreEntry,
 };
 use tokio::{sync::oneshot, time::Instant};
@@ -122,17 +122,17 @@ impl Offer {
         // Patience grows only once every store has been tried, and then a slow disk is better than none.
         let (turn, insists) = (self.turn, patience > PATIENCE);
         let offer =
-            DataRequest::Put { store: store.id, turn, insists, seal: self.seal.get(), durability, base };
+            StoreRequest::Put { store: store.id, turn, insists, seal: self.seal.get(), durability, base };
         let mut response = exchange(&mut connection, &offer).await?;
-        if let DataResponse::Admitted { delta: wants_delta } = response {
+        if let StoreResponse::Admitted { delta: wants_delta } = response {
             match delta.filter(|_| wants_delta) {
                 Some(delta) => connection.send_with(&Body::Delta(delta.len() as u32), delta).await?,
                 None => self.whole()?.fetch().await?.send(&mut connection).await?,
             }
-            response = connection.recv::<Result<DataResponse>>().await??;
+            response = connection.recv::<Result<StoreResponse>>().await??;
         }
         let took = began.elapsed();
-        let kept = expect!(response, DataResponse::Kept { is_delta, file_bytes } => Kept { is_delta, file_bytes, took })?;
+        let kept = expect!(response, StoreResponse::Kept { is_delta, file_bytes } => Kept { is_delta, file_bytes, took })?;
         connection.recycle();
         Ok(kept)
     }

@@ -13,7 +13,7 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result};
-use reshard_wire::message::{DataRequest, DataResponse, Heartbeat};
+use reshard_wire::message::{Heartbeat, PeerRequest, PeerResponse};
 use tokio::time::{sleep, timeout};
 
 use super::passing::Routes;
@@ -70,8 +70,8 @@ impl Callbacks {
     }
 
     async fn answers(&self, (id, address): &Caller) -> bool {
-        let answer = timeout(CALL_DEADLINE, self.routes.ask(address, DataRequest::Stats)).await;
-        matches!(answer, Ok(Ok(DataResponse::Stats(stats))) if stats.id == *id)
+        let answer = timeout(CALL_DEADLINE, self.routes.ask(address, PeerRequest::Stats)).await;
+        matches!(answer, Ok(Ok(PeerResponse::Stats(stats))) if stats.id == *id)
     }
 }
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result};
-use reshard_wire::message::{DataRequest, DataResponse, Heartbeat};
+use reshard_wire::message::{Heartbeat, PeerRequest, PeerResponse};
 
 use super::{Consensus, passing::Routes};
 
@@ -53,7 +53,7 @@ impl DuplicateIds {
                 || holder.process.is_some_and(|process| process != beat.standing.process)
         };
         if let Some(holder) = holder.filter(is_another)
-            && let Ok(DataResponse::Stats(stats)) = self.routes.ask(&holder.address, DataRequest::Stats).await
+            && let Ok(PeerResponse::Stats(stats)) = self.routes.ask(&holder.address, PeerRequest::Stats).await
             && stats.id == id
             && stats.process != beat.standing.process
         {

@@ -11,7 +11,7 @@ use reshard_leader::{Call, Event};
 use reshard_raft::VoterInfo;
 use reshard_wire::{
     ClusterStatus, NodeStats, NodeStatus, VoterStatus,
-    message::{CatalogResponse, DataRequest, DataResponse},
+    message::{CatalogResponse, PeerRequest, PeerResponse},
 };
 
 use super::CatalogServer;
@@ -49,8 +49,8 @@ impl CatalogServer {
     /// The answers of those nodes that still run at their addresses.
     pub(super) async fn ask_all(&self, nodes: Vec<(NodeId, &str)>) -> BTreeMap<NodeId, NodeStats> {
         let ask =
-            async |(id, address): (NodeId, &str)| match self.routes.ask(address, DataRequest::Stats).await {
-                Ok(DataResponse::Stats(stats)) if stats.id == id => Some((id, stats)),
+            async |(id, address): (NodeId, &str)| match self.routes.ask(address, PeerRequest::Stats).await {
+                Ok(PeerResponse::Stats(stats)) if stats.id == id => Some((id, stats)),
                 _ => None,
             };
         join_all(nodes.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().flatten().collect()

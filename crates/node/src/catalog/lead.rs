@@ -13,7 +13,7 @@ use reshard_raft::Leadership;
 use reshard_session::{Environment, expect};
 use reshard_wire::{
     Peer, Time,
-    message::{DataRequest, DataResponse},
+    message::{StoreRequest, StoreResponse},
 };
 use tokio::sync::mpsc;
 
@@ -109,35 +109,35 @@ impl<'a> Term<'a> {
             Action::Seal(ticket, job) => voter.seal(ticket, job).map(Ok).boxed(),
             Action::Confirm { ticket, store, publish, extents, durability, occasion } => {
                 let request =
-                    DataRequest::Confirm { store: store.id, publish, extents, durability, occasion };
+                    StoreRequest::Confirm { store: store.id, publish, extents, durability, occasion };
                 self.ask(store, request, CONFIRM_DEADLINE, move |answer| match answer {
-                    Ok(DataResponse::Unproven) => Event::Unproven(ticket),
+                    Ok(StoreResponse::Unproven) => Event::Unproven(ticket),
                     answer => Event::Answered(ticket, answer.map(drop)),
                 })
             }
             Action::ReadBack { ticket, store, parts } => {
-                let request = DataRequest::ReadBack { store: store.id, parts };
-                let failed = |response| expect!(response, DataResponse::Unsound(extents) => extents);
+                let request = StoreRequest::ReadBack { store: store.id, parts };
+                let failed = |response| expect!(response, StoreResponse::Unsound(extents) => extents);
                 self.ask(store, request, CONFIRM_DEADLINE, move |it| {
                     Event::ReadBack(ticket, it.and_then(failed))
                 })
             }
             Action::Forecast { ticket, store, deletions } => {
-                let request = DataRequest::Forecast { store: store.id, deletions };
-                let room = |response| expect!(response, DataResponse::Room(bytes) => bytes);
+                let request = StoreRequest::Forecast { store: store.id, deletions };
+                let room = |response| expect!(response, StoreResponse::Room(bytes) => bytes);
                 self.ask(store, request, FORECAST_DEADLINE, move |it| {
                     Event::Forecast(ticket, it.and_then(room))
                 })
             }
             Action::Archive { ticket, store, order } => {
-                let request = DataRequest::Archive { store: store.id, order };
-                let uploaded = |response| expect!(response, DataResponse::Uploaded(uploaded) => uploaded);
+                let request = StoreRequest::Archive { store: store.id, order };
+                let uploaded = |response| expect!(response, StoreResponse::Uploaded(uploaded) => uploaded);
                 self.ask(store, request, UPLOAD_DEADLINE, move |it| {
                     Event::Uploaded(ticket, it.and_then(uploaded))
                 })
             }
             Action::Repair { ticket, store, order } => {
-                let request = DataRequest::Repair { store: store.id, order };
+                let request = StoreRequest::Repair { store: store.id, order };
                 self.ask(store, request, REPAIR_DEADLINE, move |it| Event::Answered(ticket, it.map(drop)))
             }
         };
@@ -147,9 +147,9 @@ impl<'a> Term<'a> {
     fn ask(
         &self,
         store: Peer,
-        request: DataRequest,
+        request: StoreRequest,
         deadline: Duration,
-        report: impl FnOnce(Result<DataResponse>) -> Event + Send + 'a,
+        report: impl FnOnce(Result<StoreResponse>) -> Event + Send + 'a,
     ) -> Work<'a> {
         let routes = self.routes;
         let asked = async move { routes.ask(&store.address, request).await };

@@ -12,7 +12,7 @@ use reshard_net::{Address, Lane};
 use reshard_raft::Leadership;
 use reshard_session::expect;
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session, Signed, call_voter, patience_for};
-use reshard_wire::message::{CatalogResponse, DataRequest, DataResponse};
+use reshard_wire::message::{CatalogResponse, DataRequest, PeerRequest, Request, StoreRequest};
 
 use super::{CatalogServer, Traffic, frame_bytes};
 
@@ -45,21 +45,21 @@ impl Routes {
     }
 
     /// Makes one exchange with a node, by the way that its heartbeats come.
-    pub async fn ask(&self, address: &str, request: DataRequest) -> Result<DataResponse> {
+    pub async fn ask<R: Request>(&self, address: &str, request: R) -> Result<R::Response> {
         let Some(voter) = self.detours.lock().get(address).cloned() else {
             return self.ask_directly(address, &request).await;
         };
         let connection = self.session.endpoint.connect(&Address::Tcp(voter), Lane::Catalog, PATIENCE).await?;
-        let errand = Errand::AskNode { address: address.to_owned(), request: Box::new(request) };
+        let errand = Errand::AskNode { address: address.to_owned(), request: Box::new(request.into()) };
         let reply = call_voter(connection, &CatalogCall::new(Stamp::default(), errand)).await?;
         decode(&expect!(reply.response?, CatalogResponse::Answer(bytes) => bytes)?, "a node's answer")
     }
 
-    async fn ask_directly(&self, address: &str, request: &DataRequest) -> Result<DataResponse> {
+    async fn ask_directly<R: Request>(&self, address: &str, request: &R) -> Result<R::Response> {
         let mut connection = self.session.connect(address, PATIENCE).await?;
         let before = frame_bytes(&connection);
-        let response = connection.call(request).await?;
-        if !matches!(request, DataRequest::Stats) {
+        let response = connection.call(&request.envelope()).await?;
+        if !matches!(request.envelope(), DataRequest::Peer(PeerRequest::Stats)) {
             self.traffic.count(frame_bytes(&connection) - before);
         }
         connection.recycle();
@@ -138,19 +138,20 @@ impl CatalogServer {
                 self.address
             )));
         }
-        if !matches!(
-            request,
-            DataRequest::Stats
-                | DataRequest::Witness
-                | DataRequest::Confirm { .. }
-                | DataRequest::ReadBack { .. }
-                | DataRequest::Forecast { .. }
-                | DataRequest::Repair { .. }
-        ) {
-            return Err(Error::invalid("a voter passes on only the leader's questions"));
-        }
-        let response = self.routes.ask_directly(address, request).await?;
-        Ok(CatalogResponse::Answer(encode(&response).into()))
+        let answer = match request {
+            DataRequest::Peer(request @ PeerRequest::Stats) => {
+                encode(&self.routes.ask_directly(address, request).await?)
+            }
+            DataRequest::Store(
+                request @ (StoreRequest::Witness
+                | StoreRequest::Confirm { .. }
+                | StoreRequest::ReadBack { .. }
+                | StoreRequest::Forecast { .. }
+                | StoreRequest::Repair { .. }),
+            ) => encode(&self.routes.ask_directly(address, request).await?),
+            _ => return Err(Error::invalid("a voter passes on only the leader's questions")),
+        };
+        Ok(CatalogResponse::Answer(answer.into()))
     }
 }
 

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::Stamp;
-use reshard_wire::message::DataRequest;
+use reshard_wire::message::StoreRequest;
 use tokio::{sync::Mutex, time::timeout};
 
 use super::{Consensus, passing::Routes};
@@ -53,7 +53,7 @@ impl Witness {
 
     async fn first_to_see(&self, stores: Vec<String>, limit: Duration) -> Option<String> {
         let ask =
-            async |store: String| self.routes.ask(&store, DataRequest::Witness).await.ok().map(|_| store);
+            async |store: String| self.routes.ask(&store, StoreRequest::Witness).await.ok().map(|_| store);
         let asked: FuturesUnordered<_> =
             stores.into_iter().filter(|store| *store != self.address).map(ask).collect();
         timeout(limit, asked.filter_map(std::future::ready).next()).await.ok()?

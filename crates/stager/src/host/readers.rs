@@ -20,7 +20,7 @@ use reshard_session::{
 };
 use reshard_wire::{
     HoldId, PublishId, Relapse, Selector, Tenure,
-    message::{Basis, DataRequest, DataResponse, Waiter},
+    message::{Basis, DataRequest, LocalRequest, LocalResponse, Waiter},
 };
 use tokio::time::Instant;
 
@@ -66,7 +66,7 @@ async fn tell_of_freed_buffers(connection: &mut Connection, model: &Model, budge
         }
         // A reader that is paused keeps its view in the host's demand, however long it reads nothing.
         connection.set_patience(Duration::MAX);
-        reply(connection, DataResponse::Buffers(model.stages.buffer_ids()), &[]).await?;
+        reply(connection, LocalResponse::Buffers(model.stages.buffer_ids()), &[]).await?;
     }
 }
 
@@ -79,7 +79,7 @@ async fn lend(
     (known, reason): (Option<Hash>, &str),
 ) -> Served {
     let extents = &step.lease.resolved.manifest.extents;
-    let staged = DataResponse::Staged {
+    let staged = LocalResponse::Staged {
         demand: Some(staging.demand()).filter(|demand| Some(demand.hash()) != known).cloned(),
         order: staging.plan().order(),
         buffer: staging.slots.space.id(),
@@ -120,7 +120,7 @@ impl Stager {
         let (model, hash) = (self.model(model)?, view.hash());
         let added = model.views.lock().add(view);
         self.views_changed.notify_one();
-        let replied = reply(connection, DataResponse::Done, &[]).await;
+        let replied = reply(connection, LocalResponse::Done, &[]).await;
         if replied.is_ok() {
             // Of the readers that open together, the last prepares for all.
             let prepare = async {
@@ -169,10 +169,10 @@ impl Stager {
         let renewal = Renewal::adopt(&self.session, hold);
         renewal.set_version(model, number);
         working(connection, renewal.keep(tenure)).await?;
-        reply(connection, DataResponse::Done, &[]).await?;
-        match connection.next_known_request(Err::<DataResponse, _>).await.map_err(Failure::Broken)? {
+        reply(connection, LocalResponse::Done, &[]).await?;
+        match connection.next_known_request::<DataRequest, _>(Err::<(), _>).await.map_err(Failure::Broken)? {
             None => return Ok(()),
-            Some(DataRequest::Hold { model: named, selector, .. })
+            Some(DataRequest::Local(LocalRequest::Hold { model: named, selector, .. }))
                 if named == model && selector == Selector::Number(number) => {}
             Some(_) => return Err(out_of_place()),
         }
@@ -191,7 +191,7 @@ impl Stager {
         let version = lease.resolved.version.clone();
         reply(
             connection,
-            DataResponse::Held { hold: lease.id(), version, claim: descriptors.len() as u8 },
+            LocalResponse::Held { hold: lease.id(), version, claim: descriptors.len() as u8 },
             &[],
         )
         .await?;
@@ -212,31 +212,34 @@ impl Stager {
         let claim = self.grant(connection, &step.lease).await?;
         let mut lent = Lent(None);
         while let Some(request) =
-            connection.next_known_request(Err::<DataResponse, _>).await.map_err(Failure::Broken)?
+            connection.next_known_request::<DataRequest, _>(Err::<(), _>).await.map_err(Failure::Broken)?
         {
+            let DataRequest::Local(request) = request else { return Err(out_of_place()) };
             match request {
-                DataRequest::Ping => {
+                LocalRequest::Ping => {
                     // A holder only pings once it has all that it wants of the node.
                     step.stop_pulling_ahead();
                     // A refusal has the reader renew the hold too. This conversation goes on, and keeps its buffer.
-                    let response = step.lease.check().map(|()| DataResponse::Done);
+                    let response = step.lease.check().map(|()| LocalResponse::Done);
                     connection.send(&response).await.map_err(Failure::Broken)?;
                 }
-                DataRequest::Keep(tenure) => {
+                LocalRequest::Keep(tenure) => {
                     let keep = futures::future::try_join(step.lease.keep(tenure), claim.keep(tenure));
                     // The reader may have a way to the catalog that this node lacks.
                     let kept = connection.working(tokio::time::timeout(NODE_PATIENCE, Box::pin(keep))).await;
                     let late = |_| Err(Error::unavailable("the node doesn't reach the catalog"));
                     let response =
-                        kept.map_err(Failure::Broken)?.unwrap_or_else(late).map(|_| DataResponse::Done);
+                        kept.map_err(Failure::Broken)?.unwrap_or_else(late).map(|_| LocalResponse::Done);
                     connection.send(&response).await.map_err(Failure::Broken)?;
                 }
-                DataRequest::Release => {
+                LocalRequest::Release => {
                     lent.0 = None;
                     drop(step);
-                    return reply(connection, DataResponse::Done, &[]).await;
+                    return reply(connection, LocalResponse::Done, &[]).await;
                 }
-                DataRequest::Stage { view, known, basis, damaged, relapse, selector } if lent.0.is_none() => {
+                LocalRequest::Stage { view, known, basis, damaged, relapse, selector }
+                    if lent.0.is_none() =>
+                {
                     if let Some(space) = damaged {
                         model.stages.condemn(space);
                     }
@@ -246,7 +249,7 @@ impl Stager {
                         .stage(connection, model, (&step, &selector), waiter, relapse, handover.take())
                         .await?
                     else {
-                        reply(connection, DataResponse::Done, &[]).await?;
+                        reply(connection, LocalResponse::Done, &[]).await?;
                         continue;
                     };
                     lend(connection, model, &step, lent.0.insert(staging), (known, reason)).await?;

@@ -10,7 +10,7 @@ use reshard_net::Connection;
 use reshard_session::{Session, unexpected_answer};
 use reshard_wire::{
     Located,
-    message::{Ask, DataRequest, DataResponse, Goal, Head, Order, Tier},
+    message::{Ask, Goal, Head, Order, PeerRequest, PeerResponse, Request, Tier},
 };
 
 use crate::quiet::UnlessQuiet;
@@ -49,18 +49,18 @@ impl Source<'_> {
         let Some(mut connection) = unless_quiet.sign(connect).await? else { return Ok(None) };
         let crossing = is_far.then(|| session.crossing(&connection));
         let ask = Ask { tier, is_optional, goal: goal.clone(), orders: vec![order], crossing };
-        connection.send(&DataRequest::Ask(ask)).await?;
+        connection.send(&PeerRequest::Ask(ask).envelope()).await?;
         let Some(response) = unless_quiet.response(&mut connection).await? else { return Ok(None) };
         match response {
-            DataResponse::Parcel { head: Head::Lacking, .. } => {
+            PeerResponse::Parcel { head: Head::Lacking, .. } => {
                 connection.recycle();
                 Err(Error::not_found(format!("{address} can't give the extent")))
             }
-            DataResponse::Declined => {
+            PeerResponse::Declined => {
                 connection.recycle();
                 Err(Error::full(format!("{address} has other work")))
             }
-            DataResponse::Parcel { head, is_coded, .. } => {
+            PeerResponse::Parcel { head, is_coded, .. } => {
                 is_coded.then(|| connection.expect_coded());
                 Ok(Some((head, connection)))
             }

@@ -8,7 +8,7 @@ use reshard_session::{Session, exchange, expect};
 use reshard_wire::{
     ExtentId, Manifest, PublishId,
     chain::State,
-    message::{DataRequest, DataResponse},
+    message::{StoreRequest, StoreResponse},
 };
 
 use super::orders::Orders;
@@ -80,7 +80,7 @@ async fn count_hops(
 ) -> Result<Vec<Option<u32>>> {
     let mut connection = session.connect(holder, patience(session)).await?;
     let response =
-        exchange(&mut connection, &DataRequest::CountHops { base, states: states.to_vec() }).await?;
+        exchange(&mut connection, &StoreRequest::CountHops { base, states: states.to_vec() }).await?;
     connection.recycle();
-    expect!(response, DataResponse::Hops(hops) => hops)
+    expect!(response, StoreResponse::Hops(hops) => hops)
 }

@@ -12,7 +12,7 @@ use reshard_net::Connection;
 use reshard_session::serve::{Failure, Served, reply, working};
 use reshard_wire::{
     Manifest,
-    message::{DataResponse, Patch, Shapes},
+    message::{LocalResponse, Patch, Shapes},
 };
 
 use super::{Patching, shelf::Contents};
@@ -72,10 +72,14 @@ impl Handover {
         let has_pieces = patches.iter().any(|patch| matches!(patch, Patch::Whole(_)));
         if has_pieces && !self.patching.upgrade().is_some_and(|it| it.are_sound(first..self.sent)) {
             let (extents, (shapes, body)) = (Vec::new(), Shapes::join(&[]));
-            return reply(connection, DataResponse::Patches { extents, shapes, sum: checksum(&body) }, &body)
-                .await;
+            return reply(
+                connection,
+                LocalResponse::Patches { extents, shapes, sum: checksum(&body) },
+                &body,
+            )
+            .await;
         }
-        reply(connection, DataResponse::Patches { extents, shapes, sum }, &body).await
+        reply(connection, LocalResponse::Patches { extents, shapes, sum }, &body).await
     }
 
     fn next_message(&mut self) -> Vec<((u32, Hash), Patch)> {
@@ -105,7 +109,7 @@ pub(crate) async fn send_patches(
     fill: impl Future<Output = Result<()>>,
 ) -> Result<Result<(), &'static str>, Failure> {
     let digests = manifest.extents.iter().map(|entry| entry.digest).collect();
-    reply(connection, DataResponse::Patching { order: patching.place_and_order(view).1, digests }, &[])
+    reply(connection, LocalResponse::Patching { order: patching.place_and_order(view).1, digests }, &[])
         .await?;
     let mut handover = Handover::new(patching, view, earlier);
     let (mut fill, mut is_filled) = (pin!(maybe_done(fill)), false);

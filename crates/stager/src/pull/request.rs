@@ -14,7 +14,7 @@ use reshard_session::{Effort, expect};
 use reshard_transfer::pull::{Ending, RequestId};
 use reshard_wire::{
     Located,
-    message::{Ask, DataRequest, DataResponse, Head, Order, Tier},
+    message::{Ask, Head, Order, PeerRequest, PeerResponse, Request as _, Tier},
 };
 use tokio::{sync::mpsc, time::Instant};
 
@@ -129,19 +129,19 @@ impl<S: Sink> Request<S> {
             orders: self.parcels.iter().map(order).collect(),
             crossing,
         };
-        connection.send(&DataRequest::Ask(ask)).await?;
+        connection.send(&PeerRequest::Ask(ask).envelope()).await?;
         let (mut unanswered, mut lacks_some) = (Vec::from_iter(self.parcels.iter().map(Some)), false);
         let (has_crossed_link, mut ending) = (!connection.is_local(), Ending::Answered);
         for _ in 0..self.parcels.len() {
             let Some(response) = unless_quiet.response(&mut connection).await? else {
                 return Ok(Ending::Quiet);
             };
-            if self.is_optional && matches!(response, DataResponse::Declined) {
+            if self.is_optional && matches!(response, PeerResponse::Declined) {
                 ending = Ending::Declined;
                 break;
             }
             let (order, head, is_coded) =
-                expect!(response, DataResponse::Parcel { order, head, is_coded } => (order, head, is_coded))?;
+                expect!(response, PeerResponse::Parcel { order, head, is_coded } => (order, head, is_coded))?;
             let asked = unanswered.get_mut(order as usize).and_then(Option::take);
             let (parcel, extent) =
                 asked.ok_or_else(|| Error::unavailable("a parcel came that wasn't asked for"))?;

@@ -17,7 +17,7 @@ use reshard_session::{
 use reshard_wire::{
     Durability, ExtentId, Seal,
     chain::{Link, State, check_seal},
-    message::{Body, Change, DataResponse, Descent},
+    message::{Body, Change, Descent, StoreResponse},
 };
 use tokio::sync::Semaphore;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -135,7 +135,7 @@ impl Ingest {
         let is_delta = link.as_ref().is_some_and(|link| Some(link.parent) == parent);
         let file_bytes =
             crate::file_bytes(link.map_or(offer.seal.len as usize, |it| DeltaFrame::of(&it).len()));
-        reply(connection, DataResponse::Kept { is_delta, file_bytes }, &[]).await
+        reply(connection, StoreResponse::Kept { is_delta, file_bytes }, &[]).await
     }
 
     /// Runs a part of a put. A writer that has other stores to try is sent away as soon as the disk is slow.
@@ -201,7 +201,7 @@ impl Ingest {
             Ok((permit, self.cache.buffer_for(&offer.seal).await?))
         };
         let (_permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
-        reply(connection, DataResponse::Admitted { delta: false }, &[]).await?;
+        reply(connection, StoreResponse::Admitted { delta: false }, &[]).await?;
         if connection.recv::<Body>().await.map_err(Failure::Broken)? != Body::Full {
             return Err(Failure::Broken(Error::invalid("a delta came unasked")));
         }

@@ -11,7 +11,7 @@ use reshard_session::expect;
 use reshard_wire::{
     Durability, Seal,
     chain::{Ancestor, Condition, Link, State},
-    message::{DataRequest, DataResponse},
+    message::{StoreRequest, StoreResponse},
     salvage::{Remains, Scraps, join_scraps, recover_seal},
 };
 use tokio::time::sleep;
@@ -86,8 +86,9 @@ impl Repairer {
         sources: &Sources<'_>,
         source: &str,
     ) -> Result<(Seal, Arrival), Fault> {
-        let (mut connection, response) = sources.ask(source, &DataRequest::ReadExtent { id, digest }).await?;
-        let seal = expect!(response, DataResponse::Extent(seal) => seal).map_err(of_source)?;
+        let (mut connection, response) =
+            sources.ask(source, &StoreRequest::ReadExtent { id, digest }).await?;
+        let seal = expect!(response, StoreResponse::Extent(seal) => seal).map_err(of_source)?;
         if seal.digest() != digest {
             return Err(Fault::Unreachable(format!("{source} sent another extent than {id}")));
         }
@@ -142,7 +143,7 @@ impl Repairer {
         link: &Link,
         sources: &mut Sources<'_>,
     ) -> Result<Option<Vec<u8>>> {
-        let (request, own) = (|skip| DataRequest::ReadScraps { link: link.clone(), skip }, link.clone());
+        let (request, own) = (|skip| StoreRequest::ReadScraps { link: link.clone(), skip }, link.clone());
         let find_own = move |part: &Self, skip| part.chains.find_scraps(&own, skip);
         self.join_files(link.sum, link.len as usize, sources, request, find_own).await
     }
@@ -154,7 +155,7 @@ impl Repairer {
         chunk: usize,
         sources: &mut Sources<'_>,
     ) -> Result<Option<Vec<u8>>> {
-        let request = |skip| DataRequest::ReadChunkScraps { seal: seal.clone(), chunk: chunk as u32, skip };
+        let request = |skip| StoreRequest::ReadChunkScraps { seal: seal.clone(), chunk: chunk as u32, skip };
         let own = seal.clone();
         let find_own = move |part: &Self, skip| part.chains.find_chunk_scraps(&own, chunk, skip);
         self.join_files(seal.sums[chunk], chunk_len(seal, chunk), sources, request, find_own).await
@@ -169,7 +170,7 @@ impl Repairer {
         sum: u64,
         len: usize,
         sources: &mut Sources<'_>,
-        request: impl Fn(u32) -> DataRequest,
+        request: impl Fn(u32) -> StoreRequest,
         find_own: impl FnOnce(&Self, u32) -> Result<Scraps, Fault> + Clone + Send + 'static,
     ) -> Result<Option<Vec<u8>>> {
         let (mut firsts, mut holders) = (Arc::<[Scraps]>::default(), sources.answering());

@@ -12,7 +12,7 @@ use reshard_session::{Session, exchange, expect};
 use reshard_wire::{
     Seal,
     chain::{Ancestor, Link, State},
-    message::{DataRequest, DataResponse},
+    message::{StoreRequest, StoreResponse},
     salvage::{Remains, Scraps},
 };
 use tokio::time::{Instant, timeout};
@@ -122,11 +122,11 @@ impl<'a> Sources<'a> {
     pub async fn ask(
         &self,
         source: &str,
-        request: &DataRequest,
-    ) -> Result<(Connection, DataResponse), Fault> {
+        request: &StoreRequest,
+    ) -> Result<(Connection, StoreResponse), Fault> {
         let connected = self.session.connect(source, 2 * PATIENCE).await;
         let mut connection = connected.map_err(|error| Fault::Unreachable(error.message))?;
-        if let (DataRequest::ReadExtent { .. }, Some(bytes)) = (request, self.window(&connection)) {
+        if let (StoreRequest::ReadExtent { .. }, Some(bytes)) = (request, self.window(&connection)) {
             connection.limit_window(bytes);
         }
         let response = self.in_time(source, 0, exchange(&mut connection, request)).await?;
@@ -136,8 +136,8 @@ impl<'a> Sources<'a> {
     /// Asks every store a question to which no bytes follow. A store whose answer `pick` refuses is asked no more.
     async fn ask_all<T>(
         &mut self,
-        request: DataRequest,
-        pick: impl Fn(DataResponse) -> Option<T>,
+        request: StoreRequest,
+        pick: impl Fn(StoreResponse) -> Option<T>,
     ) -> Vec<(&'a str, T)> {
         let mut answers = Vec::new();
         for source in self.answering() {
@@ -161,11 +161,11 @@ impl<'a> Sources<'a> {
             ancestor.link.as_ref().is_none_or(fits)
         };
         let pick = |response| match response {
-            DataResponse::Ancestry(ancestry) if ancestry.iter().all(is_valid) => Some(ancestry),
+            StoreResponse::Ancestry(ancestry) if ancestry.iter().all(is_valid) => Some(ancestry),
             _ => None,
         };
         let mut ancestries = Ancestries::new();
-        for (source, ancestry) in self.ask_all(DataRequest::Ancestry(state), pick).await {
+        for (source, ancestry) in self.ask_all(StoreRequest::Ancestry(state), pick).await {
             ancestry
                 .into_iter()
                 .for_each(|known| ancestries.entry(known.state).or_default().push((source, known)));
@@ -176,31 +176,31 @@ impl<'a> Sources<'a> {
     /// What the stores know of a state's seal.
     pub async fn survey(&mut self, State { id, digest }: State) -> Vec<Remains> {
         let pick = |response| match response {
-            DataResponse::Remains(Remains::Seal(seal)) if seal.digest() != digest => None,
-            DataResponse::Remains(remains) => Some(remains),
+            StoreResponse::Remains(Remains::Seal(seal)) if seal.digest() != digest => None,
+            StoreResponse::Remains(remains) => Some(remains),
             _ => None,
         };
-        let answers = self.ask_all(DataRequest::Survey { id, digest }, pick).await;
+        let answers = self.ask_all(StoreRequest::Survey { id, digest }, pick).await;
         answers.into_iter().map(|(_, remains)| remains).collect()
     }
 
     /// Fills `bytes` from the first store that has the chunk, and tells whether one has.
     pub async fn fetch_chunk(&mut self, seal: &Seal, chunk: usize, bytes: &mut [u8]) -> bool {
-        let request = DataRequest::ReadChunk { seal: seal.clone(), chunk: chunk as u32 };
+        let request = StoreRequest::ReadChunk { seal: seal.clone(), chunk: chunk as u32 };
         self.fetch(self.answering(), request, seal.sums[chunk], bytes).await
     }
 
     /// Fills `bytes` from the first of the holders that has the delta, and tells whether one has.
     pub async fn fetch_delta(&mut self, mut holders: Vec<&str>, link: &Link, bytes: &mut [u8]) -> bool {
         holders.retain(|holder| self.answering.contains(holder));
-        self.fetch(holders, DataRequest::ReadDelta(link.clone()), link.sum, bytes).await
+        self.fetch(holders, StoreRequest::ReadDelta(link.clone()), link.sum, bytes).await
     }
 
     /// What is left on each of the holders of the `len` bytes that the request names.
     pub async fn fetch_scraps(
         &mut self,
         mut holders: Vec<&'a str>,
-        request: DataRequest,
+        request: StoreRequest,
         len: usize,
     ) -> Vec<(&'a str, Scraps)> {
         holders.retain(|holder| self.answering.contains(holder));
@@ -209,7 +209,7 @@ impl<'a> Sources<'a> {
             let read = async {
                 let (mut connection, response) = self.ask(source, &request).await?;
                 let doubtful =
-                    expect!(response, DataResponse::Scraps { doubtful } => doubtful).map_err(of_source)?;
+                    expect!(response, StoreResponse::Scraps { doubtful } => doubtful).map_err(of_source)?;
                 let mut bytes = vec![0; len];
                 self.in_time(source, bytes.len(), connection.read_payload(&mut bytes)).await?;
                 connection.recycle();
@@ -224,7 +224,7 @@ impl<'a> Sources<'a> {
         found
     }
 
-    async fn fetch(&mut self, sources: Vec<&str>, request: DataRequest, sum: u64, bytes: &mut [u8]) -> bool {
+    async fn fetch(&mut self, sources: Vec<&str>, request: StoreRequest, sum: u64, bytes: &mut [u8]) -> bool {
         for source in sources {
             let read = async {
                 let (mut connection, _) = self.ask(source, &request).await?;

@@ -15,7 +15,9 @@ use reshard_source::{Deltas, FarSites, Outlet, Parcel, Workshop, check_stencils}
 use reshard_wire::{
     ExtentId, PublishId,
     chain::State,
-    message::{Ask, Bridge, DataResponse, Form, Goal, Head, Hop, Notice, Order, ParcelName, Patch},
+    message::{
+        Ask, Bridge, Form, Goal, Head, Hop, Notice, Order, ParcelName, Patch, PeerResponse, StoreResponse,
+    },
 };
 use tokio::{
     sync::{OnceCell, Semaphore},
@@ -131,7 +133,7 @@ impl Server {
             return self.outlet.answer(connection, orders, prepare).await;
         }
         if is_optional && self.duties.are_pressing() {
-            return reply(connection, DataResponse::Declined, &[]).await;
+            return reply(connection, PeerResponse::Declined, &[]).await;
         }
         let _duty = (!is_optional).then(|| self.duties.begin());
         self.chains.traffic.note();
@@ -371,7 +373,7 @@ impl Server {
     ) -> Served {
         let copy = self.chains.find_readable(id, digest)?;
         let bytes = working(connection, async { Ok(self.cache.read_to_send(&copy).await?) }).await?;
-        reply(connection, DataResponse::Extent(copy.seal.clone()), &bytes).await
+        reply(connection, StoreResponse::Extent(copy.seal.clone()), &bytes).await
     }
 }
 

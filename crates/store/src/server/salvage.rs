@@ -9,7 +9,7 @@ use reshard_session::serve::{Served, reply, working};
 use reshard_wire::{
     ExtentId, Seal,
     chain::{Link, State, check_seal},
-    message::DataResponse,
+    message::StoreResponse,
     salvage::Scraps,
 };
 
@@ -20,14 +20,14 @@ impl Server {
     /// Sends what this store has of a state and its ancestors.
     pub async fn send_ancestry(&self, connection: &mut Connection, state: State) -> Served {
         let ancestry = self.chains.index.lock().ancestry(state);
-        reply(connection, DataResponse::Ancestry(ancestry), &[]).await
+        reply(connection, StoreResponse::Ancestry(ancestry), &[]).await
     }
 
     /// Sends a delta, from whichever file has it right.
     pub async fn send_delta(self: &Arc<Self>, connection: &mut Connection, link: Link) -> Served {
         let read = self.on_disk_for(link.seal.id, move |part| part.chains.find_delta(&link));
         let delta = working(connection, read.err_into()).await?;
-        reply(connection, DataResponse::Done, &delta).await
+        reply(connection, StoreResponse::Done, &delta).await
     }
 
     /// Sends what is left of a delta that this store has only damaged.
@@ -60,7 +60,7 @@ impl Server {
     ) -> Served {
         let read = self.on_disk(move |part| Ok(part.chains.remains(id, digest)?));
         let remains = working(connection, read.err_into()).await?;
-        reply(connection, DataResponse::Remains(remains), &[]).await
+        reply(connection, StoreResponse::Remains(remains), &[]).await
     }
 
     /// Sends one chunk, from whichever file has it right.
@@ -68,7 +68,7 @@ impl Server {
         let chunk = check_chunk(&seal, chunk)?;
         let read = self.on_disk_for(seal.id, move |part| part.chains.find_chunk(&seal, chunk));
         let bytes = working(connection, read.err_into()).await?;
-        reply(connection, DataResponse::Done, &bytes).await
+        reply(connection, StoreResponse::Done, &bytes).await
     }
 }
 
@@ -86,5 +86,5 @@ async fn reply_with_scraps(
     read: impl Future<Output = Result<Scraps, Fault>>,
 ) -> Served {
     let Scraps { doubtful, bytes } = working(connection, read.err_into()).await?;
-    reply(connection, DataResponse::Scraps { doubtful }, &bytes).await
+    reply(connection, StoreResponse::Scraps { doubtful }, &bytes).await
 }

@@ -12,7 +12,7 @@ use reshard_net::{Address, Endpoint, Lane};
 use reshard_wire::{
     ExtentId,
     chain::{Ancestor, Condition, State},
-    message::{DataRequest, DataResponse},
+    message::{Request, StoreRequest, StoreResponse},
 };
 
 use super::{Run, saving, testbed::host_name};
@@ -216,9 +216,10 @@ impl Run<'_> {
         self.bed.runtime.block_on(async {
             let (endpoint, address) = (Endpoint::new(cluster.url()?)?, Address::Unix(cluster.socket(host)));
             let mut connection = endpoint.connect(&address, Lane::Data, ASK_WITHIN).await?;
-            let answer: Result<DataResponse> = connection.call(&DataRequest::Ancestry(state)).await?;
+            let answer: Result<StoreResponse> =
+                connection.call(&StoreRequest::Ancestry(state).envelope()).await?;
             match answer? {
-                DataResponse::Ancestry(ancestry) => Ok(ancestry),
+                StoreResponse::Ancestry(ancestry) => Ok(ancestry),
                 other => {
                     Err(Error::unavailable(format!("{} answers {other:?} for a ancestry", host_name(host))))
                 }

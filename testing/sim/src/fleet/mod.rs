@@ -163,6 +163,7 @@ impl Fleet {
         for committed in join_all(writers.iter_mut().enumerate().map(publish)).await {
             assert_eq!(committed, Ok(version));
         }
+        println!("figure: commit {}", (now() - began).as_secs_f64());
         now() - began
     }
 
@@ -181,7 +182,9 @@ impl Fleet {
             );
             now() - began
         };
-        join_all(hosts.into_iter().map(read)).await
+        let times = join_all(hosts.into_iter().map(read)).await;
+        println!("figure: read {}", (now() - began).as_secs_f64());
+        times
     }
 
     /// Publishes while the hosts wait for that version, and gives each one's time from the publish on.
@@ -207,6 +210,7 @@ impl Fleet {
         let geography = &world().geography;
         let (site_in, site_out) = geography.take_site_counts().into_iter().map(<(_, _)>::from).unzip();
         let (pairs, stores) = (geography.take_data_counts(), self.plan.stores);
+        println!("figure: bytes {}", pairs.values().sum::<u64>());
         let sum = |counts: &dyn Fn(usize, usize) -> bool| {
             pairs.iter().filter(|((from, to), _)| counts(*from, *to)).map(|(_, bytes)| bytes).sum::<u64>()
         };

@@ -21,7 +21,8 @@ use reshard_wire::{
     change::Change,
     limits::{MAX_META_BYTES, MAX_NAME_BYTES, MAX_WORLD_SIZE},
     message::{
-        Ask, CatalogRequest, Closing, DataRequest, DataResponse, Form, Goal, Order, ParcelName, Receipt, Tier,
+        Ask, CatalogRequest, Closing, Form, Goal, Order, ParcelName, PeerRequest, PeerResponse, Receipt,
+        Request, StoreRequest, Tier,
     },
 };
 
@@ -62,7 +63,7 @@ async fn no_door_opens_without_a_live_credential() {
         }
     }
     for mut connection in open {
-        assert!(connection.call::<_, Result<DataResponse>>(&DataRequest::Stats).await.is_err());
+        assert!(connection.call::<_, Result<PeerResponse>>(&PeerRequest::Stats.envelope()).await.is_err());
     }
     for (door, lane) in doors(&cluster).iter().flat_map(|door| LANES.map(|lane| (door, lane))) {
         assert_error(connect(&wrong, door, lane).await, Denied, &["another cluster"]);
@@ -103,18 +104,18 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         CatalogRequest::Receipt(Receipt { publish, rank: 0, extents: vec![], closing: None }),
     ];
     let for_nodes = [
-        DataRequest::Confirm {
+        StoreRequest::Confirm {
             store: holder,
             publish,
             extents: vec![],
             durability,
             occasion: reshard_wire::message::Occasion::Revert,
         },
-        DataRequest::ReadExtent { id, digest: extent.digest },
-        DataRequest::Survey { id, digest: extent.digest },
-        DataRequest::Witness,
-        DataRequest::ReadChunk { seal: Seal::of(id, b"x"), chunk: 0 },
-        DataRequest::Repair {
+        StoreRequest::ReadExtent { id, digest: extent.digest },
+        StoreRequest::Survey { id, digest: extent.digest },
+        StoreRequest::Witness,
+        StoreRequest::ReadChunk { seal: Seal::of(id, b"x"), chunk: 0 },
+        StoreRequest::Repair {
             store: holder,
             order: reshard_wire::salvage::RepairOrder {
                 archived: None,
@@ -130,7 +131,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
             },
         },
     ];
-    let put = [DataRequest::Put {
+    let put = [StoreRequest::Put {
         store: holder,
         seal: Seal::of(id, b"x"),
         durability,
@@ -240,7 +241,7 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
             sums: vec![0; len.div_ceil(1 << 20) as usize],
             linear_sum: None,
         };
-        DataRequest::Put {
+        StoreRequest::Put {
             store: holder.id,
             seal,
             durability: Durability::Disk,
@@ -249,27 +250,25 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
             insists: false,
         }
     };
-    for request in [
-        put(MAX_EXTENT_BYTES as u32 + 1),
-        put(u32::MAX),
-        DataRequest::Ask(Ask {
-            tier: Tier::Store,
-            is_optional: false,
-            crossing: None,
-            goal: Goal {
-                model: "m".into(),
-                layout: info.version.layout,
-                publish: info.version.publish,
-                base: None,
-            },
-            orders: vec![Order {
-                extent: info.manifest.located().next().unwrap().into(),
-                form: Form::Packed(name, Gather::of_range(0..u32::MAX)),
-            }],
-        }),
-    ] {
+    for request in [put(MAX_EXTENT_BYTES as u32 + 1), put(u32::MAX)] {
         assert_error(ask_data(url, &door, &request).await, InvalidArgument, &[]);
     }
+    let ask = PeerRequest::Ask(Ask {
+        tier: Tier::Store,
+        is_optional: false,
+        crossing: None,
+        goal: Goal {
+            model: "m".into(),
+            layout: info.version.layout,
+            publish: info.version.publish,
+            base: None,
+        },
+        orders: vec![Order {
+            extent: info.manifest.located().next().unwrap().into(),
+            form: Form::Packed(name, Gather::of_range(0..u32::MAX)),
+        }],
+    });
+    assert_error(ask_data(url, &door, &ask).await, InvalidArgument, &[]);
 
     // Frames that are announced and never sent.
     let mut waiting = Vec::new();

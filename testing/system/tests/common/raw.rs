@@ -9,7 +9,7 @@ use reshard_plan::Declaration;
 use reshard_session::{CatalogCall, Errand, call_voter};
 use reshard_wire::{
     Peer,
-    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse, Heartbeat, Opening},
+    message::{CatalogRequest, CatalogResponse, Heartbeat, Opening, Request},
 };
 
 use super::{Cluster, Node, WAIT};
@@ -29,8 +29,8 @@ pub async fn ask_catalog(url: &str, door: &Address, request: &CatalogRequest) ->
     call_voter(connect(url, door, Lane::Catalog).await?, &call).await?.response
 }
 
-pub async fn ask_data(url: &str, door: &Address, request: &DataRequest) -> Result<DataResponse> {
-    connect(url, door, Lane::Data).await?.call(request).await?
+pub async fn ask_data<R: Request>(url: &str, door: &Address, request: &R) -> Result<R::Response> {
+    connect(url, door, Lane::Data).await?.call(&request.envelope()).await?
 }
 
 pub fn opening(model: String, world_size: u32) -> CatalogRequest {

@@ -5,7 +5,7 @@ use reshard_base::{Error, wire::encode};
 use reshard_client::Selector;
 use reshard_net::{Address, Endpoint};
 use reshard_session::{Lease, Session};
-use reshard_wire::message::{CatalogResponse, DataRequest, DataResponse, Resolved};
+use reshard_wire::message::{CatalogResponse, DataRequest, PeerResponse, Resolved};
 
 use crate::{
     common::{WAIT, free_addresses},
@@ -47,7 +47,7 @@ async fn stale_courier(rig: &Rig, answer: Resolved) -> String {
         let mut connection = listener.accept().await?.greet().await?.establish().await?;
         connection.next_request::<DataRequest>().await?;
         let bytes = encode(&CatalogResponse::Resolved(answer)).into();
-        connection.send(&Ok::<_, Error>(DataResponse::Answer(bytes))).await
+        connection.send(&Ok::<_, Error>(PeerResponse::Answer(bytes))).await
     });
     address
 }

@@ -7,7 +7,7 @@ use reshard_client::{Durability, Result, Selector};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role};
 use reshard_wire::{
     ExtentId, PublishId, Seal,
-    message::{DataRequest, DataResponse},
+    message::{PeerRequest, PeerResponse, Request, StoreRequest, StoreResponse},
 };
 use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::{sync::Notify, task::JoinSet, time::timeout};
@@ -33,10 +33,10 @@ async fn stall_in_mid_publish(rig: &Rig, host: usize, address: Address) -> JoinS
         let id = ExtentId { publish: PublishId { group: 1000, sequence: 0 }, index };
         let (seal, durability) = (Seal::of(id, &[0; MIB as usize]), Durability::Disk);
         let (mut connection, let_in) = (connect(rig, address.clone()).await, let_in.clone());
-        let offer = DataRequest::Put { store, turn: 0, insists: true, seal, durability, base: None };
-        connection.send(&offer).await.unwrap();
+        let offer = StoreRequest::Put { store, turn: 0, insists: true, seal, durability, base: None };
+        connection.send(&offer.envelope()).await.unwrap();
         stalled.spawn(async move {
-            if let Ok(Ok(DataResponse::Admitted { .. })) = connection.recv::<Result<_>>().await {
+            if let Ok(Ok(StoreResponse::Admitted { .. })) = connection.recv::<Result<_>>().await {
                 let_in.notify_one();
                 _ = connection.working(pending::<()>()).await;
             }
@@ -73,7 +73,7 @@ async fn a_leader_whose_host_takes_all_its_descriptors_goes_on_answering() {
     let mut admitted = Vec::new();
     let refusal = loop {
         let mut connection = connect(&rig, Address::Unix(rig.socket(0))).await;
-        let answer: Result<DataResponse> = connection.call(&DataRequest::Stats).await.unwrap();
+        let answer: Result<PeerResponse> = connection.call(&PeerRequest::Stats.envelope()).await.unwrap();
         match answer {
             Ok(_) => admitted.push(connection),
             Err(refusal) => break refusal,
@@ -98,14 +98,14 @@ async fn a_credential_that_takes_every_connection_it_can_shuts_no_other_out() {
     let (mut taken, mut refusals) = (Vec::new(), 0);
     while refusals < 8 {
         let mut connection = greedy.connect(&address, Lane::Data, WAIT).await.unwrap();
-        match connection.call::<_, Result<DataResponse>>(&DataRequest::Stats).await.unwrap() {
+        match connection.call::<_, Result<PeerResponse>>(&PeerRequest::Stats.envelope()).await.unwrap() {
             Ok(_) => taken.push(connection),
             Err(_) => refusals += 1,
         }
     }
     for _ in 0..16 {
         let mut connection = connect(&rig, address.clone()).await;
-        connection.call::<_, Result<DataResponse>>(&DataRequest::Stats).await.unwrap().unwrap();
+        connection.call::<_, Result<PeerResponse>>(&PeerRequest::Stats.envelope()).await.unwrap().unwrap();
         taken.push(connection);
     }
     rig.publish(&weights(1)).await.unwrap();

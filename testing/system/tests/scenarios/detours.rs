@@ -7,7 +7,7 @@ use reshard_net::{Address, Connection, Endpoint, Lane, Role};
 use reshard_session::{CatalogCall, Errand, Session, Signed, call_voter};
 use reshard_wire::{
     change::Change,
-    message::{CatalogRequest, CatalogResponse, DataRequest},
+    message::{CatalogRequest, CatalogResponse, PeerRequest},
 };
 
 use crate::{
@@ -70,7 +70,8 @@ async fn a_carrier_can_not_borrow_a_role() {
     assert_error(send(&node, passed_on(altered)).await, Denied, &["not genuine"]);
     assert_error(send(&node, passed_on(Signed::new(&node, &removal()))).await, Denied, &["admin"]);
     assert_error(send(&reader, passed_on(Signed::new(&admin, &removal()))).await, Denied, &["node"]);
-    let ask = Errand::AskNode { address: rig.address(0).into(), request: Box::new(DataRequest::Stats) };
+    let ask =
+        Errand::AskNode { address: rig.address(0).into(), request: Box::new(PeerRequest::Stats.into()) };
     assert_error(send(&reader, ask).await, Denied, &["node"]);
 
     rig.store.revoke(revoked.url().credential_id(), WAIT).await.unwrap();

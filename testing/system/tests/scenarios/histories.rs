@@ -11,7 +11,7 @@ use reshard_kit::{Process, Source};
 use reshard_net::{Address, Endpoint, Role};
 use reshard_wire::{
     limits::BAND,
-    message::{DataRequest, DataResponse},
+    message::{PeerRequest, PeerResponse},
 };
 
 use crate::{
@@ -107,8 +107,8 @@ async fn until_voting(rig: &Rig, count: usize) {
 async fn until_known(rig: &Rig, host: usize, voters: usize) {
     let session = reshard_session::Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
     until("the node has heard of the voters", async || {
-        let answer = session.ask(&Address::Unix(rig.socket(host)), &DataRequest::Voters, WAIT).await;
-        matches!(answer, Ok(DataResponse::Voters(known, _)) if known.len() == voters)
+        let answer = session.ask(&Address::Unix(rig.socket(host)), &PeerRequest::Voters, WAIT).await;
+        matches!(answer, Ok(PeerResponse::Voters(known, _)) if known.len() == voters)
     })
     .await;
 }

@@ -7,7 +7,10 @@ use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::{Demand, Plan};
 use reshard_wire::{
     HoldId,
-    message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
+    message::{
+        Ask, DataRequest, Form, Goal, Head, LocalRequest, LocalResponse, Order, ParcelName, PeerRequest,
+        PeerResponse, Request, Tier,
+    },
 };
 
 use crate::{
@@ -22,14 +25,14 @@ use crate::{
 async fn stage_in_another_order(mut connection: Connection, version: VersionInfo) -> Result<()> {
     let demand = Demand::of(&shards(&cut(&weights(1), &[])))?;
     let buffer = Memory::shared(version.bytes as usize)?;
-    while let Some(request) = connection.next_request().await? {
+    while let Some(DataRequest::Local(request)) = connection.next_request::<DataRequest>().await? {
         let response = match request {
-            DataRequest::Hold { .. } => {
-                DataResponse::Held { hold: HoldId(1), version: version.clone(), claim: 0 }
+            LocalRequest::Hold { .. } => {
+                LocalResponse::Held { hold: HoldId(1), version: version.clone(), claim: 0 }
             }
-            DataRequest::Stage { .. } => {
+            LocalRequest::Stage { .. } => {
                 let (demand, order) = (Some(demand.clone()), Hash::of(b"another order"));
-                DataResponse::Staged {
+                LocalResponse::Staged {
                     demand,
                     order,
                     buffer: 1,
@@ -41,10 +44,10 @@ async fn stage_in_another_order(mut connection: Connection, version: VersionInfo
                     reason: String::new(),
                 }
             }
-            _ => DataResponse::Done,
+            _ => LocalResponse::Done,
         };
         connection.send(&Ok::<_, Error>(&response)).await?;
-        if matches!(response, DataResponse::Staged { .. }) {
+        if matches!(response, LocalResponse::Staged { .. }) {
             connection.send_fd(buffer.fd().unwrap()).await?;
         }
     }
@@ -83,9 +86,9 @@ async fn a_relay_gives_no_parcel_to_a_host_with_another_order() {
     let (demand, extent) = (Demand::of(&view).unwrap(), info.manifest.located().next().unwrap());
 
     let endpoint = Endpoint::new(rig.url().unwrap()).unwrap();
-    let ask = async |order: Hash| -> Result<DataResponse> {
+    let ask = async |order: Hash| -> Result<PeerResponse> {
         let name = ParcelName { digest: extent.digest, demand: demand.hash(), order, index: 0 };
-        let request = DataRequest::Ask(Ask {
+        let request = PeerRequest::Ask(Ask {
             tier: Tier::Relay,
             is_optional: false,
             crossing: None,
@@ -101,10 +104,10 @@ async fn a_relay_gives_no_parcel_to_a_host_with_another_order() {
             }],
         });
         let address = Address::Tcp(rig.address(2).into());
-        endpoint.connect(&address, Lane::Data, WAIT).await.unwrap().call(&request).await.unwrap()
+        endpoint.connect(&address, Lane::Data, WAIT).await.unwrap().call(&request.envelope()).await.unwrap()
     };
     let same = ask(Plan::new(&info.layout, &demand).order()).await;
-    assert!(matches!(same, Ok(DataResponse::Parcel { head: Head::Packed { .. }, .. })), "{same:?}");
+    assert!(matches!(same, Ok(PeerResponse::Parcel { head: Head::Packed { .. }, .. })), "{same:?}");
     let refusal = ask(Hash::of(b"another order")).await.unwrap_err();
     assert!(refusal.is_transient() && refusal.message.contains("order the staged bytes"), "{refusal}");
 }

@@ -7,7 +7,7 @@ use reshard_base::{ErrorCode, Result, Stamp, wire};
 use reshard_client::Selector;
 use reshard_net::{Address, Endpoint, Lane};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Signed, call_voter};
-use reshard_wire::{Place, message::DataResponse};
+use reshard_wire::{Place, message::PeerResponse};
 use serde::Serialize;
 
 use crate::{common::WAIT, rig::*};
@@ -18,6 +18,7 @@ enum Later {
     Ask(Box<Later>),
     Teleport { bytes: u64 },
     Latest { model: &'static str, site: &'static str },
+    Peer(Box<Later>),
     Stats,
     ByHash(Bytes),
 }
@@ -41,10 +42,14 @@ async fn a_later_releases_fields_are_skipped_and_its_requests_refused_on_a_conne
     for host in 0..2 {
         let address = Address::Tcp(rig.address(host).into());
         let mut data = endpoint.connect(&address, Lane::Data, WAIT).await.unwrap();
-        let refused: Result<DataResponse> = data.call(&Later::Teleport { bytes: 7 }).await.unwrap();
+        let refused: Result<PeerResponse> =
+            data.call(&Later::Peer(Later::Teleport { bytes: 7 }.into())).await.unwrap();
         let error = refused.unwrap_err();
         assert!(error.code == ErrorCode::UnknownMessage && error.message.contains("Teleport"), "{error:?}");
-        assert!(matches!(data.call(&Later::Stats).await, Ok(Result::<_>::Ok(DataResponse::Stats(_)))));
+        assert!(matches!(
+            data.call(&Later::Peer(Later::Stats.into())).await,
+            Ok(Result::<_>::Ok(PeerResponse::Stats(_)))
+        ));
 
         let mut catalog = endpoint.connect(&address, Lane::Catalog, WAIT).await.unwrap();
         let wrapped = Later::ByHash(wire::encode(&Later::Teleport { bytes: 7 }).into());

@@ -14,7 +14,10 @@ use reshard_session::{exchange, expect, unexpected_answer};
 use reshard_wire::{
     ExtentId, Located, Peer, PublishId, Seal,
     chain::State,
-    message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
+    message::{
+        Ask, Form, Goal, Head, Order, ParcelName, PeerRequest, PeerResponse, Request, StoreRequest,
+        StoreResponse, Tier,
+    },
 };
 use tokio::time::{Instant, sleep};
 
@@ -74,15 +77,15 @@ impl Fetcher {
     }
 
     /// Has the host's own store fetch the deltas that it lacks. After an outage it has the rest, even if it is no holder.
-    async fn catch_up(&self, own: &[Peer], index: u32, parent: &Parent) -> Option<DataResponse> {
+    async fn catch_up(&self, own: &[Peer], index: u32, parent: &Parent) -> Option<StoreResponse> {
         let (store, address) = self.ways_to(index, own).pop()?;
         let state =
             State { id: ExtentId { publish: parent.base.publish, index }, digest: parent.base.digest };
         let holders = self.rank.outlook.lock().sources(&parent.holders, store);
         let connection = self.rank.session.endpoint.connect(&address, Lane::Data, PATIENCE).await.ok()?;
         let mut connection = connection.trusted_with(None).ok()?;
-        let response: Result<DataResponse> =
-            connection.call(&DataRequest::CatchUp { store, state, holders }).await.ok()?;
+        let response: Result<StoreResponse> =
+            connection.call(&StoreRequest::CatchUp { store, state, holders }.envelope()).await.ok()?;
         connection.recycle();
         response.ok()
     }
@@ -190,8 +193,8 @@ impl Fetcher {
             goal: goal.clone(),
             orders: vec![order.clone()],
         };
-        let response = exchange(&mut connection, &DataRequest::Ask(ask)).await?;
-        Ok((expect!(response, DataResponse::Parcel { head, .. } => head)?, connection))
+        let response = exchange(&mut connection, &PeerRequest::Ask(ask)).await?;
+        Ok((expect!(response, PeerResponse::Parcel { head, .. } => head)?, connection))
     }
 }
 

@@ -16,8 +16,9 @@ use reshard_wire::{
     chain::{Link, State},
     change::Change,
     message::{
-        self, Ask, Base, CatalogRequest, CatalogResponse, DataRequest, DataResponse, Descent, Form, Goal,
-        Heartbeat, Notice, Order, ParcelName, Receipt, RosterKey, Subject, Tier,
+        self, Ask, Base, CatalogRequest, CatalogResponse, Descent, Form, Goal, Heartbeat, LocalRequest,
+        Notice, Order, ParcelName, PeerRequest, PeerResponse, Receipt, Request, RosterKey, StoreRequest,
+        Subject, Tier,
     },
     salvage::RepairOrder,
 };
@@ -89,36 +90,33 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
     }
 }
 
-/// The same for [`data_requests`].
-fn from_node(request: &DataRequest) -> Gets {
-    use DataRequest::*;
+/// The same for [`store_requests`].
+fn from_store(request: &StoreRequest) -> Gets {
+    use StoreRequest::*;
     match request {
-        Stats | Voters | Keep(_) | Stage { .. } | Ping | Release => Gets::Answer,
+        Put { .. } | CatchUp { .. } | Confirm { .. } | Repair { .. } | Ancestry(_) => Gets::Refusal,
+        ReadDelta(_) | ReadScraps { .. } | Witness | ReadBack { .. } | Forecast { .. } => Gets::Refusal,
+        Archive { .. } | Survey { .. } | ReadChunk { .. } | ReadChunkScraps { .. } => Gets::Refusal,
+        ReadExtent { .. } | CountHops { .. } => Gets::Refusal,
+    }
+}
+
+/// The same for [`peer_requests`].
+fn from_peer(request: &PeerRequest) -> Gets {
+    use PeerRequest::*;
+    match request {
+        Stats | Voters => Gets::Answer,
         Layout(_) | Answer(_) => Gets::Absence,
-        Put { .. }
-        | CatchUp { .. }
-        | Confirm { .. }
-        | Repair { .. }
-        | Ancestry(_)
-        | ReadDelta(_)
-        | ReadScraps { .. } => Gets::Refusal,
-        Witness
-        | ReadBack { .. }
-        | Forecast { .. }
-        | Archive { .. }
-        | Survey { .. }
-        | ReadChunk { .. }
-        | ReadChunkScraps { .. }
-        | ReadExtent { .. }
-        | CountHops { .. } => Gets::Refusal,
-        Ask(_)
-        | Expect(_)
-        | Keepers { .. }
-        | HasVersion { .. }
-        | Register { .. }
-        | Hold { .. }
-        | Adopt { .. }
-        | Report(_) => Gets::Refusal,
+        Ask(_) | Expect(_) | Keepers { .. } => Gets::Refusal,
+    }
+}
+
+/// The same for [`local_requests`].
+fn from_own_node(request: &LocalRequest) -> Gets {
+    use LocalRequest::*;
+    match request {
+        Keep(_) | Stage { .. } | Ping | Release => Gets::Answer,
+        HasVersion { .. } | Register { .. } | Hold { .. } | Adopt { .. } | Report(_) => Gets::Refusal,
     }
 }
 
@@ -273,8 +271,8 @@ fn heartbeats(known: &Known) -> [Heartbeat; 7] {
     ]
 }
 
-fn data_requests(known: &Known) -> Vec<DataRequest> {
-    use DataRequest::*;
+fn store_requests(known: &Known) -> Vec<StoreRequest> {
+    use StoreRequest::*;
     let Known { publish, layout, store, own, .. } = *known;
     let (id, digest, durability) = (ExtentId { publish, index: 0 }, known.extent.digest, Durability::Disk);
     let (state, seal) = (State { id, digest }, || Seal::of(id, b"x"));
@@ -308,11 +306,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         layout,
         part: message::ArchivePart::Extent { state, base: None },
     };
-    let mut requests = vec![
-        Stats,
-        Layout(layout),
-        Answer(known.answer),
-        Voters,
+    vec![
         put(seal(), None),
         put(Seal::of(ExtentId { publish: own, index: 0 }, b"x"), Some(descent)),
         CatchUp { store, state, holders: vec![] },
@@ -330,7 +324,12 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         ReadChunkScraps { seal: seal(), chunk: 0, skip: 0 },
         ReadExtent { id, digest },
         CountHops { base: own, states: vec![State { id: ExtentId { publish: own, ..id }, digest }, state] },
-        Expect(Notice { model: OTHER.into(), layout, asker: 1, stencils: vec![] }),
+    ]
+}
+
+fn local_requests(known: &Known) -> Vec<LocalRequest> {
+    use LocalRequest::*;
+    vec![
         Register { model: OTHER.into(), view: known.view.clone() },
         Hold { model: OTHER.into(), selector: Selector::Latest, waiter: None, is_own: false },
         Adopt { model: OTHER.into(), number: 1, hold: HoldId(1), tenure: Tenure::Lease },
@@ -346,9 +345,22 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         },
         Ping,
         Release,
-        Keepers { model: OTHER.into() },
         HasVersion { model: OTHER.into(), number: 1 },
         Report(forged_reader()),
+    ]
+}
+
+fn peer_requests(known: &Known) -> Vec<PeerRequest> {
+    use PeerRequest::*;
+    let Known { publish, layout, own, .. } = *known;
+    let digest = known.extent.digest;
+    let mut requests = vec![
+        Stats,
+        Layout(layout),
+        Answer(known.answer),
+        Voters,
+        Expect(Notice { model: OTHER.into(), layout, asker: 1, stencils: vec![] }),
+        Keepers { model: OTHER.into() },
     ];
     let name = ParcelName { digest, demand: known.view.hash(), order: Hash::default(), index: 0 };
     for tier in [Tier::Store, Tier::Keeper, Tier::Owner, Tier::Relay] {
@@ -457,10 +469,13 @@ fn session(url: &str) -> std::sync::Arc<Session> {
 }
 
 async fn try_everything(cluster: &Cluster, url: &str, known: &Known) {
-    let (to_catalog, to_nodes) = (catalog_requests(known), data_requests(known));
+    let (to_catalog, to_stores) = (catalog_requests(known), store_requests(known));
+    let (to_peers, to_own_node) = (peer_requests(known), local_requests(known));
     assert_complete(&to_catalog);
     assert_complete(&changes(known.store));
-    assert_complete(&to_nodes);
+    assert_complete(&to_stores);
+    assert_complete(&to_peers);
+    assert_complete(&to_own_node);
     let (admin, session) = (cluster.store().await, session(url));
     let own_extents = admin.info(OWN, Selector::Latest, WAIT).await.unwrap().manifest.extents.len() as u64;
     let voters = admin.status(WAIT).await.unwrap().voters;
@@ -475,22 +490,34 @@ async fn try_everything(cluster: &Cluster, url: &str, known: &Known) {
         for request in &to_catalog {
             try_catalog(url, &door, leader, request).await;
         }
-        for request in &to_nodes {
-            // A node that can't reach the leader in time refuses for now.
-            let (began, mut outcome) = (Instant::now(), ask_data(url, &door, request).await);
-            while began.elapsed() < WAIT
-                && outcome.as_ref().is_err_and(|error| error.message.contains("hasn't said"))
-            {
-                outcome = ask_data(url, &door, request).await;
-            }
-            judge(request, from_node(request), &outcome);
-            if let Ok(DataResponse::Stats(stats)) = outcome {
+        for request in &to_stores {
+            _ = try_node(url, &door, request, from_store(request)).await;
+        }
+        for request in &to_own_node {
+            _ = try_node(url, &door, request, from_own_node(request)).await;
+        }
+        for request in &to_peers {
+            if let Ok(PeerResponse::Stats(stats)) = try_node(url, &door, request, from_peer(request)).await {
                 let NodeStats { sent_bytes, stored_bytes, usage, .. } = stats;
                 assert_eq!((sent_bytes, stored_bytes, usage), Default::default());
             }
         }
         try_a_voters_errands(url, &door).await;
     }
+}
+
+async fn try_node<R>(url: &str, door: &Address, request: &R, gets: Gets) -> Result<R::Response>
+where
+    R: Request<Response: Debug> + Debug,
+{
+    // A node that can't reach the leader in time refuses for now.
+    let (began, mut outcome) = (Instant::now(), ask_data(url, door, request).await);
+    while began.elapsed() < WAIT && outcome.as_ref().is_err_and(|error| error.message.contains("hasn't said"))
+    {
+        outcome = ask_data(url, door, request).await;
+    }
+    judge(request, gets, &outcome);
+    outcome
 }
 
 async fn try_a_voters_errands(url: &str, door: &Address) {
@@ -502,7 +529,7 @@ async fn try_a_voters_errands(url: &str, door: &Address) {
     let signed = Signed::new(&Endpoint::new(&url.parse().unwrap()).unwrap(), &CatalogRequest::Ping);
     for errand in [
         Errand::PassedOn { by: "a:1".into(), from: "b:1".into(), signed },
-        Errand::AskNode { address: door.to_string(), request: Box::new(DataRequest::Stats) },
+        Errand::AskNode { address: door.to_string(), request: Box::new(PeerRequest::Stats.into()) },
     ] {
         let (connection, seen) = (connect(url, door, Lane::Catalog).await.unwrap(), Default::default());
         match call_voter(connection, &CatalogCall::new(seen, errand)).await.unwrap().response {
@@ -537,7 +564,7 @@ async fn one_teams_credentials_get_nothing_of_anothers_with_any_request_at_any_d
     let known = learn(&cluster, &url_b, Demand::of(&shards(&versions[0])).unwrap()).await;
     // Every node has served team B, so it has the layout and has had the group vetted.
     for door in doors(&cluster) {
-        for request in [DataRequest::Layout(known.layout), DataRequest::Answer(known.answer)] {
+        for request in [PeerRequest::Layout(known.layout), PeerRequest::Answer(known.answer)] {
             _ = ask_data(&url_b, &door, &request).await;
         }
     }

@@ -4,7 +4,7 @@ use std::fs;
 
 use reshard_client::{ConnectOptions, ErrorKind::*, Selector, Store};
 use reshard_net::Address;
-use reshard_wire::message::DataRequest;
+use reshard_wire::message::LocalRequest;
 use serde_json::json;
 
 use super::{OTHER, OWN, SECRET, issue};
@@ -147,7 +147,7 @@ async fn a_teams_own_stagers_relay_its_versions_and_take_no_part_in_anothers() {
     let door = Address::Unix(theirs.socket.clone());
     assert_eq!(admin.node_stats(&door, WAIT).await.unwrap().staged_bytes, 0);
     let hold =
-        DataRequest::Hold { model: OWN.into(), selector: Selector::Latest, waiter: None, is_own: false };
+        LocalRequest::Hold { model: OWN.into(), selector: Selector::Latest, waiter: None, is_own: false };
     assert_error(ask_data(&reader, &door, &hold).await, Unavailable, &["other models"]);
 
     eventually("the team sees its own hosts", || {

@@ -9,7 +9,7 @@ use reshard_net::{Address, Connection, Endpoint};
 use reshard_plan::Demand;
 use reshard_session::{Lease, Session};
 use reshard_stager::Stagings;
-use reshard_wire::message::{Basis, DataRequest, DataResponse, Patch, Shapes};
+use reshard_wire::message::{Basis, DataRequest, LocalRequest, LocalResponse, Patch, Shapes};
 
 use super::job::{Cost::*, *};
 use crate::{
@@ -73,7 +73,7 @@ async fn send(
     extents.reverse();
     patches.reverse();
     let (shapes, body) = Shapes::join(&patches);
-    let patches = DataResponse::Patches { extents, shapes, sum: reshard_base::checksum(&body) };
+    let patches = LocalResponse::Patches { extents, shapes, sum: reshard_base::checksum(&body) };
     connection.send_with(&Ok::<_, Error>(patches), &body).await
 }
 
@@ -85,19 +85,23 @@ async fn serve(
     (name, mistake): (&str, Mistake),
 ) -> Result<()> {
     let mut lease = None;
-    while let Some(request) = connection.next_request().await? {
+    while let Some(DataRequest::Local(request)) = connection.next_request::<DataRequest>().await? {
         let response = match request {
-            DataRequest::Hold { selector, waiter, .. } => {
+            LocalRequest::Hold { selector, waiter, .. } => {
                 if let Some(basis) = waiter.and_then(|waiter| waiter.basis).filter(|_| name == ONLY_AHEAD) {
                     let other = Lease::take(&session, MODEL, Selector::Number(2)).await?;
                     let (_, extents, patches) = cut(&session, &view, Some(basis), &other).await?;
                     send(&mut connection, extents, patches).await?;
                 }
                 let lease = lease.insert(Lease::take(&session, MODEL, selector).await?);
-                Ok(DataResponse::Held { hold: lease.id(), version: lease.resolved.version.clone(), claim: 0 })
+                Ok(LocalResponse::Held {
+                    hold: lease.id(),
+                    version: lease.resolved.version.clone(),
+                    claim: 0,
+                })
             }
-            DataRequest::Stage { basis: None, .. } => Err(Error::unavailable("this node has only patches")),
-            DataRequest::Stage { basis, .. } => {
+            LocalRequest::Stage { basis: None, .. } => Err(Error::unavailable("this node has only patches")),
+            LocalRequest::Stage { basis, .. } => {
                 let lease = lease.as_ref().unwrap();
                 let (order, mut extents, mut patches) = cut(&session, &view, basis, lease).await?;
                 mistake(&mut patches);
@@ -105,11 +109,11 @@ async fn serve(
                     extents.pop().zip(patches.pop()).unwrap();
                 }
                 let digests = lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
-                connection.send(&Ok::<_, Error>(DataResponse::Patching { order, digests })).await?;
+                connection.send(&Ok::<_, Error>(LocalResponse::Patching { order, digests })).await?;
                 send(&mut connection, extents, patches).await?;
-                Ok(DataResponse::Done)
+                Ok(LocalResponse::Done)
             }
-            _ => Ok(DataResponse::Done),
+            _ => Ok(LocalResponse::Done),
         };
         connection.send(&response).await?;
     }

@@ -1,0 +1,50 @@
+//! What any process may ask of any node: parcels, and what the node knows of the cluster.
+
+use bytes::Bytes;
+use reshard_base::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::{Ask, Head, Notice};
+use crate::NodeStats;
+
+/// A request that every node answers, whether or not it is a store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum PeerRequest {
+    /// Answered with `Stats`.
+    Stats,
+    /// Answered with `Layout`.
+    Layout(Hash),
+    /// Answered with `Answer`: the leader's encoded answer with this hash.
+    Answer(Hash),
+    /// Answered with `Voters`: their addresses, as the leader last gave them to this node, and the fingerprint of the
+    /// revocations that it knows.
+    Voters,
+    /// Asks a store, a keeper, an owner or a relay for parcels. Answered with a `Parcel` and its bytes for each order, or
+    /// with `Declined`.
+    Ask(Ask),
+    /// Answered with `Done`.
+    Expect(Notice),
+    /// Answered with `Keepers`: those that this node knows of a model, and its place.
+    Keepers { model: String },
+}
+
+/// See [`PeerRequest`] for which goes with which.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "described with their requests")]
+pub enum PeerResponse {
+    Done,
+    Stats(NodeStats),
+    Layout(Bytes),
+    Answer(Bytes),
+    Voters(Vec<String>, u64),
+    Keepers(super::Keepers, crate::Place),
+    Declined,
+    /// `order` is the place of the order that it answers. If it `is_coded`, its bytes follow as entropy-coded blocks.
+    Parcel {
+        order: u32,
+        head: Head,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_coded: bool,
+    },
+}
