@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, ErrorCode, Result};
 
-/// The levels of this release.
-const SUPPORTED: FeatureLevels = FeatureLevels { lowest: FeatureLevel::FIRST, highest: FeatureLevel::THIRD };
+/// The levels of this release. A leader raises a cluster that is below them before it answers anything.
+const SUPPORTED: FeatureLevels = FeatureLevels { lowest: FeatureLevel::THIRD, highest: FeatureLevel::THIRD };
 
 /// A feature level. Whatever doesn't name one is at the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,11 +26,6 @@ impl FeatureLevel {
     /// The level of the [pretended release](crate::pretend).
     #[cfg(feature = "pretend")]
     pub const PRETENDED: Self = Self(SUPPORTED.highest.0 + 1);
-
-    /// Whether it is [`Self::FIRST`].
-    pub fn is_first(&self) -> bool {
-        *self == Self::FIRST
-    }
 
     /// Refuses something that takes the level `needed`, in a cluster that is at this one.
     pub fn require(self, needed: Self) -> Result<()> {

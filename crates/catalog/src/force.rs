@@ -1,6 +1,6 @@
 //! What a forced majority does to the catalog.
 
-use reshard_base::{Era, Error};
+use reshard_base::{Era, Error, FeatureLevels};
 
 use super::{Catalog, Command, Outcome, numbering};
 use reshard_wire::{Selector, limits::MAX_NAME_BYTES};
@@ -39,6 +39,8 @@ impl Catalog {
         // Later launches may have been lost with the voters.
         self.newest_launches.clear();
         self.skip_lost_names(era);
+        // The result is a snapshot that every later voter starts from, so this needs no entry.
+        self.feature_level = self.feature_level.max(Some(FeatureLevels::own().lowest));
         self.restate_pins();
     }
 

@@ -87,8 +87,11 @@ pub struct Group {
 /// The replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    /// What every process is known to understand. A catalog's first leader sets it to its own highest level.
+    /// What every process is known to understand.
     pub feature_level: Option<FeatureLevel>,
+    /// Whether it has only its first leader's lowest level, and has yet to get the highest that all its founders support.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub is_being_founded: bool,
     /// See [`reshard_base::pretend`].
     #[cfg(feature = "pretend")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -169,7 +172,10 @@ impl Catalog {
             Command::OpenStandby { group, layout } => {
                 return self.open_group(group, layout, true).map(Outcome::Group);
             }
-            Command::RaiseLevel { to } => self.feature_level = self.feature_level.max(Some(to)),
+            Command::RaiseLevel { to } => {
+                self.is_being_founded = self.feature_level.is_none() && to >= FeatureLevel::THIRD;
+                self.feature_level = self.feature_level.max(Some(to));
+            }
             #[cfg(feature = "pretend")]
             Command::PretendToCount(more) => *self.pretended_count.get_or_insert(0) += more,
             Command::EndGroup { group, reason } => self.end_group(group, reason),

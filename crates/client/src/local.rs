@@ -187,7 +187,7 @@ impl LocalNode {
         Some(keepers)
     }
 
-    /// Asks the catalog through the node. One of an earlier release refuses.
+    /// Asks the catalog through the node.
     async fn has_version(&self, model: &str, number: u64) -> Result<bool> {
         let mut connection = self.connect().await?.trusted_with(Some(model))?;
         let request = LocalRequest::HasVersion { model: model.into(), number };

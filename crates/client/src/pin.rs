@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use reshard_base::{Error, ErrorCode, ErrorKind, FeatureLevel, Result};
+use reshard_base::{Error, ErrorCode, ErrorKind, Result};
 use reshard_net::Role;
 use reshard_session::Lease;
 use reshard_wire::{Selector, change::Change, message::CatalogRequest};
@@ -35,36 +35,26 @@ impl Store {
         timeout: Duration,
     ) -> Result<u64> {
         self.check_role(Role::Writer)?;
-        // Before the second level, the catalog takes no pin for an unsaved version.
-        let is_logged_at_once = || *self.session().feature_level().borrow() >= FeatureLevel::SECOND;
         let mut awaited = format!(
             "a version of model {model:?} to be saved and pinned; the catalog may still make the change"
         );
         let work = async {
             let (version, lease) = match selector {
-                Selector::Number(number) if is_logged_at_once() => (number, None),
+                Selector::Number(number) => (number, None),
                 _ => self.lease_named(model, selector).await.map(|(number, lease)| (number, Some(lease)))?,
             };
-            if !is_logged_at_once() {
-                self.wait_saved(model, version, FOREVER).await?;
-            }
-            let reads_back = is_logged_at_once();
             let change = match (moving, model.to_owned(), name.to_owned()) {
-                (true, model, name) if reads_back => Change::ClaimPin { model, version, name },
-                (true, model, name) => Change::MovePin { model, version, name },
+                (true, model, name) => Change::ClaimPin { model, version, name },
                 (false, model, name) => Change::Pin { model, version, name },
             };
             self.change(change, FOREVER).await.map_err(as_loss)?;
             OptionFuture::from(lease.map(Lease::release)).await;
             self.wait_saved_or_replaced(model, version).await?;
-            if reads_back {
-                let state =
-                    if moving { "the version is kept, and the pin moves then" } else { "the pin is set" };
-                awaited = format!("the stores to read version {version} of model {model:?} back; {state}");
-                let verify =
-                    |_| CatalogRequest::Verify { model: model.to_owned(), version, pin: name.to_owned() };
-                self.session().call_once(verify, |what| awaited = what).await?;
-            }
+            let state = if moving { "the version is kept, and the pin moves then" } else { "the pin is set" };
+            awaited = format!("the stores to read version {version} of model {model:?} back; {state}");
+            let verify =
+                |_| CatalogRequest::Verify { model: model.to_owned(), version, pin: name.to_owned() };
+            self.session().call_once(verify, |what| awaited = what).await?;
             Ok(version)
         };
         let answer = tokio::time::timeout(timeout, Box::pin(work)).await;

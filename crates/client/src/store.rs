@@ -18,8 +18,8 @@ use reshard_session::expect;
 use reshard_session::{Environment, Session};
 use reshard_stager::Stagings;
 use reshard_wire::{
-    ClusterStatus, Durability, FeatureLevel, Manifest, ModelSummary, NodeStats, Selector, Settings,
-    SyncReport, Tenure, VersionInfo,
+    ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport, Tenure,
+    VersionInfo,
     change::Change,
     launch::LaunchId,
     message::{CatalogRequest, CatalogResponse, PeerRequest, PeerResponse, SaveQuery},
@@ -282,21 +282,8 @@ impl Store {
 
     /// The [first launch](Writer::first_launch) of the trainer that has the model, if the catalog knows of one.
     pub async fn newest_launch(&self, model: &str, timeout: Duration) -> Result<Option<LaunchId>> {
-        if !self.has_second_level(model, timeout).await? {
-            return Ok(None);
-        }
         let response = self.ask(CatalogRequest::NewestLaunch { model: model.to_owned() }, timeout).await?;
         expect!(response, CatalogResponse::Launch(launch) => launch)
-    }
-
-    /// Whether the cluster is at the second feature level. It may ask about the model, since any answer tells that.
-    #[doc(hidden)]
-    pub async fn has_second_level(&self, model: &str, timeout: Duration) -> Result<bool> {
-        let has_it = || *self.session.feature_level().borrow() >= FeatureLevel::SECOND;
-        if !has_it() {
-            self.versions(model, timeout).await?;
-        }
-        Ok(has_it())
     }
 
     /// Describes a version.

@@ -74,8 +74,7 @@ impl Alignment {
         let latest =
             all.iter().max_by_key(|(_, (first_step, it))| (*first_step, Reverse(it.unnamed_steps())));
         let (late_rank, (late_step, late)) = latest.expect("a group has a rank");
-        let early =
-            all.iter().find(|(_, (first, it))| it.steps_below(*first, *late_step) > late.unnamed_steps());
+        let early = all.iter().find(|(_, (_, it))| it.steps_below(*late_step) > late.unnamed_steps());
         early.map_or(Ok(()), |(rank, (first, _))| {
             Err(unequal_first_steps((*rank, *first), (*late_rank, *late_step)))
         })

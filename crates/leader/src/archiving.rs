@@ -13,7 +13,7 @@ use reshard_base::{Hash, NodeId, Result, Scope, timing::NODE_DEAD_AFTER};
 use super::{Action, Pending, Step, Ticket, nodes::Nodes, repair::Repair};
 use reshard_catalog::{Archive, Command, Model, Version};
 use reshard_wire::{
-    ArchiveStatus, FeatureLevel, Peer, Time,
+    ArchiveStatus, Peer, Time,
     message::{ArchiveOrder, ArchivePart, ArchivedExtent, ManifestName, Uploaded},
 };
 
@@ -271,12 +271,11 @@ impl Upload {
         self.trouble.take_if(|_| self.undealt.is_empty());
         let Some(index) = part else {
             let (manifest, bytes) = (self.manifest.clone(), self.bytes);
-            let command = match (self.cargo, step.catalog.feature_level()) {
-                (Cargo::Removal, _) => Command::MarkedRemoved(manifest),
-                (Cargo::Pins(changes), _) => Command::RecordedPins { manifest, changes },
-                (Cargo::Version, _) if self.is_checked && is_removed => Command::FoundRemoved(manifest),
-                (Cargo::Version, FeatureLevel::FIRST) => Command::Archived { manifest, bytes },
-                (Cargo::Version, _) => Command::Uploaded { manifest, bytes, is_checked: self.is_checked },
+            let command = match self.cargo {
+                Cargo::Removal => Command::MarkedRemoved(manifest),
+                Cargo::Pins(changes) => Command::RecordedPins { manifest, changes },
+                Cargo::Version if self.is_checked && is_removed => Command::FoundRemoved(manifest),
+                Cargo::Version => Command::Uploaded { manifest, bytes, is_checked: self.is_checked },
             };
             self.is_done = true;
             return step.propose(Pending::Archived(self.manifest.model.clone()), command);

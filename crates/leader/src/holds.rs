@@ -23,7 +23,7 @@ use std::{
 };
 
 use reshard_base::{
-    Error, FeatureLevel, Result, Scope,
+    Error, Result, Scope,
     timing::{HOLD_LEASE, HOLD_TAKEN_OVER_WITHIN, SILENT_HOLD_LASTS},
 };
 
@@ -321,7 +321,7 @@ impl Holds {
         if !ended.is_empty() {
             step.propose(Pending::Nothing, Command::Release(ended));
         }
-        if dead.len() + alive.len() > 0 && step.catalog.feature_level() >= FeatureLevel::SECOND {
+        if dead.len() + alive.len() > 0 {
             step.propose(Pending::Nothing, Command::NoteDeaths { dead, alive });
         }
     }

@@ -9,7 +9,7 @@ use super::{Call, Pending, Step, Ticket, aligning::Alignment, confirming::Confir
 use reshard_base::metered::{Metered, note_scan};
 use reshard_catalog::{Catalog, Command, Commit, NewGroup};
 use reshard_wire::{
-    Durability, FeatureLevel, Placed, PublishId, PublishOptions, Time, VersionState,
+    Durability, Placed, PublishId, PublishOptions, Time, VersionState,
     launch::{Beginning, Footing, unequal_first_steps},
     limits::{MAX_VERSION, check_rank},
     message::{CatalogResponse, Closing, Occasion, Receipt},
@@ -143,9 +143,8 @@ impl OpenPublish {
             if may_trail(catalog, group) { Occasion::Commit } else { Occasion::Publish { closed_for } };
         let durability = self.durability();
         // Behind a full trail only the racks can be amiss, and the catalog then holds back the acknowledgement.
-        let may_wait = may_trail(catalog, group) || catalog.feature_level() < FeatureLevel::SECOND;
         self.is_unproven = self.has_stand_ins()
-            || may_wait
+            || may_trail(catalog, group)
                 && !self.extents.values().all(|placed| step.is_well_placed(&group.model, placed.holders));
         self.phase = Phase::Confirming(Confirmation::start(step, id, extents, durability, occasion, pending));
         self.confirming_since = step.now;

@@ -25,7 +25,7 @@ use crate::{
     endpoint::Shared,
     stream::Stream,
     trust::Refusal,
-    versions::{LAST_WITHOUT_RANGE, PROTOCOL_VERSIONS, Versions},
+    versions::{PROTOCOL_VERSIONS, Versions},
 };
 
 #[cfg(test)]
@@ -204,10 +204,7 @@ async fn read_versions(stream: &mut Stream) -> Result<Versions> {
         return Err(Error::unavailable("it doesn't speak reshard's protocol"));
     }
     let highest = u16::from_le_bytes(read_array(stream).await?);
-    let lowest = match highest {
-        ..=LAST_WITHOUT_RANGE => highest,
-        _ => u16::from_le_bytes(read_array(stream).await?),
-    };
+    let lowest = u16::from_le_bytes(read_array(stream).await?);
     Ok(Versions { lowest, highest })
 }
 

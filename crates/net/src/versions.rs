@@ -6,10 +6,7 @@ use reshard_base::{Error, ErrorCode, Result};
 
 /// The versions that this release speaks. A new field or request needs no new one. A change to the framing or to a
 /// request's meaning does, and code that depends on it asks [`Connection::protocol`](crate::Connection::protocol).
-pub const PROTOCOL_VERSIONS: Versions = Versions { lowest: 7, highest: 7 };
-
-/// Release 0.4 and earlier ones name one version, up to this, and no range.
-pub(crate) const LAST_WITHOUT_RANGE: u16 = 6;
+pub const PROTOCOL_VERSIONS: Versions = Versions { lowest: 8, highest: 8 };
 
 /// A range of versions, with both its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,11 +23,7 @@ impl Versions {
         if highest >= self.lowest.max(peer.lowest) {
             return Ok(highest);
         }
-        let advice = match peer.highest {
-            ..=LAST_WITHOUT_RANGE => "it runs reshard 0.4 or earlier, so stop it and upgrade it",
-            highest if highest < self.lowest => "upgrade it",
-            _ => "upgrade this process",
-        };
+        let advice = if peer.highest < self.lowest { "upgrade it" } else { "upgrade this process" };
         let message = format!("it speaks protocol {peer} and this process speaks {self}; {advice}");
         Err(Error::invalid(message).with_code(ErrorCode::NoCommonProtocol))
     }

@@ -17,8 +17,17 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 /// Refuses a folder that has been at a level which this release lacks.
 pub(crate) fn check(dir: &Path) -> Result<()> {
-    let level = summed::load(&dir.join(FILE), "the cluster's feature level");
-    FeatureLevels::own().check_stored(level).context(|| format!("cannot use the folder {:?}", shown(dir)))
+    FeatureLevels::own().check_stored(load(dir)).context(|| format!("cannot use the folder {:?}", shown(dir)))
+}
+
+/// Has earlier releases refuse a folder whose log this one has raised to its lowest level.
+pub(crate) fn raise(dir: &Path) -> Result<()> {
+    let level = load(dir).max(FeatureLevels::own().lowest);
+    summed::save(&dir.join(FILE), &level).context(|| format!("cannot write in {:?}", shown(dir)))
+}
+
+fn load(dir: &Path) -> FeatureLevel {
+    summed::load(&dir.join(FILE), "the cluster's feature level")
 }
 
 /// Saves each level that the node hears of.

@@ -30,7 +30,8 @@ pub fn force_majority(dir: &Path, lost: &[String]) -> Result<()> {
 fn force(folder: &Folder, how: Force) -> Result<()> {
     let stamp = seen::load(&folder.path()).stamp;
     let era = Era { number: stamp.last_era_taken(), ..stamp.line.era };
-    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, era, how)
+    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, era, how)?;
+    crate::level::raise(&folder.path())
 }
 
 /// The founding of a new cluster from the folders of an old one. Its text is no secret.

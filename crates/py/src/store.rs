@@ -260,9 +260,6 @@ impl Store {
 
     fn newest_launch(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Option<String>> {
         self.handle.call(py, async |store| {
-            if !store.has_second_level(model, seconds(timeout)).await? {
-                return Ok(None);
-            }
             let launch = store.newest_launch(model, seconds(timeout)).await?;
             Ok(Some(launch.map(|it| it.to_string()).unwrap_or_default()))
         })

@@ -336,14 +336,7 @@ impl Session {
         };
         let seen = self.bearings.seen.borrow().stamp;
         let wants_stores = self.bearings.search.lock().wants_stores();
-        let wants_level = self.bearings.feature_level.borrow().is_first();
-        let call = CatalogCall {
-            wants_stores,
-            wants_level,
-            may_wait,
-            keepalive_ms,
-            ..CatalogCall::new(seen, errand)
-        };
+        let call = CatalogCall { wants_stores, may_wait, keepalive_ms, ..CatalogCall::new(seen, errand) };
         self.unless_succeeded(address, patience, connection.send(&call)).await?;
         let sent = tokio::time::Instant::now();
         let CatalogReply { sighting, passed_on, revocations, stores, feature_level, response } = loop {

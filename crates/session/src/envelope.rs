@@ -19,9 +19,6 @@ pub struct CatalogCall<'a> {
     /// Whether the leader should fill in [`CatalogReply::stores`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_stores: bool,
-    /// The caller has yet to hear of the second feature level. Other callers are told only of later ones.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub wants_level: bool,
     /// Whether an overloaded leader may answer with `Later`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_wait: bool,
@@ -42,7 +39,6 @@ impl<'a> CatalogCall<'a> {
             seen,
             errand,
             wants_stores: false,
-            wants_level: false,
             may_wait: false,
             keepalive_ms: None,
             #[cfg(feature = "pretend")]
@@ -99,10 +95,19 @@ pub struct CatalogReply {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stores: Vec<String>,
     /// The feature level of the catalog that answered.
-    #[serde(default, skip_serializing_if = "FeatureLevel::is_first")]
+    #[serde(default = "least_level", skip_serializing_if = "is_least_level")]
     pub feature_level: FeatureLevel,
     /// The answer.
     pub response: Result<CatalogResponse>,
+}
+
+/// No leader that speaks this protocol answers at a lower level, so a reply need not name this one.
+fn least_level() -> FeatureLevel {
+    FeatureLevel::THIRD
+}
+
+fn is_least_level(level: &FeatureLevel) -> bool {
+    *level == least_level()
 }
 
 impl CatalogReply {
@@ -133,7 +138,7 @@ impl CatalogReply {
             passed_on: false,
             revocations: 0,
             stores: Vec::new(),
-            feature_level: FeatureLevel::FIRST,
+            feature_level: least_level(),
             response,
         }
     }

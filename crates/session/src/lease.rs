@@ -56,12 +56,10 @@ pub(super) struct Leases {
     /// What a node's id as a holder follows from, besides the token of its claims.
     place: u64,
     token: Option<u64>,
-    /// The id that release 0.5 had in this node's place, which followed from no token.
-    tokenless: Option<HolderId>,
     /// The holds that readers claimed when the node last looked.
     claimed: BTreeSet<HoldId>,
-    /// The holds of other holders whose claims the node has found closed. Either it had seen them open, or their holder
-    /// ran in this very place, so they aren't copies of claims that are open elsewhere.
+    /// The holds of other holders whose claims the node has found closed. It had seen them open, so they aren't copies of
+    /// claims that are open elsewhere.
     inherited: BTreeSet<HoldId>,
     /// The `count` at the last renewal that the leader answered, if that had no hold.
     idle_at: Option<u32>,
@@ -88,7 +86,6 @@ impl Leases {
             claims: own.map(|(_, socket)| Arc::new(Claims::beside(socket))),
             place: 0,
             token: None,
-            tokenless: None,
             claimed: BTreeSet::new(),
             inherited: BTreeSet::new(),
             idle_at: None,
@@ -109,7 +106,7 @@ impl Leases {
         if std::mem::replace(&mut self.token, token) != token {
             self.holder = HolderId(checksum(&encode(&(self.place, token.unwrap_or(random)))) as u32);
         }
-        let was_open_here = |id: &&HoldId| self.claimed.contains(id) || Some(id.holder()) == self.tokenless;
+        let was_open_here = |id: &&HoldId| self.claimed.contains(id);
         self.inherited.extend(closed.iter().filter(was_open_here).filter(|id| id.holder() != self.holder));
         self.claimed = holds;
     }
@@ -310,10 +307,7 @@ impl Session {
     ///
     /// Only processes that find each other's claims may have the same id, and machines of one image may have the same token.
     pub fn hold_from(&self, place: &impl serde::Serialize) {
-        let (kernel, address) = (reshard_net::default_host_id().ok(), self.own.as_ref().map(|own| &own.0));
-        let mut leases = self.leases.lock();
-        leases.place = checksum(&encode(&(place, &kernel)));
-        leases.tokenless = Some(HolderId(checksum(&encode(&(place, kernel, address))) as u32));
+        self.leases.lock().place = checksum(&encode(&(place, &reshard_net::default_host_id().ok())));
     }
 
     /// Has a stopping node delete the folder of its claims, if the leader knows that it holds nothing.
@@ -540,10 +534,10 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_claim_that_is_found_closed_ends_a_hold_only_if_its_taker_ran_in_this_place() {
-        let mut leases = Leases { tokenless: Some(HolderId(5)), ..Leases::new(&Environment::real(), None) };
+    async fn a_claim_that_is_found_closed_ends_a_hold_only_if_it_was_open_here() {
         let [dead, alive, copied] =
             [(5, 1), (5, 2), (6, 1)].map(|(holder, serial)| HoldId::new(HolderId(holder), serial));
+        let mut leases = Leases { claimed: [dead, alive].into(), ..Leases::new(&Environment::real(), None) };
         let survey = Survey {
             holds: [alive].into(),
             closed: [dead, copied].into(),

@@ -30,7 +30,7 @@ struct Sums {
 }
 
 impl Guard {
-    /// `digests` are those of all extents, and `sums` those of the plan's parcels. A parcel without one passes.
+    /// `digests` are those of all extents, and `sums` those of the plan's parcels.
     pub fn new(plan: Arc<Plan>, demand: Hash, digests: Arc<[Hash]>, sums: Vec<u64>) -> Self {
         let parcels = sums.into_iter().map(|whole| Sums { whole, pages: OnceLock::new() }).collect();
         Self { plan, demand, digests, parcels }
@@ -61,7 +61,7 @@ impl Guard {
 
     /// Whether these pages of a parcel are as they were cut.
     pub fn is_sound(&self, buffer: &[u8], index: u32, runs: &[Range<usize>]) -> bool {
-        let Some(Sums { whole, pages }) = self.parcels.get(index as usize) else { return true };
+        let Some(Sums { whole, pages }) = self.parcels.get(index as usize) else { return false };
         let parcel = self.plan.parcel(index);
         let (bytes, mut is_first) = (&buffer[parcel.offset as usize..][..parcel.len as usize], false);
         let sums = pages.get_or_init(|| {

@@ -124,12 +124,8 @@ impl Beginning {
     }
 
     /// How many steps it gave below this one, as far as it remembers.
-    pub fn steps_below(&self, first_step: i64, step: i64) -> usize {
-        // Release 0.5 doesn't say.
-        match self.steps.is_empty() && first_step < step {
-            true => EARLY_STEPS,
-            false => self.steps.iter().filter(|it| **it < step).count(),
-        }
+    pub fn steps_below(&self, step: i64) -> usize {
+        self.steps.iter().filter(|it| **it < step).count()
     }
 }
 

@@ -35,6 +35,8 @@ pub struct Golden {
     /// The messages whose readers skip no field.
     stored: BTreeSet<&'static str>,
     levels: BTreeMap<&'static str, LevelOf>,
+    /// The fields and variants that went with an earlier protocol.
+    dropped: Vec<&'static str>,
 }
 
 impl Golden {
@@ -42,6 +44,13 @@ impl Golden {
     pub fn with(mut self, field: &'static str, value: &impl Serialize) -> Self {
         let bytes = wire::encode(value);
         self.sampling.bytes_by_field.insert(field, Decoder::new(&bytes).bytes().unwrap().to_vec());
+        self
+    }
+
+    /// Passes over the released samples that have one of these fields or variants. Only a release that speaks none of their
+    /// protocols may drop one, and never from what is stored.
+    pub fn without(mut self, names: &[&'static str]) -> Self {
+        self.dropped.extend(names);
         self
     }
 
@@ -146,8 +155,14 @@ impl Golden {
             return read(&bytes).map_err(|error| format!("{name}: {error}"));
         }
         let echo = self.echoes.get(name).ok_or(format!("the message {name} is gone"))?;
-        let again = leaves(&echo(&bytes).map_err(|error| format!("{name} {variant}: {error}"))?);
         let kept = leaves(&bytes);
+        let is_dropped = |text: &String| self.dropped.iter().any(|it| text.contains(&format!("{it:?}")));
+        if !self.stored.contains(name)
+            && kept.iter().any(|(path, value)| is_dropped(path) || is_dropped(value))
+        {
+            return Ok(());
+        }
+        let again = leaves(&echo(&bytes).map_err(|error| format!("{name} {variant}: {error}"))?);
         if let Some((path, _)) = kept.difference(&again).next() {
             return Err(format!("{name}{path} is gone or has changed"));
         }

@@ -12,21 +12,8 @@ impl Store {
     /// The model's versions and the pin's moves, as far back as the catalog remembers.
     #[doc(hidden)]
     pub async fn history(&self, model: &str, pin: Option<&str>, timeout: Duration) -> Result<History> {
-        let pin = pin.map(str::to_owned);
-        if self.has_second_level(model, timeout).await? {
-            let response =
-                self.ask(CatalogRequest::History { model: model.to_owned(), pin }, timeout).await?;
-            return expect!(response, CatalogResponse::History(history) => history);
-        }
-        let models = self.models(timeout).await?;
-        let Some(model) = models.iter().find(|it| it.name == model) else { return Ok(History::default()) };
-        let pinned = pin.and_then(|pin| model.versions.iter().find(|it| it.pins.contains(&pin)));
-        Ok(History {
-            listed: model.versions.iter().map(|it| (it.number, it.time_ms)).collect(),
-            forgotten: model.latest.unwrap_or(0),
-            pinned: pinned.iter().map(|it| it.number).collect(),
-            ..History::default()
-        })
+        let request = CatalogRequest::History { model: model.to_owned(), pin: pin.map(str::to_owned) };
+        expect!(self.ask(request, timeout).await?, CatalogResponse::History(history) => history)
     }
 
     /// Waits until the pin names another version than `known`, or without a pin until there is a newer one.

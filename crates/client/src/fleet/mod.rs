@@ -10,7 +10,7 @@ pub use listing::{BeingWritten, Listing, ListingOptions};
 use reshard_base::{Error, Result, timing::ROLL_CALL_LASTS};
 use reshard_session::{expect, unexpected_answer};
 use reshard_wire::{
-    Among, FeatureLevel, Fleet, ReaderState, ReaderStatus,
+    Among, Fleet, ReaderState, ReaderStatus,
     message::{CatalogRequest, CatalogResponse, Shortfall},
 };
 use tokio::time::Instant;
@@ -76,9 +76,7 @@ impl Store {
             while shortfall.is_none() || began.elapsed() < timeout {
                 let within = timeout.saturating_sub(began.elapsed()).max(MIN_WAIT);
                 let within_ms = u64::try_from(within.as_millis()).unwrap_or(u64::MAX);
-                let (model, mut among) = (model.to_owned(), among.clone());
-                // A node of the previous release doesn't pass on that a reader is followed.
-                among.only_followed &= *self.session().feature_level().borrow() >= FeatureLevel::SECOND;
+                let (model, among) = (model.to_owned(), among.clone());
                 match self
                     .session()
                     .call(&CatalogRequest::WaitApplied { model, version, among, within_ms })

@@ -132,11 +132,10 @@ impl Store {
         &self,
         (model, run): (&str, &str),
         (layout, source): (&Layout, ExtentSource),
-        mut options: PublishOptions,
+        options: PublishOptions,
         progress: impl Fn(u64),
         timeout: Duration,
     ) -> Result<u64> {
-        options.restored.take_if(|_| self.session().feature_level().borrow().is_first());
         let read = |index| source(index).map(move |memory| Ok((index, memory?)));
         let extents = stream::iter(0..layout.extent_count()).map(read).buffer_unordered(READ_AT_ONCE);
         self.publish_stream((model, run), (layout, extents, source.clone()), options, progress, timeout).await

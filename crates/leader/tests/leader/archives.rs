@@ -4,13 +4,13 @@ use reshard_base::{Error, ErrorKind::*, Hash, Result, Scope};
 use reshard_catalog::{Command, Commit, Outcome};
 use reshard_leader::Event;
 use reshard_wire::{
-    ArchiveStatus, ExtentId, FeatureLevel, FeatureLevels, PublishId, PublishOptions, Selector, VersionState,
+    ArchiveStatus, ExtentId, PublishId, PublishOptions, Selector, VersionState,
     change::{ArchiveChange, Change},
     message::{ArchiveOrder, ArchivePart, CatalogRequest, CatalogResponse, Uploaded},
 };
 
 use crate::{
-    rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, register},
+    rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, opening, raised, register, with_stores},
     upkeep::report,
 };
 
@@ -31,12 +31,7 @@ fn change(archive: ArchiveChange) -> Change {
 }
 
 fn beats(stores: &[u64]) -> Vec<CatalogRequest> {
-    let beat = |store: &u64| {
-        let CatalogRequest::Heartbeat(mut beat) = heartbeat(*store, *store, None) else { unreachable!() };
-        beat.condition.feature_levels = FeatureLevels::own();
-        CatalogRequest::Heartbeat(beat)
-    };
-    stores.iter().map(beat).collect()
+    stores.iter().map(|store| heartbeat(*store, *store, None)).collect()
 }
 
 fn pinned(name: &str) -> PublishOptions {
@@ -52,12 +47,18 @@ impl Rig {
         rig
     }
 
-    /// The same at feature level 2.
-    fn archiving_at_second_level(every: u32) -> Self {
-        let mut rig = Self::with_group(1);
-        rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::SECOND }).unwrap();
-        rig.make(configure(URL, every, 1)).unwrap();
-        rig.pass(1, &beats(&[1, 2]));
+    /// With the log of a cluster at feature level 1, whose one version has this pin and is archived.
+    fn archived_by_release_0_5(pin: &str) -> Self {
+        let mut rig = Self::new();
+        rig.catalog = with_stores();
+        rig.catalog.apply(crate::catalog::open("a", &[0])).unwrap();
+        rig.make(configure(URL, 1, 1)).unwrap();
+        rig.catalog
+            .apply(Command::Commit(Commit { options: pinned(pin), ..crate::catalog::commit(1, 0) }))
+            .unwrap();
+        let model = &rig.catalog.models[MODEL];
+        let manifest = model.archive().unwrap().name_of(MODEL, &model.versions[&1]);
+        rig.catalog.apply(Command::Archived { manifest, bytes: 1 }).unwrap();
         rig
     }
 
@@ -245,17 +246,18 @@ fn nothing_that_went_to_one_series_counts_for_the_next() {
     assert_eq!(rig.archive().waiting, [1, 2]);
     rig.tick(1);
     let names = rig.upload_all().into_iter().map(|it| (it.manifest.series, it.manifest.number));
-    assert_eq!(Vec::from_iter(names), [(3, 1), (3, 1), (3, 2), (3, 2)]);
+    assert_eq!(Vec::from_iter(names), [(3, 0), (3, 1), (3, 1), (3, 2), (3, 2)]);
 }
 
 #[test]
-fn removing_a_version_skips_it_and_removing_the_model_ends_its_archive() {
+fn removing_a_version_skips_it_and_removing_the_model_keeps_its_archive() {
     let mut rig = Rig::archiving(1, 1);
     rig.save_next(3, Default::default());
     rig.make(Change::Remove { model: MODEL.into(), version: Some(1) }).unwrap();
     assert_eq!((rig.existing(), rig.skipped("removed")), (vec![2, 3], vec![1]));
     rig.make(Change::Remove { model: MODEL.into(), version: None }).unwrap();
-    assert_eq!((rig.upload_all().len(), rig.existing(), rig.status().archives), (1, vec![], vec![]));
+    rig.upload_all();
+    assert_eq!((rig.existing(), rig.archive().settings.url), (vec![], URL.into()));
 }
 
 #[test]
@@ -312,7 +314,7 @@ fn a_url_has_no_secret_and_only_its_own_team_sees_it() {
 
 #[test]
 fn a_push_is_done_only_by_an_upload_that_began_as_a_check() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, Default::default());
     for checks in [vec![false, false, true, true], vec![true, true]] {
         rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
@@ -324,7 +326,7 @@ fn a_push_is_done_only_by_an_upload_that_began_as_a_check() {
 
 #[test]
 fn a_pin_that_comes_while_the_manifest_goes_up_reaches_the_bucket() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, Default::default());
     rig.end_upload(Ok(()));
     rig.make(Change::Pin { model: MODEL.into(), version: 1, name: "last".into() }).unwrap();
@@ -335,7 +337,7 @@ fn a_pin_that_comes_while_the_manifest_goes_up_reaches_the_bucket() {
 
 #[test]
 fn a_revert_is_due_and_repair_can_take_it_from_the_archive() {
-    let mut rig = Rig::archiving_at_second_level(0);
+    let mut rig = Rig::archiving(0, 1);
     rig.save_next(1, pinned("good"));
     rig.save_next(1, pinned("bad"));
     let request = rig.catalog.changes_made().into();
@@ -350,7 +352,7 @@ fn a_revert_is_due_and_repair_can_take_it_from_the_archive() {
 
 #[test]
 fn removing_a_model_keeps_its_archive_from_level_2_on() {
-    let mut rig = Rig::archiving_at_second_level(3);
+    let mut rig = Rig::archiving(3, 1);
     rig.save_next(3, Default::default());
     let before = rig.archive().settings;
     rig.make(Change::Remove { model: MODEL.into(), version: None }).unwrap();
@@ -359,7 +361,7 @@ fn removing_a_model_keeps_its_archive_from_level_2_on() {
 
 #[test]
 fn a_restored_cluster_writes_nothing_to_its_originals_series() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, Default::default());
     rig.upload_all();
     rig.catalog.stop_archives();
@@ -370,15 +372,11 @@ fn a_restored_cluster_writes_nothing_to_its_originals_series() {
     let ArchiveOrder { manifest, part, .. } = rig.upload_all().pop().unwrap();
     let ArchivePart::Manifest { descent, .. } = part else { panic!("no manifest") };
     assert_eq!((manifest.series, manifest.number, descent.unwrap().follows), (2, 2, [(1, 1)].into()));
-
-    let mut at_first_level = Rig::archiving(1, 1);
-    at_first_level.catalog.stop_archives();
-    assert_eq!(at_first_level.status().archives, []);
 }
 
 #[test]
 fn a_version_whose_holders_are_down_waits_behind_the_others() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.catalog.apply(register(4, 4)).unwrap();
     rig.save_next(1, Default::default());
     rig.end_upload(Err(Error::unavailable("it is down")));
@@ -417,7 +415,7 @@ fn repair_is_offered_the_archive_only_if_no_store_has_a_sound_copy() {
 
 #[test]
 fn a_pin_that_runs_ahead_of_the_uploads_is_on_the_last_archived_version_that_had_it() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(2, pinned("last"));
     rig.save_next(1, Default::default());
     rig.save_next(1, pinned("last"));
@@ -430,7 +428,7 @@ fn a_pin_that_runs_ahead_of_the_uploads_is_on_the_last_archived_version_that_had
 
 #[test]
 fn a_chain_is_read_back_once_for_the_versions_that_wait_together() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, Default::default());
     rig.upload_all();
     rig.save_next(3, Default::default());
@@ -445,10 +443,9 @@ fn a_chain_is_read_back_once_for_the_versions_that_wait_together() {
 #[test]
 fn an_unpin_reaches_the_bucket_right_after_an_upgrade_and_across_a_change_of_series() {
     for changes_series in [false, true] {
-        let mut rig = Rig::archiving(1, 1);
-        rig.save_next(1, pinned("old"));
-        rig.upload_all();
-        rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::SECOND }).unwrap();
+        let mut rig = Rig::archived_by_release_0_5("old");
+        rig.catalog = raised(rig.catalog);
+        rig.pass(1, &beats(&[1, 2]));
         changes_series.then(|| rig.make(change(ArchiveChange::Stop)).unwrap());
         rig.make(Change::Unpin { model: MODEL.into(), name: "old".into() }).unwrap();
         rig.make(configure(URL, 1, 2)).unwrap();
@@ -464,7 +461,7 @@ fn an_unpin_reaches_the_bucket_right_after_an_upgrade_and_across_a_change_of_ser
 
 #[test]
 fn an_archive_that_is_set_again_gets_the_changes_of_pins_that_it_has_missed() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, pinned("prod"));
     let (prod, _) = last_record(&mut rig);
     rig.make(configure("s3://weights/spare", 1, 2)).unwrap();
@@ -479,7 +476,7 @@ fn an_archive_that_is_set_again_gets_the_changes_of_pins_that_it_has_missed() {
 
 /// `base` is on version 1, and `prod` has moved from there to version 2. The bucket has the first record alone, or both.
 fn with_a_moved_pin(url_at_the_move: &str) -> Rig {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, pinned("prod"));
     pin_first(&mut rig, "base");
     last_record(&mut rig);
@@ -516,7 +513,7 @@ fn an_archive_that_is_set_again_gets_a_missed_pin_only_with_its_version() {
 
 #[test]
 fn a_record_overrules_a_manifest_whose_pin_was_removed_while_it_went_up() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, pinned("last"));
     rig.end_upload(Ok(()));
     rig.make(Change::Unpin { model: MODEL.into(), name: "last".into() }).unwrap();
@@ -547,7 +544,7 @@ fn pin_first(rig: &mut Rig, name: &str) {
 
 #[test]
 fn a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, pinned("prod"));
     let (_, before) = last_record(&mut rig);
     rig.save_next(2, Default::default());
@@ -556,7 +553,7 @@ fn a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived() {
     let orders = rig.upload_all();
     assert!(orders.iter().any(|it| matches!(it.part, ArchivePart::Manifest { .. })));
     assert!(!orders.iter().any(|it| matches!(it.part, ArchivePart::Pins { .. })));
-    rig.send(crate::rig::opening("b", 0, 1, 9));
+    rig.send(opening("b", 0, 1, 9));
     let group = *rig.catalog.groups.keys().next_back().unwrap();
     rig.send(closing(PublishId { group, ..FIRST }, 0, [1, 2], PublishOptions::default()));
     rig.confirm_all();
@@ -566,7 +563,7 @@ fn a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived() {
 #[test]
 fn the_pins_that_a_force_gives_by_itself_leave_the_record_alone() {
     for is_saved in [true, false] {
-        let mut rig = Rig::archiving_at_second_level(1);
+        let mut rig = Rig::archiving(1, 1);
         rig.save_next(1, pinned("prod"));
         rig.save_next(is_saved.into(), Default::default());
         rig.upload_all();
@@ -592,7 +589,7 @@ fn the_pins_that_a_force_gives_by_itself_leave_the_record_alone() {
 #[test]
 fn a_pin_that_waited_for_its_upload_at_a_force_is_recorded_as_without_one() {
     let records = [true, false].map(|is_forced| {
-        let mut rig = Rig::archiving_at_second_level(0);
+        let mut rig = Rig::archiving(0, 1);
         let (model, retain) = (MODEL.into(), Some(2));
         rig.make(Change::Configure { model, retain, durability: None, copies: None, archive: None }).unwrap();
         rig.save_next(1, Default::default());
@@ -605,52 +602,11 @@ fn a_pin_that_waited_for_its_upload_at_a_force_is_recorded_as_without_one() {
     assert_eq!((records[0].0.version.map(|it| it.number), records[0]), (Some(1), records[1]));
 }
 
-#[test]
-fn a_record_that_begins_after_a_force_goes_above_the_lost_ones_once_the_cluster_goes_on() {
-    for is_finished in [true, false] {
-        for is_first_edit in [true, false] {
-            let mut rig = Rig::archiving(1, 1);
-            rig.save_next(1, pinned("prod"));
-            rig.upload_all();
-            let finish = |rig: &mut Rig| rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::SECOND });
-            is_finished.then(|| finish(&mut rig));
-            force(&mut rig);
-            finish(&mut rig).unwrap();
-            if !is_first_edit {
-                rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
-                rig.tick(1);
-                rig.upload_all();
-                let ledger = rig.catalog.models[MODEL].pin_ledger().unwrap();
-                assert!(ledger.changes < 10 && ledger.record.pins["prod"].version.is_some());
-            }
-            pin_first(&mut rig, "eval");
-            assert!(last_record(&mut rig).0.change > rig.catalog.numbers_above());
-        }
-    }
-}
-
-/// An open bug, which `journal/bugs/force-from-before-finish-rewinds-archived-pins.md` describes.
-#[test]
-#[should_panic(expected = "stays below the lost ones")]
-fn a_pin_that_is_set_between_a_force_and_the_upgrades_end_is_recorded_above_the_lost_changes() {
-    let mut rig = Rig::archiving(1, 1);
-    rig.save_next(1, pinned("prod"));
-    rig.upload_all();
-    force(&mut rig);
-    pin_first(&mut rig, "eval");
-    rig.catalog.apply(Command::RaiseLevel { to: FeatureLevel::SECOND }).unwrap();
-    rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
-    rig.tick(1);
-    rig.upload_all();
-    let changes = rig.catalog.models[MODEL].pin_ledger().unwrap().changes;
-    assert!(changes > rig.catalog.numbers_above(), "its record stays below the lost ones");
-}
-
 /// An open bug, which `journal/bugs/discarded-commit-is-resumed.md` describes.
 #[test]
 #[should_panic(expected = "never hears of it")]
 fn the_bucket_hears_that_a_parked_commit_was_discarded() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, Default::default());
     rig.upload_all();
     let commit = crate::catalog::commit(1, 1);
@@ -665,7 +621,7 @@ fn the_bucket_hears_that_a_parked_commit_was_discarded() {
 #[test]
 #[should_panic(expected = "passes for changed")]
 fn a_forced_cluster_that_sets_one_pin_changes_no_other() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, pinned("prod"));
     let (before, _) = last_record(&mut rig);
     force(&mut rig);
@@ -675,7 +631,7 @@ fn a_forced_cluster_that_sets_one_pin_changes_no_other() {
 
 #[test]
 fn a_cluster_from_a_backup_claims_only_the_changes_of_pins_that_it_has_seen() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, pinned("prod"));
     let (prod, changes) = last_record(&mut rig);
     force(&mut rig);
@@ -688,7 +644,7 @@ fn a_cluster_from_a_backup_claims_only_the_changes_of_pins_that_it_has_seen() {
 
 #[test]
 fn a_force_records_its_pins_above_the_changes_that_it_has_lost() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, pinned("prod"));
     let (kept, _) = last_record(&mut rig);
     let survivor = rig.catalog.clone();
@@ -703,7 +659,7 @@ fn a_force_records_its_pins_above_the_changes_that_it_has_lost() {
 
 #[test]
 fn a_version_whose_push_finds_it_removed_is_skipped_and_stays_a_source_for_repair() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, Default::default());
     rig.upload_all();
     rig.make(Change::Archive { model: MODEL.into(), version: 1 }).unwrap();
@@ -719,7 +675,7 @@ fn a_version_whose_push_finds_it_removed_is_skipped_and_stays_a_source_for_repai
 
 #[test]
 fn only_later_pushes_displace_a_pushed_version() {
-    let mut rig = Rig::archiving_at_second_level(1);
+    let mut rig = Rig::archiving(1, 1);
     let push = |rig: &mut Rig, version| rig.make(Change::Archive { model: MODEL.into(), version }).unwrap();
     let waiting = |rig: &Rig| rig.catalog.models[MODEL].archive().unwrap().waiting.clone();
     rig.save_next(2, PublishOptions::default());

@@ -176,8 +176,15 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
     (0..2).for_each(|rank| _ = rig.send(closing(FIRST, rank, [1, 2], at(10))));
     rig.confirm_all();
     for rank in 0..2 {
-        rig.send(changed(reopening(rank, u64::from(rank) + 10), |it| it.launch = launch("b")));
+        rig.send(changed(opening("a", rank, 2, u64::from(rank) + 10), |it| it.launch = launch("b")));
     }
+    for rank in 0..2 {
+        rig.send(changed(reopening(rank, u64::from(rank) + 20), |it| it.launch = launch("b")));
+    }
+    let align = |rank, step| {
+        let publish = PublishId { group: 3, ..REOPENED };
+        CatalogRequest::Align { publish, rank, first_step: 10, step, beginning: Default::default() }
+    };
     rig.send(align(1, 12));
     assert_eq!(rig.ask(align(0, 10)), Ok(CatalogResponse::Behind { ahead: 12, committed_as: None }));
 }

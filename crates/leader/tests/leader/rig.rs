@@ -7,7 +7,8 @@ use reshard_catalog::{Catalog, Command};
 use reshard_leader::{Action, Call, Clock, Event, Leader, Ticket};
 use reshard_plan::{DType, Declaration, Shard};
 use reshard_wire::{
-    ClusterStatus, Durability, Inventory, Peer, Placed, PublishId, PublishOptions, Standing, Time,
+    ClusterStatus, Condition, Durability, FeatureLevels, Inventory, Peer, Placed, PublishId, PublishOptions,
+    Standing, Time,
     launch::LaunchId,
     message::{
         ArchiveOrder, CatalogRequest, CatalogResponse, Closing, Heartbeat, Occasion, Opening, Receipt,
@@ -30,6 +31,12 @@ pub fn register(store: u64, host: u64) -> Command {
 pub fn with_stores() -> Catalog {
     let mut catalog = Catalog::default();
     (1..=3).for_each(|store| drop(catalog.apply(register(store, store))));
+    catalog
+}
+
+/// What a leader does before all else.
+pub fn raised(mut catalog: Catalog) -> Catalog {
+    catalog.apply(Command::RaiseLevel { to: FeatureLevels::own().lowest }).unwrap();
     catalog
 }
 
@@ -89,7 +96,7 @@ pub fn heartbeat(store: u64, host: u64, inventory: Option<Inventory>) -> Catalog
         keeping: Default::default(),
         readings: Default::default(),
         usage: Default::default(),
-        condition: Default::default(),
+        condition: Condition { feature_levels: FeatureLevels::own(), ..Default::default() },
     })
 }
 
@@ -133,7 +140,7 @@ impl Rig {
     pub fn new() -> Self {
         let (stalled, proposals, asked, passes, last_occasion, now, calls, barriers, replies) =
             Default::default();
-        let (catalog, leader) = (with_stores(), Leader::new(1, now));
+        let (catalog, leader) = (raised(with_stores()), Leader::new(1, now));
         Self {
             catalog,
             stalled,

@@ -56,7 +56,10 @@ async fn both_sides_name_a_version_mismatch() {
             preamble(later),
             format!("{later} and this process speaks {PROTOCOL_VERSIONS}; upgrade this process"),
         ),
-        (b"reshard\0\x06\0".to_vec(), "it runs reshard 0.4 or earlier".into()),
+        (
+            preamble(Versions { lowest: 7, highest: 7 }),
+            "version 7 and this process speaks version 8; upgrade it".into(),
+        ),
     ] {
         let (outcome, answer) = server_given(&opening).await;
         assert_eq!(answer, preamble(PROTOCOL_VERSIONS));

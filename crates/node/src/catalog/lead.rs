@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use reshard_base::{
-    Error, Result,
+    Error, FeatureLevels, Result,
     timing::{LEADER_TICK, REPAIR_DEADLINE},
 };
 use reshard_catalog::{Catalog, Command};
@@ -75,9 +75,7 @@ struct Term<'a> {
 impl<'a> Term<'a> {
     /// Returns when a proposal or a barrier fails, which leaves the leader's state in doubt.
     async fn lead(self, mut leader: Leader, inputs: &'a mut mpsc::UnboundedReceiver<Input>) -> Error {
-        if self.voter.read(Catalog::has_yet_to_leap)
-            && let Err(error) = self.voter.propose_at_level(Command::NoteLoss).await
-        {
+        if let Err(error) = self.bring_up_to_date().await {
             return error;
         }
         let mut agenda = Agenda::new(inputs);
@@ -91,6 +89,19 @@ impl<'a> Term<'a> {
                 self.start(&mut agenda, action);
             }
         }
+    }
+
+    /// Logs what a new catalog lacks, or one that an earlier release has left.
+    async fn bring_up_to_date(&self) -> Result<()> {
+        if self.voter.read(Catalog::has_yet_to_leap) {
+            self.voter.propose_at_level(Command::NoteLoss).await??;
+        }
+        let to = FeatureLevels::own().lowest;
+        if self.voter.read(Catalog::feature_level) < to {
+            self.voter.propose_at_level(Command::RaiseLevel { to }).await??;
+            tracing::info!("the cluster is at feature level {to}");
+        }
+        Ok(())
     }
 
     fn start(&self, agenda: &mut Agenda<'a>, action: Action) {

@@ -34,7 +34,7 @@ pub use consensus::Consensus;
 pub(crate) use consensus::CurrentVoter;
 use futures::FutureExt;
 use reshard_base::{
-    Era, Error, ErrorKind, FeatureLevel, NodeId, Result, Stamp,
+    Era, Error, ErrorKind, FeatureLevels, NodeId, Result, Stamp,
     timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
     wire::decode,
 };
@@ -216,7 +216,6 @@ impl CatalogServer {
                 seen,
                 errand,
                 wants_stores,
-                wants_level,
                 may_wait,
                 keepalive_ms,
                 #[cfg(feature = "pretend")]
@@ -277,10 +276,7 @@ impl CatalogServer {
             {
                 _ = connection.working(self.voter.propose_at_level(Command::PretendToCount(weight))).await?;
             }
-            let feature_level = match self.voter.read(Catalog::feature_level) {
-                FeatureLevel::SECOND if !wants_level => FeatureLevel::default(),
-                level => level,
-            };
+            let feature_level = self.voter.read(Catalog::feature_level);
             let is_leaders = reply.sighting.stamp != Stamp::default();
             let stores = if wants_stores && is_leaders { self.some_stores(call) } else { Vec::new() };
             connection
@@ -432,8 +428,10 @@ impl CatalogServer {
         (!is_in_order).then(|| CatalogReply::older(&self.address))
     }
 
+    /// A leader answers nothing until it has raised a new or an old cluster to a level that this release runs at.
     fn leads(&self) -> bool {
-        matches!(*self.voter.leadership().borrow(), Leadership::Leading { .. })
+        let is_leader = matches!(*self.voter.leadership().borrow(), Leadership::Leading { .. });
+        is_leader && self.voter.read(Catalog::feature_level) >= FeatureLevels::own().lowest
     }
 
     /// Names the leader if this voter has one, and the voters that its node last heard of, since its log may be old.

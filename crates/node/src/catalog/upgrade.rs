@@ -16,13 +16,13 @@ use reshard_wire::{
 
 use super::CatalogServer;
 
-/// The highest level of each voter and store that has reported to a catalog which has no level yet.
+/// The highest level of each voter and store that has reported to a new catalog.
 pub(super) type Founders = Mutex<BTreeMap<NodeId, FeatureLevel>>;
 
 impl CatalogServer {
     /// Gives a new catalog the highest level that all its founders support, as soon as that is known.
     pub(super) async fn note_founder(&self, beat: &Heartbeat) -> Result<()> {
-        if self.voter.read(|catalog| catalog.feature_level.is_some()) {
+        if !self.voter.read(|catalog| catalog.is_being_founded) {
             return Ok(());
         }
         let (to, has_all) = {
@@ -31,7 +31,7 @@ impl CatalogServer {
             let has_all = self.voter.voters().iter().all(|voter| founders.contains_key(&voter.id));
             (founders.values().copied().fold(FeatureLevels::own().highest, Ord::min), has_all)
         };
-        if has_all || to.is_first() { self.raise_level(to).await } else { Ok(()) }
+        if has_all || to == FeatureLevels::own().lowest { self.raise_level(to).await } else { Ok(()) }
     }
 
     /// Finds out who runs what. If this voter stops leading, the error has the caller ask again.

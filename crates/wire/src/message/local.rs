@@ -72,7 +72,7 @@ pub enum LocalResponse {
         digests: Vec<Hash>,
         /// What the parcels are sorted by, if the descriptor is of a spill file and not of memory.
         spilled: Option<reshard_plan::Seams>,
-        /// The checksum of each parcel, if they are in memory. Release 0.5 sends none.
+        /// The checksum of each parcel, if they are in memory.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         sums: Vec<u64>,
         /// Whether no extent of the version is stored as a delta.
