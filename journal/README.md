@@ -181,6 +181,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [what-is-quantised](what-is-quantised.md) | A checkpoint has scales only where loaders take them, and a sweep of transformers' families checks that. | |
 | [what-fits-an-engine](what-fits-an-engine.md) | An engine takes shapes and settings from its own config, and never from a version. | |
 | [own-code-of-a-version](own-code-of-a-version.md) | An engine takes only remote code that its checkpoint has, and the trainer lists that code's defaults. | Superseded by [equal-settings](equal-settings.md). The code is gone. |
+| [base-digests](base-digests.md) | An adapter's base is named by exact digests that add up over shards. | |
 | [equal-settings](equal-settings.md) | A version's settings and code equal the engine's, or its operator allows them by name and value. | |
 | [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core. |
 | [rehearsed-loads](rehearsed-loads.md) | Where vLLM has no load plan, a rehearsal of its loader finds a rank's boxes. | |

@@ -31,11 +31,15 @@ These are from normally distributed weights in 24 layers, and an adapter that ch
 
 If both sides have a weight in 32 bits, merging hardly wears it. It is then judged by itself, and differs if most of its points are off by more than a rounding to bf16. [A merged LoRA is subtracted](fold-is-missed.md).
 
-**Still open:** in 16 bits, a worker misses an earlier adapter of under about 2%, or in at most half of the layers. [No tighter threshold tells that from wear](fold-is-missed.md). The adapted weights aren't sampled under a merged adapter that is sharded, on a tied weight, or of another kind.
+**Left open at first:** in 16 bits, a worker misses an earlier adapter of under about 2%, or in at most half of the layers. [No tighter threshold tells that from wear](fold-is-missed.md). The adapted weights aren't sampled under a merged adapter that is sharded, on a tied weight, or of another kind.
+
+## How it ended
+
+[Exact digests](../base-digests.md) replaced the samples. One flipped bit is refused.
 
 ## Test
 
-`test_a_worker_refuses_a_base_that_has_an_earlier_adapter_merged_in` and the three after it, in `python/tests/torch_sync/test_base_models.py`. Its case of a change of 0.8% in bf16 is an expected failure.
+`test_bases_are_compared_however_they_are_sharded`, in `python/tests/torch_sync/test_base_models.py`.
 
 ## Cost
 

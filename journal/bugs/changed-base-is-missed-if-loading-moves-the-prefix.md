@@ -14,12 +14,16 @@ A sample is looked up under its module's name and [the one that saving would giv
 
 ## Fix
 
-**Still open,** and not tried for lack of time. The samples could carry the prefix, and be looked up with and without it. That needs a sweep of the families first, since a wrong match makes a sound adapter's export unloadable.
+**Left open at first,** and not tried for lack of time. The samples could carry the prefix, and be looked up with and without it. That needs a sweep of the families first, since a wrong match makes a sound adapter's export unloadable.
 Meanwhile, save the changed base and load it from there before you add the next adapter.
+
+## How it ended
+
+[Exact digests](../base-digests.md) replaced the samples. A tensor that the files lack now counts as changed, and names are matched with and without the prefix.
 
 ## Test
 
-`test_a_checkpoint_is_compared_though_loading_drops_its_prefix` in `python/tests/torch_sync/test_base_models.py` is an expected failure.
+`test_a_checkpoint_is_compared_however_loading_renames_it`, in `python/tests/torch_sync/test_base_models.py`.
 
 ## Cost
 

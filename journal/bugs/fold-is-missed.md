@@ -23,7 +23,7 @@ A merged adapter hides the adapted weights. In the first case the `Publisher` ke
 The first samples of each tensor are those that the `Publisher` first gets. It subtracts a merged LoRA from them: one row of B times one column of A for each point.
 The allowance for merging and unmerging now depends on the bits in which that is done. In 32 bits a tensor differs if most of its points are off by more than a rounding to bf16.
 
-**Still open:** a merged adapter that is sharded, on a tied weight, or of another kind. Rank 0 samples alone, so it can't gather A. And a small fold in 16 bits.
+**Left open at first:** a merged adapter that is sharded, on a tied weight, or of another kind. Rank 0 samples alone, so it can't gather A. And a small fold in 16 bits.
 
 For that one we hoped that merging and unmerging moves an element by a few units in the last place at most, and few elements at all. It doesn't: once the adapter changes between rounds, the errors add up.
 We simulated PEFT's arithmetic on 20,000 normal weights in bf16, with an adapter that moves by 3% of its size in each round. These shares of the points were off:
@@ -39,9 +39,13 @@ We simulated PEFT's arithmetic on 20,000 normal weights in bf16, with an adapter
 At each threshold some wear looks like more than the fold of 0.5%, and a tighter one would refuse trainers that only merge for generating.
 Correlating the change with the last adapter wasn't built. A worker has never seen that adapter, and nor has a `Publisher` that publishes once for each fold.
 
+## How it ended
+
+[Exact digests](../base-digests.md) replaced the samples. Wear is no longer forgiven, and a merged adapter is refused unless the caller vouches for the base.
+
 ## Test
 
-`test_a_fold_is_noted_though_it_is_hidden_or_small` and the one before it, in `python/tests/torch_sync/test_base_models.py`. Its small fold in bf16 is the expected failure.
+`test_a_trainer_that_merges_for_generating_needs_to_be_trusted`, in `python/tests/torch_sync/test_base_models.py`.
 
 ## Cost
 

@@ -22,11 +22,15 @@ When the samples change, the `Publisher` compares the base with its first ones, 
 | Name no base | Tried. PEFT then asks the hub for a model called "None". |
 | Put the new base into the version | Its tensors would change in mid-run. `merge_lora` gives all of them from the start. |
 
-**Still open:** `PeftModel.from_pretrained` uses whichever base it is given, as does a vLLM that has had an update, and [a new `Publisher` names the old one again](new-publisher-forgets-that-the-base-changed.md) if its host lacks that one's files.
+**Left open at first:** `PeftModel.from_pretrained` uses whichever base it is given, as does a vLLM that has had an update, and [a new `Publisher` names the old one again](new-publisher-forgets-that-the-base-changed.md) if its host lacks that one's files.
+
+## How it ended
+
+[Exact digests](../base-digests.md) replaced the samples. The name stays only while the named files have every tensor of the base. A loader that is handed a base is on its own, as with PEFT's own files.
 
 ## Test
 
-`test_an_adapter_names_its_base_only_while_it_has_that_one` in `python/tests/torch_sync/test_base_models.py`. `test_an_export_computes_as_a_trainer_whose_base_had_changed` there is the expected failure for a base that the loader is given.
+`test_a_publisher_names_the_base_into_which_its_adapter_was_folded`, in `python/tests/torch_sync/test_base_models.py`.
 
 ## Cost
 

@@ -28,15 +28,18 @@ A loader of the export goes by the base that `adapter_config.json` names. So a `
 We saved and loaded tiny models of about 280 families. None was taken for changed, and about 250 had tensors that could be compared by their names.
 vLLM compares the samples with its own checkpoint's files in the same way, until its first update.
 
-**Still open:** PEFT's loader knows nothing of the samples if it is given a base, or if the trainer's host lacks the named one's safetensors files. And vLLM compares nothing after an update, which changes its base by design, or if either base is quantised, which may rescale its norms.
+**Left open at first:** PEFT's loader knows nothing of the samples if it is given a base, or if the trainer's host lacks the named one's safetensors files. And vLLM compares nothing after an update, which changes its base by design, or if either base is quantised, which may rescale its norms.
 
 Putting the changed buffers into the adapter's file was tried. PEFT loads them, and then computes as the trainer. But they overwrite the base, so `disable_adapter()` and every other adapter on it then answer wrongly.
 Nor can a `Publisher` tell when to refuse: only the loader knows which base it will use.
 
+## How it ended
+
+[Exact digests](../base-digests.md) replaced the samples. A base whose files aren't on the host loses its name. vLLM compares after an update too, and refuses what it can't compare. We dropped the expected failure for a loader that is handed the old base, since no code of ours runs there.
+
 ## Test
 
-`python/tests/torch_sync/test_base_models.py`. `test_an_export_computes_as_a_trainer_whose_base_had_changed` there is an expected failure.
-vLLM's is `test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone` in `python/tests/stacks/test_fleet_adapters.py`.
+`test_one_flipped_bit_in_any_tensor_is_another_base`, in `python/tests/torch_sync/test_base_models.py`.
 
 ## Cost
 

@@ -16,9 +16,13 @@ It came with [comparing an adapter's base with the engine's checkpoint](new-publ
 
 For the paths in `--lora-modules`, the workers log the difference and load the adapter, as release 0.5 did. Any other is still refused.
 
+## How it ended
+
+[Exact digests](../base-digests.md) replaced the samples. Logging the difference left wrong answers until the update. Such a server now stops at its start, and prints the allowance that lets it start.
+
 ## Test
 
-`test_a_server_starts_with_an_adapter_of_the_base_that_it_is_about_to_get` in `python/tests/stacks/test_fleet_adapters.py`.
+`test_an_adapters_base_must_be_the_checkpoint_and_then_the_last_update`, in `python/tests/stacks/test_fleet_adapters.py`.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 
 mod arrays;
 mod device;
+mod digest;
 mod dlpack;
 mod error;
 mod follower;
@@ -33,6 +34,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         arrays::Arrays,
+        digest::keyed_sum,
         follower::{Follower, engine_admit, engine_proof, engine_token},
         listing::Listing,
         marks::Marks,

@@ -12,6 +12,10 @@ import reshard
 VARIABLE = "RESHARD_ALLOW"
 
 
+def is_allowed(word: str) -> bool:
+    return word in os.environ.get(VARIABLE, "").split()
+
+
 def refuse_unless_allowed(differences: Mapping[str, str], problem: str, advice: str) -> None:
     """`differences` has the word that allows each, with its description."""
     allowed = os.environ.get(VARIABLE, "").split()

@@ -15,6 +15,7 @@ from torch.nn.parameter import is_lazy
 
 from reshard import Error, Info, InvalidArgument, TensorInfo
 from reshard._torch.hf.keys import Keys, pair
+from reshard._torch.peft.adapters import Adapters
 from reshard._torch.tensors import fsdp as _fsdp
 from reshard._torch.tensors import fsdp1 as _fsdp1
 from reshard._torch.tensors import names as _names
@@ -38,6 +39,8 @@ class Loader:
         known = {key: it for key, it in shown.items() if not is_lazy(it)}
         # Loading into a tensor that has no memory does nothing, so it is refused as on any other path.
         Scan(known).entries()
+        #: What the module holds now, if it has an adapter whose base must be compared, until `load`.
+        self.values = known if not isinstance(scanner, PlainScanner) and Adapters(module) else {}
         # A lazy parameter has a dtype, but no shape yet.
         self._shown = _blanks(
             {key: it if key in known else torch.empty((), dtype=it.dtype) for key, it in shown.items()}
@@ -57,6 +60,7 @@ class Loader:
 
     def load(self, keys: Keys) -> None:
         """Give the module the tensors that were filled. The loader then has new, unwritten ones."""
+        self.values = {}
         filled = {stem(key) for key in keys.filled}
         state: Any = OrderedDict(it for it in self._state.items() if it[0] in filled or it[0] in keys.filled)
         state._metadata = self._metadata

@@ -19,10 +19,11 @@ from reshard._shard import examine
 from reshard._torch.hf.model_files import ModelFiles
 from reshard._torch.hf.naming import Names, scanner
 from reshard._torch.peft.adapters import Adapters
-from reshard._torch.peft.base_model import BaseWatch, trained_keys
+from reshard._torch.peft.base_model import TrainersBase, trained_keys
+from reshard._torch.peft.digests import Digests, Parts, joined
 from reshard._torch.quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of
 from reshard._torch.ranks.exchange import Exchange, sharded_sizes
-from reshard._torch.ranks.team import Team
+from reshard._torch.ranks.team import Call, Team
 from reshard._torch.ranks.ties import agree_on_aliases
 from reshard._torch.streams.yielded import Copies, OfAModel, Survey
 from reshard._torch.tensors import names as _names
@@ -44,6 +45,8 @@ class _Agreed(NamedTuple):
     totals: Totals | None
     #: That of their `Exchange`.
     series: int
+    #: This rank's part of an adapter's base, and what the ranks made of theirs.
+    base: tuple[Parts, Digests]
 
 
 class _Past(NamedTuple):
@@ -58,6 +61,8 @@ class _Past(NamedTuple):
     family: str | None
     #: Whether it merges a LoRA that is sharded.
     gathers: bool
+    #: Whether it publishes an adapter without its base.
+    has_base: bool
 
 
 _OTHER_QUANTIZE = "the ranks differ in `quantize`; give all the same"
@@ -90,6 +95,8 @@ class Publisher(ClosingAfterCommits):
         relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
             rank. All ranks must then go on from one step. With no failure, each Publisher starts one.
             It also accepts an adapter's base model whose change an earlier Publisher has refused.
+        trust_base: Your word that an adapter's base stays as it is now, and is the checkpoint that its config
+            names. No publish then reads the base, and the adapter may be merged meanwhile.
         trust_config: Your word that an adapter's config wasn't edited after its layers were made. It is
             needed for kinds whose layers can't be made again without the model, such as FRoD.
         timeout: Seconds to wait for the other ranks.
@@ -109,6 +116,7 @@ class Publisher(ClosingAfterCommits):
         frozen: Collection[str] = (),
         files: Mapping[str, bytes | str] | None = None,
         relaunch: bool = False,
+        trust_base: bool = False,
         trust_config: bool = False,
         timeout: float | None = None,
     ) -> None:
@@ -118,9 +126,10 @@ class Publisher(ClosingAfterCommits):
         self._quantiser: Quantiser | None = None
         #: The tensors that were trained when the adapter was last checked.
         self._trained: set[str] = set()
-        self._base = BaseWatch(starts_anew=relaunch)
+        self._base: TrainersBase | None = None
         self._is_vouched = False
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
+        self._rank, self._is_alone = team.rank, team.size == 1
 
         key = (os.getpid(), text("the model's name", name))
         last = _agreed.get(key)
@@ -131,12 +140,15 @@ class Publisher(ClosingAfterCommits):
 
         def prepare(survey: Survey | None = None) -> tuple[_Past, str | None]:
             _check_store_as(store_as)
+            trusts_base = flag("trust_base", trust_base)
             self._trusts_config = flag("trust_config", trust_config)
             self._scheme = None if quantize is None else scheme_of(quantize)
             declared = declarations(frozen)
             self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
             look = self._first_look(survey)
             looks.append(look)
+            if not isinstance(look, Survey) and look[0].adapters:
+                self._base = TrainersBase(look[0], starts_anew=relaunch, is_trusted=trusts_base)
             self._files = ModelFiles() if team.rank else ModelFiles(declared, files)
             if not (team.rank or isinstance(look, Survey)):
                 self._files.add_own(look[0], self._main_dtype(*look))
@@ -145,14 +157,22 @@ class Publisher(ClosingAfterCommits):
             family = None if self._scheme is None else self._files.family()
             gathers = not isinstance(look, Survey) and bool(sharded_sizes(look[0], team))
             past = _Past(
-                old, has_failed, flag("relaunch", relaunch), store.launch(), self._scheme, family, gathers
+                old,
+                has_failed,
+                flag("relaunch", relaunch),
+                store.launch(),
+                self._scheme,
+                family,
+                gathers,
+                self._base is not None,
             )
             return past, look.wholes() if isinstance(look, Survey) else None
 
         if last is not None and would_continue and not relaunch:
             # Only this rank has had an error, for a skipped publish. The others are in no collective.
             prepare(last.survey)
-            launch, self._aliases, survey, totals, series = last
+            launch, self._aliases, survey, totals, series, base = last
+            self._keep_base(*base)
             self._bind_first(*self._quantise(totals, *self._settle(looks.pop())), team.size)
         else:
             call = team.call(f"Publisher() of model {name!r}", timeout)
@@ -160,7 +180,7 @@ class Publisher(ClosingAfterCommits):
             launch, look = _next_launch(pasts), looks.pop()
             survey = look.shared_with(wholes, team.rank) if isinstance(look, Survey) else None
             call.agree(lambda: settled.append(self._settle(survey or look)))
-            totals = None
+            totals, base = None, self._agree_on_base(call) if any(it.has_base for it in pasts) else ({}, {})
             if (scheme := _common_scheme(pasts)) is not None:
                 totals = agree_on_totals(call, scheme, *settled[0], pasts[0].family)
                 call.agree(lambda: settled.append(self._quantise(totals, *settled.pop())))
@@ -171,7 +191,7 @@ class Publisher(ClosingAfterCommits):
                 call, {it: self._memory(it, entry) for it, entry in entries.items()}
             )
             call.agree(lambda: self._bind_first(scan, entries, team.size))
-        _agreed[key] = _Agreed(launch, self._aliases, survey, totals, series)
+        _agreed[key] = _Agreed(launch, self._aliases, survey, totals, series, base)
         self._exchange = Exchange(name, team, series)
         binding = self._binding
         assert binding is not None
@@ -228,7 +248,6 @@ class Publisher(ClosingAfterCommits):
             scan, call = self._exchange.begin(self._follow, label, timeout)
             if self._quantiser is not None:
                 self._quantiser.quantise(scan, call)
-            self._base.check(scan, self._binding.positions)
             self._binding.download(scan)
             return self._binding
         except BaseException as error:
@@ -256,6 +275,29 @@ class Publisher(ClosingAfterCommits):
         scan = self._scan_of(self._copies)
         return scan, self._entries(scan)
 
+    def _agree_on_base(self, call: Call) -> tuple[Parts, Digests]:
+        parts = self._base.parts if self._base else {}
+        digests = joined(call.distinct(lambda: parts))
+        call.agree(lambda: self._name_base(digests))
+        return parts, digests
+
+    def _keep_base(self, parts: Parts, digests: Digests) -> None:
+        """Go on from an earlier agreement. The next publish notices any change since then."""
+        if self._base is not None:
+            self._base.parts = parts = self._base.parts if self._is_alone else parts
+            self._name_base(joined([parts]) if self._is_alone else digests)
+
+    def _follow_base(self, scan: Scan) -> bool:
+        """Tell whether an adapter's base has changed. Only a rank that is alone can name the new one."""
+        if self._base is None or not self._base.follow(scan, may_fold=self._is_alone):
+            return False
+        self._name_base(joined([self._base.parts]))
+        return True
+
+    def _name_base(self, digests: Digests) -> None:
+        if self._base is not None and not self._rank:
+            self._files.name_base(digests, is_trusted=self._base.is_trusted)
+
     def _scan_of(self, copies: Copies) -> Scan:
         return self._source.scan(copies.state) if isinstance(self._source, OfAModel) else Scan(copies.state)
 
@@ -275,7 +317,6 @@ class Publisher(ClosingAfterCommits):
         """It finds the mistakes that would keep this rank from opening its writer, and the others waiting."""
         self._stored = [it for it in entries if it not in self._aliases]
         self._binding = self._bind(scan, entries)
-        self._base.check(scan, self._binding.positions)
         self._had_elements = with_elements(named(scan))
         arrays = examine(self._binding.shards, writable=False)
         arrays.check_declarable(list(self._aliases.items()), world_size)
@@ -305,7 +346,7 @@ class Publisher(ClosingAfterCommits):
                 )
         if len(scan.adapters) == 1:
             adapters.check_base(scan.lone_adapter())
-        adapters.check_layers(may_be_merged=scan.adapters)
+        adapters.check_layers(may_be_merged=scan.adapters if self._base and self._base.is_trusted else ())
         if scan.adapters and scan.live is not None and (trained := trained_keys(scan.live)) != self._trained:
             # This refuses a base weight that is trained, and left out of the adapter's checkpoint.
             scan.entries()
@@ -326,14 +367,15 @@ class Publisher(ClosingAfterCommits):
         assert old is not None
         if not (fits := old.fits(published := quantiser.extended(scan) if quantiser else scan)):
             refuse_offloaded(named(scan), self._had_elements)
-        if not self._files.follow(scan) and fits:
-            old.borrow(published)
-            return published
         if scan.adapters != old.adapters:
             raise InvalidArgument(
                 f"the active adapters were {list(old.adapters)} when the Publisher read their config, and "
                 f"are now {list(scan.adapters)}; activate those again, or make a new one on every rank"
             )
+        has_new_files = self._files.follow(scan) | self._follow_base(scan)
+        if fits and not has_new_files:
+            old.borrow(published)
+            return published
         entries = self._entries(scan)
         if quantiser is not None:
             scan, entries = quantiser.bound(scan, entries, self._dtypes)

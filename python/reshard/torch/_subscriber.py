@@ -26,6 +26,7 @@ from reshard._fleet import group_name
 from reshard._threads import Turns
 from reshard._torch.hf import keys as _keys
 from reshard._torch.hf.naming import Names, scanner
+from reshard._torch.peft.digests import Parts
 from reshard._torch.ranks.signals import deferred, finish
 from reshard._torch.ranks.team import Call, Team
 from reshard._torch.tensors.state import State
@@ -45,6 +46,8 @@ class _Vote(NamedTuple):
     compared_keys: int | None
     #: Whether the rank applies through code that may fail.
     may_fail: bool
+    #: The rank's part of an adapter's base, if that must be compared now.
+    base: Parts | None
 
 
 class _Attempt(NamedTuple):
@@ -218,7 +221,7 @@ class Subscriber(Closing):
                     unless_returned.push(staged._leave_vote)
                     if found := self._prepare(look, staged, deadline, applies=applies):
                         attempts.append(found)
-                        return self._vote(found, asked)
+                        return self._vote(found, asked, applies=applies)
                     preferred = None
 
             def catch_up(mine: _Vote, ahead: _Vote) -> _Vote:
@@ -261,15 +264,16 @@ class Subscriber(Closing):
         staged._native.give_way(False)
         return _Attempt(look, staged, checked)
 
-    def _vote(self, attempt: _Attempt, asked: int | str | None) -> _Vote:
+    def _vote(self, attempt: _Attempt, asked: int | str | None, *, applies: bool) -> _Vote:
         look, staged, checked = attempt
         keys = self._target.keys
         token = hash((tuple(keys.missing), tuple(keys.unexpected), bool(keys.read)))
         may_fail = look.may_fail or (checked is not None and checked.may_fail)
-        return _Vote(staged.version, asked, token, self._compared_keys, may_fail)
+        base = self._target.base.parts if applies else None
+        return _Vote(staged.version, asked, token, self._compared_keys, may_fail, base)
 
     def _check(self, call: Call, votes: list[_Vote]) -> bool:
-        """Raise on all ranks unless they have one version, whose keys fit. Tell if applying it may fail."""
+        """Raise on all ranks unless they have one version, which fits. Tell if applying it may fail."""
         versions = [vote.version for vote in votes]
         if len(set(versions)) > 1:
             raise InvalidArgument(f"the ranks tried to apply different versions: {versions}")
@@ -285,6 +289,8 @@ class Subscriber(Closing):
             self._compared_keys, self._reads = tokens, any(reads)
         lists = (self.missing_keys, self.unexpected_keys)
         _keys.check(self._model, votes[0].version, *lists, strict=self._strict, reads=self._reads)
+        if bases := [vote.base for vote in votes if vote.base is not None]:
+            call.agree(lambda: self._target.base.check(bases, votes[0].version))
         return any(vote.may_fail for vote in votes)
 
     def _apply(self, call: Call, attempt: _Attempt, may_fail: bool) -> int:
@@ -315,7 +321,7 @@ class Subscriber(Closing):
             look = self._target.check(staged, deadline.left())
             checked = self._target.check_tensors(look, staged, deadline.left(), has_waited=True)
             attempts.append(_Attempt(look, staged, checked))
-            return self._vote(attempts[0], staged.version)
+            return self._vote(attempts[0], staged.version, applies=True)
 
         may_fail = self._check(call, call.agree(check))
         return self._apply(call, attempts[0], may_fail)

@@ -18,10 +18,9 @@ from reshard._info import file_size
 from reshard._torch.device.devices import make_ready, refuse_unmapped
 from reshard._torch.hf.keys import Keys, match
 from reshard._torch.peft.adapters import ACTIVE, ALL_CONFIGS, LAYERS, ONE_CONFIG, Adapters
-from reshard._torch.peft.base_samples import BaseCheck
-from reshard._torch.peft.sampled import BASE_SAMPLES
+from reshard._torch.peft.base_model import WorkersBase
+from reshard._torch.peft.digests import BASE_DIGESTS
 from reshard._torch.tensors import fsdp as _fsdp
-from reshard._torch.tensors import names as _names
 from reshard._torch.tensors.binding import Binding, shards_of
 from reshard._torch.tensors.modules import plain_state_dict
 from reshard._torch.tensors.offloading import named, refuse_offloaded, with_elements
@@ -69,14 +68,9 @@ class Look:
             return named(self.scan)
         return self._module.named_parameters()
 
-    def with_values(self) -> Scan:
+    def with_values(self, scanner: Scanner) -> Scan:
         """A scan of what the target holds now. A loader's own has blanks."""
-        if self.loader is None or self._module is None:
-            return self.scan
-        own = itertools.chain(self._module.named_parameters(), self._module.named_buffers())
-        shown = {key for key, *_ in self.scan.fingerprint}
-        keyed = {_names.state_key(key): it for key, it in own if not torch.nn.parameter.is_lazy(it)}
-        return Scan({key: it for key, it in keyed.items() if key in shown}, self._module)
+        return self.scan if self.loader is None else scanner(self.loader.values, self._module)
 
     def written(self) -> Iterable[torch.Tensor]:
         """The tensors that filling the target may write."""
@@ -123,7 +117,7 @@ class Target:
         self._preloaded: Staged | None = None
         #: The version and the ties that `_check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
-        self._base = BaseCheck()
+        self.base = WorkersBase()
         self._left: Left | None = None
         self._ownership = Ownership(state)
         look = Look(self._ownership.lasting(resolve(state)), strict, scanner, None)
@@ -209,13 +203,18 @@ class Target:
             file, version = config.name.removeprefix(FILE_PREFIX), f"version {staged.version}"
             if file == ACTIVE:
                 self._adapters.compare_switches(_read(staged, config, timeout), self._first_switches, version)
-            elif file != BASE_SAMPLES:
+            elif file != BASE_DIGESTS:
                 self._adapters.compare(file, _read(staged, config, timeout), self._lone_adapter, version)
 
-    def _check_base(self, look: Look, staged: Staged, timeout: float | None) -> None:
+    def _look_at_base(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """The base may be loaded after its adapter was staged, so it is compared only before applying."""
-        for config in (it for it in self._configs if it.name == FILE_PREFIX + BASE_SAMPLES):
-            self._base.check(look.with_values(), _read(staged, config, timeout), f"version {staged.version}")
+        if self._lone_adapter is None or not self._strict:
+            self.base.parts = None
+            return
+        files = (it for it in self._configs if it.name == FILE_PREFIX + BASE_DIGESTS)
+        self.base.look(
+            look.with_values(self._scanner), next((_read(staged, it, timeout) for it in files), None)
+        )
 
     def _check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
@@ -285,7 +284,7 @@ class Target:
             self._adapters.check_base(self._lone_adapter)
         binding = self._opened()[1]
         make_ready(look.written() if look.loader else binding.samples(look.scan))
-        self._check_base(look, staged, timeout)
+        self._look_at_base(look, staged, timeout)
         binding.reserve(look.scan)
         if has_waited:
             self._check_preloaded(staged, timeout)
@@ -388,7 +387,7 @@ class Target:
         keys = match(look.scan, entries, info, look.offered)
         adapters, lone_adapter = Adapters(look.scan.live), look.scan.lone_adapter()
         file = ALL_CONFIGS if lone_adapter is None else ONE_CONFIG
-        files = (file, LAYERS, ACTIVE, BASE_SAMPLES) if self._strict else (file, LAYERS)
+        files = (file, LAYERS, ACTIVE, BASE_DIGESTS) if self._strict else (file, LAYERS)
         # The config is staged with the tensors, so it takes no further round trip.
         rooms = [_room_for(it, info) for it in files] if adapters and info is not None else []
         configs = [it for it in rooms if it is not None]

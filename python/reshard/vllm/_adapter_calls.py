@@ -29,7 +29,6 @@ def extend_adapter_calls() -> None:
     replace(LLMEngine, "add_request", _add_first)
     replace(AsyncLLM, "add_lora", _add_async)
     replace(AsyncLLM, "add_request", _add_first_async)
-    replace(OpenAIServingModels, "init_static_loras", _load_at_start)
     replace(OpenAIServingModels, "load_lora_adapter", _load_served)
     replace(OpenAIServingModels, "unload_lora_adapter", _unload_served)
 
@@ -72,13 +71,6 @@ async def _add_async(engine: Any, call: functools.partial[Any]) -> Any:
         result = await call()
         _note_path(engine, request)
     return result
-
-
-async def _load_at_start(models: Any, call: functools.partial[Any]) -> Any:
-    """No update can come before those of `--lora-modules`, which may be for the base that one will bring."""
-    if paths := [it.path for it in models.static_lora_modules or () if is_version(it.path)]:
-        await models.engine_client.collective_rpc("reshard_start_with_adapters", args=(paths,))
-    return await call()
 
 
 async def _load_served(models: Any, call: functools.partial[Any]) -> Any:

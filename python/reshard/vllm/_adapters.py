@@ -41,6 +41,8 @@ class Adapters:
             self._staged = yield from aside(lambda: self._fetch(path))
         elif kept is None or kept.path != path:
             raise reshard.Conflict(f"another adapter has the id {number}; give a new id, or load_inplace")
+        if self._staged is not None and (base := self._engine.base).must_read_for(self._staged):
+            yield from aside(lambda: base.read(self._engine.cluster()[1]))
 
     def add(self, request: Any) -> bool:
         """Put the version in a slot on all ranks, or else leave each with the adapters that it had."""
@@ -78,11 +80,12 @@ class Adapters:
             prepared = self._prepared.get((request.lora_int_id, request.lora_path))
             loaded = prepared[1] if prepared else self._from(self._staged, request)
             unplaced = check_adapter(self._manager._adapter_manager, loaded, self._staged)
-            self._engine.check_base_of(self._staged)
         if nowhere := set.intersection(*of_all_ranks(unplaced)):
             raise reshard.InvalidArgument(f"the engine has no layer that takes a LoRA for {min(nowhere)!r}")
-        if self._staged.base_config:
-            self._engine._settings.check_base(self._staged.base_config, self._staged.path)
+        with on_all_ranks():
+            if self._staged.base_config:
+                self._engine._settings.check_base(self._staged.base_config, self._staged.path)
+        self._engine.base.check(self._staged)
         return self._staged, loaded
 
     def _close_unused(self, *candidates: AdapterFiles | None) -> None:

@@ -26,6 +26,14 @@ def of_all_ranks(value: T) -> list[T]:
     return values
 
 
+def place_in_replica() -> tuple[int, int]:
+    """This rank's number among those of its replica, and how many they are."""
+    rank, ranks = 0, 1
+    for group in (get_tp_group(), get_pcp_group(), get_pp_group()):
+        rank, ranks = rank + ranks * group.rank_in_group, ranks * group.world_size
+    return rank, ranks
+
+
 @contextlib.contextmanager
 def on_all_ranks() -> Iterator[None]:
     """Fail on every rank if the block fails on one. A version may fit one pipeline stage and not the next."""

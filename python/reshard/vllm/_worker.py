@@ -47,7 +47,6 @@ def extend_worker() -> None:
     Worker.reshard_staged_adapter = staged_fingerprint
     Worker.reshard_prepare_adapter = _prepare_adapter
     Worker.reshard_unprepare_adapter = lambda worker, it: adapters_of(worker).unprepare(LoRARequest(*it))
-    Worker.reshard_start_with_adapters = _start_with_adapters
     Worker.reshard_format = lambda worker: worker.weight_transfer_engine.format()
     Worker.reshard_begin = _begin
     Worker.reshard_advance = _advance
@@ -102,10 +101,6 @@ def _add_adapter(worker: Worker, request: Any) -> bool | None:
 
 def _prepare_adapter(worker: Worker, fields: list[Any]) -> None:
     _failing_last(worker, lambda: adapters_of(worker).prepare(LoRARequest(*fields)), fails_on_all=True)
-
-
-def _start_with_adapters(worker: Worker, paths: list[str]) -> None:
-    worker.weight_transfer_engine._first_base.named_at_start.update(paths)
 
 
 def _remove_adapter(worker: Worker, call: functools.partial[bool]) -> bool:

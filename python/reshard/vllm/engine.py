@@ -33,18 +33,17 @@ from reshard._engines.follower import Ahead, Follower
 from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._engines.listing import RankListing
 from reshard._engines.settings import Settings
-from reshard._torch.peft.adapter_files import AdapterFiles
 from reshard._torch.quantising.served import wanted
 from reshard._torch.ranks.team import describe
 from reshard.serving import Update
 
 from . import _fit, _frozen, _packing, _reload
 from ._expected import forms_by_config
-from ._first_base import FirstBase
 from ._guard import refuse_an_unguarded_server
 from ._load import Load
 from ._log import logger
 from ._ranks import of_all_ranks, on_all_ranks
+from ._served_base import ServedBase
 from ._streamed import spooled
 from ._worker import extend_worker
 
@@ -135,7 +134,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         super().__init__(*arguments, **keywords)
         config = self.model_config
         self._settings = Settings(config.hf_config, config.model, config.revision)
-        self._first_base = FirstBase(config)
+        self.base = ServedBase(config, is_dummy=self.vllm_config.load_config.load_format == "dummy")
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         self._run(self.initialising(init_info))
@@ -185,7 +184,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             _reload.outdate_derived(self.model)
             self.torn, self._load.proven, self._loaded = False, True, self._pending[0].version
             self._fingerprint = fingerprint_of(self._pending[0])
-            self.label = str(self._loaded)
+            self.label, init = str(self._loaded), self._connected()[1]
+            self.base.take(init.url, init.model, self._pending[0])
             self._known = self._known or self._load.forms
         finally:
             if self.torn:
@@ -292,15 +292,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         except reshard.InvalidArgument as error:
             return {"config": text, "refusal": str(error)}
 
-    def check_base_of(self, adapter: AdapterFiles) -> None:
-        """An update is meant to change the base under its adapters, so only the first is compared."""
-        if self.label is None and not self.void:
-            self._first_base.check(adapter)
-
     def forget_weights(self, but_for: Collection[str] = ()) -> None:
         """For when the model gets weights that are no version's. The modules `but_for` keep theirs."""
         self.void.update(_frozen.outside(self.model, but_for))
         self._loaded, self.label = None, "unknown"
+        self.base.forget()
         self.listing.set(None)
 
     def served(self) -> list[str | int | None]:

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import json
 import os
+import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -24,8 +25,9 @@ from vllm.lora.request import LoRARequest
 
 import reshard
 from reshard._engines.errand import Errand
+from reshard._torch.peft.adapter_files import AdapterFiles
 from reshard.torch import Publisher, iter_weights
-from reshard.vllm import _adapter_calls, _adapters
+from reshard.vllm import _adapter_calls, _adapters, _served_base
 
 from . import trainers
 from .models import save
@@ -44,12 +46,18 @@ def server(cluster, tmp_path_factory):
     save(dense(0), plain)
     with reshard.connect() as store:
         Publisher(store, "fp8-base", dense(0), names="checkpoint", quantize="fp8-block").publish().wait()
+        # A quantised checkpoint is not the trainer's base, so the operator must allow that.
+        words = []
+        for adapter in (lora(0), lora(0, target_modules=["lm_head"])):
+            with AdapterFiles(store, publish(store, "of-fp8-base", adapter), None) as files:
+                words.append(_served_base._word(files))
     subprocess.run([*COMMAND, "export", "fp8-base", quantised], check=True)
     options = ["--tokenizer", plain, "--tensor-parallel-size", "2", "--enable-lora", "--max-cpu-loras", "2"]
     options.append("--enable-lora-embedding-modules")
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(Path(__file__).parents[1]), prepend=os.pathsep)
         patch.setenv("VLLM_ALLOW_RUNTIME_LORA_UPDATING", "1")
+        patch.setenv("RESHARD_ALLOW", " ".join(words))
         patch.setenv("VLLM_RELOAD_MODE", "auto")
         with serving(quantised, *options, "--worker-extension-cls", "stacks.fp8_kernels.Worker") as server:
             patch.undo()
@@ -162,6 +170,7 @@ def test_a_wrong_adapter_is_refused_and_the_old_one_serves_on(server, store, mod
         ("its config and the engine's layer make", lora(2), config),
         ("from_a_later_peft=True", lora(2), config | {"r": 4, "from_a_later_peft": True}),
         ("rms_norm_eps=0.5", lora(2, dense(0, rms_norm_eps=0.5)), None),
+        ("another base model", lora(2, dense(1)), None),
         ("is no adapter", dense(0), None),
     ]:
         files = settings and {"adapter_config.json": json.dumps(settings)}
@@ -214,19 +223,28 @@ def test_a_plain_trainer_updates_the_fp8_base_under_the_adapters(server, store, 
     assert cached_answer(server) == cold_start[0]
 
 
-def test_a_server_starts_with_an_adapter_of_the_base_that_it_is_about_to_get(
+def flipped(base):
+    base.model.layers[1].mlp.up_proj.weight.data.view(-1).view(torch.int16)[-1] ^= 1
+    return base
+
+
+def test_an_adapters_base_must_be_the_checkpoint_and_then_the_last_update(
     store, model, tmp_path, monkeypatch
 ):
     monkeypatch.setenv("VLLM_ALLOW_RUNTIME_LORA_UPDATING", "1")
     monkeypatch.setenv("VLLM_RELOAD_MODE", "auto")
     save(dense(0), tmp_path)
-    first, second = (publish(store, model, lora(it, dense(1))) for it in (1, 2))
-    with serving(tmp_path, "--enable-lora", "--lora-modules", f"tutor={first}") as server:
-        assert "another base model" in (load(server, "other", second) or "")
-        engine = trainers.engine(0, server.url, f"{model}-base", dense(1))
+    old, new = (publish(store, model, lora(1, it)) for it in (dense(0), flipped(dense(0))))
+    options = "--enable-lora", "--tensor-parallel-size", "2", "--lora-modules", f"tutor={old}"
+    with serving(tmp_path, *options) as server:
+        assert re.search(
+            r"another base model.*1\.mlp\.up_proj.*RESHARD_ALLOW=base=", load(server, "other", new)
+        )
+        engine = trainers.engine(0, server.url, f"{model}-base", flipped(dense(0)))
         engine.send_weights()
         engine.shutdown()
-        assert load(server, "other", first) is None
+        assert "another base model" in load(server, "other", old)
+        assert load(server, "other", new) is None
         assert cached_answer(server, "tutor") == cached_answer(server, "other") != cached_answer(server)
 
 
@@ -270,6 +288,22 @@ def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(
         llm.update_weights({"update_info": {"version": 1}})
         llm.finish_weight_update()
         assert generate(5, folded)
+
+        llm.start_weight_update()
+        llm.update_weights(
+            {
+                "update_info": {
+                    "version": Publisher(store, f"{model}-base", dense(0), names="checkpoint")
+                    .publish()
+                    .wait()
+                }
+            }
+        )
+        llm.finish_weight_update()
+        publish(store, f"{model}-base", dense(1))
+        store.remove(f"{model}-base", 2)
+        with pytest.raises(Exception, match="which it serves, is gone"):
+            generate(6, path)
     finally:
         llm.llm_engine.engine_core.shutdown()
 
@@ -286,7 +320,7 @@ def test_a_worker_loads_each_version_of_an_adapter_once(store, model, monkeypatc
             cluster=lambda: (None, None),
             _run=lambda it: Errand(it).finish(),
             _settings=mock.Mock(),
-            check_base_of=mock.Mock(),
+            base=mock.Mock(),
         ),
     )
     for seed in (1, 2):

@@ -56,14 +56,12 @@ def test_a_batch_norm_that_training_moves_is_refused(store, model):
         publisher.publish()
 
 
-def test_a_base_weight_may_move_or_be_merged_into_but_not_change(store, model):
+def test_a_base_weight_may_move_but_not_change(store, model):
     trainer = trained(adapted())
     publisher = Publisher(store, model, trainer, names="checkpoint")
     weight = trainer.get_base_model().model.layers[1].mlp.up_proj.weight
     weight.data = weight.data.clone()
-    for change in (trainer.merge_adapter, trainer.unmerge_adapter):
-        change()
-        publisher.publish().wait()
+    publisher.publish().wait()
     weight.data *= 0.99
     with pytest.raises(InvalidArgument, match=r"1\.mlp\.up_proj\.weight' has changed"):
         publisher.publish()

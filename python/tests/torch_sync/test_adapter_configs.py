@@ -122,21 +122,18 @@ def test_layers_that_are_merged_or_rescaled_are_refused(store, model, names):
             publisher.publish()
 
 
-def test_a_merged_trainer_publishes_its_adapter_but_not_its_module(store, model):
+@both_names
+def test_a_merged_trainer_is_refused(store, model, names):
     (trainer := trained(adapted())).merge_adapter()
     with pytest.raises(InvalidArgument, match="unmerge_adapter"):
-        Publisher(store, model, trainer)
-    Subscriber(store, model, worker := adapted(), names="checkpoint").fetch(
-        publish(store, model, trainer, names="checkpoint")
-    )
-    torch.testing.assert_close(logits(worker), logits(trainer), rtol=0, atol=1e-3)
+        Publisher(store, model, trainer, names=names)
 
 
 def test_a_config_from_another_release_of_peft_is_compared_by_what_it_turns_on(store, model):
     publish(store, model, trained(adapted()), names="checkpoint")
     tensors, old = stored(store, model), {"peft_type": "LORA", "r": 4, "lora_alpha": 8, "use_later": False}
     publish(store, model, tensors, files={"adapter_config.json": json.dumps(old)})
-    assert Subscriber(store, model, adapted(), names="checkpoint").fetch() == 2
+    assert Subscriber(store, model, adapted(), names="checkpoint", strict=False).fetch() == 2
     for text, message in (
         (json.dumps(old | {"use_later": True}), "use_later"),
         ("[1]", "no adapter's config"),

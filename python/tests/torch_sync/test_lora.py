@@ -225,7 +225,8 @@ def sync_adapter(store, model: str, kind: str) -> None:
         for parameter in worker.parameters():
             parameter.mul_(0 if parameter.requires_grad else 1)
     version = publish(store, model, trainer, names="checkpoint")
-    Subscriber(store, model, under_fsdp(worker, mesh((2, 4))), names="checkpoint").fetch(version)
+    sharded = under_fsdp(worker, mesh((2, 4)))
+    Subscriber(store, model, sharded, names="checkpoint", group=torch.distributed.group.WORLD).fetch(version)
     assert_same(wholes(worker), wholes(trainer))
 
 

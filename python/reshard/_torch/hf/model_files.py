@@ -10,9 +10,8 @@ import torch
 
 from reshard import InvalidArgument
 from reshard._files import FILE_PREFIX, file_shards
-from reshard._torch.peft.adapters import ONE_CONFIG, change_of_base
-from reshard._torch.peft.base_samples import resampled
-from reshard._torch.peft.sampled import BASE_SAMPLES, IN_A_LAYER, Samples, differences, parsed
+from reshard._torch.peft.adapters import ONE_CONFIG
+from reshard._torch.peft.digests import BASE_DIGESTS, Digests, lacking, written
 from reshard._torch.tensors.state import Scan
 
 from .pretrained import CONFIG, GENERATION_CONFIG
@@ -42,14 +41,13 @@ class ModelFiles:
         self._settings: object = None
         self._quantisation: Mapping[str, Any] | None = None
         self._stacks: Mapping[str, Any] = {}
-        #: Those of the base that an adapter's config names, and whether the model's is now another.
-        self._named_base: Samples = {}
+        #: Those of the checkpoint that an adapter's config names, and whether its base is another.
+        self._named_base: Digests | None = None
         self._has_new_base = False
 
     def add_own(self, scan: Scan, dtype: torch.dtype | None) -> None:
         """Take the files of a model that is stored as `dtype`."""
         self._dtype, self._settings, self._own = dtype, scan.settings(), scan.files(dtype)
-        self._note_base()
         self._write()
 
     def add_quantisation(
@@ -62,32 +60,24 @@ class ModelFiles:
         self._write()
 
     def follow(self, scan: Scan) -> bool:
-        """Take the model's files again if its settings or base have changed, and say whether they have."""
+        """Take the model's files again if its settings have changed, and say whether they have."""
         if has_changed := self._settings is not None and scan.settings() != self._settings:
             self.add_own(scan, self._dtype)
-        elif (last := self._own.get(BASE_SAMPLES)) and (samples := resampled(scan, last)) != last:
-            self._own[BASE_SAMPLES], has_changed = samples, True
-            self._note_base()
-            self._write()
         return has_changed
 
-    def _note_base(self) -> None:
-        """The base that the config names is as its files have it, or else as the trainer first had it."""
-        if BASE_SAMPLES not in self._own:
-            return
-        samples, config = parsed(self._own[BASE_SAMPLES]), json.loads(self._own[ONE_CONFIG])
-        new = {name: it for name, it in samples.items() if it.values and name not in self._named_base}
-        self._named_base |= new
-        # A loader repeats what an initialisation has done to the adapted weights.
-        as_loaded = {name: it for name, it in new.items() if not (it.bits and change_of_base(config))}
-        if config.get("layer_replication"):
-            # It repeats that too, after which a layer's number isn't the checkpoint's.
-            as_loaded = {name: it for name, it in as_loaded.items() if not IN_A_LAYER.search(name)}
-        if as_loaded and (checkpoint := config.get("base_model_name_or_path")):
-            from reshard._torch.peft.saved_base import saved_like
+    def name_base(self, base: Digests, *, is_trusted: bool) -> None:
+        """Describe an adapter's base. Its config names a checkpoint only if that has this base."""
+        self._own[BASE_DIGESTS] = written(base)
+        config = json.loads(self._own[ONE_CONFIG])
+        if (checkpoint := config.get("base_model_name_or_path")) and not is_trusted:
+            from reshard._torch.peft.saved_base import digests_in, files_of
 
-            self._named_base |= saved_like(as_loaded, str(checkpoint), config.get("revision"))
-        self._has_new_base = any(differences(self._named_base, samples))
+            if self._named_base is None:
+                self._named_base = digests_in(files_of(str(checkpoint), config.get("revision")))
+            # A loader replicates the layers too, after which a layer's number isn't the checkpoint's.
+            by_name = not config.get("layer_replication")
+            self._has_new_base = any(lacking(base, self._named_base, by_name=by_name))
+        self._write()
 
     def family(self) -> str | None:
         """What transformers calls the model's kind, if its config is among the files."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import sys
 from collections.abc import Collection, Hashable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias, cast
@@ -10,8 +11,7 @@ import torch
 
 from reshard import InvalidArgument
 from reshard._arguments import refuse
-from reshard._torch.peft.base_model import ADVICE, trained_keys
-from reshard._torch.peft.base_samples import samples_file
+from reshard._torch.peft.base_model import ADVICE, trained_keys, without_adapters
 from reshard._torch.tensors.bare import Bare, unwrapped
 from reshard._torch.tensors.boxes import Cut
 from reshard._torch.tensors.fsdp import at_rest
@@ -84,6 +84,9 @@ class _Naming:
         self.last = LastScan()
         #: The last plan, with what it was made for. Tensors that were only reloaded keep it.
         self._planned: tuple[tuple[list[_Form], tuple[str, ...]], _Plan] | None = None
+        #: The same for the base of an adapter, and its last result with the scan's fingerprint and adapters.
+        self.base_planned: tuple[list[_Form], _Plan] | None = None
+        self.last_base: tuple[object, dict[str, list[Local]]] | None = None
 
     def scan(self, state: Mapping[str, Any], module: torch.nn.Module | None) -> Scan:
         if module is None:
@@ -122,6 +125,27 @@ def _plan(model: torch.nn.Module, forms: list[_Form]) -> _Plan:
             elif boxes := [it for held in cut.boxes for it in boxes_from(saved.origins, number, held)]:
                 plan[name].append((key, Cut(saved.origins.shape, cut.local_shape, tuple(boxes))))
     return plan
+
+
+def _plan_of_base(model: torch.nn.Module, forms: list[_Form]) -> _Plan:
+    """A base keeps its own names if it has no checkpoint that is just its tensors rearranged."""
+    with contextlib.suppress(InvalidArgument):
+        return _plan(model, forms)
+    return {it.key: [(it.key, it.cut)] for it in forms if it.cut}
+
+
+def _forms(own: Mapping[str, tuple[Entry, torch.Tensor]]) -> list[_Form]:
+    return [
+        _Form(key, tuple(given.shape), given.dtype, entry.locals[0].cut if entry.locals else None)
+        for key, (entry, given) in own.items()
+    ]
+
+
+def _locals(plan: _Plan, own: Mapping[str, tuple[Entry, torch.Tensor]]) -> dict[str, list[Local]]:
+    return {
+        name: [Local(own[key][0].locals[0].position, cut) for key, cut in places]
+        for name, places in plan.items()
+    }
 
 
 def _refuse_trained_base(
@@ -167,10 +191,7 @@ class _RenamedScan(Scan):
         if self.adapters and self._naming.publishes:
             trained = set(map(bare.key, trained_keys(self._live)))
             _refuse_trained_base(own, plan, bare.module.peft_config, trained)
-        return {
-            name: self.entry(name, [Local(own[key][0].locals[0].position, cut) for key, cut in places])
-            for name, places in plan.items()
-        }
+        return {name: self.entry(name, it) for name, it in _locals(plan, own).items()}
 
     def origins(self) -> dict[str, list[Origin]]:
         if not self._naming.as_checkpoint:
@@ -187,11 +208,20 @@ class _RenamedScan(Scan):
         }
 
     def _plan(self, bare: Bare, own: Mapping[str, tuple[Entry, torch.Tensor]]) -> _Plan:
-        forms = [
-            _Form(key, tuple(given.shape), given.dtype, entry.locals[0].cut if entry.locals else None)
-            for key, (entry, given) in own.items()
-        ]
-        return self._naming.plan(bare.module, forms)
+        return self._naming.plan(bare.module, _forms(own))
+
+    def base(self) -> dict[str, list[Local]]:
+        naming, made_for = self._naming, (self.fingerprint, self.adapters)
+        if naming.last_base is None or naming.last_base[0] != made_for:
+            model, keys = without_adapters(
+                self, {at for it in self.entries().values() for at, _ in it.locals}
+            )
+            own = {keys[key]: (it, self._state[key]) for key, it in super().entries().items() if key in keys}
+            forms = _forms(own)
+            if naming.base_planned is None or naming.base_planned[0] != forms:
+                naming.base_planned = forms, _plan_of_base(model, forms)
+            naming.last_base = made_for, _locals(naming.base_planned[1], own)
+        return naming.last_base[1]
 
     def declared_ties(self) -> Mapping[str, str]:
         return _pretrained.ties(self._bare().module)
@@ -199,12 +229,7 @@ class _RenamedScan(Scan):
     def files(self, dtype: torch.dtype | None) -> dict[str, bytes | str]:
         if not self._naming.has_config:
             return {}
-        files = _pretrained.config_files(self._bare().module, dtype, self._adapted())
-        if self.adapters:
-            files |= samples_file(
-                self, {at for it in self.entries().values() for at, _ in it.locals}, self._bare().module
-            )
-        return files
+        return _pretrained.config_files(self._bare().module, dtype, self._adapted())
 
     def settings(self) -> object:
         return _pretrained.settings(self._live) if self._naming.has_config and not self.adapters else None

@@ -8,7 +8,7 @@ import json
 import re
 import sys
 import tempfile
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -151,23 +151,6 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
 def model_within(module: torch.nn.Module) -> Any:
     """The model of transformers, whatever torch and PEFT have put around it."""
     return next(it for it in module.modules() if _is_instance(it, "transformers", "PreTrainedModel"))
-
-
-def names_in_checkpoint(model: Any, shapes: Mapping[str, Sequence[int]]) -> dict[str, str]:
-    """For the tensors of an adapter's base that its checkpoint has as they are, but under other names."""
-    base = model.get_base_model() if _is_peft(model) else model
-    if not _is_instance(base, "transformers", "PreTrainedModel"):
-        return {}
-    state = {name: torch.empty(tuple(it), device="meta") for name, it in shapes.items()}
-    names = {id(it): name for name, it in state.items()}
-    try:
-        from transformers.core_model_loading import revert_weight_conversion
-
-        saved = revert_weight_conversion(base, dict(state))
-    except Exception:
-        # Some conversions have no reverse, or need values. An adapter is published without them.
-        return {}
-    return {names[id(it)]: name for name, it in saved.items() if names.get(id(it), name) != name}
 
 
 def settings(module: torch.nn.Module) -> list[dict[str, Any]]:

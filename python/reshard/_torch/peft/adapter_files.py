@@ -23,7 +23,7 @@ from reshard._info import file_size
 from reshard._torch.streams.weights import _room
 
 from .adapters import BASE_CONFIG, ONE_CONFIG, _computed_with
-from .sampled import BASE_SAMPLES
+from .digests import BASE_DIGESTS
 
 SCHEME = "reshard:"
 WEIGHTS = "adapter_model.safetensors"
@@ -55,7 +55,7 @@ class AdapterFiles(Closing):
         self.path = path
         self.info, configs, tensors = _read(store, *version_at(path), timeout)
         config, self.base_config = configs[ONE_CONFIG], configs.get(BASE_CONFIG)
-        self.base_samples = configs.get(BASE_SAMPLES)
+        self.base_digests = configs.get(BASE_DIGESTS)
         try:
             self._settings = dict(json.loads(config))
         except (TypeError, ValueError) as error:
@@ -108,7 +108,7 @@ def _read(
         )
     configs = {
         name: Shard(FILE_PREFIX + name, torch.empty(size, dtype=torch.uint8, device="cpu"))
-        for name in (ONE_CONFIG, BASE_CONFIG, BASE_SAMPLES)
+        for name in (ONE_CONFIG, BASE_CONFIG, BASE_DIGESTS)
         if (size := file_size(info, name)) is not None
     }
     shards = [_room(it) for it in info.tensors.values()]

@@ -13,7 +13,7 @@ import sys
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
-from torch.nn import Module, ModuleDict, ParameterDict
+from torch.nn import Module, ModuleDict
 
 from reshard import InvalidArgument
 from reshard._torch.tensors import names as _names
@@ -129,27 +129,6 @@ class Adapters:
     def computed_with(self) -> dict[str, dict[str, Any]]:
         """By adapter, the settings that decide its outputs."""
         return {key: _computed_with(_settings(it), has_base=False) for key, it in self._configs.items()}
-
-    def own_keys(self) -> set[str]:
-        """The keys of all adapters' own tensors. PEFT keeps those in dicts, under the adapter's name."""
-        names = {name for configs in self._within.values() for name in configs}
-        keys = set()
-        for path, module in self._module.named_modules(remove_duplicate=False) if self._module else ():
-            if isinstance(module, ModuleDict | ParameterDict) or type(module).__name__ == "BufferDict":
-                for key, _ in (*module.named_parameters(), *module.named_buffers()):
-                    if key.partition(".")[0] in names:
-                        keys.add(_names.state_key(f"{path}.{key}"))
-        return keys
-
-    def adapted_layers(self, names: Collection[str]) -> set[str]:
-        """The base layers that the adapters of these names would be merged into, as keys spell them."""
-        return {
-            _names.state_key(inner)
-            for path, _, layer, _ in self._layers()
-            if any(it in names for it in layer._all_available_adapter_names())
-            for inner, module in layer.named_modules(prefix=path)
-            if module is layer.get_base_layer()
-        }
 
     def check_layers(self, *, may_be_merged: Collection[str] = ()) -> None:
         """Refuse layers that don't compute what their tensors and their config say."""

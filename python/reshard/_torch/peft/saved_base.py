@@ -1,40 +1,50 @@
-"""Samples of a checkpoint whose files are on this host."""
+"""The digests of a checkpoint whose files are on this host."""
 
 from __future__ import annotations
 
 import contextlib
+import functools
 import json
-from pathlib import Path
+from typing import TypeAlias
 
 import safetensors
 
 from reshard._engines.forms import folder_of
 
-from .sampled import Sample, Samples
+from .digests import Digests, of_wholes
 
 WEIGHTS = "model.safetensors"
-#: As safetensors calls the dtypes that can be compared.
-COMPARABLE = ("F64", "F32", "BF16", "F16", "I64")
+#: A process has few bases, however many adapters it has.
+CACHED_CHECKPOINTS = 4
+#: A name that is neither a folder nor the hub's, or a file that is being written again, tells nothing.
+UNREADABLE = (OSError, ValueError, LookupError, TypeError, RuntimeError, safetensors.SafetensorError)
+
+#: Each file's path, and what changes whenever it is written: its inode, size and time of writing.
+Files: TypeAlias = tuple[tuple[str, int, int, int], ...]
 
 
-def saved_like(samples: Samples, checkpoint: str, revision: str | None) -> Samples:
-    """The checkpoint's values at the same points, for the tensors that it has as they are."""
-    found = {}
-    names = {it: it for it in samples} | {it.saved_as: name for name, it in samples.items() if it.saved_as}
-    # A name that is neither a folder nor the hub's, or a file that is being written again, tells nothing.
-    with contextlib.suppress(OSError, ValueError, LookupError, RuntimeError, safetensors.SafetensorError):
-        for path in _files(folder_of(checkpoint, revision)):
-            with safetensors.safe_open(path, "pt") as file:
-                for key in names.keys() & file.keys():
-                    tensor, (shape, points, *_) = file.get_slice(key), samples[names[key]]
-                    if tensor.get_dtype() in COMPARABLE and tuple(tensor.get_shape()) == shape:
-                        found[names[key]] = Sample(shape, {it: tensor[it].item() for it in points})
-    return found
-
-
-def _files(folder: Path) -> list[Path]:
+def files_of(checkpoint: str, revision: str | None) -> Files:
     """Those that `from_pretrained` takes. The folder may have others, of another variant or an adapter."""
-    if (folder / WEIGHTS).exists():
-        return [folder / WEIGHTS]
-    index = json.loads((folder / f"{WEIGHTS}.index.json").read_bytes())
-    return [folder / it for it in set(index["weight_map"].values())]
+    with contextlib.suppress(*UNREADABLE):
+        folder, names = folder_of(checkpoint, revision), {WEIGHTS}
+        if not (folder / WEIGHTS).exists():
+            names = set(json.loads((folder / f"{WEIGHTS}.index.json").read_bytes())["weight_map"].values())
+        found = ((str(folder / it), (folder / it).stat()) for it in sorted(names))
+        return tuple((path, it.st_ino, it.st_size, it.st_mtime_ns) for path, it in found)
+    return ()
+
+
+def digests_in(files: Files, rank: int = 0, ranks: int = 1) -> Digests:
+    """Those of one rank's share of the tensors, or none if the files can't be read."""
+    with contextlib.suppress(*UNREADABLE):
+        return _read(files, rank, ranks)
+    return {}
+
+
+@functools.lru_cache(CACHED_CHECKPOINTS)
+def _read(files: Files, rank: int, ranks: int) -> Digests:
+    digests: Digests = {}
+    for path, *_ in files:
+        with safetensors.safe_open(path, "pt") as file:
+            digests |= of_wholes((it, file.get_tensor(it)) for it in sorted(file.keys())[rank::ranks])
+    return digests

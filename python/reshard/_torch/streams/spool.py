@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import os
 import shutil
 import tempfile
@@ -15,6 +14,7 @@ import torch
 
 from reshard import Full, InvalidArgument
 from reshard._closing import Closing
+from reshard._torch.tensors.values import memory_of
 
 #: Where the file goes if the usual folder for temporary files is in memory, or has no room.
 SECOND_FOLDER = "/var/tmp"
@@ -45,7 +45,7 @@ class Spool(Closing):
             raise InvalidArgument(f"no file can be made for the weights: {error}; {_ADVICE}") from error
 
     def put(self, tensor: torch.Tensor) -> None:
-        data = _bytes(tensor)
+        data = memory_of(tensor)
         try:
             # The host's other ranks may be filling the same disk.
             if not self._has_room(self._folder):
@@ -59,7 +59,7 @@ class Spool(Closing):
 
     def take(self, tensor: torch.Tensor) -> bool:
         """Fill `tensor` with the oldest that is left. It returns False if the disk has lost that."""
-        (place, checksum), data = self._queue.popleft(), _bytes(tensor)
+        (place, checksum), data = self._queue.popleft(), memory_of(tensor)
         try:
             self._file.seek(place)
             return self._file.readinto(data) == len(data) and zlib.crc32(data) == checksum
@@ -86,8 +86,3 @@ def _is_on_disk(folder: str) -> bool:
     number = f"{os.major(device)}:{os.minor(device)}"
     mounts = (line.partition(" - ") for line in Path("/proc/self/mountinfo").read_text().splitlines())
     return not any(mount.split()[2] == number and kind.startswith(IN_MEMORY) for mount, _, kind in mounts)
-
-
-def _bytes(tensor: torch.Tensor) -> memoryview:
-    """A view of a contiguous tensor that outlives it. `numpy()` would forbid resizing the tensor for good."""
-    return memoryview((ctypes.c_char * tensor.nbytes).from_address(tensor.data_ptr())).cast("B")

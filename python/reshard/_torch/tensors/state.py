@@ -237,6 +237,10 @@ class Scan:
         """The config of the adapter that the names stand for, if they leave its base model out."""
         return None
 
+    def base(self) -> Mapping[str, Sequence[Local]]:
+        """This rank's tensors of that base model, by their names in its own checkpoint."""
+        return {}
+
     def other_spellings(self, names: Collection[str]) -> list[dict[str, str]]:
         """Further names that loading would take for these."""
         return []

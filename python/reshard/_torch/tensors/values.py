@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
 
@@ -45,6 +46,11 @@ def values_of(name: str, tensor: torch.Tensor) -> torch.Tensor:
 def bytes_of(tensor: torch.Tensor) -> torch.Tensor:
     """A flat copy of a plain tensor's bytes."""
     return tensor.detach().clone(memory_format=torch.contiguous_format).view(-1).view(torch.uint8)
+
+
+def memory_of(tensor: torch.Tensor) -> memoryview:
+    """A view of a contiguous tensor that outlives it. `numpy()` would forbid resizing the tensor for good."""
+    return memoryview((ctypes.c_char * tensor.nbytes).from_address(tensor.data_ptr())).cast("B")
 
 
 def assign(name: str, tensor: torch.Tensor, values: torch.Tensor) -> None:
