@@ -76,4 +76,4 @@ def test_each_versions_config_is_compared_though_its_tensors_are_as_before(pair,
         pair.run(rank.wait_until_staged, version := publisher.publish().wait())
         assert_refused(pair, version, r"rope_theta=1000000\.0, and the engine's has 10000\.0")
     with Publisher(store, model, llama(1), files={"config.json": '{"model_type": "gemma"}'}) as publisher:
-        assert_refused(pair, publisher.publish().wait(), "model_type='gemma'")
+        assert_refused(pair, publisher.publish().wait(), 'model_type="gemma"')
