@@ -38,7 +38,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [origins](origins.md) | A new layout's chains begin with the old version, and readers check it by sums from the stores. | |
 | [writer-memory](writer-memory.md) | The writer reaches its arrays and its snapshot through one trait. | |
 | [launches](launches.md) | Rank 0 draws a launch's id, and steps never fall within a launch. | |
-| [replaced-launches](replaced-launches.md) | A launch that a later one has replaced never opens again. | |
+| [replaced-launches](replaced-launches.md) | A launch that a later one has replaced never opens again. | Superseded by [claim-then-load](claim-then-load.md). |
+| [claim-then-load](claim-then-load.md) | A trainer claims its model before it loads, and every writer group carries the claim. | |
 | [closing](closing.md) | A store answers for every commit, unless its job has recovered from the failure. | |
 | [reopening-in-step](reopening-in-step.md) | Reopened ranks were put in step by counting publishes, and launches were told apart by their environment. | Superseded by [launches](launches.md). The code is gone. |
 | [replica-checksums](replica-checksums.md) | Every publish compares the replicas of a box. | |

@@ -19,12 +19,16 @@ Before the finish a client now remembers the launch that it continues. Otherwise
 
 One rule in the catalog for this and for [reopening](replaced-launch-reopens-after-finish.md) was rejected. A look before the finish can't ask the catalog for the owner, so an owner that is worked out afterwards could be a dead trainer of which the live one never heard.
 
-**Still open:** a woken trainer's later saves are [still not fenced](woken-trainer-from-before-finish-takes-the-model-back.md) then. Nor is a first save that is paused between its search and its opening, or whose successor's checkpoints are all gone.
+**Left open at first:** a woken trainer's later saves are [still not fenced](woken-trainer-from-before-finish-takes-the-model-back.md) then. Nor is a first save that is paused between its search and its opening, or whose successor's checkpoints are all gone.
+
+## Closed
+
+[Claims](../claim-then-load.md) replaced the fix above. The catalog checks every save's claim as it opens the group, and no trainer runs on through an upgrade. The search of the versions is gone, with its false refusal.
 
 ## Test
 
-The last five tests in `python/tests/torch_sync/test_first_saves.py`, which stand in for the catalog's answer. Three are expected to fail: the two gaps, and the refusal below. The tester's script ran on a cluster that was upgraded from 0.5.
+`python/tests/torch_sync/test_replaced.py`.
 
-## Cost
+## Cost of the first fix
 
 Such a look asks about versions until it finds a checkpoint. After it, a restore of another trainer's checkpoint, or the commit of another's first save, counts as a successor, and the trainer must load again.

@@ -23,7 +23,7 @@ A first save takes the model only from a trainer that it knows of. Its opening l
 Two earlier fixes had the client search the versions for another trainer's checkpoint. That missed a successor whose checkpoints had been removed, and a pause between the search and the opening.
 The leader checks as it proposes the group, so the log has nothing new. It counts [groups that it has only proposed](overlapping-child-saves-lock-their-trainer-out.md) too.
 
-**Still open:** a trainer that is paused before it picks a checkpoint, or that never looks for one and is paused before its first save. A standby that waits for another trainer's checkpoint,
+**Left open at first:** a trainer that is paused before it picks a checkpoint, or that never looks for one and is paused before its first save. A standby that waits for another trainer's checkpoint,
 or a driver that starts a new run on an old connection, sends the same requests in the same order, and must take the model over. Ordering trainers by when they connected would refuse both, after they have trained up
 to their first save, and `connect` would need a leader. That was not built. Only the job's scheduler knows which trainer it has replaced.
 
@@ -37,11 +37,15 @@ to their first save, and `connect` would need a leader. That was not built. Only
 
 A store that never looks, and saves only through [plain pickles](save-in-a-child-process-counts-as-another-trainer.md), never hears of a first save. So each of its copies may take the model over.
 
+## Closed
+
+[Claims](../claim-then-load.md) replaced the fix above. The trainer now says when it begins. One that wakes before its claim goes on from the newest state, and one that wakes after it is refused. The standby claims before it loads, so the dying trainer's late save is refused.
+
 ## Test
 
-`test_nor_does_its_first_save` and those after it, in `python/tests/torch_sync/test_replaced.py`. Two are expected to fail.
+`python/tests/torch_sync/test_replaced.py`.
 
-## Cost
+## Cost of the first fix
 
 Until its first save, each rank asks the catalog one more question in each look and each save. If another trainer's or publisher's first opening comes after a trainer's load, that one is refused and must load again.
 A load leaves no record, so nothing says which of them started later. The catalog knows no launch until an upgrade from 0.5 is finished, nor just after a forced majority, and then refuses nobody. Around an upgrade, [the client searches the versions](first-save-is-unfenced-around-an-upgrade.md).

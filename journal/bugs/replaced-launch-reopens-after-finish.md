@@ -17,12 +17,16 @@ It took a successor that opens a writer for each version, or more than 256 group
 
 The leader adds up the commits of each later launch's groups.
 
-**Still open:** the forgotten launch. After a forced majority, a live trainer whose groups were lost looks the same, and refusing both would lock that one out. It ends with the model's next new launch.
+**Left open at first:** the forgotten launch. After a forced majority, a live trainer whose groups were lost looks the same, and refusing both would lock that one out. It ends with the model's next new launch.
+
+## Closed
+
+[Claims](../claim-then-load.md) replaced the fix above. Where no owner is known, every carried claim is refused, so forgotten groups no longer matter. A live trainer must start again after a force.
 
 ## Test
 
-`crates/proto/tests/proto/catalog/launches.rs` has the fix's test, and an expected failure for the rest.
+`crates/leader/tests/leader/catalog/owners.rs`.
 
-## Cost
+## Cost of the first fix
 
 None.

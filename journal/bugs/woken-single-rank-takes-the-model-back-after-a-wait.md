@@ -19,14 +19,18 @@ That the writer was still open, and had been fenced, counted for nothing.
 The burden is the other way round. An opening continues its store's last launch unless the last writer was closed or dropped in good order:
 with no failure, and not by an exception that left its `with`.
 
-**Open:** a woken trainer that closes or drops its writer with no error makes the same calls as a program that takes its turn.
+**Left open at first:** a woken trainer that closes or drops its writer with no error makes the same calls as a program that takes its turn.
 We tried to tell them apart by whether the writer had heard that its group had ended. That [refused programs that take turns](programs-that-close-after-each-turn-are-refused.md),
 and caught the woken trainer in only half of ten runs, so it was undone. A trainer that gives a launch has no such gap.
 
+## Closed
+
+[Claims](../claim-then-load.md) replaced the fix above. A store's later writers always carry its claim, however the last one ended. Programs that take turns give `launch=`.
+
 ## Test
 
-`test_a_single_rank_that_has_not_let_go_does_not_take_the_model_back` in `python/tests/test_succession.py`. The test after it is the expected failure of the case that is left.
+`python/tests/test_succession.py`.
 
-## Cost
+## Cost of the first fix
 
 A program that keeps its writer open while another takes the model needs `launch=store.launch()` to take it back.

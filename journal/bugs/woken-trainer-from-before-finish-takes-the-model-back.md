@@ -18,12 +18,16 @@ Where it knows none, the leader goes by the groups that the catalog remembers. I
 
 The obvious fix was to note each model's open launch in the entry that raises the level. But level 1 doesn't record which launch a group continues, nor whether it is an import's. That would have locked live trainers out for good.
 
-**Still open:** the successor has committed only once, which looks like an import, or the woken trainer draws a new launch for each opening. Both end with the model's next new launch.
+**Left open at first:** the successor has committed only once, which looks like an import, or the woken trainer draws a new launch for each opening. Both end with the model's next new launch.
+
+## Closed
+
+[Claims](../claim-then-load.md) replaced the fix above. Where no owner is known, every carried claim is refused, and a force ends all claims. The search of the remembered groups is gone.
 
 ## Test
 
-`crates/proto/tests/proto/catalog/launches.rs` has the fix's test, and an expected failure for the rest.
+`crates/leader/tests/leader/catalog/owners.rs`.
 
-## Cost
+## Cost of the first fix
 
 None.

@@ -3,7 +3,7 @@
 import os
 import weakref
 from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NewType
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from . import _native
 from ._arguments import (
@@ -20,6 +20,7 @@ from ._arguments import (
     selector,
     text,
 )
+from ._claims import Claims, Token
 from ._closing import ClosingAfterCommits
 from ._errors import InvalidArgument, NotFound
 from ._fleet import ReaderStatus
@@ -34,10 +35,8 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 
-#: The first of a trainer's launches, which its later ones continue.
-FirstLaunch = NewType("FirstLaunch", str)
-#: What a new launch is to the store's last one. With a list, it takes over only from those trainers.
-Succession = Literal["takes over", "continues unless closed", "continues"] | FirstLaunch | list[str]
+#: Which claim a new launch carries. A store that has called `claim` never takes over.
+Succession = Literal["takes over", "continues"] | Token
 
 
 class _SettingsPair(NamedTuple):
@@ -106,8 +105,7 @@ class Store(ClosingAfterCommits):
         self._unfinished = Unfinished()
         #: Whether all its launches are one trainer's, and so never take a model back from another.
         self._is_one_trainer = False
-        #: By model, that of its last writer.
-        self._first_launches: dict[str, FirstLaunch] = {}
+        self._claims = Claims()
 
     def __repr__(self) -> str:
         return f"<reshard.Store {self._native.url}>"
@@ -120,6 +118,15 @@ class Store(ClosingAfterCommits):
         environment, where a restarted rank would find it.
         """
         return _native.draw_launch()
+
+    def claim(self, model: str, *, timeout: float | None = None) -> None:
+        """Take a model for this trainer, before it looks for its checkpoint or loads anything of the model.
+
+        Once this returns, no earlier trainer commits. This store's writers and saves carry the claim, and are
+        refused once another trainer has taken the model. Call it in rank 0, or in every rank that saves. Call
+        it again only to start over with a load, or after it has raised.
+        """
+        self._claims.note_claim(model, self._native.claim(_model(model), seconds(timeout, TRANSFER_TIMEOUT)))
 
     def writer(
         self,
@@ -164,8 +171,13 @@ class Store(ClosingAfterCommits):
             (text("an alias", alias), text("a tensor's name", to)) for alias, to in (aliases or {}).items()
         ]
         arrays = examine(shards, writable=False)
-        native = self._native.writer(_model(model), arrays, place, pairs, seconds(timeout, TRANSFER_TIMEOUT))
-        self._first_launches[model] = FirstLaunch(native.first_launch())
+        own = self._claims.own(_model(model))
+        native = self._native.writer(model, arrays, place, pairs, seconds(timeout, TRANSFER_TIMEOUT))
+        token, has_taken_over = native.claim()
+        if has_taken_over:
+            self._claims.note_claim(model, token)
+        else:
+            self._claims.note_group(model, own, token)
         self._unfinished.forget_finished()
         writer = Writer(self, native, arrays)
         self._writers[writer] = None
@@ -355,10 +367,6 @@ class Store(ClosingAfterCommits):
     def versions(self, model: str, *, timeout: float | None = None) -> list[int]:
         """Return the versions that are committed and not deleted, in order."""
         return self._native.versions(_model(model), seconds(timeout, ASK_TIMEOUT))
-
-    def _newest_launch(self, model: str, timeout: float | None) -> str | None:
-        """The first launch of the model's trainer, or "" for none. An unfinished upgrade gives None."""
-        return self._native.newest_launch(_model(model), seconds(timeout, ASK_TIMEOUT))
 
     def models(self, *, timeout: float | None = None) -> list[str]:
         """Return the names of all models."""

@@ -115,11 +115,6 @@ class Writer(ClosingAfterCommits):
         if self._last is not None:
             self._last.finish(deadline.left())
 
-    def __exit__(self, *exception: object) -> None:
-        if exception[1] is not None:
-            self._native.note_failure()
-        super().__exit__(*exception)
-
     def _fail_publish(self, error: BaseException, step: int | None) -> None:
         if step is not None:
             # The step itself may be what was wrong.

@@ -52,7 +52,7 @@ class Publisher(ClosingAfterCommits):
         with Calls().call(timeout) as call:
             launches = call.agree(prepare, final=True)
         seat = (rank, len(launches), launches[0], run)
-        self._writer = store._writer(model, shards, seat, None, timeout, "continues unless closed")
+        self._writer = store._writer(model, shards, seat, None, timeout, "continues")
 
     def publish(self, tree: Any, **options: Any) -> Commit:
         """Copy this process's shards, and return. It takes the options of `Writer.publish`."""
@@ -61,9 +61,6 @@ class Publisher(ClosingAfterCommits):
     def close(self, timeout: float | None = None) -> None:
         """Wait until the last version is saved, and end the group."""
         self._writer.close(timeout)
-
-    def __exit__(self, *exception: object) -> None:
-        self._writer.__exit__(*exception)
 
     def _shards(self, tree: Any, *, has_values: bool) -> Iterator[Shard]:
         """A writer keeps the shards that it was opened with, so those have no memory."""

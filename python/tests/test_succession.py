@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from known import known_bug
 
 import reshard
 from reshard import Shard
@@ -51,11 +50,6 @@ def test_a_replaced_trainer_takes_the_model_back_only_with_a_new_launch(
         assert commit(open_all(woken, model, woken.launch(), ranks), 3) == 3
 
 
-def test_single_ranks_that_meet_no_failure_may_take_turns(cluster, store, model):
-    with reshard.connect(cluster.url) as other:
-        assert [commit(open_all(it, model, None, 1), 0) for it in (store, other) * 2] == [1, 2, 3, 4]
-
-
 def keep_open(woken, model, replace):
     old = open_all(woken, model, None, 1)
     commit(old, 1)
@@ -69,8 +63,14 @@ def leave_by_an_error(woken, model, replace):
     return old, replace()
 
 
-@pytest.mark.parametrize("go_on", [keep_open, leave_by_an_error])
-def test_a_single_rank_that_has_not_let_go_does_not_take_the_model_back(cluster, store, model, go_on):
+def close_in_good_order(woken, model, replace):
+    old, live = keep_open(woken, model, replace)
+    old[0].close()
+    return old, live
+
+
+@pytest.mark.parametrize("go_on", [keep_open, leave_by_an_error, close_in_good_order])
+def test_a_woken_single_rank_does_not_take_the_model_back(cluster, store, model, go_on):
     with reshard.connect(cluster.url) as woken:
         _old, live = go_on(woken, model, lambda: open_all(store, model, None, 1))
         with pytest.raises(reshard.Conflict) as refusal:
@@ -79,18 +79,29 @@ def test_a_single_rank_that_has_not_let_go_does_not_take_the_model_back(cluster,
         assert commit(live, 1000) == 2
 
 
-@known_bug("woken-single-rank-takes-the-model-back-after-a-wait", certain=True)
-def test_a_woken_single_rank_that_closes_does_not_take_the_model_back(cluster, store, model):
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_trainer_that_has_claimed_takes_the_model_back_only_by_claiming(cluster, store, model, ranks):
     with reshard.connect(cluster.url) as woken:
-        (old,) = open_all(woken, model, None, 1)
-        commit([old], 1)
-        assert commit(open_all(store, model, None, 1), 1000) == 2
-        old.close()
-        with pytest.raises(reshard.Conflict):
-            open_all(woken, model, None, 1)
+        woken.claim(model)
+        live = open_all(store, model, store.launch())
+        with pytest.raises(reshard.Conflict, match=r"store\.claim"):
+            open_all(woken, model, woken.launch(), ranks)
+        assert commit(live, 1000) == 1
+        woken.claim(model)
+        with pytest.raises(reshard.Conflict, match="a later launch"):
+            commit(live[:1], 1001)
+        assert commit(open_all(woken, model, launch := woken.launch(), ranks), 1001) == 2
+    with reshard.connect(cluster.url) as reconnected:
+        assert commit(open_all(reconnected, model, launch, ranks), 1002) == 3
 
 
-def test_single_ranks_that_close_their_writers_may_take_turns(cluster, model):
+def test_a_claim_needs_a_models_name(store):
+    for name in ("", 7):
+        with pytest.raises(reshard.InvalidArgument, match="model"):
+            store.claim(name)
+
+
+def test_single_ranks_take_turns_by_drawing_launches(cluster, model):
     def take_turns(first):
         with reshard.connect(cluster.url) as store:
             shards = [Shard("w", np.zeros(1 << 20))]
@@ -99,7 +110,7 @@ def test_single_ranks_that_close_their_writers_may_take_turns(cluster, model):
                 # That ends at the commit, while the other still waits for the saving.
                 if version > 1:
                     reader.fetch(after=version - 2, timeout=PATIENCE)
-                with store.writer(model, shards) as writer:
+                with store.writer(model, shards, launch=store.launch()) as writer:
                     assert writer.publish().wait(PATIENCE) == version
 
     with ThreadPoolExecutor(2) as pool:

@@ -56,6 +56,7 @@ class Load:
                 if url != (current := self.site.url("writer")):
                     store, writer, url = self._connect("writer"), None, current
                     reader_url, is_first = self.site.url("reader"), True
+                store = store or self._connect("writer")
                 writer = writer or store.writer(MODEL, [reshard.Shard("w", weights)], timeout=WAIT_SECONDS)
                 version = writer.publish(timeout=WAIT_SECONDS).wait(WAIT_SECONDS)
                 if version <= self.acknowledged and not (is_first and self.may_fall):
@@ -68,6 +69,9 @@ class Load:
             except (reshard.Error, FileNotFoundError) as error:
                 self.errors.append(f"publish: {error}")
                 writer = None
+                # A force ends the trainer's claim, and the guide has it start again.
+                if self.may_lose and getattr(error, "code", None) == "launch_replaced":
+                    store = None
 
     def _read(self):
         url, out = None, np.zeros(WORDS, np.int64)

@@ -45,7 +45,7 @@ codes! {
     InvalidShards = "invalid_shards",
     /// The system reported an I/O error, as it does for a failing disk.
     IoError = "io_error",
-    /// A later launch has taken the model, so this one may open no writer again.
+    /// The trainer doesn't have the model's claim, so it may open no writer.
     LaunchReplaced = "launch_replaced",
     /// A message or a record is damaged.
     MalformedMessage = "malformed_message",

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use reshard_wire::change::RequestId;
 use reshard_wire::{
     Durability, ExtentId, HoldId, Peer, Placed, PublishId, PublishOptions, Selector, Settings, Tenure,
-    launch::{Footing, LaunchId, Members},
+    launch::{ClaimId, Footing, LaunchId, Members},
 };
 
 /// A change to the catalog.
@@ -111,9 +111,7 @@ impl Command {
             return FeatureLevel::PRETENDED;
         }
         match self {
-            Self::OpenGroup { group, .. } | Self::OpenStandby { group, .. }
-                if group.first_launch.is_some() =>
-            {
+            Self::OpenGroup { group, .. } | Self::OpenStandby { group, .. } if group.claim.is_some() => {
                 FeatureLevel::SECOND
             }
             Self::Change { change: Change::FinishJob | Change::ClaimPin { .. }, .. } => FeatureLevel::SECOND,
@@ -124,6 +122,7 @@ impl Command {
             | Self::RecordedPins { .. }
             | Self::MarkedRemoved(_)
             | Self::FoundRemoved(_) => FeatureLevel::SECOND,
+            Self::Change { change: Change::Claim { .. }, .. } => FeatureLevel::THIRD,
             Self::Commit(commit) if commit.options.restored.is_some() => FeatureLevel::SECOND,
             _ => FeatureLevel::FIRST,
         }
@@ -164,9 +163,9 @@ pub struct NewGroup {
     pub footing: Footing,
     /// Its launch. Groups from before release 0.5 have none.
     pub members: Option<Members>,
-    /// The first of the launches that its own continues, or else its own. A group that stands by has none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub first_launch: Option<LaunchId>,
+    /// The claim that it carries, or else its launch. A group that stands by has none.
+    #[serde(default, rename = "first_launch", skip_serializing_if = "Option::is_none")]
+    pub claim: Option<ClaimId>,
 }
 
 impl NewGroup {

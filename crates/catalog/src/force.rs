@@ -31,13 +31,12 @@ impl Catalog {
         self.divert_claims(&supposed);
         let reason = Error::conflict(
             "a forced majority of the voters has ended this writer group, and its last publish may be lost or parked; \
-             open a new writer",
+             start the trainer again, to open a new writer in a new launch",
         );
         for group in Vec::from_iter(self.groups.keys().copied()) {
             self.end_group(group, reason.clone());
         }
-        // Later launches may have been lost with the voters.
-        self.newest_launches.clear();
+        self.end_claims(&supposed);
         self.skip_lost_names(era);
         // The result is a snapshot that every later voter starts from, so this needs no entry.
         self.feature_level = self.feature_level.max(Some(FeatureLevels::own().lowest));

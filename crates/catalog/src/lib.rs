@@ -15,10 +15,10 @@ mod descent;
 mod finishing;
 mod force;
 mod holds;
-mod launches;
 mod model;
 mod numbering;
 mod orphans;
+mod owners;
 mod parked;
 mod past;
 mod pins;
@@ -49,7 +49,7 @@ pub use size::past_its_share;
 use reshard_wire::{
     ExtentId, FeatureLevel, HoldId, Manifest, ManifestEntry, ManifestStore, Place, Placed, PublishId,
     VersionState,
-    launch::{LaunchId, Members},
+    launch::{ClaimId, LaunchId, Members},
     limits::{check_name, check_pin},
     message::Resolved,
 };
@@ -125,9 +125,9 @@ pub struct Catalog {
     /// The most bytes that each of these sets of models may keep.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     quotas: BTreeMap<Scope, u64>,
-    /// By model, the [`NewGroup::first_launch`] of the trainer that began last.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    newest_launches: BTreeMap<String, LaunchId>,
+    /// By model, the claim of the trainer that has it.
+    #[serde(default, rename = "newest_launches", skip_serializing_if = "BTreeMap::is_empty")]
+    owners: BTreeMap<String, ClaimId>,
     /// Whether there has been a [`Change::FinishJob`].
     #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
     is_job_finished: bool,
@@ -396,7 +396,7 @@ impl Catalog {
         }
         self.check_unfinished(&sealed.model)?;
         self.check_quotas_at_opening(&sealed.model, sealed.bytes)?;
-        self.admit_launch(&sealed)?;
+        self.admit_claim(&sealed)?;
         self.last_group += 1;
         let id = self.last_group;
         let model = self.models.entry(sealed.model.clone()).or_insert_with(|| Model::new(&sealed.model));
@@ -570,6 +570,7 @@ impl Catalog {
             Change::Drain { node, draining } => {
                 self.stores.get_mut(&node).ok_or_else(|| no_store(node))?.draining = draining;
             }
+            Change::Claim { model, from, to } => self.claim(model, from, to)?,
             Change::Fence { model } => {
                 self.model(&model)?;
                 for group in self.open_groups(&model) {

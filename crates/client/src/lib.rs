@@ -26,6 +26,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod archive;
+mod claim;
 mod errands;
 mod fleet;
 mod hold;
@@ -45,6 +46,7 @@ mod upgrade;
 mod writer;
 
 pub use archive::ArchiveOptions;
+pub use claim::Succession;
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
 pub use memory::{Device, DeviceMemory, PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
@@ -59,11 +61,14 @@ pub use reshard_wire::{
     Quota, ReaderState, ReaderStatus, Selector, Settings, SyncReport, Tenure, UpgradeStatus, Usage,
     VersionInfo, VersionState, VoterStatus,
 };
-pub use reshard_wire::{launch::LaunchId, limits::check_pin};
+pub use reshard_wire::{
+    launch::{ClaimId, LaunchId},
+    limits::check_pin,
+};
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{
     Commit, Compared, Comparer, DeviceSnapshot, DeviceSource, ExtentSource, HostMemory, Inlet, LaunchState,
-    Pages, RankLayout, StepLog, Succession, WholeBytes, Writer, WriterMemory, WriterOptions,
+    Pages, RankLayout, StepLog, WholeBytes, Writer, WriterMemory, WriterOptions,
 };
 
 /// A timeout that never comes.

@@ -27,7 +27,7 @@ use reshard_wire::{
 
 use crate::{
     Held, HostMemory, ListingOptions, RankLayout, Reader, Tensor, Writer, WriterMemory, WriterOptions,
-    local::LocalNode, moving_on::MovingOn, writer::LastWriters,
+    claim::Claims, local::LocalNode, moving_on::MovingOn, writer::LastWriters,
 };
 
 const GREET_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -66,6 +66,7 @@ pub struct Store {
     session: Arc<Session>,
     node: Option<Arc<LocalNode>>,
     last_writers: Arc<LastWriters>,
+    claims: Arc<Claims>,
 }
 
 impl Store {
@@ -93,7 +94,7 @@ impl Store {
         timeout: Duration,
     ) -> Result<Self> {
         let node = socket.map(|socket| Arc::new(LocalNode::new(session.clone(), Address::Unix(socket))));
-        let store = Self { session, node, last_writers: Arc::default() };
+        let store = Self { session, node, last_writers: Arc::default(), claims: Arc::default() };
         store
             .session
             .within(timeout, || format!("connecting to {}", store.url()), store.greet(timeout))
@@ -280,12 +281,6 @@ impl Store {
         expect!(response, CatalogResponse::Numbers(numbers) => numbers)
     }
 
-    /// The [first launch](Writer::first_launch) of the trainer that has the model, if the catalog knows of one.
-    pub async fn newest_launch(&self, model: &str, timeout: Duration) -> Result<Option<LaunchId>> {
-        let response = self.ask(CatalogRequest::NewestLaunch { model: model.to_owned() }, timeout).await?;
-        expect!(response, CatalogResponse::Launch(launch) => launch)
-    }
-
     /// Describes a version.
     pub async fn info(&self, model: &str, selector: Selector, timeout: Duration) -> Result<Info> {
         let request = CatalogRequest::Info { model: model.to_owned(), selector };
@@ -439,11 +434,15 @@ impl Store {
     pub(crate) fn reconnect(&self) -> Self {
         let session = self.session.reconnect();
         let node = self.node().map(|node| Arc::new(LocalNode::new(session.clone(), node.address.clone())));
-        Self { session, node, last_writers: self.last_writers.clone() }
+        Self { session, node, ..self.clone() }
     }
 
     pub(crate) fn last_writers(&self) -> &LastWriters {
         &self.last_writers
+    }
+
+    pub(crate) fn claims(&self) -> &Claims {
+        &self.claims
     }
 
     pub(crate) fn node(&self) -> Option<&LocalNode> {

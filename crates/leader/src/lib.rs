@@ -467,7 +467,7 @@ impl State {
             | Latest { .. }
             | Versions { .. }
             | History { .. }
-            | NewestLaunch { .. }
+            | Owner { .. }
             | NextNumber { .. }
             | ChangesMade
             | Info { .. }
@@ -553,7 +553,7 @@ impl State {
             }
             ChangesMade => CatalogResponse::Numbers(vec![catalog.changes_made()]),
             NextNumber { model } => CatalogResponse::Numbers(vec![catalog.next_number(model)]),
-            NewestLaunch { model } => CatalogResponse::Launch(catalog.newest_launch(model)),
+            Owner { model } => CatalogResponse::Owner(catalog.owner(model)),
             History { model, pin } => CatalogResponse::History(
                 catalog.models.get(model).map(|model| model.history(pin.as_deref())).unwrap_or_default(),
             ),

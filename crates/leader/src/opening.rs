@@ -12,8 +12,8 @@ use reshard_plan::{Declaration, Layout, MAX_EXTENT_BYTES};
 use super::{Action, Call, Pending, Step, durability, nodes::Nodes, predecessor};
 use reshard_catalog::{Catalog, Command, NewGroup, Outcome};
 use reshard_wire::{
-    FeatureLevel, GroupPhase, GroupStatus, Time,
-    launch::{Footing, LaunchId, Members, newcomer, replaced},
+    GroupPhase, GroupStatus, Time,
+    launch::{ClaimId, Footing, LaunchId, Members, newcomer},
     limits::{check_name, check_rank},
     message::{CatalogResponse, Opened, Opening},
     placement::Stores,
@@ -54,7 +54,7 @@ impl SealJob {
             extents,
             footing: if is_reopened { Footing::Reopened } else { Footing::Together },
             members: Some(Members { launch: self.0[0].launch, processes }),
-            first_launch: None,
+            claim: None,
         };
         Ok((group, layout.encode().into()))
     }
@@ -76,8 +76,6 @@ pub(super) struct Forming {
     /// The ranks that have arrived, even if they gave up since.
     seen: BTreeSet<u32>,
     last_attended: Time,
-    /// Once it is proposed, the launch to which it will give the model, if that is a trainer's first.
-    new_owner: Option<Key>,
 }
 
 impl Forming {
@@ -132,35 +130,19 @@ impl Forming {
         }
     }
 
-    /// Refuses ranks that don't know of the trainer that has the model, or of one whose entry is on its way.
-    fn check_may_replace(&self, step: &Step) -> Result<()> {
-        let proposed = Vec::from_iter(step.outbox.pending.values().filter_map(|pending| match pending {
-            Pending::Group(forming) => forming.new_owner.as_ref(),
-            _ => None,
-        }));
-        self.arrivals.values().try_for_each(|Arrival { opening, .. }| {
-            let Opening { model, may_replace: Some(known), .. } = opening else { return Ok(()) };
-            let coming = proposed.iter().filter(|(its, _)| its == model).map(|(_, launch)| *launch);
-            match coming.chain(step.catalog.newest_launch(model)).all(|owner| known.contains(&owner)) {
-                true => Ok(()),
-                false => Err(replaced(model)),
-            }
-        })
+    /// The claim that any rank carries: the owner's, if one has that.
+    fn carried_claim(&self, owner: Option<ClaimId>) -> Option<ClaimId> {
+        let claims = self.arrivals.values().filter_map(|arrival| arrival.opening.claim);
+        claims.max_by_key(|claim| Some(*claim) == owner)
     }
 
-    pub fn sealed(mut self, step: &mut Step, sealed: Result<(NewGroup, Bytes)>) {
-        match self.check_may_replace(step).and(sealed) {
+    pub fn sealed(self, step: &mut Step, sealed: Result<(NewGroup, Bytes)>) {
+        match sealed {
             Ok((group, layout)) if self.arrivals.values().all(|arrival| arrival.opening.is_standby) => {
                 step.propose(Pending::Group(self), Command::OpenStandby { group, layout })
             }
             Ok((mut group, layout)) => {
-                if step.catalog.feature_level() >= FeatureLevel::SECOND {
-                    let continued = self.arrivals.values().find_map(|arrival| arrival.opening.continues);
-                    group.first_launch = continued.or(group.launch());
-                    if continued.is_none() && group.footing == Footing::Together {
-                        self.new_owner = group.launch().map(|launch| (group.model.clone(), launch));
-                    }
-                }
+                group.claim = self.carried_claim(step.catalog.owner(&group.model)).or(group.launch());
                 step.propose(Pending::Group(self), Command::OpenGroup { group, layout })
             }
             Err(error) => self.reply(step, |_, _| Err(error.clone())),
@@ -222,10 +204,9 @@ impl Openings {
             members.check(opening.rank, opening.world_size, opening.process)?;
             self.ended.get(&id).map_or(Ok(()), |reason| Err(reason.clone()))?;
         }
-        if opening.has_opened && !opening.is_standby {
-            catalog.check_may_reopen(&opening.model, opening.launch)?;
-        }
-        Ok(())
+        // All ranks of a launch have its first group's claim, so this one needn't wait for the others.
+        let claim = opening.claim.filter(|_| opening.has_opened);
+        claim.map_or(Ok(()), |claim| catalog.check_claim(&opening.model, claim))
     }
 
     /// Sends away the ranks of this group's launch, now and whenever they open again.
@@ -347,6 +328,6 @@ fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResp
         footing: sealed.footing,
         predecessor: predecessor::of(step.catalog, sealed, rank),
         in_other_layout: predecessor::in_other_layout(step.catalog, sealed),
-        first_launch: sealed.first_launch,
+        claim: sealed.claim,
     }))
 }

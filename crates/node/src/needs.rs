@@ -45,7 +45,6 @@ impl Needs {
             Watch { model, .. } | WatchPin { model, .. } | Upcoming { model } | Info { model, .. } => {
                 needs(Reader, [named(model)])
             }
-            NewestLaunch { model } => needs(Reader, [named(model)]),
             Latest { model } | Versions { model } | History { model, .. } | NextNumber { model } => {
                 needs(Reader, [named(model)])
             }
@@ -64,7 +63,7 @@ impl Needs {
             }
             Align { publish, .. } => needs(Writer, [Subject::Group(publish.group)]),
             Receipt(receipt) => needs(Writer, [Subject::Group(receipt.publish.group)]),
-            Awaited { model, .. } | Revert { model, .. } | Verify { model, .. } => {
+            Awaited { model, .. } | Owner { model } | Revert { model, .. } | Verify { model, .. } => {
                 needs(Writer, [named(model)])
             }
             ReleaseSilent { model } | Promote { model, .. } => needs(Admin, [named(model)]),
@@ -92,6 +91,7 @@ impl Needs {
             | MovePin { model, .. }
             | ClaimPin { model, .. }
             | Unpin { model, .. }
+            | Claim { model, .. }
             | Fence { model } => needs(Role::Writer, [named(model)]),
             Archive { model, .. } => needs(Role::Writer, [named(model)]),
             // The stores write with their own credentials, so no team may choose where.

@@ -4,7 +4,7 @@ use std::{ops::Deref, path::PathBuf};
 
 use pyo3::prelude::*;
 use reshard_client::{
-    self as client, Among, ConnectOptions, FOREVER, ListingOptions, Selector, WriterOptions,
+    self as client, Among, ConnectOptions, FOREVER, ListingOptions, Selector, Succession, WriterOptions,
 };
 
 use crate::{
@@ -22,28 +22,12 @@ use crate::{
 /// A reader's name, host, version and state.
 type ReaderStatus = (String, String, Option<u64>, &'static str);
 
-/// A [`client::Succession`] as Python gives it.
-#[derive(FromPyObject)]
-enum Succession {
-    Named(String),
-    TakesOverFrom(Vec<String>),
-}
-
-impl Succession {
-    fn parse(self) -> Result<client::Succession, client::Error> {
-        match self {
-            Self::Named(name) => match name.as_str() {
-                "takes over" => Ok(client::Succession::TakesOver),
-                "continues" => Ok(client::Succession::Continues),
-                "continues unless closed" => Ok(client::Succession::ContinuesUnlessClosed),
-                first_launch => first_launch.parse().map(client::Succession::ContinuesFrom),
-            },
-            Self::TakesOverFrom(launches) => launches
-                .iter()
-                .map(|it| it.parse())
-                .collect::<Result<_, _>>()
-                .map(client::Succession::TakesOverFrom),
-        }
+/// Python gives a [`Succession`] as its name, or as the claim to carry.
+fn succession_of(text: &str) -> Result<Succession, client::Error> {
+    match text {
+        "takes over" => Ok(Succession::TakesOver),
+        "continues" => Ok(Succession::Continues),
+        claim => claim.parse().map(Succession::Carries),
     }
 }
 
@@ -129,12 +113,12 @@ impl Store {
         py: Python<'_>,
         model: &str,
         arrays: &Arrays,
-        place: (u32, u32, Option<String>, Option<String>, Option<Succession>),
+        place: (u32, u32, Option<String>, Option<String>, Option<String>),
         aliases: Vec<(String, String)>,
         timeout: f64,
     ) -> PyResult<Writer> {
         let ((rank, world_size, launch, run, succession), shards) = (place, arrays.shards.clone());
-        let succession = succession.map(Succession::parse).transpose().map_err(raise)?;
+        let succession = succession.as_deref().map(succession_of).transpose().map_err(raise)?;
         let writer = self.handle.call_moving(py, arrays.bytes, async |store| {
             let run = run.or_else(|| launch.clone()).unwrap_or_else(|| WriterOptions::default().run);
             let launch = launch.as_deref().map(str::parse).transpose()?;
@@ -142,8 +126,8 @@ impl Store {
             store.writer_in(|rank| arrays.snapshot(rank), model, shards, options, seconds(timeout)).await
         })?;
         let steps = Handle::new("writer", self.handle.process, writer.step_log());
-        let first_launch = writer.first_launch();
-        Ok(Writer(self.handle.child("writer", Some(writer).into()), steps, first_launch))
+        let claim = writer.claim();
+        Ok(Writer(self.handle.child("writer", Some(writer).into()), steps, claim))
     }
 
     /// Whether this rank has met a failure in a launch, and whether it would continue in its old group.
@@ -258,11 +242,12 @@ impl Store {
         self.handle.call(py, async |store| store.versions(model, seconds(timeout)).await)
     }
 
-    fn newest_launch(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Option<String>> {
-        self.handle.call(py, async |store| {
-            let launch = store.newest_launch(model, seconds(timeout)).await?;
-            Ok(Some(launch.map(|it| it.to_string()).unwrap_or_default()))
-        })
+    fn claim(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<String> {
+        self.handle.call(py, async |store| Ok(store.claim(model, seconds(timeout)).await?.to_string()))
+    }
+
+    fn claim_if_new(&self, py: Python<'_>, model: &str, claim: &str, timeout: f64) -> PyResult<()> {
+        self.handle.call(py, async |store| store.claim_if_new(model, claim.parse()?, seconds(timeout)).await)
     }
 
     fn models(&self, py: Python<'_>, timeout: f64) -> PyResult<Vec<String>> {

@@ -34,7 +34,7 @@ pub fn draw_launch() -> String {
 pub struct Writer(
     pub Handle<Mutex<Option<client::Writer<Snapshot>>>>,
     pub Handle<client::StepLog>,
-    pub LaunchId,
+    pub (client::ClaimId, bool),
 );
 
 #[pymethods]
@@ -70,8 +70,9 @@ impl Writer {
         })
     }
 
-    fn first_launch(&self) -> String {
-        self.2.to_string()
+    fn claim(&self) -> (String, bool) {
+        let (claim, has_taken_over) = self.2;
+        (claim.to_string(), has_taken_over)
     }
 
     fn vouch(&self) {
@@ -89,10 +90,6 @@ impl Writer {
 
     fn note_lost_commit(&self) {
         self.tell(|writer| writer.note_lost_commit());
-    }
-
-    fn note_failure(&self) {
-        self.tell(client::Writer::note_failure);
     }
 
     fn abandon(&self, reason: String, code: &str) {

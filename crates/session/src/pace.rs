@@ -72,7 +72,7 @@ impl Manner {
                 Latest { .. }
                     | Versions { .. }
                     | History { .. }
-                    | NewestLaunch { .. }
+                    | Owner { .. }
                     | Info { .. }
                     | Archiving { .. }
                     | Models

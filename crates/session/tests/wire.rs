@@ -13,7 +13,7 @@ use reshard_wire::message::{
 fn golden_messages_are_still_read() {
     let demand = demand();
     Golden::default()
-        .without(&["wants_level"])
+        .without(&["wants_level", "continues", "may_replace", "first_launch", "NewestLaunch", "Launch"])
         .with("view", &demand)
         .with("demand", &demand)
         .message::<CatalogRequest>("CatalogRequest")

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use reshard_base::{Error, ErrorCode, NodeId, Scope};
 use serde::{Deserialize, Serialize};
 
-use crate::{Durability, PublishId};
+use crate::{Durability, PublishId, launch::ClaimId};
 
 /// What users and operators change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub enum Change {
     FinishJob,
     /// Like `MovePin`, but both versions are kept, and the name stays, until the new one has been read back.
     ClaimPin { model: String, version: u64, name: String },
+    /// Gives a model to a trainer, and fences the last one. It does nothing unless the claim is still `from`.
+    Claim { model: String, from: Option<ClaimId>, to: ClaimId },
 }
 
 /// A change to a model's archive.

@@ -20,7 +20,13 @@ const EARLY_STEPS: usize = 17;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LaunchId(Hash);
 
+/// The token by which a trainer has a model. It is drawn as a launch is, and a launch that takes a model over is its own.
+pub type ClaimId = LaunchId;
+
 impl LaunchId {
+    /// A claim that no trainer has.
+    pub const NOBODY: Self = Self(Hash(*b"nobody's claim  "));
+
     /// Draws one from a source of random numbers.
     pub fn draw(mut random_u64: impl FnMut() -> u64) -> Self {
         Self(Hash((u128::from(random_u64()) << 64 | u128::from(random_u64())).to_be_bytes()))
@@ -75,12 +81,12 @@ pub fn newcomer(rank: u32, world_size: u32, launch: LaunchId) -> Error {
     ))
 }
 
-/// The error for a launch that opens again after a later one has.
+/// The error for a trainer whose claim has ended.
 pub fn replaced(model: &str) -> Error {
     Error::conflict(format!(
-        "a later launch has taken model {model:?} over, so this trainer should stop. To take the model back on purpose, \
-         give every rank's writer a new `store.launch()`, make a `Publisher(..., relaunch=True)`, save checkpoints \
-         through a new `reshard.connect()`, or start the job again"
+        "a later launch has taken model {model:?} over, or a forced majority has ended all claims, so this trainer should \
+         stop. To take the model back on purpose, start the job again, or call `store.claim({model:?})`, load the newest \
+         state, and {RELAUNCH}"
     ))
     .with_code(ErrorCode::LaunchReplaced)
 }

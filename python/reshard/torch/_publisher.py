@@ -94,6 +94,7 @@ class Publisher(ClosingAfterCommits):
         files: Small files by name, such as a tokenizer's, for `reshard export` to write. Rank 0's count.
         relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
             rank. All ranks must then go on from one step. With no failure, each Publisher starts one.
+            It takes the model back from a later trainer, unless the store has called `claim`.
             It also accepts an adapter's base model whose change an earlier Publisher has refused.
         trust_base: Your word that an adapter's base stays as it is now, and is the checkpoint that its config
             names. No publish then reads the base, and the adapter may be merged meanwhile.
@@ -197,7 +198,7 @@ class Publisher(ClosingAfterCommits):
         assert binding is not None
         seat = (team.rank, team.size, launch, None)
         self._writer: Writer = store._writer(
-            name, binding.shards, seat, self._aliases, timeout, "takes over" if relaunch else None
+            name, binding.shards, seat, self._aliases, timeout, "takes over" if relaunch else "continues"
         )
         binding.let_go()
 

@@ -107,6 +107,7 @@ def test_subscribers_stay_apart_when_a_retry_hides_who_is_behind(ranks, model, i
 
 
 def go_on_to_a_save(store, model: str) -> None:
+    store.claim(f"{model}-other")
     replica = Replica(store, model)
     be_late(replica, is_odd_one())
     catch_up(replica, is_odd_one())

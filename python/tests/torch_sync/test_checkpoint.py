@@ -93,6 +93,7 @@ def load_during_a_commit(store, model: str) -> tuple[int, float]:
             early = super().read_metadata() if dist.get_rank() != 4 else None
             dist.barrier()
             if early is None:
+                store.claim(model)
                 dcp.save(
                     {"w": torch.full((3,), 2.0)}, storage_writer=CheckpointWriter(store, model), no_dist=True
                 )

@@ -92,6 +92,7 @@ def load_while_a_key_appears(store, model: str) -> None:
             early = super().read_metadata() if dist.get_rank() else None
             dist.barrier()
             if early is None:
+                store.claim(model)
                 state = {"w": torch.ones(2), "new": torch.ones(2)}
                 dcp.save(state, storage_writer=CheckpointWriter(store, model), no_dist=True)
             return early or super().read_metadata()

@@ -207,8 +207,10 @@ def wake_after_a_later_trainer(url: str, model: str) -> None:
     def in_a_process(state, **options):
         dcp.async_save(state, async_checkpointer_type=AsyncCheckpointerType.PROCESS, **options).result()
 
-    woken, live = (CheckpointWriter(reshard.connect(url), model) for _ in range(2))
+    stores = [reshard.connect(url) for _ in range(2)]
+    woken, live = (CheckpointWriter(it, model) for it in stores)
     in_a_process(at(1), storage_writer=woken)
+    stores[1].claim(model)
     for save in (dcp.save, in_a_process, dcp.save):
         save(at(1000), storage_writer=live)
     for save in (dcp.save, in_a_process):

@@ -225,6 +225,7 @@ def stop_after_the_ranks_have_met(store, model: str, operation: str) -> None:
     signals, saves, stops = dist.new_group(), operation == "save", dist.get_rank() == ODD_ONE
     call, base = (dcp.save, dcp.DefaultSavePlanner) if saves else (dcp.load, dcp.DefaultLoadPlanner)
     meet = pairing.meet_before_each_step
+    store.claim(model)
 
     def ends(timeout: float | None) -> dict:
         if saves:

@@ -1,309 +1,160 @@
-"""A trainer whose model a later launch has taken."""
+"""A trainer claims its model and then loads, and is refused once another has done so."""
 
 import multiprocessing
 import pickle
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
 
 import pytest
 import torch
+import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from known import known_bug
+from trainers import WAYS, Race, resume, save
 
 import reshard
 from reshard.torch import CheckpointReader, CheckpointWriter, Publisher
 
-pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is", "ignore:.*fork")
 
 
-def test_a_replaced_publisher_takes_its_model_back_only_by_relaunching(cluster, store, model):
-    tensors = {"w": torch.zeros(2)}
-    with reshard.connect(cluster.url) as woken:
-        old, live = Publisher(woken, model, tensors), Publisher(store, model, tensors)
-        with pytest.raises(reshard.Conflict):
-            old.publish().wait()
-        with pytest.raises(reshard.Conflict, match="relaunch=True"):
-            Publisher(woken, model, tensors)
-        assert live.publish().wait() == 1
-        assert Publisher(woken, model, tensors, relaunch=True).publish().wait() == 2
+@pytest.fixture
+def other(cluster):
+    with reshard.connect(cluster.url) as store:
+        yield store
 
 
-def save(store, model, step):
-    dcp.save(
-        {"w": torch.full((1,), step)}, checkpoint_id="last", storage_writer=CheckpointWriter(store, model)
-    )
+def saves(store, model, value, **options):
+    return save(CheckpointWriter(store, model), value, **options) is None
 
 
-def test_a_replaced_trainers_save_does_not_become_the_last_checkpoint(cluster, store, model):
-    with reshard.connect(cluster.url) as woken:
-        save(woken, model, 1)
-        save(store, model, 1000)
-        for _ in range(2):
-            with pytest.raises(dcp.CheckpointException, match="a later launch"):
-                save(woken, model, 2)
-    assert store.get(model, "w", "last")[0] == 1000
-    # A trainer's own publisher doesn't replace it.
-    Publisher(store, model, {"w": torch.zeros(1)}, relaunch=True).publish().wait()
-    save(store, model, 1001)
+def start(store, model):
+    store.claim(model)
+    return resume(CheckpointReader(store, model, "last"))
 
 
-@pytest.mark.parametrize("resumes", [False, True])
-def test_nor_does_its_first_save(cluster, store, model, resumes):
-    def resume(connection):
-        if (reader := CheckpointReader(connection, model, "last")).exists():
-            dcp.load({"w": torch.tensor([0])}, storage_reader=reader)
-
-    with reshard.connect(cluster.url) as dying, reshard.connect(cluster.url) as woken:
-        if resumes:
-            save(dying, model, 1)
-        resume(woken)
-        resume(store)
-        if resumes:
-            save(dying, model, 2)
-        save(store, model, 1000)
-        with pytest.raises(reshard.Conflict, match="a later launch"):
-            save(woken, model, 3)
-        assert store.get(model, "w", "last")[0] == 1000
-        save(store, model, 1001)
-        resume(woken)
-        save(woken, model, 1002)
+@pytest.mark.parametrize("way", WAYS)
+def test_no_order_of_three_trainers_saves_over_a_state_that_was_not_loaded(cluster, store, model, way):
+    races = [
+        Race(lambda: reshard.connect(cluster.url), f"{model}-{it}", way, f"{way}-{it}") for it in range(8)
+    ]
+    for race in races:
+        race.advance()
+        assert store.get(race.model, "w", "last")[0] == race.last
+    assert any(race.refusals for race in races)
 
 
-def load(store, model, version="last", planner=None):
-    dcp.load(
-        {"w": torch.tensor([0])}, storage_reader=CheckpointReader(store, model, version), planner=planner
-    )
+def test_a_reader_never_claims(store, other, model):
+    start(store, model)
+    assert saves(store, model, 1)
+    assert resume(CheckpointReader(other, model, "last")) == 1
+    assert saves(store, model, 2)
 
 
-@pytest.mark.parametrize(
-    "way", ["paused in its load", "loads its version again", "another version is newest"]
-)
-def test_nor_does_that_of_a_trainer_that_has_only_older_states(cluster, store, model, way):
-    with reshard.connect(cluster.url) as dead, reshard.connect(cluster.url) as woken:
-        save(dead, model, 1)
-        if way == "paused in its load":
-            planner = dcp.DefaultLoadPlanner()
-            planner.finish_plan = lambda plan: save(store, model, 1000) or plan
-            load(woken, model, planner=planner)
-        else:
-            load(woken, model)
-            save(store, model, 1000)
-        if way == "loads its version again":
-            load(woken, model, 1)
-        if way == "another version is newest":
-            with Publisher(store, model, {"w": torch.zeros(1)}) as publisher:
-                publisher.publish().wait()
-        with pytest.raises(reshard.Conflict, match="a later launch"):
-            save(woken, model, 2)
-    assert store.get(model, "w", "last")[0] == 1000
-    save(store, model, 1001)
+@pytest.mark.parametrize("way", WAYS)
+def test_without_a_claim_only_a_models_first_trainer_saves(store, other, model, way):
+    for value in (1, 2):
+        assert save(WAYS[way](CheckpointWriter(store, model)), value) is None
+    assert saves(store, model, 3)
+    assert resume(CheckpointReader(other, model, "last")) == 3
+    assert f"call `store.claim({model!r})` before" in str(save(WAYS[way](CheckpointWriter(other, model)), 4))
+    assert saves(store, model, 5)
+    assert start(other, model) == 5
+    assert not saves(store, model, 6)
+    assert saves(other, model, 7)
 
 
-def test_a_new_trainer_may_go_back_to_an_old_checkpoint_while_the_last_one_is_dying(cluster, store, model):
-    with reshard.connect(cluster.url) as dead, reshard.connect(cluster.url) as dying:
-        save(dead, model, 1)
-        save(dying, model, 2)
-        load(store, model, 1)
-        save(dying, model, 3)
-        save(store, model, 1000)
-    assert store.get(model, "w", "last")[0] == 1000
+@pytest.mark.parametrize("finds_one", [False, True])
+@pytest.mark.parametrize("by_a_publisher", [False, True])
+def test_a_claim_after_the_load_is_no_use(store, other, model, finds_one, by_a_publisher):
+    assert not finds_one or saves(other, model, 1)
+    resume(CheckpointReader(store, model, "last"))
+    assert saves(other, model, 500)
+    if by_a_publisher:
+        Publisher(store, model, {"w": torch.zeros(1)}).close()
+    else:
+        store.claim(model)
+    with pytest.raises(reshard.InvalidArgument, match="only after its last load"):
+        saves(store, model, 2)
+    assert resume(CheckpointReader(store, model, "last")) == 500
+    assert saves(store, model, 501)
 
 
-def test_a_first_save_is_refused_though_the_successors_checkpoints_are_gone(cluster, store, model):
-    with reshard.connect(cluster.url) as woken:
-        assert not CheckpointReader(woken, model, "last").exists()
-        save(store, model, 1000)
-        store.unpin(model, "last")
-        store.remove(model, 1)
-        with pytest.raises(reshard.Conflict, match="a later launch"):
-            save(woken, model, 1)
-
-
-@pytest.mark.parametrize("looks", [True, False])
-def test_nor_does_a_first_save_that_was_paused_while_it_planned(cluster, store, model, looks):
+def test_a_save_that_is_paused_while_it_plans_is_refused(store, other, model):
+    start(store, model)
     planner = dcp.DefaultSavePlanner()
-    planner.finish_plan = lambda plan: save(store, model, 1000) or plan
-    with (
-        reshard.connect(cluster.url) as woken,
-        pytest.raises(dcp.CheckpointException, match="a later launch"),
-    ):
-        assert not (looks and CheckpointReader(woken, model, "last").exists())
-        writer = CheckpointWriter(woken, model)
-        dcp.save({"w": torch.tensor([1])}, checkpoint_id="last", storage_writer=writer, planner=planner)
-    assert store.get(model, "w", "last")[0] == 1000
+    planner.finish_plan = lambda plan: other.claim(model) or plan
+    assert not saves(store, model, 1, planner=planner)
 
 
-def test_a_trainer_is_not_replaced_by_its_own_opening_of_which_it_never_heard(store, model, monkeypatch):
-    def unheard(*arguments):
-        opens(*arguments).close()
-        del store._first_launches[model]
-        raise reshard.Unavailable("the answer was lost")
-
-    assert not CheckpointReader(store, model, "last").exists()
-    opens = store._writer
-    with monkeypatch.context() as patch, pytest.raises(dcp.CheckpointException, match="was lost"):
-        patch.setattr(store, "_writer", unheard)
-        save(store, model, 1)
-    save(store, model, 2)
-    assert store.get(model, "w", "last")[0] == 2
+def test_a_later_claim_does_not_vouch_for_an_earlier_save_or_pickle(store, model):
+    start(store, model)
+    early, planner = pickle.dumps(CheckpointWriter(store, model)), dcp.DefaultSavePlanner()
+    planner.finish_plan = lambda plan: store.claim(model) or plan
+    assert not saves(store, model, 1, planner=planner)
+    assert save(pickle.loads(early), 1)
+    start(store, model)
+    assert saves(store, model, 2)
 
 
-def test_a_trainer_may_start_from_weights_that_were_published_after_its_first_look(cluster, store, model):
-    assert not CheckpointReader(store, model).exists()
-    with reshard.connect(cluster.url) as seeder, Publisher(seeder, model, {"w": torch.tensor([7])}) as it:
-        it.publish().wait()
-    load(store, model, None)
-    save(store, model, 8)
-    assert store.get(model, "w", "last")[0] == 8
+def test_a_trainers_own_publisher_does_not_replace_it(store, model):
+    start(store, model)
+    with Publisher(store, model, {"w": torch.zeros(1)}, relaunch=True) as publisher:
+        publisher.publish().wait()
+    assert saves(store, model, 1)
 
 
-def test_a_revert_neither_hides_a_trainer_nor_passes_for_one(cluster, store, model):
-    for step in (1, 2):
-        with reshard.connect(cluster.url) as dead:
-            save(dead, model, step)
-            dead.pin(model, step, f"step-{step}")
-    with reshard.connect(cluster.url) as woken:
-        load(woken, model)
-        load(store, model)
-        store.revert(model, 1)
-        save(store, model, 1000)
-        store.revert(model, 2)
-        with pytest.raises(reshard.Conflict, match="a later launch"):
-            save(woken, model, 3)
-    assert store.get(model, "w", "last")[0] == 1000
+def _save_or_exit(writer, value):
+    raise SystemExit(7 if save(writer, value) else 0)
 
 
-REPLACED = 7
-
-
-def _save_or_exit(writer, step):
-    try:
-        dcp.save({"w": torch.tensor([step])}, checkpoint_id="last", storage_writer=writer)
-    except (reshard.Conflict, dcp.CheckpointException) as error:
-        raise SystemExit(REPLACED if "a later launch" in str(error) else 1) from error
-
-
-@pytest.mark.filterwarnings("ignore:.*fork")
-@pytest.mark.parametrize("start", ["fork", "spawn"])
-def test_a_save_in_a_child_is_its_parents(cluster, store, model, start):
-    def in_a_child(parent, step):
-        arguments = CheckpointWriter(parent, model), step
-        (child := multiprocessing.get_context(start).Process(target=_save_or_exit, args=arguments)).start()
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_child_saves_as_its_parent(store, other, model, method):
+    def in_a_child(writer, value):
+        child = multiprocessing.get_context(method).Process(target=_save_or_exit, args=(writer, value))
+        child.start()
         child.join()
         return child.exitcode
 
-    with reshard.connect(cluster.url) as woken:
-        assert not any(CheckpointReader(it, model, "last").exists() for it in (woken, store))
-        assert in_a_child(store, 1000) == 0
-        assert in_a_child(woken, 1) == REPLACED
-    save(store, model, 1001)
-    assert store.get(model, "w", "last")[0] == 1001
+    woken, live = CheckpointWriter(other, model), CheckpointWriter(store, model)
+    assert [start(other, model), start(store, model)] == [0, 0]
+    assert [in_a_child(live, 1000), in_a_child(woken, 1)] == [0, 7]
+    assert saves(store, model, 1001)
 
 
-def test_each_plain_pickle_of_a_trainers_writer_may_save(store, model):
-    assert not CheckpointReader(store, model, "last").exists()
-    for step in (1, 2):
-        _save_or_exit(pickle.loads(pickle.dumps(CheckpointWriter(store, model))), step)
-    assert store.get(model, "w", "last")[0] == 2
+def test_a_replaced_publisher_takes_its_model_back_only_by_relaunching(store, other, model):
+    tensors = {"w": torch.zeros(2)}
+    old, live = Publisher(other, model, tensors), Publisher(store, model, tensors)
+    with pytest.raises(reshard.Conflict):
+        old.publish().wait()
+    with pytest.raises(reshard.Conflict, match="relaunch=True"):
+        Publisher(other, model, tensors)
+    assert live.publish().wait() == 1
+    assert Publisher(other, model, tensors, relaunch=True).publish().wait() == 2
 
 
-@pytest.mark.parametrize("is_first", [False, True])
-def test_a_save_that_must_ask_who_has_the_model_outwaits_a_question(own_cluster, monkeypatch, is_first):
-    with reshard.connect(own_cluster.url) as store, ThreadPoolExecutor() as pool:
-        assert not CheckpointReader(store, "m", "last").exists()
-        if not is_first:
-            save(store, "m", 1)
-            pickle.dumps(CheckpointReader(store, "m", "last"))
-        with monkeypatch.context() as patch, own_cluster.paused():
-            patch.setattr("reshard._store.ASK_TIMEOUT", 0.05)
-            wait([saving := pool.submit(save, store, "m", 2)], timeout=1)
-        saving.result()
-        assert store.get("m", "w", "last")[0] == 2
+def _on_two_ranks(rank, url, model, folder):
+    dist.init_process_group("gloo", f"file://{folder}/group", rank=rank, world_size=2)
+    woken = None
+    for value, claimers in enumerate([(), (0,), (1,), (0, 1)]):
+        store = reshard.connect(url)
+        if rank in claimers:
+            store.claim(model)
+        assert resume(CheckpointReader(store, model, "last")) == value
+        assert saves(store, model, value + 1)
+        if rank:
+            # It has learnt the claim of its group.
+            assert saves(store, model, value + 1, no_dist=True)
+        if woken is not None:
+            with pytest.raises(dcp.CheckpointException, match="a later launch"):
+                dcp.save({"w": torch.zeros(1)}, storage_writer=CheckpointWriter(woken, model))
+        dist.barrier()
+        woken = store
+
+    stores, tensors = [reshard.connect(url) for _ in range(2)], {"w": torch.zeros(2)}
+    for store in stores:
+        Publisher(store, model, tensors).close()
+    with pytest.raises(reshard.Conflict, match="a later launch"):
+        Publisher(stores[0], model, tensors)
+    dist.destroy_process_group()
 
 
-def test_a_trainer_saves_on_after_a_plain_pickle_has_made_its_first_save(store, model):
-    assert not CheckpointReader(store, model, "last").exists()
-    _save_or_exit(pickle.loads(pickle.dumps(CheckpointWriter(store, model))), 1)
-    save(store, model, 2)
-
-
-@pytest.mark.parametrize("looks", [False, True])
-def test_or_after_one_that_was_made_early_has_saved_late(store, model, looks):
-    assert not (looks and CheckpointReader(store, model, "last").exists())
-    early = pickle.dumps(CheckpointWriter(store, model))
-    for step in (1, 3):
-        save(store, model, step)
-        _save_or_exit(kept := pickle.loads(early), step + 1)
-    save(store, model, 5)
-    _save_or_exit(kept, 6)
-    assert store.get(model, "w", "last")[0] == 6
-
-
-@pytest.mark.parametrize("has_saved", [False, True])
-def test_a_launchers_pickle_in_a_replaced_worker_saves_over_nobody(store, model, has_saved):
-    assert not CheckpointReader(store, model, "last").exists()
-    task = pickle.dumps((CheckpointReader(store, model, "last"), CheckpointWriter(store, model)))
-    (reader, woken), (_, live) = pickle.loads(task), pickle.loads(task)
-    if has_saved:
-        _save_or_exit(woken, 1)
-    else:
-        assert not reader.exists()
-    _save_or_exit(live, 1000)
-    with pytest.raises(SystemExit, match=str(REPLACED)):
-        _save_or_exit(woken, 2)
-    _save_or_exit(live, 1001)
-
-
-def test_a_pickle_that_looks_for_itself_may_go_back_to_an_old_checkpoint(cluster, store, model):
-    with reshard.connect(cluster.url) as launcher:
-        assert not CheckpointReader(launcher, model).exists()
-        save(store, model, 1)
-        reader, writer = pickle.loads(
-            pickle.dumps((CheckpointReader(launcher, model, 1), CheckpointWriter(launcher, model)))
-        )
-    with reshard.connect(cluster.url) as dead:
-        save(dead, model, 2)
-    dcp.load({"w": torch.tensor([0])}, storage_reader=reader)
-    _save_or_exit(writer, 3)
-
-
-def test_a_plain_pickle_of_a_replaced_trainers_writer_saves_over_nobody(cluster, store, model):
-    with reshard.connect(cluster.url) as woken:
-        assert not CheckpointReader(woken, model, "last").exists()
-        save(store, model, 1000)
-        with suppress(SystemExit):
-            _save_or_exit(pickle.loads(pickle.dumps(CheckpointWriter(woken, model))), 1)
-    assert store.get(model, "w", "last")[0] == 1000
-
-
-@known_bug("first-save-of-a-woken-trainer", certain=True)
-@pytest.mark.parametrize("resumes", [False, True])
-def test_a_trainer_that_was_paused_before_it_named_its_model_saves_over_nobody(cluster, model, resumes):
-    with reshard.connect(cluster.url) as woken, reshard.connect(cluster.url) as live:
-        save(live, model, 1000)
-        if resumes:
-            load(woken, model)
-        save(live, model, 2000)
-        with suppress(reshard.Conflict):
-            save(woken, model, 1001)
-        assert live.get(model, "w", "last")[0] == 2000
-
-
-def test_but_a_standby_that_makes_the_same_calls_must_take_over(cluster, model):
-    with reshard.connect(cluster.url) as standby, reshard.connect(cluster.url) as dying:
-        save(dying, model, 1000)
-        load(standby, model)
-        save(dying, model, 2000)
-        save(standby, model, 1001)
-        assert standby.get(model, "w", "last")[0] == 1001
-
-
-@known_bug("first-save-of-a-woken-trainer", certain=True)
-def test_nor_does_one_that_never_looks_and_saves_only_through_plain_pickles(cluster, store, model):
-    with reshard.connect(cluster.url) as woken:
-        writer = pickle.dumps(CheckpointWriter(woken, model))
-        _save_or_exit(pickle.loads(writer), 1)
-        save(store, model, 1000)
-        with suppress(SystemExit):
-            _save_or_exit(pickle.loads(writer), 2)
-    assert store.get(model, "w", "last")[0] == 1000
+def test_the_claim_of_any_rank_is_that_of_all(cluster, model, tmp_path):
+    torch.multiprocessing.spawn(_on_two_ranks, (cluster.url, model, tmp_path), nprocs=2)

@@ -60,8 +60,7 @@ fn conversation(group: u64) -> Vec<u8> {
             has_opened: false,
             has_heard_of: None,
             is_standby: false,
-            continues: None,
-            may_replace: None,
+            claim: None,
             unanswered: None,
         }));
     }

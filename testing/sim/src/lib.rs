@@ -34,6 +34,7 @@ mod process;
 mod racks;
 mod rank;
 mod reader;
+mod resumes;
 mod scheduler;
 mod silences;
 mod tap;
@@ -78,6 +79,11 @@ pub fn run(seed: u64, trace: bool) -> Report {
 /// Like [`run`], with more reader hosts at far sites, whose readers lag, restart and assume versions.
 pub fn run_at_sites(seed: u64, trace: bool) -> Report {
     run_in(Scene::FarSites, seed, trace, far_sites::story)
+}
+
+/// Like [`run`], with trainers that claim one model, resume from it, and replace each other.
+pub fn run_resumes(seed: u64, trace: bool) -> Report {
+    run_on_a_thread(seed, trace, resumes::story)
 }
 
 /// Plays one scripted case, with no random faults.

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, env, ops::Range, sync::Mutex, thread};
 
-use reshard_sim::{Report, run, run_at_sites, run_in_racks};
+use reshard_sim::{Report, run, run_at_sites, run_in_racks, run_resumes};
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
 const SEEDS_AT_SITES: Range<u64> = 0..8;
@@ -173,4 +173,16 @@ fn a_seed_replays_exactly() {
     assert_eq!(reports, run_all(run, 0..3));
     assert_eq!(run_all(run_at_sites, 3..4), run_all(run_at_sites, 3..4));
     assert_ne!(reports[&0].fingerprint, reports[&1].fingerprint);
+}
+
+#[test]
+fn no_trainer_that_claims_commits_over_a_state_that_it_has_not_loaded() {
+    let reports =
+        Vec::from_iter((0..3).map(|seed| run_resumes(seed, env::var_os("RESHARD_SIM_TRACE").is_some())));
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+    for event in ["trainer went on", "trainer refused", "claim repeated", "claim unheard", "proposal lost"] {
+        assert!(reports.iter().any(|report| report.counts.contains_key(event)), "no run had {event:?}");
+    }
 }

@@ -4,7 +4,7 @@
 //! `inbox` as soon as it is ready. There an `upload` gets each `extent` onto two `holders`, and the `rank`'s last receipt brings the
 //! outcome, which the caller's `commit` waits for. A `seat` outlives its writers, and holds the rank to the rule for
 //! `steps`, by which ranks that open again are brought level. A `fill` gives a new writer's snapshot the newest version.
-//! By `succession`, a store's new writer knows its last one's launch, and the `fate` of its last publish.
+//! By `succession`, a store's new writer knows the `fate` of its last one's publish.
 
 mod commit;
 mod extent;
@@ -50,14 +50,16 @@ pub use options::WriterOptions;
 use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Declaration, Shard};
-use reshard_wire::{PublishOptions, launch::LaunchId, limits::check_name};
+use reshard_wire::{
+    PublishOptions,
+    launch::{ClaimId, LaunchId},
+    limits::check_name,
+};
 pub use seat::StepLog;
 use seat::{Place, Seat};
 use snapshot::Snapshot;
 use steps::Given;
-use succession::Grip;
 pub(crate) use succession::LastWriters;
-pub use succession::Succession;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinHandle,
@@ -105,7 +107,6 @@ impl LaunchState {
 pub struct Writer<Memory = HostMemory> {
     launch: Launch,
     rank: Arc<Rank>,
-    grip: Grip,
     /// `None` once the group is over for this rank.
     jobs: Option<mpsc::Sender<Job>>,
     /// `None` if this writer took over another's session.
@@ -163,18 +164,8 @@ impl<Memory: WriterMemory> Writer<Memory> {
                 .await?;
         let fill = Fill::start(&rank, &launch, memory.inlet());
         let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), store.session().delta, fill);
-        let (has_launch, grip) = (options.launch.is_some(), Grip(Some(rank.clone())));
-        Ok(Self {
-            launch,
-            rank,
-            grip,
-            jobs: Some(jobs),
-            session,
-            snapshot,
-            last: None,
-            has_launch,
-            vouched: false,
-        })
+        let has_launch = options.launch.is_some();
+        Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, has_launch, vouched: false })
     }
 
     /// Makes the next publish's step a mere label, which may repeat, fall or be left out. The group's count of its
@@ -302,9 +293,10 @@ impl<Memory: WriterMemory> Writer<Memory> {
         Ok(Commit { launch: self.launch.clone(), given, fate })
     }
 
-    /// The first of the launches that its own continues, or else its own.
-    pub fn first_launch(&self) -> LaunchId {
-        self.rank.first_launch
+    /// Its group's claim, and whether that is its launch, which has then taken the model over.
+    pub fn claim(&self) -> (ClaimId, bool) {
+        let claim = *self.rank.seat.claim.get().unwrap_or(&self.rank.seat.launch);
+        (claim, claim == self.rank.seat.launch)
     }
 
     /// For a binding whose callers can still offer steps after [`Self::close`].
@@ -325,12 +317,6 @@ impl<Memory: WriterMemory> Writer<Memory> {
     #[doc(hidden)]
     pub fn note_lost_commit(&self) {
         self.last.iter().for_each(|commit| commit.tell(true));
-    }
-
-    /// Notes that an error makes the caller leave this writer, so that its next one doesn't take the model over.
-    #[doc(hidden)]
-    pub fn note_failure(&mut self) {
-        self.grip.0 = None;
     }
 
     /// Ends the group in place of this rank's next publish. `reason` is shown to the others.
@@ -356,15 +342,12 @@ impl<Memory: WriterMemory> Writer<Memory> {
 
     /// Waits until its versions are saved, and ends the group. It returns a failure that nobody has seen yet.
     pub async fn close(self, timeout: Duration) -> Result<()> {
-        let Self { jobs, session, last, rank, mut grip, .. } = self;
-        // A close that fails or is cancelled is no good end.
-        let held = grip.0.take();
+        let Self { jobs, session, last, rank, .. } = self;
         drop(jobs);
         let began = Instant::now();
         if let Some(commit) = last {
             commit.finish(timeout).await?;
         }
-        drop(Grip(held));
         // If the catalog can't be told, it notices by itself.
         if let Some(session) = session.filter(|_| !Vacancy::exists(&rank.session, &rank.seat)) {
             _ = after(timeout.saturating_sub(began.elapsed()), session).await;

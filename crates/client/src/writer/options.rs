@@ -6,7 +6,7 @@ use reshard_wire::{
     limits::{check_name, check_rank},
 };
 
-use super::Succession;
+use crate::Succession;
 
 /// A rank's place in its launch. The default is a trainer of one rank.
 #[derive(Clone, Debug)]
@@ -21,7 +21,7 @@ pub struct WriterOptions {
     pub run: String,
     /// More names for tensors, as (alias, tensor). Tied weights are stored once this way.
     pub aliases: Vec<(String, String)>,
-    /// By default a launch that is given takes over, and a single rank without one continues after a failure.
+    /// By default a launch that is given takes over, and a single rank without one continues.
     pub succession: Option<Succession>,
 }
 
@@ -41,8 +41,8 @@ impl Default for WriterOptions {
 
 impl WriterOptions {
     pub(super) fn succession(&self) -> Succession {
-        let default = self.launch.map_or(Succession::ContinuesUnlessClosed, |_| Succession::TakesOver);
-        self.succession.clone().unwrap_or(default)
+        let default = self.launch.map_or(Succession::Continues, |_| Succession::TakesOver);
+        self.succession.unwrap_or(default)
     }
 
     pub(super) fn check(&self) -> Result<()> {

@@ -19,8 +19,6 @@ pub(super) struct Progress {
     unconfirmed: Option<u64>,
     /// The last publish that the caller knows to have been skipped.
     told_of_skip: Option<u64>,
-    /// Whether the caller has closed or dropped the writer, and not for an error.
-    has_let_go: bool,
 }
 
 impl Progress {
@@ -64,15 +62,6 @@ impl Progress {
     /// Whether the caller has met a failure.
     pub fn has_failed(&self) -> bool {
         self.failed || self.unconfirmed.is_some()
-    }
-
-    pub fn let_go(&mut self) {
-        self.has_let_go = true;
-    }
-
-    /// Whether the writer is gone, by its caller's choice and with no failure.
-    pub fn has_ended_well(&self) -> bool {
-        self.has_let_go && !self.has_failed()
     }
 
     /// Whether a publish that has a step must ask if this rank is behind, before it stores anything.

@@ -12,7 +12,6 @@ use reshard_plan::{Declaration, Layout};
 use reshard_session::{Session, expect, unexpected_answer};
 use reshard_wire::{
     HoldStatus, Peer, Place, Placed, PublishId,
-    launch::LaunchId,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
     placement::{Sender, Stores},
 };
@@ -52,7 +51,6 @@ pub(super) struct Rank {
     pub lacking: Arc<Mutex<Lacking>>,
     pub group: u64,
     pub seat: Arc<Seat>,
-    pub first_launch: LaunchId,
     /// The hash of the rank's declaration.
     pub declared: Hash,
     pub progress: Arc<Mutex<Progress>>,
@@ -92,6 +90,8 @@ impl Rank {
         let last_writer =
             if is_standby { Arc::default() } else { store.last_writers().of(model, options.rank) };
         let earlier = last_writer.publish();
+        let first = || (!is_standby).then(|| store.claims().begin_launch(model, options.succession()))?;
+        let carried = seat.claim.get().copied().or_else(first);
         let opening = Opening {
             model: model.to_owned(),
             run: options.run.clone(),
@@ -105,14 +105,9 @@ impl Rank {
             has_opened: seat.latest.lock().is_some(),
             has_heard_of: None,
             is_standby,
-            continues: last_writer.begin_opening(&options.succession()),
-            may_replace: match options.succession() {
-                super::Succession::TakesOverFrom(launches) => Some(launches),
-                _ => None,
-            },
+            claim: carried,
             unanswered: earlier.as_ref().and_then(|it| it.unanswered()),
         };
-        let continues = opening.continues;
         let response = open(store.session(), opening, earlier.as_deref()).await?;
         earlier.inspect(|it| it.note_new_group(store.session()));
         let Opened {
@@ -126,8 +121,11 @@ impl Rank {
             footing,
             predecessor,
             in_other_layout,
-            first_launch,
+            claim,
         } = expect!(response, CatalogResponse::Opened(opened) => opened)?;
+        if let Some(claim) = claim {
+            store.claims().note_group(model, group, carried, *seat.claim.get_or_init(|| claim));
+        }
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
             ErrorKind::NotFound => Error::conflict(
@@ -137,9 +135,6 @@ impl Rank {
         })?;
         let progress = Arc::new(Mutex::new(Progress::new(footing)));
         *seat.latest.lock() = Some(progress.clone());
-        // The catalog names none until an upgrade is finished.
-        let first_launch = first_launch.or(continues).unwrap_or(seat.launch);
-        last_writer.note_group(first_launch, progress.clone());
         Ok(Self {
             session: store.session().clone(),
             rank: options.rank,
@@ -155,7 +150,6 @@ impl Rank {
             lacking: Arc::default(),
             group,
             seat,
-            first_launch,
             declared,
             progress,
             saves: Saves::new(model, options.rank),

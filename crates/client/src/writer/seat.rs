@@ -2,11 +2,14 @@
 //!
 //! It belongs to the process and not to a store's handle, since a trainer may connect again too.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+};
 
 use parking_lot::Mutex;
 use reshard_session::Session;
-use reshard_wire::launch::LaunchId;
+use reshard_wire::launch::{ClaimId, LaunchId};
 
 use super::{progress::Progress, steps::Steps};
 
@@ -42,6 +45,8 @@ pub(super) struct Seat {
     pub launch: LaunchId,
     /// What the leader knows this process by.
     pub process: u64,
+    /// That of the launch's first group.
+    pub claim: OnceLock<ClaimId>,
     pub steps: Mutex<Steps>,
     /// Its progress in its latest group, once it has had one.
     pub latest: Mutex<Option<Arc<Mutex<Progress>>>>,
@@ -51,7 +56,14 @@ impl Seat {
     /// A seat that no later writer finds.
     pub fn new(session: &Session, place: Place, launch: LaunchId) -> Arc<Self> {
         let process = session.environment.random_u64();
-        Arc::new(Self { place, launch, process, steps: Mutex::default(), latest: Mutex::default() })
+        Arc::new(Self {
+            place,
+            launch,
+            process,
+            claim: OnceLock::new(),
+            steps: Mutex::default(),
+            latest: Mutex::default(),
+        })
     }
 
     pub fn find(session: &Session, place: &Place, launch: LaunchId) -> Option<Arc<Self>> {

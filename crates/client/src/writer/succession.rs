@@ -6,36 +6,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_wire::launch::LaunchId;
 
-use super::{fate::Fate, progress::Progress, rank::Rank};
-
-/// What a new launch is to the last one that its store was in. One that continues it is refused if another trainer has
-/// taken the model since.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Succession {
-    /// It takes the model from whoever has it.
-    TakesOver,
-    /// It takes the model only from a trainer that had one of these first launches, or from nobody.
-    TakesOverFrom(Vec<LaunchId>),
-    /// It takes over if the last writer was closed or dropped in good order, and otherwise continues.
-    ContinuesUnlessClosed,
-    /// It continues, if there is a launch to continue.
-    Continues,
-    /// It continues the writer that had this [first launch](super::Writer::first_launch), which may be another store's.
-    ContinuesFrom(LaunchId),
-}
-
-/// Notes that a writer has let go of its model, when it is dropped.
-pub(super) struct Grip(pub Option<Arc<Rank>>);
-
-impl Drop for Grip {
-    fn drop(&mut self) {
-        if let Some(rank) = &self.0 {
-            rank.progress.lock().let_go();
-        }
-    }
-}
+use super::fate::Fate;
 
 /// A store's last writers, by model and rank.
 #[derive(Default)]
@@ -49,30 +21,10 @@ impl LastWriters {
 
 #[derive(Default)]
 pub(super) struct LastWriter {
-    /// The first of the launches that its own continued, and its progress.
-    group: Mutex<Option<(LaunchId, Arc<Mutex<Progress>>)>>,
     publish: Mutex<Weak<Fate>>,
 }
 
 impl LastWriter {
-    /// The launch that an opening continues. One that takes over forgets it, since that may succeed unheard.
-    pub fn begin_opening(&self, succession: &Succession) -> Option<LaunchId> {
-        let mut group = self.group.lock();
-        group.take_if(|(_, progress)| match succession {
-            Succession::TakesOver | Succession::TakesOverFrom(_) => true,
-            Succession::ContinuesUnlessClosed => progress.lock().has_ended_well(),
-            Succession::Continues | Succession::ContinuesFrom(_) => false,
-        });
-        match succession {
-            Succession::ContinuesFrom(first_launch) => Some(*first_launch),
-            _ => group.as_ref().map(|(first_launch, _)| *first_launch),
-        }
-    }
-
-    pub fn note_group(&self, first_launch: LaunchId, progress: Arc<Mutex<Progress>>) {
-        *self.group.lock() = Some((first_launch, progress));
-    }
-
     pub fn publish(&self) -> Option<Arc<Fate>> {
         self.publish.lock().upgrade()
     }

@@ -1,7 +1,7 @@
 //! Retention, pins, holds, removal and retries, on the replicated state alone.
 
 mod claims;
-mod launches;
+mod owners;
 mod quotas;
 mod racks;
 mod saving;
@@ -29,7 +29,7 @@ pub fn open(run: &str, tokens: &[u64]) -> Command {
         turns: vec![0; tokens.len()],
         footing: Default::default(),
         members: None,
-        first_launch: None,
+        claim: None,
     };
     Command::OpenGroup { group, layout: Bytes::copy_from_slice(run.as_bytes()) }
 }

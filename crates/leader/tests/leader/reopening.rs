@@ -190,22 +190,20 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
 }
 
 #[test]
-fn a_first_save_does_not_replace_an_unknown_trainer_whose_entry_is_on_its_way() {
-    let first_save = |model: &str, run, token, known: &[&str]| {
-        let CatalogRequest::Open(it) = opening(run, 0, 1, token) else { unreachable!() };
-        let may_replace = Some(known.iter().copied().map(launch).collect());
-        CatalogRequest::Open(Opening { model: model.into(), may_replace, ..it })
-    };
+fn one_ranks_claim_admits_its_group_whatever_the_others_carry() {
     let mut rig = Rig::new();
-    rig.catalog.apply(Command::RaiseLevel { to: reshard_wire::FeatureLevel::SECOND }).unwrap();
-    rig.stalled = true;
-    let saves = [
-        first_save(MODEL, "a", 1, &[]),
-        first_save(MODEL, "stranger", 2, &[]),
-        first_save("other", "b", 3, &[]),
-        first_save(MODEL, "retry", 4, &["a"]),
-    ];
-    let calls = saves.map(|save| rig.send(save));
-    rig.resume();
-    assert_eq!(calls.map(|call| rig.reply(call).unwrap().is_ok()), [true, false, true, true]);
+    let change = reshard_wire::change::Change::Claim { model: MODEL.into(), from: None, to: launch("own") };
+    rig.catalog.apply(Command::Change { request: 1.into(), change }).unwrap();
+    let mut opens = |run: &str, token: u64, claims: [Option<&str>; 2]| {
+        let calls = [0, 1].map(|rank| {
+            let opening = opening(run, rank, 2, token + u64::from(rank));
+            rig.send(changed(opening, |it| it.claim = claims[rank as usize].map(launch)))
+        });
+        calls.map(|call| rig.reply(call).unwrap().is_ok())
+    };
+    assert_eq!(opens("a", 10, [Some("own"), Some("lost")]), [true; 2]);
+    assert_eq!(opens("b", 20, [Some("lost"), Some("own")]), [true; 2]);
+    assert_eq!(opens("c", 30, [None, Some("own")]), [true; 2]);
+    assert_eq!(opens("d", 40, [None, Some("lost")]), [false; 2]);
+    assert_eq!(rig.catalog.owner(MODEL), Some(launch("own")));
 }

@@ -68,8 +68,7 @@ pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequ
         has_opened,
         has_heard_of,
         is_standby,
-        continues: None,
-        may_replace: None,
+        claim: None,
         unanswered: None,
     })
 }

@@ -114,7 +114,7 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
         | Latest { .. }
         | Versions { .. }
         | History { .. }
-        | NewestLaunch { .. }
+        | Owner { .. }
         | NextNumber { .. }
         | Info { .. }
         | IsLost(_) => false,

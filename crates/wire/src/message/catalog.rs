@@ -16,7 +16,7 @@ use crate::{
     HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
     Standing, SyncReport, Tenure, Usage, VersionInfo,
     change::{Change, RequestId, Warrants},
-    launch::{Beginning, Footing, LaunchId, Unanswered},
+    launch::{Beginning, ClaimId, Footing, LaunchId, Unanswered},
     placement::{Shift, Stores},
 };
 
@@ -170,8 +170,8 @@ pub enum CatalogRequest {
     /// Answered with the `Names` of the models that have an archive. A voter that knows of any answers even if it doesn't lead.
     /// It needs the second feature level.
     ArchivedModels,
-    /// Answered with `Launch`: the first launch of the trainer that has the model. It needs the second feature level.
-    NewestLaunch { model: String },
+    /// Answered with `Owner`: the claim of the trainer that has the model.
+    Owner { model: String },
     /// Has the holders read a version back, which has this pin or a claim to it. Answered with `Done`, also if the version is
     /// gone, or with `Unconfirmed`. It needs the second feature level.
     Verify { model: String, version: u64, pin: String },
@@ -274,7 +274,7 @@ pub enum CatalogResponse {
     Shortfall(Shortfall),
     Rollout(super::RolloutOrder),
     History(super::History),
-    Launch(Option<LaunchId>),
+    Owner(Option<ClaimId>),
 }
 
 /// One rank's wish to join a group.
@@ -304,12 +304,9 @@ pub struct Opening {
     pub has_heard_of: Option<u64>,
     /// Whether the group leaves the model's open one alone until its own first commit.
     pub is_standby: bool,
-    /// The first of the launches that this one continues, for a trainer that draws another after each failure.
+    /// One rank's claim is enough for its group. If no rank has any, the launch takes the model over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub continues: Option<LaunchId>,
-    /// The first launches of the trainers from which it may take the model, unless it may from any.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub may_replace: Option<Vec<LaunchId>>,
+    pub claim: Option<ClaimId>,
     /// If all of that publish's ranks say this, they are answered with `Done`, and open again once it has its outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unanswered: Option<Unanswered>,
@@ -341,9 +338,9 @@ pub struct Opened {
     /// The number of the model's newest version, if that has another layout than the group.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub in_other_layout: Option<u64>,
-    /// What a launch that continues this one gives as [`Opening::continues`].
+    /// The group's claim, unless it stands by.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub first_launch: Option<LaunchId>,
+    pub claim: Option<ClaimId>,
 }
 
 /// One rank's extents in the model's newest version, which has the layout of the rank's group.

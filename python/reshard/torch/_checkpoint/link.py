@@ -5,15 +5,11 @@ from __future__ import annotations
 import hashlib
 import os
 import time
-from contextlib import suppress
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
 from reshard import InvalidArgument, Store, Unavailable, connect
 from reshard._arguments import ASK_TIMEOUT, Deadline, refuse
-from reshard._store import FirstLaunch
-
-from .launches import SharedLaunch, Sights, first_launches, share_sights, shared_launch, sights_of
 
 RECONNECT_PAUSE_S = 0.2
 #: The URLs that this process has been given, by their hashes. A pickle has only the hash.
@@ -32,19 +28,8 @@ class Link:
         self._timeout = timeout
         self._url_hash = _remember(self._arguments.pop("url"))
         self._stores = {os.getpid(): store}
-        #: Those of the caller's store, when this was pickled.
-        self._inherited: dict[str, FirstLaunch] = {}
-        self._sights = Sights()
-        #: A child that has this is the same trainer as its parent. A plain pickle can't take it along.
-        self.shared_launch: SharedLaunch | None = None
-        #: Whether a child must report its launch, as a writer's does unless that is a plain pickle.
-        self._must_report = False
-
-    def share_launch(self, model: str) -> None:
-        """Nothing announces a fork, so a writer does this at once. Its own saves need no shared memory."""
-        self._must_report = True
-        with suppress(OSError, RuntimeError):
-            self.shared_launch = shared_launch(self.store(), model)
+        #: The caller's store's. A fork or a pickle copies them, and so saves as the same trainer.
+        self.claims = store._claims
 
     def store(self) -> Store:
         """It connects on first use, since an error while unpickling would end torch's saving process."""
@@ -56,8 +41,6 @@ class Link:
                     f"a pickle has no credential, and this process connects to {found}; set $RESHARD_URL to "
                     f"a URL of {self.cluster}"
                 )
-            store._first_launches = self.first_launches()
-            share_sights(store, self._inherited_sights())
             self._stores = {os.getpid(): store}
         return self._stores[os.getpid()]
 
@@ -76,41 +59,15 @@ class Link:
         """This process's store, if it has one already."""
         return self._stores.get(os.getpid())
 
-    def first_launches(self) -> dict[str, FirstLaunch]:
-        """By model, the launch that the next save continues. It doesn't connect."""
-        return next(map(first_launches, self._stores.values()), self._inherited)
-
-    def sights(self) -> Sights:
-        """What the next first save goes by. It doesn't connect."""
-        return self._inherited_sights() if self.opened() is None else self._own_sights()
-
-    def _inherited_sights(self) -> Sights:
-        """What a child knows by its parent. If it couldn't report its launch, the next would be refused."""
-        return Sights() if self._must_report and not self.shared_launch else self._own_sights()
-
-    def _own_sights(self) -> Sights:
-        return next(map(sights_of, self._stores.values()), self._sights)
-
     def __deepcopy__(self, _: object) -> Link:
         """A copy of a writer keeps the caller's store, whose `close` waits for its saves."""
         return self
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {
-            "_stores": {},
-            "_inherited": self.first_launches(),
-            "_sights": self._own_sights(),
-            "shared_launch": None,
-            "_must_report": False,
-        }
+        return vars(self) | {"_stores": {}}
 
     def _for_a_child(self) -> tuple[Any, ...]:
-        state = self.__getstate__() | {
-            "shared_launch": self.shared_launch,
-            "_must_report": self._must_report,
-            "_sights": self._inherited_sights(),
-        }
-        return _receive, (state, _urls.get(self._url_hash))
+        return _receive, (self.__getstate__(), _urls.get(self._url_hash))
 
 
 def _remember(url: str) -> bytes:

@@ -9,19 +9,19 @@ from __future__ import annotations
 
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from dataclasses import dataclass, field
 from types import FrameType
 from typing import NamedTuple
 
 import torch
 
-from reshard import Conflict, InvalidArgument
-from reshard._store import FirstLaunch
+from reshard import InvalidArgument
+from reshard._claims import Claim
+from reshard._native import draw_launch
 from reshard._torch.ranks.team import Team
 
 from .calls import meet_before_each_step
-from .launches import Sight
 
 
 @dataclass
@@ -81,37 +81,23 @@ class Entry:
             self._shared.fill_(made)
 
 
-class Past(NamedTuple):
-    """Where one rank stands among the model's trainers."""
-
-    launch: str
-    continues: FirstLaunch | None
-    #: Without a launch to continue: what it knows, and the trainer that has the model now, if it could ask.
-    sight: Sight = Sight()
-    owner: frozenset[str] | None = None
-
-
 class _Save(NamedTuple):
     id: str | None
     missed: list[str | None]
-    past: Past
+    launch: str
+    claim: Claim
     has_timeout: bool
 
 
 def agree_on_save(
-    driver: FrameType,
-    team: Team,
-    entry: Entry,
-    name: str,
-    past: Callable[[], Past],
-    timeout: float | None,
-) -> tuple[str, FirstLaunch | list[str] | None]:
+    driver: FrameType, team: Team, entry: Entry, name: str, claim: Claim, timeout: float | None
+) -> tuple[str, bool]:
     """Wait for all ranks, and raise on all unless they are at the same save.
 
-    It returns the save's launch, and its `_succession`.
+    It returns the save's launch, and whether any rank has claimed the model.
     """
     call = team.call(f"save of model {name!r}", timeout)
-    saves = call.agree(lambda: _Save(entry.id, entry.missed(), past(), timeout is not None))
+    saves = call.agree(lambda: _Save(entry.id, entry.missed(), draw_launch(), claim, timeout is not None))
     ids = {save.id for save in saves}
     if len(ids - {None}) > 1:
         raise InvalidArgument(
@@ -126,28 +112,14 @@ def agree_on_save(
             "may be at different steps; give this save a new checkpoint_id, such as its step, on every rank"
         )
     entry.settle()
-    succession = _succession(name, [save.past for save in saves])
+    if any(save.claim.is_late for save in saves):
+        raise InvalidArgument(
+            f"this trainer claimed model {name!r} only after its last load, so another may have saved a "
+            f"later state; call `store.claim({name!r})` first, and then `exists()` and `dcp.load`"
+        )
     if any(save.has_timeout for save in saves):
         meet_before_each_step(driver, team, f"save of model {name!r}", timeout)
-    return saves[0].past.launch, succession
-
-
-def _succession(name: str, pasts: list[Past]) -> FirstLaunch | list[str] | None:
-    """The launch that a save continues, or else those from which the catalog lets it take the model."""
-    if continues := next((it.continues for it in pasts if it.continues), None):
-        return continues
-    if all(it.owner is None for it in pasts):
-        return None
-    owners = {launch for it in pasts for launch in it.owner or ()}
-    looks = [set(it.sight.others) for it in pasts if it.sight.others is not None]
-    known = set.intersection(*looks or [owners]).union(pasts[0].sight.own)
-    if not owners <= known:
-        raise Conflict(
-            f"a later launch has taken model {name!r} since this trainer looked for its checkpoint, so this "
-            "one should stop. To take the model back on purpose, load its newest checkpoint, or connect anew",
-            "launch_replaced",
-        )
-    return sorted(known)
+    return saves[0].launch, any(save.claim.is_made for save in saves)
 
 
 def agree_on_load(driver: FrameType, team: Team, entry: Entry, request: str, timeout: float | None) -> None:

@@ -28,7 +28,6 @@ from reshard._torch.tensors.values import assign, is_direct, storages
 
 from . import items, pairing
 from .calls import done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
-from .launches import note_load, note_look
 from .link import Link
 from .writer import CheckpointWriter
 
@@ -57,6 +56,8 @@ class _Unreadable(Metadata):
 
 class CheckpointReader(StorageReader):
     """The `storage_reader` of `dcp.load`. All ranks load the same version, each only its own boxes.
+
+    A reader never claims the model, so an evaluator may load while its trainer runs.
 
     A failed load has `NotFound` among its `failures` only if there is no such checkpoint.
 
@@ -90,8 +91,8 @@ class CheckpointReader(StorageReader):
         self._loading = False
         #: Whether the ranks have met for a load that torch has yet to set up.
         self._met = False
-        #: The trainer that had the model just before a version was last chosen.
-        self._owner: frozenset[str] = frozenset()
+        #: The store's claim just before a version was last chosen.
+        self._claim = self._link.claims.own(name)
         #: The version that the load was planned for.
         self._planned: tuple[Held, Metadata] | None = None
 
@@ -194,17 +195,17 @@ class CheckpointReader(StorageReader):
                 pairs = zip(plan.items, rooms, strict=True)
                 filled = ((it.dest_index.fqn, self._load(it, room, staged, planner)) for it, room in pairs)
                 _refuse_aliases(filled, list(filter(is_foreign, _planned_tensors(plan, planner))))
-            note_load(store, self._name, chosen.info, self._owner, self._timeout)
+        self._link.claims.note_load(self._name, self._claim)
         self.version = version
         return done(None)
 
     def _hold(self) -> Held:
-        store = self._link.store()
-        self._owner = note_look(store, self._name, self._timeout)
+        store, self._claim = self._link.store(), self._link.claims.own(self._name)
         try:
             return store._hold(self._name, selector(self._wanted), "hour", self._timeout)
         except NotFound:
             if self._wanted is not None or not store.versions(self._name, timeout=self._timeout):
+                self._link.claims.note_load(self._name, self._claim)
                 raise
         # The latest was removed, and a run should resume from the one before it.
         return store._hold(self._name, selector(None, after=0), "hour", seconds(self._timeout, ASK_TIMEOUT))

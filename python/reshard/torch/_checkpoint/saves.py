@@ -13,12 +13,12 @@ from torch.distributed.checkpoint.staging import AsyncStager
 
 from reshard import Store
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
+from reshard._claims import Claim
 from reshard._torch.ranks.saving import EarlierSaves
 from reshard._torch.ranks.team import Team
 
 from . import outcomes, pipe
 from .calls import has_saving_process
-from .launches import Kin, SharedLaunch, Sight, Sights
 from .pairing import Entry
 from .staging import copy_sharding, is_plain_memory, sharding_of, snapshot, tensors_in
 from .turns import Turn
@@ -28,19 +28,14 @@ class Save:
     """It is made on the caller's thread, so saves are numbered and ordered as they were called."""
 
     def __init__(
-        self, model: Hashable, team: Team, pin: str | None, sights: Sights, timeout: float | None
+        self, model: Hashable, team: Team, pin: str | None, claim: Claim, timeout: float | None
     ) -> None:
         self.pin, self._timeout = pin, timeout
         self.entry = Entry(model, team.members, pin)
         #: The writer's `meta` as it was when the save was called.
         self.meta: Any = None
-        #: In process mode, where it leaves its first launch.
-        self.shared_launch: SharedLaunch | None = None
-        #: What the caller's store saw when it resumed.
-        self.sight = Sight()
-        self.kin: Kin | None = sights.kin
-        #: Rank 0's is the save's.
-        self.launch = sights.draw_launch()
+        #: The store's claim when the save was called. A later one doesn't vouch for this state.
+        self.claim = claim
         self._model = model
         self._turn: Turn | None = None
         self._on_the_group: EarlierSaves | None = None

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import copy
-import functools
 import json
 import os
 import sys
@@ -17,16 +16,15 @@ from torch.distributed.checkpoint.staging import AsyncStager
 from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
-from reshard import Error, InvalidArgument, Shard, Store, Writer
+from reshard import Conflict, Error, InvalidArgument, Shard, Store, Writer
 from reshard._arguments import TRANSFER_TIMEOUT, seconds
-from reshard._store import FirstLaunch
+from reshard._claims import Token
 from reshard._torch.ranks.team import Team, describe
 from reshard._writer import encode_meta
 
 from . import pairing
 from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .items import to_shards
-from .launches import RUN_PREFIX, SharedLaunch, owner_of, shared_launch
 from .link import Link
 from .saves import Save, StagedState, Staging
 from .staging import snapshot
@@ -38,8 +36,9 @@ class _Seat(NamedTuple):
     rank: int
     world_size: int
     launch: str
-    succession: FirstLaunch | list[str] | None
-    shared_launch: SharedLaunch | None
+    #: Whether any rank has claimed the model.
+    is_claimed: bool
+    token: Token
     pin: str | None
     meta: Any
 
@@ -66,8 +65,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     A process's saves of one model commit in the order of their calls. A save's `checkpoint_id` becomes a pin,
     which keeps the checkpoint until `store.unpin` or the next save under that id.
 
-    A store's first save takes the model over, unless another trainer has done so since this store's load. Its
-    later ones are refused once another has.
+    Each save carries the claim of `store.claim`, which a trainer calls before it loads. Without one, only a
+    model that no other trainer has had takes the save.
 
     Args:
         store: From `reshard.connect`. A pickled writer has no credential, and connects anew.
@@ -85,7 +84,6 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         self.version: int | None = None
         self._link, self._name, self._meta, self._timeout = Link(store, timeout), name, meta, timeout
         self._model, self._here = (self._link.cluster, name), _OfThisThread()
-        self._link.share_launch(name)
 
     def __bool__(self) -> bool:
         """A save is called when torch first tests for its writer."""
@@ -126,9 +124,10 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         # Saves on one process group would mix their collectives.
         save.wait(for_all_models=team.size > 1)
         save.wait_for_the_group()
-        past = functools.partial(self._past, save)
-        launches = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, past, self._timeout)
-        here.agreed = _Seat(team.rank, team.size, *launches, save.shared_launch, save.pin, save.meta)
+        agreed = pairing.agree_on_save(
+            sys._getframe(1), team, save.entry, self._name, save.claim, self._timeout
+        )
+        here.agreed = _Seat(team.rank, team.size, *agreed, save.claim.token, save.pin, save.meta)
         return save.pin
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
@@ -178,8 +177,6 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             save = self._new_save(entrance.team, entrance.checkpoint_id)
             if not entrance.is_in_a_process:
                 save.note_saves_on_the_group(entrance.team)
-            elif save.shared_launch is None:
-                save.shared_launch = shared_launch(self._link.store(), self._name)
             stager = self if given is None else given
             is_foreign = not isinstance(stager, CheckpointWriter)
             in_a_process = entrance.team if entrance.is_in_a_process else None
@@ -200,11 +197,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     def _new_save(self, team: Team, checkpoint_id: str | None) -> Save:
         pin, self._here.next_pin = self._here.next_pin, None
-        sights = self._link.sights()
-        save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, sights, self._timeout)
-        if self._name not in self._link.first_launches():
-            save.sight = sights.note_save(self._name, save.launch)
-        save.shared_launch = self._link.shared_launch
+        claim = self._link.claims.for_a_save(self._name)
+        save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, claim, self._timeout)
         try:
             save.meta = json.loads(encode_meta(self._meta) or "null")
         except InvalidArgument:
@@ -218,47 +212,25 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         save.queue().drop()
         return save
 
-    def _past(self, save: Save) -> pairing.Past:
-        shared = save.shared_launch.get() if save.shared_launch else None
-        first, sight, kin = self._link.first_launches().get(self._name, shared), save.sight, save.kin
-        if first and (kin is None or kin.is_a_copy):
-            return pairing.Past(save.launch, first)
-        needs_answer = first or sight.others is not None
-        timeout = seconds(self._timeout, TRANSFER_TIMEOUT) if needs_answer else self._timeout
-        try:
-            owner = owner_of(self._link.store(), self._name, sight, timeout)
-        except Error:
-            if needs_answer:
-                raise
-            # A new run may take the model from anybody, and its opening reports a failure that lasts.
-            owner = None
-        if kin is not None and (related := kin.among(owner or ())):
-            if not kin.is_a_copy:
-                return pairing.Past(save.launch, related)
-            # It takes over, since the other may be a copy in a worker that this one replaces.
-            sight = sight._replace(own=(*sight.own, related))
-        return pairing.Past(save.launch, first, sight, owner)
-
-    def _share(self, shared: SharedLaunch, launch: str) -> None:
-        """Of two children whose first saves overlap, the one that has lost the model may come here last."""
-        if (other := shared.get()) not in (None, launch):
-            with suppress(Error):
-                if other == self._link.store()._newest_launch(self._name, self._timeout):
-                    return
-        if other != launch:
-            shared.set(launch)
-
     def _abandon(self, seat: _Seat, error: Exception) -> None:
         """The other ranks would wait for this one until their timeout."""
         with suppress(Error), self._open([], seat) as writer:
             writer.abandon(describe(error))
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
-        first_launch = seat.succession if isinstance(seat.succession, str) else seat.launch
-        place = seat.rank, seat.world_size, seat.launch, RUN_PREFIX + first_launch
-        writer = self._link.store()._writer(self._name, shards, place, None, self._timeout, seat.succession)
-        if seat.shared_launch is not None:
-            self._share(seat.shared_launch, writer._native.first_launch())
+        store, name, place = self._link.store(), self._name, (seat.rank, seat.world_size, seat.launch, None)
+        if not (seat.is_claimed or seat.rank):
+            store._native.claim_if_new(name, seat.token, seconds(self._timeout, TRANSFER_TIMEOUT))
+        try:
+            writer = store._writer(name, shards, place, None, self._timeout, seat.token)
+        except Conflict as error:
+            if seat.is_claimed or error.code != "launch_replaced":
+                raise
+            raise Conflict(
+                f"an earlier or a later launch has had model {name!r}, and this trainer hasn't claimed it, "
+                f"so nothing was saved; call `store.claim({name!r})` before it looks for its checkpoint",
+                error.code,
+            ) from None
         # The ranks have planned this save together, and a checkpoint knows no step.
         writer._native.vouch()
         return writer

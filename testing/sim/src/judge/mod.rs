@@ -10,6 +10,7 @@ macro_rules! require {
     };
 }
 
+pub mod claims;
 pub mod copies;
 pub mod deletion;
 mod joining;
@@ -93,6 +94,7 @@ struct Committed {
 pub struct Judge {
     /// By model and number.
     history: RefCell<BTreeMap<(String, u64), Committed>>,
+    claims: RefCell<claims::Record>,
     copies: RefCell<copies::Record>,
     saving: RefCell<saving::Record>,
     window: RefCell<window::Record>,
@@ -186,6 +188,7 @@ fn appears(model: &str, version: &Version, command: &Command, before: &Catalog) 
         _ => reverting::made(model, version),
     }
     order::committed(model, number);
+    claims::committed(model, &version.info, before.latest(model));
     refusals::committed(publish);
     deletion::committed(model, &version.info, command);
     let record = Committed { info: (*version.info).clone(), time: now(), hidden: None };

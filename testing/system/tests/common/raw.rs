@@ -50,8 +50,7 @@ pub fn opening(model: String, world_size: u32) -> CatalogRequest {
         has_opened: false,
         has_heard_of,
         is_standby,
-        continues: None,
-        may_replace: None,
+        claim: None,
         unanswered: None,
     })
 }

@@ -279,7 +279,7 @@ async fn a_forced_majority_gives_no_number_twice_and_no_lower_latest() {
 
     let first = first_of_era(&rig.store, 1).await;
     assert_eq!(rig.store.next_number("unheard", WAIT).await, Ok(first));
-    let mut rank = Rank::open(&rig.store, &weights(0), 0, 1).await;
+    let mut rank = Rank::relaunch(&rig.store, &weights(0)).await;
     assert_error(
         rank.publish(&weights(3), Some(2)).await.wait(WAIT).await,
         Conflict,
@@ -326,7 +326,7 @@ async fn a_trainer_whose_last_commit_was_lost_is_told_to_open_again() {
     force(&rig, 0);
     let outcome = ranks[0].publish(&weights(3), None).await.wait(WAIT).await;
     assert_error(outcome, Conflict, &["forced majority", "open a new writer"]);
-    let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
+    let mut ranks = [Rank::relaunch(&rig.store, &weights(0)).await];
     assert_eq!(commit(&mut ranks, &weights(3)).await, first_of_era(&rig.store, 1).await);
 }
 
@@ -336,7 +336,7 @@ async fn a_second_force_passes_the_numbers_of_one_that_it_never_heard_of() {
     assert_eq!(rig.publish(&weights(1)).await, Ok(1));
     (0..3).for_each(|host| rig.kill(host));
     force(&rig, 0);
-    let mut rank = Rank::open(&rig.store, &weights(0), 0, 1).await;
+    let mut rank = Rank::relaunch(&rig.store, &weights(0)).await;
     assert_eq!(rank.publish(&weights(2), Some(5 * BAND + 1)).await.wait(WAIT).await, Ok(5 * BAND + 1));
     for host in [3, 4] {
         stop_as_witness(&rig, host).await;

@@ -25,8 +25,7 @@ fn opening(rig: &Rig, token: u64, is_standby: bool) -> CatalogRequest {
         has_opened: false,
         has_heard_of: None,
         is_standby,
-        continues: None,
-        may_replace: None,
+        claim: None,
         unanswered: None,
     })
 }

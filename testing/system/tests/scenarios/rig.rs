@@ -177,6 +177,13 @@ impl Rank {
         Self::open_with(options, store, like).await
     }
 
+    /// A single rank that takes the model over, as a trainer must after a force.
+    pub async fn relaunch(store: &Store, like: &Model) -> Self {
+        let options =
+            WriterOptions { launch: Some(store.launch()), run: "launch".into(), ..Default::default() };
+        Self::open_with(options, store, like).await
+    }
+
     async fn open_with(options: WriterOptions, store: &Store, like: &Model) -> Self {
         let place = (options.rank.into(), options.world_size.into());
         Self {

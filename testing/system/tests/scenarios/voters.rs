@@ -67,7 +67,7 @@ async fn a_group_that_a_forced_majority_has_lost_never_publishes_into_a_new_one(
     rig.format(0, reshard_kit::Source::Restored).unwrap();
     reshard_node::force_majority(&dir, &[]).unwrap();
     rig.start(0).unwrap();
-    let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
+    let mut ranks = [Rank::relaunch(&rig.store, &weights(0)).await];
     let stale = weights(2);
     let sources = Sources::contiguous([&stale["w"].bytes[..]]);
     let outcome = async { lost.publish(&sources, Default::default(), WAIT).await?.wait(WAIT).await };

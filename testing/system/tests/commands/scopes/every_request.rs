@@ -84,7 +84,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         | Upcoming { .. }
         | Latest { .. }
         | Versions { .. }
-        | NewestLaunch { .. }
+        | Owner { .. }
         | History { .. } => Gets::Refusal,
         NextNumber { .. } | Info { .. } | IsLost(_) | Heartbeat(_) | Vet { .. } => Gets::Refusal,
     }
@@ -138,7 +138,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         },
         Align { publish: next, rank: 0, first_step: 0, step: 0, beginning: Default::default() },
         Receipt(self::Receipt { publish: next, rank: 0, extents: vec![], closing: None }),
-        NewestLaunch { model: model() },
+        Owner { model: model() },
         Awaited { model: model(), launch: reshard_client::LaunchId::draw(|| 1) },
         Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false },
         Resolve { model: OWN.into(), selector: selector(), hold, by_node: false },
@@ -222,7 +222,7 @@ fn forged_reader() -> message::ReaderReport {
     message::ReaderReport { model, name, host, ranks: 1, version: Some(1), ..Default::default() }
 }
 
-fn changes(store: NodeId) -> [Change; 17] {
+fn changes(store: NodeId) -> [Change; 18] {
     let (model, name) = (|| OTHER.to_owned(), || "pin".to_owned());
     [
         Change::Pin { model: model(), version: 1, name: name() },
@@ -233,6 +233,7 @@ fn changes(store: NodeId) -> [Change; 17] {
         Change::Drain { node: store, draining: true },
         Change::DrainSpare(store),
         Change::Fence { model: model() },
+        Change::Claim { model: model(), from: None, to: reshard_client::ClaimId::NOBODY },
         Change::RemoveNode(store),
         Change::Revoke(1),
         Change::FinishJob,

@@ -1,0 +1,73 @@
+# Claim, then load
+
+## The problem
+
+Five known wrong answers had one cause. The catalog first heard of a trainer when it opened a writer, which is after its load. So a trainer that was paused and replaced looked like the newest when it woke.
+[The earlier rule](replaced-launches.md) and its fixes guessed who was who: from what a store had looked at, from shared memory between a process and its children, from a prefix that pickles had in common,
+from whether a writer was closed in good order, and from the last 256 groups. Each fix left a case, and [one pair of tests](bugs/first-save-of-a-woken-trainer.md) had the same calls and needed opposite outcomes.
+
+We ran 60 random orders of three trainers that each load `last` and save twice. In 40, a save was acknowledged over a state that its trainer had never loaded: 1 of 20 with direct calls, 19 through pool tasks and 20 through pickles.
+With an empty opening before each load, as a stand-in for a claim, none was, and no trainer was locked out.
+
+## The rule
+
+The catalog keeps one token for each model, and opens only groups that carry it. `store.claim` replaces the token and ends the owner's groups, so what is loaded afterwards is the owner's last state.
+
+| A launch's first opening | Carries |
+|---|---|
+| After `store.claim` | That claim, even with a new `launch=` or `relaunch=True` |
+| Otherwise, with `launch=` or `relaunch=True`, or as a store's first | None. The launch becomes the claim, in the same log entry, so weight sync has no new round trip. |
+| Any other writer or `Publisher` | The claim of the store's last group |
+| A checkpoint's save | The store's claim when the save was called. With none, it claims the model only if no trainer has ever had it. |
+
+A launch's later openings carry its first group's claim. A force gives every owned model a token that nobody has.
+
+## Options
+
+These were weighed by reasoning, and only the last row of each table was built.
+
+**A claim that arrives late.** A kernel delivers a dead process's request, or a call times out and lands after its repetition. Either would fence the live trainer.
+
+| Option | Outcome |
+|---|---|
+| An entry that always takes the model, once for each request | Stops retries, but no late first attempt. |
+| Order claims by the count of changes that each caller read first | A dead caller and its successor read the same count. |
+| Compare and swap, and try again after a loss | If all of 256 ranks claim, one wins each round, which is up to 32,896 entries. |
+| Compare and swap, and count a loss as a claim made just before the winner's | The two calls overlapped, so that order is a legal one. It takes one entry for each caller. A repetition uses the same token, so it can't lose to its own first attempt. |
+
+**How the other ranks get the token.**
+
+| Option | Outcome |
+|---|---|
+| Return it, for a broadcast and a `claim=` on every writer | Three more lines, and the obvious program, in which every rank claims, would be refused. |
+| The group opens if any rank carries the owner's token | A load and a save are collective, so both come after every rank's claim. The ranks learn the winning token from their opening. |
+
+**A save without a claim.**
+
+| Option | Outcome |
+|---|---|
+| Allow it if the newest version is the one that the store loaded | That needs the record of loads in every process again, which pool tasks defeat. |
+| Always refuse it | A program that saves once to a new name would break for no gain. |
+| A flag on the opening, "if it has no owner" | A new field in two messages and in the log. |
+| Rank 0 first sends a claim that expects no owner | The same entry as any claim. A store draws that token when it connects, so its pickles agree on it. |
+
+## Wrong guesses
+
+- We first meant a force to forget the owners, as it had. Then a trainer without a claim would find the model new, and save over its successor. So the force leaves a token that nobody has, also for claims in doubt.
+- A new `launch=` was to take the model over in every case. But a trainer that claims, loads, is replaced and only then opens would take the model back with its old state.
+- The claim was to fence imports, as an opening does. An import belongs to no trainer, and a late claim would have ended it.
+- The known issue named only single ranks that close and reopen. A `Publisher` of several ranks did the same, since each new one drew a launch. It now continues too.
+
+## Cost
+
+- A program that resumes needs one more line. Without it, the resumed run is refused only at its first save, since a reader can't know that its caller will save.
+- Programs that take turns must give `launch=`, and trainers must start again after a force.
+- A claim after the load is caught only if the load was in the claiming process, or in the saving one.
+- A trainer that is paused before its claim fences the live one when it wakes. It goes on from the newest state, so only the live one's unsaved steps are lost.
+
+Each look for a checkpoint, and each first save, asks the catalog one to three questions fewer. Nothing was timed.
+
+## Tests
+
+`python/tests/trainers.py` plays the random orders, and demands the exact outcome of every save. `python/tests/faults/test_claims.py` adds an election and a force.
+The simulation's `resumes` story replaces and pauses trainers under all its faults, and gives up a claim at each point of its way.

@@ -1,0 +1,53 @@
+"""A store's claims as its checkpoints need them. Unlike the native store, they survive a fork or a pickle."""
+
+from typing import Any, NamedTuple, NewType
+
+from ._native import draw_launch
+
+#: The token by which a trainer has a model.
+Token = NewType("Token", str)
+
+
+class Claim(NamedTuple):
+    """What one rank brings to a save."""
+
+    token: Token
+    #: If not, the token is good only for a model that no trainer has had.
+    is_made: bool
+    #: Whether it came after the store's last load, whose state may be older than another trainer's.
+    is_late: bool
+
+
+class Claims:
+    """By model, a store's claim, and the one under which it last loaded."""
+
+    def __init__(self) -> None:
+        self._unmade = Token(draw_launch())
+        self._made: dict[str, Token] = {}
+        self._loaded_under: dict[str, Token] = {}
+        #: By model, a token of this store, and that of the rank by which their group has opened.
+        self._shared: dict[str, tuple[Token, Token]] = {}
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A saving thread may be pickling it while the caller's thread adds a model."""
+        return {key: it.copy() if isinstance(it, dict) else it for key, it in vars(self).items()}
+
+    def own(self, model: str) -> Token:
+        return self._made.get(model, self._unmade)
+
+    def for_a_save(self, model: str) -> Claim:
+        own = self.own(model)
+        is_late = self._loaded_under.get(model, own) != own
+        carried, shared = self._shared.get(model, (None, own))
+        return Claim(shared, True, is_late) if carried == own else Claim(own, model in self._made, is_late)
+
+    def note_claim(self, model: str, token: str) -> None:
+        self._made[model] = Token(token)
+
+    def note_group(self, model: str, carried: Token, token: str) -> None:
+        if carried == self.own(model):
+            self._shared[model] = carried, Token(token)
+
+    def note_load(self, model: str, under: Token) -> None:
+        """Finding no checkpoint counts too, since the trainer then starts afresh."""
+        self._loaded_under[model] = under
