@@ -8,9 +8,7 @@ warming up.
 
 import argparse
 import json
-import multiprocessing
 import os
-import shutil
 import statistics
 import sys
 import tempfile
@@ -25,12 +23,11 @@ import transformers
 from local_cluster import local_cluster
 
 import reshard
-from reshard.torch import Part, Publisher, Subscriber
+from reshard.torch import Publisher, Subscriber
 
-# The tests know how to run Megatron on CPUs.
+# The tests know how to start ranks.
 sys.path.insert(0, str(Path(__file__).parents[2] / "python/tests"))
 from torch_sync.families import under_fsdp
-from torch_sync.megatron_on_cpus import chunks_like, megatron, randomise
 from torch_sync.ranks import Ranks
 
 WARM_UPS = 2
@@ -91,7 +88,7 @@ def same(left: dict, right: dict) -> bool:
     return left.keys() == right.keys() and all(torch.equal(it, right[key]) for key, it in left.items())
 
 
-def from_fsdp(store: reshard.Store, _folder: str, rounds: int) -> dict:
+def from_fsdp(store: reshard.Store, rounds: int) -> dict:
     trainer, is_worker = under_fsdp(new_model()), dist.get_rank() == 0
     names = ("reshard.torch", "checkpoint names", "generator", "full_tensor")
     workers = {name: new_model() if is_worker else None for name in names}
@@ -114,7 +111,7 @@ def from_fsdp(store: reshard.Store, _folder: str, rounds: int) -> dict:
     return race(ways, lambda: nudge(trainer.parameters()), check, rounds)
 
 
-def from_lora(store: reshard.Store, _folder: str, rounds: int) -> dict:
+def from_lora(store: reshard.Store, rounds: int) -> dict:
     config = peft.LoraConfig(
         r=16, target_modules=["q_proj", "k_proj", "v_proj", "o_proj"], init_lora_weights=False
     )
@@ -148,52 +145,16 @@ def from_lora(store: reshard.Store, _folder: str, rounds: int) -> dict:
     return race(ways, lambda: nudge(it for it in trainer.parameters() if it.requires_grad), check, rounds)
 
 
-def from_megatron(store: reshard.Store, folder: str, rounds: int) -> dict:
-    with megatron(tensor_model_parallel_size=2, pipeline_model_parallel_size=2, expert_model_parallel_size=2):
-        from megatron.core import dist_checkpointing
-
-        (chunk,) = chunks_like(CONFIG, CONFIG.vocab_size)
-        randomise([chunk.bfloat16()], 0)
-        source, is_worker = reshard.megatron.source(chunk), dist.get_rank() == 0
-        workers = [new_model() if is_worker else None for _ in range(2)]
-        by_hand: dict[str, list[Part]] = source()
-        # Megatron's saving waits for CUDA, and starts processes of its own.
-        torch.cuda.synchronize, multiprocessing.current_process().daemon = lambda: None, False
-
-        def save() -> None:
-            dist_checkpointing.save(chunk.sharded_state_dict(), folder, validate_access_integrity=False)
-
-        def check(name: str) -> None:
-            if is_worker and name == "reshard.torch":
-                assert same(*(worker.state_dict() for worker in workers))
-            if is_worker and name == "dist_checkpointing.save":
-                shutil.rmtree(folder)
-                os.mkdir(folder)
-
-        saved = {"names": "checkpoint"}
-        ways = {
-            "reshard.megatron": through_reshard(store, "megatron", source, workers[0], saved),
-            "reshard.torch": through_reshard(store, "by hand", by_hand, workers[1], saved),
-            "dist_checkpointing.save": save,
-        }
-        try:
-            return race(ways, lambda: nudge(chunk.parameters()), check, rounds)
-        finally:
-            for child in multiprocessing.active_children():
-                child.kill()
-
-
 def main() -> None:
-    trainers = {"fsdp2": from_fsdp, "lora": from_lora, "megatron": from_megatron}
+    trainers = {"fsdp2": from_fsdp, "lora": from_lora}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("trainer", choices=trainers)
     parser.add_argument("--rounds", type=int, default=9)
     options = parser.parse_args()
-    with local_cluster(), tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        os.mkdir(saves := f"{folder}/saves")
+    with local_cluster(), tempfile.TemporaryDirectory() as folder:
         ranks = Ranks(os.environ["RESHARD_URL"], Path(folder))
         try:
-            print(json.dumps(ranks.run(trainers[options.trainer], saves, options.rounds)[0]))
+            print(json.dumps(ranks.run(trainers[options.trainer], options.rounds)[0]))
         finally:
             ranks.stop()
 

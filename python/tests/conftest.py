@@ -17,6 +17,8 @@ import pytest
 import reshard
 
 COMMAND = [sys.executable, "-m", "reshard"]
+#: Those tests have an environment of their own: run `scripts/megatron test`.
+collect_ignore = ["megatron"]
 
 
 def is_stopped(pid: int, states: str = "TtZX") -> bool:

@@ -15,9 +15,11 @@ from reshard._torch.peft.base_model import ADVICE, trained_keys, without_adapter
 from reshard._torch.tensors.bare import Bare, unwrapped
 from reshard._torch.tensors.boxes import Cut
 from reshard._torch.tensors.fsdp import at_rest
+from reshard._torch.tensors.mapped import OwnNames
 from reshard._torch.tensors.modules import persistent_buffers
-from reshard._torch.tensors.state import Entry, LastScan, Local, Origin, PlainScanner, Scan, Scanner, stem
-from reshard._torch.tensors.tracing import boxes_from, inputs_of, stand_in
+from reshard._torch.tensors.origins import boxes_from, inputs_of
+from reshard._torch.tensors.state import Entry, LastScan, Local, Origin, Scan, Scanner, stem
+from reshard._torch.tensors.tracing import stand_in
 
 from . import pretrained as _pretrained
 
@@ -53,7 +55,7 @@ def scanner(names: Names, *, publishes: bool, merge_lora: bool = False) -> Scann
     if names not in ("module", "checkpoint"):
         raise refuse("names", '"module" or "checkpoint"', names)
     if names == "module" and not merge_lora:
-        return PlainScanner()
+        return OwnNames(publishes)
     return _Naming(names == "checkpoint", publishes, merge_lora, names is not WITHOUT_CONFIG).scan
 
 

@@ -16,7 +16,8 @@ import torch
 
 from reshard import InvalidArgument
 from reshard._torch.peft.adapters import BASE_CONFIG, ONE_CONFIG, Adapters
-from reshard._torch.tensors.tracing import Computes, StandIn, inputs_of
+from reshard._torch.tensors.origins import Computes, inputs_of
+from reshard._torch.tensors.tracing import StandIn
 
 #: What PEFT's files put before a model's keys.
 ADAPTER_PREFIX = "base_model.model."
