@@ -173,7 +173,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [votes-in-jax](votes-in-jax.md) | JAX's processes vote in its key-value store, and the first verdict counts. | |
 | [checkpoints](checkpoints.md) | The checkpoint back end saves in order, and gives what torch's files would. | |
 | [seeing-a-save-begin](seeing-a-save-begin.md) | The checkpoint writer notices a save when torch tests its truth value. | |
-| [checkpoint-names](checkpoint-names.md) | transformers' conversion of names is found by running it on stand-ins. | |
+| [checkpoint-names](checkpoint-names.md) | transformers' conversion of names is found by running it on stand-ins. | Megatron's table of names [is gone](megatron-bridge.md). |
+| [megatron-bridge](megatron-bridge.md) | Bridge's own export is recorded for every tensor, and checked against its gathers. | |
 | [checkpoint-folders](checkpoint-folders.md) | How `export` replaces a folder's checkpoint, and how `import` picks files. | An import fences only [by committing](bugs/import-fences-and-then-fails.md). |
 | [object-storage](object-storage.md) | Uploads carry an MD5, and one loop repeats every request to S3. | |
 | [streaming-imports](streaming-imports.md) | An import sweeps its files once, and a bucket follows the rules for folders. | |

@@ -15,12 +15,13 @@ It was written for release 0.16, which lacks the setting, and it refused only se
 
 ## Fix
 
-`reshard.megatron` refuses every release but the one that the table was checked against, and any setting that this release lacks.
+At first, `reshard.megatron` refused every release but the one that the table was checked against, and any setting which that release lacks.
+Then [a recording of Megatron-Bridge's export](../megatron-bridge.md) replaced the table, and interleaved experts are published rightly. Releases that weren't checked are still refused, and so are settings that the bridge doesn't know.
 
 ## Test
 
-`test_other_architectures_are_refused`.
+`test_transformers_computes_megatrons_logits_with_interleaved_experts` and `test_unchecked_releases_settings_and_parameters_are_refused`.
 
 ## Cost
 
-Newer releases of megatron-core are refused.
+Each new release of megatron-core or Bridge is refused until it has been checked.

@@ -75,14 +75,14 @@ class Recording:
 
     def check(self, samples: Sequence[int]) -> None:
         """Have Bridge gather and export random bits for these tasks. It is a collective call."""
-        chosen, own = set(samples), set(self.export.own) - set(self.computed)
+        chosen, moved = set(samples), {it.task for it in self.results.values()} - {None}
         missing = {name for name, it in self.results.items() if it.inputs <= chosen}
         wrong, probe = [], functools.lru_cache(1)(self._probe)
         # Other ranks are in Bridge's collectives, so nothing is raised until they have ended.
         for name, gathered in self.export.run(samples, probe, across_stages=True):
             missing.discard(name)
             if name not in self.results:
-                wrong += [name] if self.export.current in own else []
+                wrong += [name] if self.export.current in moved else []
             elif not _agrees(self.results[name], gathered, probe):
                 wrong.append(name)
         if wrong or missing:

@@ -10,7 +10,7 @@ from typing import Any
 import megatron.bridge
 import megatron.core
 import torch
-from megatron.bridge.models.conversion.utils import unwrap_model
+from megatron.core.utils import unwrap_model
 
 from reshard import InvalidArgument
 from reshard._arguments import refuse
@@ -41,12 +41,8 @@ GATHER_INSTEAD = "publish `lambda: bridge.export_hf_weights(model_chunks)`, whic
 
 def checked_chunks(model_chunks: object, bridge: Any) -> list[Any]:
     """The chunks without their wrappers."""
-    for name, (package, release) in CHECKED_RELEASES.items():
-        if not package.__version__.startswith(release):
-            raise InvalidArgument(
-                f"reshard.megatron was checked with {name} {release}x, and this is {package.__version__}; "
-                f"install that, or {GATHER_INSTEAD}"
-            )
+    if problem := unchecked_release():
+        raise InvalidArgument(f"{problem}; install that, or {GATHER_INSTEAD}")
     if not isinstance(bridge, megatron.bridge.AutoBridge):
         raise refuse("bridge", "an AutoBridge, such as AutoBridge.from_hf_config(hf_config)", bridge)
     if bridge.export_weight_dtype == "fp8":
@@ -55,14 +51,27 @@ def checked_chunks(model_chunks: object, bridge: Any) -> list[Any]:
     chunks: list[Any] = unwrap_model(given)
     if not chunks or not all(isinstance(it, torch.nn.Module) and hasattr(it, "config") for it in chunks):
         raise refuse("model_chunks", "a model of megatron.core, or a list of them", model_chunks)
-    expected = _settings_for(bridge)
+    check_settings(chunks, bridge)
     for chunk in chunks:
-        _check_settings(chunk.config, expected)
         for key, parameter in chunk.named_parameters():
             check_plain(key, parameter)
             if ".adapter." in key:
                 raise InvalidArgument(f"parameter {key!r} is an adapter's; to merge it, {GATHER_INSTEAD}")
     return chunks
+
+
+def unchecked_release() -> str | None:
+    for name, (package, release) in CHECKED_RELEASES.items():
+        if not package.__version__.startswith(release):
+            return f"reshard.megatron was checked with {name} {release}x, and this is {package.__version__}"
+    return None
+
+
+def check_settings(chunks: list[Any], bridge: Any) -> None:
+    """What this refuses, Bridge's gathered export could get wrong too."""
+    expected = _settings_for(bridge)
+    for chunk in unwrap_model(chunks):
+        _check_config(chunk.config, expected)
 
 
 def check_plain(key: str, tensor: torch.Tensor) -> None:
@@ -81,7 +90,7 @@ def _settings_for(bridge: Any) -> Any:
         return bridge.to_megatron_provider(load_weights=False)
 
 
-def _check_settings(config: Any, expected: Any) -> None:
+def _check_config(config: Any, expected: Any) -> None:
     own = [it for it in type(config).__mro__ if it.__module__.startswith("megatron.")]
     known = {name for it in own for name in getattr(it, "__dataclass_fields__", ())}
     # Megatron works out those that Bridge leaves open.

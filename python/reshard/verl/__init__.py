@@ -17,6 +17,7 @@ from types import ModuleType
 #: Modules of verl's, each with the one of ours that extends it.
 _EXTENSIONS = {
     "verl.checkpoint_engine": "reshard.verl.engine",
+    "verl.utils.config": "reshard.verl._modes",
     "verl.workers.rollout.llm_server": "reshard.verl._rollouts",
 }
 

@@ -17,7 +17,7 @@ from verl.checkpoint_engine.vllm_weight_transfer import (
 
 import reshard
 
-from . import _fleet, _saving
+from . import _fleet, _megatron, _saving
 
 if TYPE_CHECKING:
     from reshard.vllm._publishing import Publishing
@@ -98,6 +98,8 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
                 source = engine.module
                 options = {"merge_lora": hasattr(source, "peft_config"), "store_as": precision.store_as()}
                 init.publisher = {"names": "checkpoint", **options}
+            elif shards := not _quantises(engine) and _megatron.shards_of(engine, self._settings[2]):
+                source, init.publisher = shards, {"store_as": precision.store_by_name()}
             else:
 
                 def source() -> Any:
@@ -129,7 +131,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
 
 
 def _has_plain_shards(engine: Any) -> bool:
-    """Whether the model is one of transformers' under FSDP2. For the rest, verl gathers each tensor."""
+    """Whether the model is one of transformers' under FSDP2."""
     # verl's own export refuses a LoRA that the servers expect as an adapter.
     is_adapter = hasattr(engine.module, "peft_config") and not engine.model_config.lora.get("merge", False)
     return bool(engine.engine_config.strategy == "fsdp2") and not is_adapter and not _quantises(engine)

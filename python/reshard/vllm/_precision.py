@@ -43,6 +43,14 @@ class Precision:
 
         return BySource(dtype_of)
 
+    def store_by_name(self) -> BySource:
+        """For a source whose own keys aren't those of a model of transformers."""
+        return BySource(
+            lambda name, sources: (
+                self._dtype if all(self._is_cast(name, it) for it in sources.values()) else None
+            )
+        )
+
     def _is_cast(self, name: str, tensor: torch.Tensor) -> bool:
         return (
             self._is_matrix(name, tensor)

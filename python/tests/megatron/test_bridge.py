@@ -5,6 +5,7 @@ import functools
 import multiprocessing
 import sys
 import weakref
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -19,6 +20,7 @@ from torch_sync.ranks import Ranks, same_bits
 import reshard
 import reshard.megatron
 from reshard.torch import Publisher, Subscriber, iter_weights
+from reshard.verl._megatron import shards_of
 
 multiprocessing.set_forkserver_preload(["tiny_models", "reshard.megatron", __name__])
 
@@ -267,6 +269,39 @@ def refusals(_) -> None:
 
 def test_unchecked_releases_settings_and_parameters_are_refused(ranks):
     ranks.run(refusals)
+
+
+def under_verl(store, model: str) -> None:
+    def load(chunks, **_):
+        for parameter in chunks[0].parameters():
+            parameter.data = offloaded.pop(parameter, parameter.data)
+
+    utilities = {"verl.utils.megatron_utils": SimpleNamespace(load_megatron_model_to_gpu=load)}
+    with parallel(tp=2, ep=2), pytest.MonkeyPatch.context() as patch:
+        for name, module in utilities.items():
+            patch.setitem(sys.modules, name, module)
+        chunks, offloaded = build(bridge := bridge_of("DeepseekV3")), {}
+        engine = SimpleNamespace(module=chunks, bridge=bridge, peft_cls=None, _qat_enabled=False)
+        engine.engine_config = SimpleNamespace(strategy="megatron")
+        with Publisher(store, model, shards_of(engine, None)) as publisher:
+            randomise(bridge, chunks, 1)
+            expected = exported(bridge, chunks)
+            for parameter in chunks[0].parameters():
+                offloaded[parameter], parameter.data = parameter.data, parameter.new_empty(0)
+            publisher.publish(step=1).wait()
+        assert_stored(store, model, expected)
+        with hooked(bridge, "lm_head.weight", lambda it, _: it * 2):
+            assert shards_of(engine, None) is None
+        with mock.patch("megatron.core.__version__", "0.99.0"):
+            assert shards_of(engine, None) is None
+        chunks[0].config.layernorm_zero_centered_gamma = True
+        with pytest.raises(reshard.InvalidArgument, match="zero_centered"):
+            shards_of(engine, None)
+
+
+def test_verl_publishes_shards_and_gathers_only_what_cant_be_recorded(ranks, model):
+    """The engine is a stand-in, since verl can't start Megatron on CPUs."""
+    ranks.run(under_verl, model)
 
 
 def count_work(store, model: str) -> list[tuple[int, int]]:

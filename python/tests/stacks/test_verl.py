@@ -10,9 +10,13 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
+import hydra
 import pytest
+import torch
 
 import reshard
+from reshard._torch.tensors.boxes import whole_cut
+from reshard._torch.tensors.mapped import Mapped
 
 from .models import llama, save
 from .verl_job import THE_LINE
@@ -22,6 +26,14 @@ from .verl_job import THE_LINE
 ALONE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
 LORA = ["actor_rollout_ref.model.lora_rank=8", "actor_rollout_ref.model.lora.merge=true"]
 NAME = "+actor_rollout_ref.rollout.checkpoint_engine.engine_kwargs.reshard.model=team-a"
+SMALL = [
+    f"actor_rollout_ref.{it}"
+    for it in (
+        "rollout.name=vllm",
+        "actor.ppo_micro_batch_size_per_gpu=1",
+        "rollout.log_prob_micro_batch_size_per_gpu=1",
+    )
+] + ["algorithm.adv_estimator=grpo"]
 FOLLOW = [
     "+actor_rollout_ref.rollout.checkpoint_engine.engine_kwargs.reshard.follow=true",
     "+actor_rollout_ref.rollout.engine_kwargs.vllm.middleware=reshard.vllm.Followed",
@@ -85,6 +97,41 @@ def test_matrices_are_stored_in_the_dtype_that_the_replicas_name(store, model, s
         asyncio.run(engine.send_weights(trainer))
         engine._shutdown_trainer_engine()
     assert {it.dtype for it in store.info(model).tensors.values() if len(it.shape) > 1} == {stored}
+
+
+@pytest.mark.parametrize("mode", ["sync", "colocate_async"])
+def test_a_colocated_trainer_fails_at_the_start_with_the_setting_to_change(mode):
+    from verl.trainer import main_ppo
+
+    def start(*lines):
+        with hydra.initialize_config_module("verl.trainer.config", version_base=None):
+            config = hydra.compose("ppo_trainer", [*SMALL, *lines])
+        with mock.patch.object(main_ppo, "run_ppo") as run:
+            main_ppo.main(config)
+        return run.called
+
+    with pytest.raises(reshard.InvalidArgument, match=r"trainer\.v1\.trainer_mode=separate_async"):
+        start(THE_LINE, f"trainer.v1.trainer_mode={mode}")
+    assert start(f"trainer.v1.trainer_mode={mode}")
+    assert start(THE_LINE, "trainer.v1.trainer_mode=separate_async")
+
+
+def test_megatrons_shards_are_published_in_place_of_verls_export(store, model):
+    """Megatron has an environment of its own, whose tests have the other half of this."""
+    from reshard.verl.engine import CheckpointEngine
+
+    own = {"linear_fc1.weight of chunk 0": torch.ones(4, 2), "router.weight of chunk 0": torch.ones(4, 2)}
+    names = zip(["mlp.up_proj.weight", "mlp.gate.weight"], own, strict=True)
+    shards = Mapped(own, {name: [(key, whole_cut((4, 2)))] for name, key in names})
+    trainer = SimpleNamespace(
+        module=[torch.nn.Identity()], engine_config=SimpleNamespace(strategy="megatron")
+    )
+    engine = CheckpointEngine(1, model, follow=True, rollout_dtype="bfloat16")
+    with mock.patch("reshard.verl._megatron.shards_of", return_value=lambda: shards):
+        asyncio.run(engine.send_weights(trainer))
+    engine._shutdown_trainer_engine()
+    dtypes = {name: it.dtype for name, it in store.info(model).tensors.items()}
+    assert dtypes == {"mlp.up_proj.weight": "bf16", "mlp.gate.weight": "f32"}
 
 
 def test_the_last_wait_syncs_again_if_its_version_is_lost(store, model):

@@ -66,7 +66,7 @@ def train(worker, seed: int) -> None:
 
 
 def use_verls_export(worker) -> None:
-    """From now on send as for Megatron or FSDP1, neither of which verl can start on a CPU."""
+    """From now on send as for FSDP1, which verl can't start on a CPU."""
     worker.checkpoint_engine._shutdown_trainer_engine()
     mock.patch("reshard.verl.engine._has_plain_shards", return_value=False).start()
 

@@ -1,0 +1,41 @@
+"""The shards of verl's Megatron engine, as a source."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Callable
+from typing import Any
+
+import reshard
+
+logger = logging.getLogger(__name__)
+
+
+def shards_of(engine: Any, timeout: float | None) -> Callable[[], Any] | None:
+    """All ranks call it together. It is None on all if verl must gather each tensor."""
+    # verl's export merges a LoRA, and leaves out the state of quantisation-aware training.
+    if engine.engine_config.strategy != "megatron" or engine.peft_cls is not None or engine._qat_enabled:
+        return None
+    from verl.utils.megatron_utils import load_megatron_model_to_gpu
+
+    from reshard.megatron import source
+    from reshard.megatron._settings import check_settings, unchecked_release
+
+    def load() -> None:
+        """verl offloads the parameters again after each sync."""
+        load_megatron_model_to_gpu(engine.module, load_grad=False)
+
+    if not unchecked_release():
+        check_settings(engine.module, engine.bridge)
+    load()
+    try:
+        shards = source(engine.module, engine.bridge, timeout=timeout)
+    except reshard.InvalidArgument as refusal:
+        logger.warning("verl will gather each tensor for every sync: %s", refusal)
+        return None
+
+    def loaded_shards() -> Any:
+        load()
+        return shards()
+
+    return loaded_shards
