@@ -40,7 +40,7 @@ So the releases are pinned, 15 settings must equal those of the bridge's own pro
 
 These were taken on a machine with a load average of 60 on 32 cores.
 
-NUMBERS
+See the benchmark in [the guide](../docs/guides/megatron.md#what-it-costs).
 
 ## What failed
 
