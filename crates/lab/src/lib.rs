@@ -428,6 +428,11 @@ impl Cluster {
         self.nodes.lock()[host].iter().for_each(|node| node.signals().starve(is_starved));
     }
 
+    /// Has a host's node stall for ever longer, or undoes that.
+    pub fn limp(&self, host: usize, limps: bool) {
+        self.nodes.lock()[host].iter().for_each(|node| node.signals().limp(limps));
+    }
+
     /// Sets how a node's disk answers, also after a restart. It must be among [`ClusterSpec::braked_hosts`].
     pub fn pace_disk(&self, host: usize, pace: DiskPace) -> Result<()> {
         let brake = self.brakes.get(&host).map(|brake| brake.set(pace));

@@ -184,7 +184,7 @@ impl Elections {
                 raft.trigger().elect(false).await.map_err(unavailable)?;
             }
             sleep(TICK).await;
-            while self.local.silence.leader_works() {
+            while !self.local.silence.wants_election() {
                 sleep(TICK).await;
             }
         }
@@ -212,6 +212,6 @@ impl Elections {
             tally.wins()
         };
         self.local.peers.survey(&own.membership, &mut Statuses::new(), would_win).await
-            && !self.local.silence.leader_works()
+            && self.local.silence.wants_election()
     }
 }

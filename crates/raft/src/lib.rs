@@ -29,6 +29,7 @@ mod force;
 mod identity;
 mod inquiry;
 mod instance;
+mod limping;
 mod lineage;
 mod links;
 mod local;

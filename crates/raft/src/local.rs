@@ -82,7 +82,7 @@ impl Local {
             suspect,
             is_copy,
             is_blank,
-            wants_election: self.instance.runs_raft() && !self.silence.leader_works(),
+            wants_election: self.instance.runs_raft() && self.silence.wants_election(),
             is_barred,
             is_opening,
         }

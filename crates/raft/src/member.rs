@@ -23,6 +23,7 @@ use crate::{
     identity::Identities,
     inquiry::{Inquiry, Verdict},
     instance::{Raft, stopped},
+    limping::Watch,
     links::Links,
     local::Local,
     membership::MembershipChanges,
@@ -158,6 +159,7 @@ impl Member {
                 self.recovery.settle(),
                 self.changes.finish_changes(),
                 upkeep.run_ticks(raft),
+                Watch::run(&self.local, raft),
                 self.links.try_links(raft)
             );
             Ok(())

@@ -127,7 +127,7 @@ pub(crate) struct Status {
     pub is_copy: bool,
     /// It has lost its log, and has not caught up since.
     pub is_blank: bool,
-    /// It runs Raft and knows of no working leader.
+    /// It runs Raft and knows of no working leader, or only of one that limps.
     pub wants_election: bool,
     /// It knows of a catalog that keeps it from leading.
     pub is_barred: bool,

@@ -95,7 +95,14 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let campaign = running(&self.network.elections).map_err(unreachable)?.campaign(request.vote);
-        Ok(campaign.canvass(self, request).await.map_err(unreachable)?)
+        let own_end = request.last_log_id;
+        let response = campaign.canvass(self, request).await.map_err(unreachable)?;
+        // A leader that limps may have sent that voter an entry since the pre-vote. It can win, and needs this vote.
+        let local = running(&self.network.local).map_err(unreachable)?;
+        if response.last_log_id > own_end && local.silence.gap().is_none() {
+            local.silence.give_up();
+        }
+        Ok(response)
     }
 
     async fn full_snapshot(

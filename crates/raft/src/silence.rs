@@ -1,5 +1,6 @@
 //! Decides when a leader has been silent for too long. The limit follows how slow the group has
 //! lately been, so a healthy group fails over in about a second and a starved one keeps its leader.
+//! [`crate::limping`] cuts it short if only the leader is slow.
 
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ const MAX_PATIENCE_TICKS: u32 = ticks(RAFT_MAX_SILENCE);
 const GAP_FACTOR: u32 = 4;
 /// A prompt message takes one part in this many off the patience.
 const DECAY: u32 = 32;
+/// The spread of campaigns among voters that are known to answer each other promptly.
+const PROMPT_SPREAD: Duration = Duration::from_millis(150);
 const LEADER_EXTRA_TICKS: u32 = ticks(RAFT_LEADER_OUTWAITS);
 
 const fn ticks(duration: Duration) -> u32 {
@@ -29,6 +32,20 @@ struct Count {
     gap: Option<u32>,
     /// Messages that are being handled. A leader sends no more until they are answered.
     handling: u32,
+    /// Whether the leader is much slower than the other voters.
+    leader_limps: bool,
+}
+
+impl Count {
+    fn wait_for_candidate(&mut self, factor: u32) {
+        // What a leader that limps has taught this voter says nothing of the group.
+        self.patience = if self.leader_limps {
+            MIN_PATIENCE_TICKS
+        } else {
+            (self.patience * factor).min(MAX_PATIENCE_TICKS)
+        };
+        (self.left, self.gap, self.leader_limps) = (self.patience, None, false);
+    }
 }
 
 /// How long this voter has been without a working leader, which may be itself.
@@ -36,7 +53,13 @@ pub(crate) struct Silence(Mutex<Count>);
 
 impl Default for Silence {
     fn default() -> Self {
-        Self(Mutex::new(Count { patience: MIN_PATIENCE_TICKS, left: 0, gap: None, handling: 0 }))
+        Self(Mutex::new(Count {
+            patience: MIN_PATIENCE_TICKS,
+            left: 0,
+            gap: None,
+            handling: 0,
+            leader_limps: false,
+        }))
     }
 }
 
@@ -45,15 +68,32 @@ impl Silence {
         self.0.lock().left > 0
     }
 
-    /// The longest wait before a campaign. Voters draw theirs at random, so that they seldom collide.
-    pub fn spread(&self) -> Duration {
-        TICK * self.0.lock().patience / 2
+    pub fn wants_election(&self) -> bool {
+        let count = self.0.lock();
+        count.left == 0 || count.leader_limps
     }
 
-    /// Forgets the leader, when Raft stops and the ticks with it.
+    /// How long the present leader has been silent, if it has been heard at all.
+    pub fn gap(&self) -> Option<Duration> {
+        self.0.lock().gap.map(|ticks| TICK * ticks)
+    }
+
+    /// A verdict that comes after an election has begun is about the leader before.
+    pub fn set_leader_limps(&self, limps: bool) {
+        let mut count = self.0.lock();
+        count.leader_limps = limps && count.gap.is_some();
+    }
+
+    /// The longest wait before a campaign. Voters draw theirs at random, so that they seldom collide.
+    pub fn spread(&self) -> Duration {
+        let count = self.0.lock();
+        if count.leader_limps { PROMPT_SPREAD } else { TICK * count.patience / 2 }
+    }
+
+    /// Waits for no leader or candidate any longer.
     pub fn give_up(&self) {
         let mut count = self.0.lock();
-        (count.left, count.gap) = (0, None);
+        (count.left, count.gap, count.leader_limps) = (0, None, false);
     }
 
     /// A leader's count never stops. What it handles is from its successor, and never ends if its disk hangs.
@@ -84,15 +124,12 @@ impl Silence {
     }
 
     pub fn wait_for_candidate(&self) {
-        let mut count = self.0.lock();
-        (count.left, count.gap) = (count.patience, None);
+        self.0.lock().wait_for_candidate(1);
     }
 
     /// Doubles the patience, in case the election before failed for lack of time.
     pub fn election_began(&self) {
-        let mut count = self.0.lock();
-        count.patience = (count.patience * 2).min(MAX_PATIENCE_TICKS);
-        (count.left, count.gap) = (count.patience, None);
+        self.0.lock().wait_for_candidate(2);
     }
 
     /// Stops a follower's count while `work` runs.

@@ -61,6 +61,7 @@ impl Share<'_> {
                 cluster.starve(host, begins);
                 self.each_rank(host, |rank| rank.starve(begins));
             }
+            Action::Limp => cluster.limp(host, begins),
             Action::PauseRanks => {
                 self.each_rank(host, |rank| rank.send(if begins { Signal::STOP } else { Signal::CONT }));
             }

@@ -277,6 +277,8 @@ pub enum Action {
     HangDisk,
     /// The host's node and ranks run only half of the time.
     HalfCpu,
+    /// The host's node stalls again and again, for ever longer.
+    Limp,
     PauseRanks,
 }
 
@@ -295,7 +297,7 @@ impl Action {
 
     /// Whether the host's ranks can go on reading under it, so that it may last for several versions.
     pub fn may_last(self) -> bool {
-        self.hits_disk() || matches!(self, Self::Slow | Self::HalfCpu)
+        self.hits_disk() || matches!(self, Self::Slow | Self::HalfCpu | Self::Limp)
     }
 }
 

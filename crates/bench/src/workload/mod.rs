@@ -75,6 +75,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "laggards",
     "late-readers",
     "llama70b",
+    "limping-leader",
     "lost-rack",
     "many-groups",
     "moe",
@@ -269,7 +270,7 @@ fn check_fault(key: &str, fault: &Fault, versions: u64) -> Result<()> {
     require(
         fault.until_version.is_none_or(|until| until >= fault.version && may_last),
         &format!("{key}.until_version"),
-        "must not be before `version`, and goes only with slow, slow_disk, hang_disk, half_cpu and a site's partition",
+        "must not be before `version`, and goes only with slow, slow_disk, hang_disk, half_cpu, limp and a site's partition",
     )?;
     let Some(killed_before) = fault.killed_before() else {
         return require(

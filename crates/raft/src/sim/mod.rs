@@ -9,6 +9,7 @@ mod disk;
 mod forces;
 mod forks;
 mod history;
+mod limps;
 mod lost_logs;
 mod members;
 mod net;

@@ -53,6 +53,8 @@ pub struct Net {
     /// Picks requests that are held up as if their link were cut.
     pub stall: Box<Stall>,
     pub delay_ms: u64,
+    /// What a host's own link adds to each message, to it or from it.
+    pub lag_ms: BTreeMap<usize, u64>,
     /// How long a snapshot's bytes flow before they have all arrived.
     pub snapshot_ms: u64,
     /// The share of messages that is reset, and the share that is a hundred times later.
@@ -61,7 +63,7 @@ pub struct Net {
 
 impl Net {
     pub fn new(seed: u64) -> Self {
-        let (listening, cut) = Default::default();
+        let (listening, cut, lag_ms) = Default::default();
         Self {
             seed,
             began: Instant::now(),
@@ -69,6 +71,7 @@ impl Net {
             cut,
             stall: Box::new(|_, _, _| false),
             delay_ms: 2,
+            lag_ms,
             snapshot_ms: 0,
             trouble: 0.0,
         }
@@ -81,7 +84,8 @@ async fn carry(net: &Mutex<Net>, link: (usize, usize), request: Option<Request>)
         let net = net.lock();
         let mut random = fastrand::Rng::with_seed(checksum(&encode(&(net.seed, link, net.began.elapsed()))));
         let slowdown = if random.f32() < net.trouble { 100 } else { 1 };
-        (random.u64(1..=net.delay_ms * slowdown), random.f32() < net.trouble)
+        let lag: u64 = [link.0, link.1].iter().filter_map(|host| net.lag_ms.get(host)).sum();
+        (lag + random.u64(1..=net.delay_ms * slowdown), random.f32() < net.trouble)
     };
     if let Some(Request::Snapshot { .. }) = request {
         let flow = ms(net.lock().snapshot_ms);
