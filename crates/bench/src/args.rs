@@ -68,6 +68,9 @@ pub struct BenchArgs {
     /// Draw where each host's time went in the last version, as SVG
     #[arg(long, value_name = "FILE")]
     pub(crate) timeline: Option<PathBuf>,
+    /// Write when each rank ended each phase, as one line of JSON for each version
+    #[arg(long, value_name = "FILE")]
+    pub(crate) times: Option<PathBuf>,
     /// Make the run's folder, with the nodes' data and all logs, inside DIR [default: the temporary folder]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,

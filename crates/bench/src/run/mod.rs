@@ -81,6 +81,7 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
     let create =
         |path| File::create(path).map_err(|error| Error::invalid(format!("cannot write {path:?}: {error}")));
     let timeline = job.args.timeline.as_ref().map(create).transpose()?;
+    let mut times = job.args.times.as_ref().map(create).transpose()?;
     job.args.report.as_ref().map(create).transpose()?;
     let machines = if job.args.probe { probe(crew).await? } else { Vec::new() };
     start(crew).await?;
@@ -115,6 +116,9 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
         if let Some(path) = &job.args.report {
             let json = serde_json::to_vec(&report).expect("reports have a JSON form");
             fs::write(path, json).context(|| format!("cannot write {path:?}"))?;
+        }
+        if let Some(file) = &mut times {
+            writeln!(file, "{}", timeline::times(job, &last)).context(|| "cannot write the ranks' times")?;
         }
         note_failures(job, &last);
         baseline = last.counters[1].clone();

@@ -1,9 +1,14 @@
-//! An SVG of where each host's time went in one version.
+//! Where each host's time went in one version, as an SVG or as JSON.
 
-use std::fmt::Write;
+use std::{fmt::Write, time::SystemTime};
+
+use serde_json::{Value, json};
 
 use super::round::Record;
-use crate::{clock::seconds, job::Job};
+use crate::{
+    clock::{now_ns, seconds},
+    job::Job,
+};
 
 const LEFT: f64 = 90.0;
 const TOP: f64 = 56.0;
@@ -29,6 +34,29 @@ fn spans(record: &Record, host: usize) -> [Option<(u64, u64)>; 4] {
         }
     }
     spans
+}
+
+/// For each host, when each of its ranks ended each phase, in seconds from the first publish call.
+pub fn times(job: &Job, record: &Record) -> Value {
+    let start_ns = record.start_ns();
+    let of_host = |host: usize| {
+        let writers = || record.publishes.iter().filter(move |(own, _)| *own == host).map(|(_, rank)| rank);
+        let readers = || record.reads.iter().filter(move |(own, _)| *own == host).map(|(_, rank)| rank);
+        let since = |time_ns| seconds(start_ns, time_ns);
+        json!({
+            "name": job.topology.hosts[host].name,
+            "returned_s": Vec::from_iter(writers().map(|rank| since(rank.returned_ns))),
+            "committed_s": Vec::from_iter(writers().map(|rank| since(rank.committed_ns))),
+            "staged_s": Vec::from_iter(readers().map(|rank| since(rank.staged_ns))),
+            "applied_s": Vec::from_iter(readers().map(|rank| since(rank.applied_ns))),
+        })
+    };
+    let unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    json!({
+        "version": record.version,
+        "began_unix_s": unix_s - seconds(start_ns, now_ns()),
+        "hosts": Vec::from_iter((0..job.topology.hosts.len()).map(of_host)),
+    })
 }
 
 pub fn draw(job: &Job, record: &Record) -> String {

@@ -51,7 +51,7 @@ fn leftovers(home: &Home) -> usize {
 fn every_variant_reads_every_byte() {
     let home = home_with(&workload());
     let variants: [&[&str]; 3] = [
-        &["--timeline", "time.svg", "--bound-mbit", "8"],
+        &["--timeline", "time.svg", "--times", "times.jsonl", "--bound-mbit", "8"],
         &["--stores", "2", "--no-stagers", "--tls"],
         &["--durability", "memory", "--no-relay", "--no-delta", "--plain"],
     ];
@@ -64,6 +64,10 @@ fn every_variant_reads_every_byte() {
         assert_eq!(report["bound_s"].as_f64(), options.contains(&"8").then_some(MODEL_BYTES as f64 / 1e6));
         assert_eq!(leftovers(&home), 0);
     }
+    let times = fs::read_to_string(home.path("times.jsonl")).unwrap();
+    let last: Value = serde_json::from_str(times.lines().nth(2).unwrap()).unwrap();
+    let readers = last["hosts"].as_array().unwrap().last().unwrap();
+    assert!(readers["applied_s"][0].as_f64().unwrap() >= readers["staged_s"][0].as_f64().unwrap(), "{last}");
     assert!(fs::read_to_string(home.path("time.svg")).unwrap().contains(">reader-1<"));
 }
 
