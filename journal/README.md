@@ -125,6 +125,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [parts-of-a-voter](parts-of-a-voter.md) | A voter is one shared core, and a type for each rule. | |
 | [ageing](ageing.md) | Pins are indexed, and small writes to the log go to a file of blocks. | |
 | [leading-by-progress](leading-by-progress.md) | A leader steps down without waiting for its disk, and must carry large messages. | |
+| [limping-leader](limping-leader.md) | Followers charge a leader only for the delay that the other voters do not share. | |
 | [broken-links](broken-links.md) | Processes keep learning who the voters are, and any voter passes calls on. | |
 | [voter-recovery](voter-recovery.md) | A voter treats every start as a possible rollback of its disk. | |
 | [old-catalogs](old-catalogs.md) | Calls carry stamps, and stores bear witness against an old catalog. | |
