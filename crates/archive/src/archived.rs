@@ -101,11 +101,8 @@ impl Archived {
         let old = self.bucket.head(&key).await?;
         let put = |bytes: Vec<u8>| self.put(self.key.object(Hash::of(&bytes)), vec![bytes.into()]);
         let (layout_bytes, table_bytes) = futures::try_join!(put(layout.encode()), put(table))?;
-        let manifest_bytes = match self.bucket.replace(&key, old.as_ref(), bytes.clone()).await {
-            // Servers without conditional writes refuse them in various ways.
-            Err(error) if error.kind != ErrorKind::Conflict => self.put(key, vec![bytes]).await?,
-            replaced => replaced?.size,
-        };
+        let manifest_bytes = bytes.len() as u64;
+        self.bucket.replace_on_any_server(&key, old.as_ref(), bytes).await?;
         Ok(layout_bytes + table_bytes + manifest_bytes)
     }
 

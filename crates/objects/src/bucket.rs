@@ -12,7 +12,7 @@ use std::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
-use http::{HeaderMap, HeaderName, HeaderValue, header::IF_MATCH};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header::IF_MATCH};
 use md5::{Digest, Md5};
 use object_store::{
     ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
@@ -25,7 +25,7 @@ use reshard_base::{Context, Error, ErrorKind, Result};
 
 use crate::{
     Location, Payload, RANGE_BYTES, Upload, Variables, read_ahead,
-    retry::{failure, root_cause},
+    retry::{failure, root_cause, set_apart},
     settings::{HOW_TO_GIVE_CREDENTIALS, Settings},
     transport::Pace,
 };
@@ -219,33 +219,43 @@ impl Bucket {
 
     /// Writes or replaces an object in one request, which suits up to some tens of MiB.
     pub async fn put(&self, key: &str, bytes: impl Into<Payload>) -> Result<()> {
-        self.put_as(key, &bytes.into(), &PutMode::Overwrite).await.map(drop)
+        self.put_as(key, &bytes.into(), &PutMode::Overwrite).await?
     }
 
     /// Like [`Self::put`], but it is a conflict if an object with other bytes is there.
     pub async fn create(&self, key: &str, bytes: impl Into<Payload>) -> Result<()> {
-        self.replace(key, None, bytes).await.map(drop)
+        self.replace(key, None, &bytes.into()).await?
     }
 
-    /// Like [`Self::put`], but it is a conflict unless the key still has `old`, or has these bytes already.
-    pub async fn replace(
+    /// Like [`Self::put`], but it is a conflict unless the key still has `old`, or has these bytes already. Only a server
+    /// that answers a condition with 501 gets a write without one, after a last look at the key.
+    pub async fn replace_on_any_server(
         &self,
         key: &str,
         old: Option<&Object>,
         bytes: impl Into<Payload>,
-    ) -> Result<Object> {
+    ) -> Result<()> {
+        let bytes = bytes.into();
+        match self.replace(key, old, &bytes).await? {
+            Ok(()) => Ok(()),
+            Err(_) if self.head(key).await?.as_ref() == old => self.put(key, bytes).await,
+            Err(_) => Err(Error::conflict(format!("{} has changed", self.location.join(key)))),
+        }
+    }
+
+    /// The inner error is the answer of a server that has no conditional writes.
+    async fn replace(&self, key: &str, old: Option<&Object>, bytes: &Payload) -> Result<Result<()>> {
         let (mode, lost) = match old {
             None => (PutMode::Create, "exists already"),
             Some(old) => {
                 (PutMode::Update(UpdateVersion { e_tag: old.tag.clone(), version: None }), "has changed")
             }
         };
-        let bytes = bytes.into();
-        match self.put_as(key, &bytes, &mode).await {
-            // It may be this call's own, from an attempt whose answer was lost.
-            Err(error) if error.kind == ErrorKind::Conflict => {
+        match self.put_as(key, bytes, &mode).await {
+            // It may be this call's own, from an attempt whose answer was lost. `NotFound` says that `old` is gone.
+            Err(error) if matches!(error.kind, ErrorKind::Conflict | ErrorKind::NotFound) => {
                 match self.fetch(key, GetOptions::default()).await {
-                    Ok((object, found)) if Bytes::from(found.clone()) == Bytes::from(bytes) => Ok(object),
+                    Ok((_, found)) if Bytes::from(found.clone()) == Bytes::from(bytes.clone()) => Ok(Ok(())),
                     // The other object may have gone again, as a lock does.
                     Err(error) if error.kind != ErrorKind::NotFound => Err(error),
                     _ => Err(Error::conflict(format!("{} {lost}", self.location.join(key)))),
@@ -255,11 +265,16 @@ impl Bucket {
         }
     }
 
-    async fn put_as(&self, key: &str, bytes: &Payload, mode: &PutMode) -> Result<Object> {
+    async fn put_as(&self, key: &str, bytes: &Payload, mode: &PutMode) -> Result<Result<()>> {
         let store = &self.store_for(bytes).await?;
-        let put = |path| async move { store.put_opts(&path, bytes.clone(), mode.clone().into()).await };
-        let tag = self.request("write", key, put).await?.e_tag.map(quoted);
-        Ok(Object { key: key.to_owned(), size: bytes.content_length() as u64, tag, written_at: None })
+        let put = |path| async move {
+            set_apart(
+                StatusCode::NOT_IMPLEMENTED,
+                store.put_opts(&path, bytes.clone(), mode.clone().into()).await,
+            )
+        };
+        let written = self.request("write", key, put).await?;
+        Ok(written.context(|| format!("cannot write {}", self.location.join(key))))
     }
 
     /// Begins an object of any size. It may grow to `expected_bytes` or to 160 GB, whichever is more.

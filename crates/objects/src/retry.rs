@@ -89,6 +89,13 @@ pub fn failure(error: impl StdError + 'static) -> Error {
     }
 }
 
+/// Makes an answer with this status an inner error, so that it ends the attempts and can be told from all others.
+pub fn set_apart<T>(status: StatusCode, answer: object_store::Result<T>) -> object_store::Result<Result<()>> {
+    let Err(error) = answer else { return Ok(Ok(())) };
+    let answered = causes(&error).find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
+    if answered == Some(status) { Ok(Err(refusal(status, ""))) } else { Err(error) }
+}
+
 /// The innermost cause, which is the one that says what happened.
 pub fn root_cause(error: &(dyn StdError + 'static)) -> String {
     causes(error).last().unwrap_or(error).to_string()

@@ -6,7 +6,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::header::{IF_MATCH, IF_NONE_MATCH};
+use http::{
+    StatusCode,
+    header::{IF_MATCH, IF_NONE_MATCH},
+};
 use object_store::{
     Attribute, Attributes, GetOptions, MultipartId, ObjectStore,
     aws::AmazonS3,
@@ -19,7 +22,10 @@ use tokio::{
 };
 use tokio_util::task::TaskTracker;
 
-use crate::{Bucket, Object, Payload, retry::failure};
+use crate::{
+    Bucket, Object, Payload,
+    retry::{failure, set_apart},
+};
 
 const MIN_PART_BYTES: u64 = 16 << 20;
 /// S3's limit.
@@ -160,19 +166,22 @@ impl Upload {
         if self.receipts.is_empty() {
             return target.bucket.put(&target.key, self.pending.drain(..).collect::<Payload>()).await;
         }
-        self.complete(&target.bucket.store).await
+        self.complete(&target.bucket.store, false).await
     }
 
     /// Like [`Self::finish`], but it is a conflict unless the key still has `old`. Even a small object goes as a part,
     /// since an upload ends only once, while a late PUT takes effect whenever the old bytes are back.
+    ///
+    /// It is also a conflict if the server has met another request for the key. A new upload may then succeed.
     pub async fn finish_over(mut self, old: Option<&Object>) -> Result<()> {
         let target = self.target.clone();
         self.flush_as_parts().await?;
         let (name, tag) = old.map_or((IF_NONE_MATCH, None), |old| (IF_MATCH, old.tag.as_deref()));
-        self.complete(&target.bucket.with_header(name, tag.unwrap_or("*"))?.build().map_err(failure)?).await
+        self.complete(&target.bucket.with_header(name, tag.unwrap_or("*"))?.build().map_err(failure)?, true)
+            .await
     }
 
-    async fn complete(mut self, store: &AmazonS3) -> Result<()> {
+    async fn complete(mut self, store: &AmazonS3, has_condition: bool) -> Result<()> {
         let target = self.target.clone();
         let Target { bucket, key, .. } = &*target;
         self.flush().await?;
@@ -180,13 +189,17 @@ impl Upload {
             Error::unavailable(format!("a part of {} was not sent", bucket.location().join(key)))
         })?;
         let id = &target.clone().begin().await?;
-        let complete = |path| async move { store.complete_multipart(&path, id, receipts.clone()).await };
-        match bucket.request("finish", key, complete).await {
+        let complete = |path| async move {
+            let answer = store.complete_multipart(&path, id, receipts.clone()).await;
+            // S3 takes no second try of this upload after a conflict of conditional writes.
+            if has_condition { set_apart(StatusCode::CONFLICT, answer) } else { answer.map(|_| Ok(())) }
+        };
+        match bucket.request("finish", key, complete).await.flatten() {
             // An attempt whose answer was lost has ended the upload.
             Err(error)
                 if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Conflict)
                     && target.is_in_place().await => {}
-            completed => drop(completed?),
+            completed => completed?,
         }
         self.receipts.clear();
         Ok(())

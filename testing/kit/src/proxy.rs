@@ -156,7 +156,8 @@ impl Proxy {
 /// Like S3's own refusals, it quotes the request's token.
 fn refusal(status: u16, request: &Request) -> String {
     let token = request.header("x-amz-security-token").unwrap_or("none");
-    let body = format!("<Error><Code>Injected</Code><Message>The token was {token}.</Message></Error>");
+    let code = if status == 409 { "ConditionalRequestConflict" } else { "Injected" };
+    let body = format!("<Error><Code>{code}</Code><Message>The token was {token}.</Message></Error>");
     format!("HTTP/1.1 {status} Fault\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len())
 }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use reshard_client::{ErrorKind::*, *};
-use reshard_kit::{Fault, S3Server};
+use reshard_kit::{Fault, Request, S3Server};
 use reshard_objects::Bucket;
 use safetensors::Dtype;
 use serde_json::{Value, json};
@@ -346,6 +346,26 @@ async fn a_server_without_conditional_writes_takes_versions_and_pins() {
     run(&rig, &["pin", MODEL, "1", "best"]).ok();
     run(&rig, &["job", "finish"]).ok();
     assert_eq!(next_job().await.1, "best=1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_other_failure_takes_a_manifests_condition_away() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let rig = archiving(&[BOTH, STORE], 1, &[]).await;
+    let writes_manifest = |it: &Request| it.method == "PUT" && it.target.ends_with(".json");
+    for (seed, status) in (1..).zip([400, 403, 404, 409, 503]) {
+        // A store makes three attempts.
+        let (refused, attempts) = (AtomicUsize::new(0), if status > 403 { 3 } else { 1 });
+        s3.set_faults(move |it| match writes_manifest(it) && refused.fetch_add(1, Relaxed) < attempts {
+            true => Fault::Status(status),
+            false => Fault::None,
+        });
+        wait(&rig, rig.publish(&weights(seed)).await.unwrap()).await;
+        let is_bare = |it: &Request| {
+            writes_manifest(it) && it.header("if-match").or(it.header("if-none-match")).is_none()
+        };
+        assert!(!s3.requests().iter().any(is_bare), "after {status}");
+    }
 }
 
 /// A job of release 0.5 wrote the fixture. It pinned version 1 as "best", moved "last" from 2 to 3, and published 4.

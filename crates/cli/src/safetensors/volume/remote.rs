@@ -25,6 +25,8 @@ use crate::{
 
 const REQUESTS_AT_ONCE: usize = 16;
 const MAX_DOWNLOADS: usize = 8;
+/// How often a small file is sent, if the server keeps reporting a conflict of requests and nobody has replaced it.
+const UPLOADS_OF_A_FILE: usize = 5;
 const LOCK_FILE: &str = ".reshard-export.lock";
 /// Says that the deletion of the whole file beside it was sent more than once.
 const REPEATED_FILE: &str = ".reshard-export.repeated";
@@ -274,10 +276,9 @@ impl Remote {
         self.for_each(staged, async |staged| {
             let (small, upload) = match staged {
                 Staged::Small(path, bytes) => {
-                    let mut upload = self.upload(&path, bytes.len() as u64);
-                    upload.write(bytes.into()).await?;
-                    upload.flush_as_parts().await?;
-                    (Some(path), upload)
+                    let bytes = Bytes::from(bytes);
+                    let upload = self.send_small(&path, &bytes).await?;
+                    (Some((path, bytes)), upload)
                 }
                 Staged::Large(upload) => (None, upload),
                 Staged::File(_) => unreachable!("a volume places only its own files"),
@@ -286,22 +287,36 @@ impl Remote {
             Ok(())
         })?;
         self.for_each(sent.into_inner(), async |(small, upload)| match small {
-            Some(path) => self.put(&path, upload).await,
+            Some((path, bytes)) => self.put(&path, &bytes, upload).await,
             None => upload.finish().await,
         })
     }
 
-    async fn put(&self, path: &Path, upload: Upload) -> Result<()> {
+    async fn send_small(&self, path: &Path, bytes: &Bytes) -> Result<Upload> {
+        let mut upload = self.upload(path, bytes.len() as u64);
+        upload.write(bytes.clone()).await?;
+        upload.flush_as_parts().await.map(|()| upload)
+    }
+
+    async fn put(&self, path: &Path, bytes: &Bytes, mut upload: Upload) -> Result<()> {
         let key = self.key(path);
         let watched = self.watched.lock().get(&key).cloned();
         let old = match watched.clone() {
             Some(old) => old,
             None => self.bucket().head(&key).await?,
         };
-        upload.finish_over(old.as_ref()).await.map_err(|error| match error.kind {
-            ErrorKind::Conflict => overtaken(path),
-            _ => error,
-        })?;
+        for made in 1.. {
+            let Err(error) = upload.finish_over(old.as_ref()).await else { break };
+            match error.kind {
+                ErrorKind::Conflict | ErrorKind::NotFound if self.bucket().head(&key).await? != old => {
+                    return Err(overtaken(path));
+                }
+                ErrorKind::Conflict if made < UPLOADS_OF_A_FILE => {
+                    upload = self.send_small(path, bytes).await?
+                }
+                _ => return Err(error),
+            }
+        }
         if watched.is_some() {
             let new = self.bucket().head(&key).await?;
             self.watched.lock().insert(key, new);

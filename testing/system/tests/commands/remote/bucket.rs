@@ -582,6 +582,26 @@ fn an_export_that_is_stopped_or_overtaken_changes_nothing() {
 }
 
 #[test]
+fn an_upload_that_meets_a_conflict_of_requests_begins_again() {
+    let Some(s3) = S3Server::for_this_test() else { return };
+    let cluster = Cluster::start();
+    add_source(&cluster, 1, 9);
+    // As S3 does, the proxy never lets that upload finish.
+    let spoiled = Arc::new(OnceLock::new());
+    let first = spoiled.clone();
+    s3.set_faults(move |it| {
+        let has_condition =
+            it.method == "POST" && it.header("if-match").or(it.header("if-none-match")).is_some();
+        let is_spoiled = has_condition && *first.get_or_init(|| it.target.clone()) == it.target;
+        if is_spoiled { Fault::Status(409) } else { Fault::None }
+    });
+    Ran::of(&mut export(&cluster, 1, &SHARDED)).ok();
+    let tries =
+        s3.requests().into_iter().filter(|it| it.method == "POST" && Some(&it.target) == spoiled.get());
+    assert_eq!((tries.count(), version_in_bucket(&cluster), s3.open_uploads()), (1, Some(1), 0));
+}
+
+#[test]
 fn an_export_that_is_paused_in_its_swap_keeps_others_out() {
     let Some(s3) = S3Server::for_this_test() else { return };
     let cluster = Cluster::start();
