@@ -115,6 +115,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [archive](archive.md) | Stores upload the difference from the last archived version, under names that are hashes. | Its order of versions, by [archive-descent](archive-descent.md) |
 | [archive-descent](archive-descent.md) | The newest archived version follows from what each restore saw, and not from clocks. | Its pins, by [archived-pins](archived-pins.md) |
 | [archived-pins](archived-pins.md) | Each series records its pins in objects of their own, and a change replaces those that its job had read. | |
+| [a-force-stops-the-archives](a-force-stops-the-archives.md) | After a force, an archive goes on only at an operator's word, in a new series and from a new version. | |
 | [giving-way](giving-way.md) | Repair pauses in mid-extent while a sync is in flight. | |
 | [slow-disks](slow-disks.md) | A store times its own disk, and refuses work while that is slow. | |
 
@@ -151,6 +152,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 |---|---|---|
 | [tagged-wire](tagged-wire.md) | Messages and the catalog are CBOR with named fields, and errors have codes. | |
 | [rolling-upgrades](rolling-upgrades.md) | An operator raises the feature level after a census of nodes and clients, and a pretended release tests that. | |
+| [the-full-stop](the-full-stop.md) | Release 0.7 runs beside no earlier one, and its first leader raises the level. | |
 | [catalog-format-2](catalog-format-2.md) | Each command has a format number, and old ones are converted on reading. | Superseded by [tagged-wire](tagged-wire.md). |
 | [types-and-timeouts](types-and-timeouts.md) | Golden files sample every variant, and one table has the timeouts. | Its copies of the stored types are superseded by [tagged-wire](tagged-wire.md). |
 | [credentials-and-tls](credentials-and-tls.md) | A credential is a key that the cluster has signed, and is checked offline. | |
@@ -206,6 +208,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [what-a-read-costs](what-a-read-costs.md) | Each reader counts the bytes that reach its view. | |
 | [unknown-is-not-sound](unknown-is-not-sound.md) | The status has a third state, for a copy that no store has reported. | |
 | [a-jobs-end](a-jobs-end.md) | A job's nodes end only at the job's word, and its folders go only once it is archived. | |
+| [a-job-names-its-archive](a-job-names-its-archive.md) | A job that named no archive at its start can't be given one. | |
 | [deploying](deploying.md) | Helm's founder formats only before any client has a credential, and a batch job's key follows from its secret. | |
 | [installing](installing.md) | The wheel is linked with Zig, for glibc 2.28. | |
 | [site-status](site-status.md) | A site's lag is that of the newest version that has reached it, and nodes count what crosses. | |

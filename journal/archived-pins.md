@@ -21,7 +21,7 @@ A change replaces those that its job had read. Two that differ, where neither jo
 | A pin is on a version that isn't uploaded yet | The record has it on the last archived version that had it. |
 | A job leaves pins out, with `--newest-only` or an id | That is no change. It counts only for the versions that this job commits. |
 | A job sets an inherited pin where it is | That is [its own change](bugs/pin-moved-back-from-an-id-is-dropped.md). |
-| A majority is forced | [Every pin is a new change](bugs/force-rewinds-the-archives-record-of-pins.md), above all that were lost, but [only once the cluster goes on](bugs/force-erases-archived-pins.md). |
+| A majority is forced | [Every pin is a new change](bugs/force-rewinds-the-archives-record-of-pins.md), above all that were lost, but [only once the cluster goes on](bugs/force-erases-archived-pins.md). From 0.7 on, [an operator says when](a-force-stops-the-archives.md). |
 | No record follows a manifest, as in release 0.5 or after a kill | The manifest's own list counts. |
 
 ## A record speaks for its lineage

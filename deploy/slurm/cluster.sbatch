@@ -181,19 +181,6 @@ run_standby() {
     done
 }
 
-# The command may set an archive itself, and at the job's end no voter may be left to say so.
-look_for_archive() {
-    until [[ -s $pipes/url ]]; do
-        [[ ! -e $pipes/ended ]] && kill -0 $$ || return
-        read -rt 1
-    done
-    while [[ ! -e $pipes/ended ]] && kill -0 $$; do read -rt 1; done 2>/dev/null | {
-        reshard job watch --url-file "$pipes/url" >"$pipes/watch"
-        # A watch that was killed rules nothing out.
-        (($? == 3)) || touch "$pipes/has-archive"
-    }
-}
-
 # Runs a function that reads the pipe of this name, from the pipe's first line on. It is an orphan, since Slurm may
 # signal all of this script's descendants, and srun would answer SIGTERM by killing its step.
 start_apart() {
@@ -309,9 +296,6 @@ main() {
     verdict=keep
     echo "$RESHARD_URL" >>"$pipes/url"
     tell_hosts '' standby
-    echo 1<>"$pipes/archive.pipe"
-    SECONDS=0
-    until [[ -s $pipes/watch ]] || ((SECONDS > 60)); do sleep 0.05; done
     "$@" &
     command=$!
     set +m
@@ -328,8 +312,8 @@ main() {
     finish
     case $? in
     0) verdict=delete ;;
-    # No voter has told of an archive. None is ruled out either.
-    10) [[ ! -e $pipes/has-archive ]] || { echo "The job has set an archive, which may lack its last versions." >&2; exit 5; } ;;
+    # The voters are silent in a job that has no archive.
+    10) ;;
     *) exit ;;
     esac
     exit "$status"
@@ -354,6 +338,5 @@ for index in "${!hosts[@]}"; do
     start_apart "$index" run_host "$index"
     start_apart "standby$index" run_standby "$index"
 done
-start_apart archive look_for_archive
 # `main` adopts what the command leaves in the background, which Slurm might otherwise never signal.
 exec reshard job adopt "$BASH" -- "${BASH_SOURCE[0]}" --pipes "$pipes" "$@"

@@ -27,3 +27,8 @@ Any version that is archived after the force supersedes the discarded one, so a 
 ## Cost
 
 None.
+
+## Closed in 0.7
+
+[A force now stops the archives](../a-force-stops-the-archives.md). `configure --archive` refuses while the bucket has the commit, and `--overrule-lost` marks it as removed. The mark is safe now, since the operator has been told which versions it hides.
+`after_a_force_the_next_job_gets_just_the_clusters_newest_version_and_pins` in `crates/leader/tests/forced_archives.rs` has replaced the expected failure.

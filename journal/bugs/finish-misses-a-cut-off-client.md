@@ -26,3 +26,7 @@ the old release couldn't replicate either. Such a client gets a refusal that nam
 ## Cost
 
 A dead holder's hold must be released before `--finish`.
+
+## In 0.7
+
+That release is [a full stop](../the-full-stop.md), and `--finish` has no level to raise. The limit applies only to a later rolling upgrade, so it has moved from the known issues to the upgrading page.

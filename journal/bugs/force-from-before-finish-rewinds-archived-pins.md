@@ -26,3 +26,8 @@ Entries of level 1 must replay as in 0.5, so they can't note the change. Setting
 ## Cost
 
 None.
+
+## Closed in 0.7
+
+[A force now stops the archives](../a-force-stops-the-archives.md), and [raises the level](../the-full-stop.md) in the same step. The upgrade stops an archive whose earlier force still stands.
+`the_raise_stops_an_archive_that_an_earlier_release_has_forced_unless_it_has_gone_on` has replaced the tests above.

@@ -29,3 +29,7 @@ The lost voters had to count the same pins, or their later moves. So if they wen
 ## Cost
 
 The lost voters may have recorded other changes, which the survivor missed, while that version still waited. The survivor's record may then replace theirs before the cluster has gone on.
+
+## Closed in 0.7
+
+[A force now stops the archives](../a-force-stops-the-archives.md), so no record of the survivor replaces the lost voters' before an operator says so. The test is `after_a_force_the_next_job_gets_just_the_clusters_newest_version_and_pins` in `crates/leader/tests/forced_archives.rs`. The one above now covers the replay of old logs.

@@ -26,3 +26,8 @@ A force alone changes no pin.
 The `Conflict` remains if the forced cluster then changes any pin, until it archives a new version. `--id` gets past it.
 The survivor can't tell which of its pins the lost voters had moved, so it must set them all.
 Letting untouched pins keep their numbers was weighed, and not built. A job that had read a lost move or unpin would then seem to have undone the pin, which would vanish in silence.
+
+## Closed in 0.7
+
+[A force now stops the archives](../a-force-stops-the-archives.md), and the next series always begins with a version from after the force. No earlier job's changes count for that version, so they can't conflict.
+`after_a_force_the_next_job_gets_just_the_clusters_newest_version_and_pins` in `crates/leader/tests/forced_archives.rs` has replaced the expected failure.

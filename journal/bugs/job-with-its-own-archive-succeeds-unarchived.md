@@ -34,3 +34,8 @@ The first takes one or two faults. The second takes a cut as well, and its folde
 ## Cost
 
 A new request, `AwaitArchive`, at feature level 2, and one process for each job until it has an archive. A job that has removed its archive again also fails if no voter answers.
+
+## Closed in 0.7
+
+[A job that named no archive at its start can't be given one](../a-job-names-its-archive.md), and the watch is gone.
+`test_only_a_job_that_has_named_an_archive_gets_one_and_keeps_its_folders_if_it_is_killed` has replaced both tests.

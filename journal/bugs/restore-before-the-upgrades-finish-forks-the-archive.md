@@ -30,3 +30,8 @@ We also let such a series follow a rival that it has itself, bit for bit. We und
 ## Cost
 
 None.
+
+## Closed in 0.7
+
+[No cluster runs at level 1 any more](../the-full-stop.md), so every restore records its descent. An archive that an earlier release has forked still needs one `--id`, which the upgrading page says.
+The expected failure is now `an_id_ends_the_fork_of_a_job_that_could_not_record_its_restore`.

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import ray
 
@@ -28,8 +28,6 @@ _FOLDERS_STAY = (
 )
 #: The exit code of a `finish` that has found no archive, and can't rule one out.
 _ARCHIVES_UNKNOWN = 10
-#: That of a `watch` that has lasted to the end, and seen none.
-_NO_ARCHIVE_SEEN = 3
 _BY_EXIT_CODE = dict(
     enumerate([InvalidArgument, NotFound, Conflict, Unavailable, Timeout, Denied, Full, Lost], 2)
 )
@@ -106,28 +104,6 @@ def _without_archive(environment: Mapping[str, str]) -> dict[str, str]:
     }
 
 
-def _watch_for_archive(environment: Mapping[str, str]) -> Callable[[], int]:
-    """The job may set an archive itself, and at its end no voter may be left to say so.
-
-    Calling the result ends the watch, and gives its exit code.
-    """
-    # Both ends stay open here, so a write raises no SIGPIPE if the watch has ended.
-    ends = os.pipe()
-    read_end, write_end = open(ends[0], "rb"), open(ends[1], "wb", buffering=0)  # noqa: SIM115
-    watch = subprocess.Popen([*_JOB, "watch"], env=environment, stdin=read_end, stdout=subprocess.PIPE)
-    assert watch.stdout is not None
-    watch.stdout.readline()
-
-    def end() -> int:
-        # A forked child may keep the pipe open.
-        with read_end, write_end:
-            write_end.write(b"\n")
-        watch.communicate()
-        return watch.returncode
-
-    return end
-
-
 @contextlib.contextmanager
 def cluster(
     nodes: Sequence[str] | None = None,
@@ -189,18 +165,12 @@ def cluster(
         own = {**_without_archive(os.environ), **settings, "RESHARD_URL": url}
         if archive:
             _run(["resume"], own)
-        end_watch = _watch_for_archive(own)
         verdict = b"keep"
         try:
             yield url
         finally:
             try:
-                try:
-                    is_archived = _run(["finish"], own) == 0
-                finally:
-                    watched = end_watch()
-                if watched != _NO_ARCHIVE_SEEN and not is_archived:
-                    raise Unavailable("the job has set an archive, but too few voters answer to complete it")
+                is_archived = _run(["finish"], own) == 0
             except BaseException as error:
                 error.add_note(_FOLDERS_STAY)
                 raise

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::BoxFuture;
 use reshard_base::{Error, Result};
 use reshard_objects::{Bucket, Variables};
-use reshard_wire::message::ManifestName;
+use reshard_wire::message::{ArchiveOrigin, ManifestName};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -88,6 +88,12 @@ impl Listing {
     /// Whether there is a mark for this version of the model that `sibling` belongs to.
     pub(crate) fn is_marked(&self, sibling: &Archived, version: Origin) -> bool {
         self.removals.contains(&(sibling.key.model_folder.clone(), version))
+    }
+
+    /// The later versions of this one's series that haven't been removed.
+    pub fn after(&self, ArchiveOrigin { series, number }: ArchiveOrigin) -> Vec<&Archived> {
+        let later = self.versions.iter().filter(|it| it.key.series == series && it.key.number > number);
+        later.filter(|it| !self.is_marked(it, it.key.as_origin())).collect()
     }
 
     /// The last record of pins in each series.

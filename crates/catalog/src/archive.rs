@@ -54,7 +54,7 @@ pub struct Archive {
     /// Whether the series began at feature level 2.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) knows_descent: bool,
-    /// If the series is that of the cluster from whose backup this one was restored: the model's latest number then.
+    /// If a force or the restore of a backup has stopped it: the model's latest number then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stopped_at: Option<u64>,
 }
@@ -93,8 +93,8 @@ impl Archive {
             is_stopped: self.stopped_at.is_some(),
             waited_ms: 0,
             trouble: self.stopped_at.map(|_| {
-                "uploads have stopped, since this cluster was restored from a backup; unless it is a trial, give \
-                 `reshard configure` the --archive again".into()
+                "uploads have stopped, since this cluster was forced or restored from a backup; unless it is a \
+                 trial, give `reshard configure` the --archive again".into()
             }),
             archived_count: self.archived_count,
             uploaded_bytes: self.uploaded_bytes,
@@ -102,6 +102,7 @@ impl Archive {
             skipped: self.skipped.iter().cloned().collect(),
             unrecorded_pins: None,
             awaiting_pins: Vec::new(),
+            forced_at: None,
         }
     }
 
@@ -278,6 +279,8 @@ impl Catalog {
             });
         };
         if let Some(url) = url.as_deref().map(ArchiveSettings::parse_url).transpose()? {
+            let is_third = self.feature_level() >= FeatureLevel::THIRD;
+            let first = if is_third { self.go_on_after_force(name)? } else { None };
             let model = self.models.entry(name.to_owned()).or_insert_with(|| Model::new(name));
             model.removed = false;
             let old = model.archive.clone().unwrap_or_default();
@@ -296,6 +299,7 @@ impl Catalog {
                     knows_descent,
                     ..Archive::default()
                 });
+                first.into_iter().for_each(|number| model.archive_once_saved(number));
                 self.collect(name, old.base);
             }
         }
@@ -303,19 +307,6 @@ impl Catalog {
         let settings = &mut archive.ok_or_else(|| no_archive(name))?.settings;
         settings.every = every.unwrap_or(settings.every);
         Ok(())
-    }
-
-    /// Keeps a cluster that is restored from a backup out of the series of its original, which may still run.
-    pub fn stop_archives(&mut self) {
-        let can_wait = self.feature_level() >= FeatureLevel::SECOND;
-        for name in Vec::from_iter(self.models.keys().cloned()) {
-            match self.models.get_mut(&name) {
-                Some(Model { archive: Some(archive), latest, .. }) if can_wait => {
-                    _ = archive.stopped_at.get_or_insert(*latest)
-                }
-                _ => _ = self.configure_archive(&name, ArchiveChange::Stop),
-            }
-        }
     }
 
     pub(super) fn note_marked_removed(&mut self, name: &ManifestName) {

@@ -32,7 +32,7 @@ pub struct PinLedger {
     /// The pins whose last change only another archive has. Each becomes this series' own once its version is here too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     missed: BTreeSet<String>,
-    /// A force in this series, after which the cluster has neither changed a pin nor archived a new version.
+    /// A force after which the model hasn't gone on in its archive. From level 3 on, only a new series goes on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     force: Option<Force>,
 }
@@ -105,6 +105,21 @@ impl Model {
     /// It has one from feature level 2 on, once it has an archive or a restored version.
     pub fn pin_ledger(&self) -> Option<&PinLedger> {
         self.forebears.as_ref().map(|it| &it.pins)
+    }
+
+    /// The model's latest version at a force, until it goes on in an archive.
+    pub(super) fn latest_at_force(&self) -> Option<u64> {
+        Some(self.pin_ledger().filter(|it| it.series != 0)?.force?.latest)
+    }
+
+    /// Has the model's next series speak for all its pins, also for a job that goes back to a version up to `latest`. The
+    /// lost voters' last record speaks for those too, so the series counts as having read and changed all of that.
+    pub(super) fn pass_over_lost_pins(&mut self, latest: u64) {
+        let Some(Forebears { pins: ledger, .. }) = &mut self.forebears else { return };
+        let lineage = &mut ledger.record.lineage;
+        lineage.push(ArchiveOrigin { series: ledger.series, number: latest });
+        lineage.drain(..lineage.len().saturating_sub(ArchiveDescent::MAX_SERIES));
+        self.overrule_lost_changes();
     }
 
     /// If the bucket lacks changes of pins: the number of the last that it has, and of the last of all.
@@ -206,7 +221,7 @@ impl Model {
     }
 
     /// While there is one, only an upload changes the record: the bucket may have lost changes under the next numbers.
-    /// A cluster from a backup has lost nothing of its own, since it gets a new series.
+    /// It takes an archive that runs on after a force, so it is only for the logs of release 0.6.
     fn force_that_stands(&self) -> Option<Force> {
         self.pin_ledger()?.force.filter(|_| self.archive.as_ref().is_some_and(|it| it.stopped_at.is_none()))
     }
@@ -245,14 +260,39 @@ impl Model {
 }
 
 impl Catalog {
-    /// Has each model set its pins anew, but only once it goes on. Until then the bucket's last record stands.
-    pub(super) fn restate_pins(&mut self) {
+    /// Stops the archives that an earlier release has forced, and that haven't gone on since.
+    pub(super) fn note_earlier_forces(&mut self) {
+        // Release 0.6 left the note of a force in a restored backup too.
+        for model in self.models.values_mut().filter(|it| it.is_stopped()) {
+            model.forebears.iter_mut().for_each(|forebears| forebears.pins.force = None);
+        }
+        for name in Vec::from_iter(self.models.keys().cloned()) {
+            self.begin_records(&name);
+        }
+        self.stop_forced_archives();
+    }
+
+    /// Stops every archive, until its model gets a new series.
+    pub(super) fn note_force_in_archives(&mut self) {
         let floor = self.numbering.common_floor();
         for model in self.models.values_mut() {
-            if let Some(ledger) = model.forebears.as_mut().map(|it| &mut it.pins) {
+            let is_from_a_backup = model.is_stopped() && model.latest_at_force().is_none();
+            if let Some(ledger) =
+                model.forebears.as_mut().map(|it| &mut it.pins).filter(|_| !is_from_a_backup)
+            {
                 let latest = ledger.force.map_or(model.latest, |earlier| earlier.latest);
                 ledger.force = Some(Force { floor, latest });
             }
+        }
+        self.stop_forced_archives();
+    }
+
+    /// Keeps a cluster that is restored from a backup out of the series of its original. That may still run, so its later
+    /// changes aren't passed over as lost ones are.
+    pub fn stop_archives(&mut self) {
+        for model in self.models.values_mut() {
+            model.archive.iter_mut().for_each(|archive| _ = archive.stopped_at.get_or_insert(model.latest));
+            model.forebears.iter_mut().for_each(|forebears| forebears.pins.force = None);
         }
     }
 

@@ -16,7 +16,7 @@ pub(super) const MAX_REMOVALS: usize = 4096;
 /// What came before a model's present series.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Forebears {
-    /// The last version that was restored from an archive, or 0.
+    /// The last version that was restored from an archive or began a series after a force, or 0. It is due once saved.
     restored: u64,
     /// What each restore has seen, unless the one before had seen the same. It holds from that version up to the next here.
     #[serde(default)]
@@ -114,6 +114,12 @@ impl Model {
 
     pub(super) fn is_restored(&self, number: u64) -> bool {
         self.forebears.as_ref().is_some_and(|it| it.restored == number)
+    }
+
+    /// Makes a version due whatever its turn, now or when it is saved.
+    pub(super) fn archive_once_saved(&mut self, number: u64) {
+        self.forebears.get_or_insert_default().restored = number;
+        _ = self.archive_now(number);
     }
 
     pub(super) fn note_end_of_series(&mut self, ended: &Archive) {

@@ -17,8 +17,6 @@ impl Catalog {
     /// The log went on with the commands `in_doubt`. The lost voters may have committed them, or others in their place.
     pub fn force(&mut self, era: Era, in_doubt: impl IntoIterator<Item = Command>) {
         let mut supposed = self.clone();
-        // The pins that the force itself gives must not reach the archive's record.
-        self.restate_pins();
         for command in in_doubt {
             // A retry changes nothing, and a command that is refused here would have been refused by any voter.
             let is_retry = supposed.has_decided(&command);
@@ -39,8 +37,8 @@ impl Catalog {
         self.end_claims(&supposed);
         self.skip_lost_names(era);
         // The result is a snapshot that every later voter starts from, so this needs no entry.
-        self.feature_level = self.feature_level.max(Some(FeatureLevels::own().lowest));
-        self.restate_pins();
+        self.raise_level(FeatureLevels::own().lowest);
+        self.note_force_in_archives();
     }
 
     fn has_decided(&self, command: &Command) -> bool {

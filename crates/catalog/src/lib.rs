@@ -14,6 +14,7 @@ mod copies;
 mod descent;
 mod finishing;
 mod force;
+mod forced_archives;
 mod holds;
 mod model;
 mod numbering;
@@ -174,7 +175,7 @@ impl Catalog {
             }
             Command::RaiseLevel { to } => {
                 self.is_being_founded = self.feature_level.is_none() && to >= FeatureLevel::THIRD;
-                self.feature_level = self.feature_level.max(Some(to));
+                self.raise_level(to);
             }
             #[cfg(feature = "pretend")]
             Command::PretendToCount(more) => *self.pretended_count.get_or_insert(0) += more,
@@ -226,6 +227,14 @@ impl Catalog {
             }
         }
         Ok(Outcome::Done)
+    }
+
+    fn raise_level(&mut self, to: FeatureLevel) {
+        let before = self.feature_level();
+        self.feature_level = Some(before.max(to));
+        if before < FeatureLevel::THIRD && to >= FeatureLevel::THIRD {
+            self.note_earlier_forces();
+        }
     }
 
     /// The cluster's feature level.

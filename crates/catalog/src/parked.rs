@@ -69,6 +69,7 @@ impl Catalog {
         time_ms: u64,
     ) -> Result<Outcome> {
         self.once_if_confirmed(request, self.promotable(name, publish).cloned(), |catalog, old| {
+            catalog.check_unfinished(name)?;
             let number = catalog.commit_again(name, &old, time_ms)?;
             catalog.parked.remove(&publish);
             let level = catalog.feature_level();

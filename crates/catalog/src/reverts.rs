@@ -39,6 +39,7 @@ impl Catalog {
     ) -> Result<Outcome> {
         let old = self.revertible(name, &Selector::Number(old)).cloned();
         self.once_if_confirmed(request, old, |catalog, old| {
+            catalog.check_unfinished(name)?;
             catalog.commit_again(name, &old, time_ms).map(Outcome::Version)
         })
     }
@@ -61,7 +62,6 @@ impl Catalog {
 
     /// Makes the model's next version from the extents of `old`.
     pub(super) fn commit_again(&mut self, name: &str, old: &Version, time_ms: u64) -> Result<u64> {
-        self.check_unfinished(name)?;
         let number = self.models[name].default_number(self.numbering.floor(name));
         let kept_from = self.models[name].oldest_retained();
         let level = self.feature_level();

@@ -200,7 +200,8 @@ pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
     // Its numbers aren't settled until it has started, and has heard what the stores have seen.
     args.format.announce(json!({ "dir": dir }), || {
         "This voter is now the only one. Start it, then add other voters. `reshard status` then says above which number \
-         its models go on, and whether any commit is parked."
+         its models go on, and whether any commit is parked. The archives are stopped, until you give `reshard configure` \
+         each model's --archive again."
             .into()
     })
 }

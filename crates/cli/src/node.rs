@@ -28,6 +28,9 @@ pub struct NodeArgs {
     /// Ignore the signals that a scheduler sends to a whole job, and stop when standard input ends
     #[arg(long)]
     until_input_ends: bool,
+    /// For the nodes of a job that has named no archive
+    #[arg(long, hide = true)]
+    refuse_archives: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -159,7 +162,7 @@ pub fn node(args: NodeArgs, command: &[OsString]) -> Result<()> {
     let given = args.settings;
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
     logs::start("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
-    let config = merge(given, file)?;
+    let config = NodeConfig { refuses_archives: args.refuse_archives, ..merge(given, file)? };
     let ending = if args.until_input_ends {
         runtime::ignore_warnings();
         reshard_node::run(config, || Ok(end_of_input()))?
@@ -240,6 +243,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         scratch: given.scratch.or(file.scratch).unwrap_or(false),
         store: given.store.or(file.store).unwrap_or(false),
         trust_disk: given.trust_disk.or(file.trust_disk).unwrap_or(false),
+        refuses_archives: false,
         relay: !given.no_relay.or(file.no_relay).unwrap_or(false),
         delta: !given.no_delta.or(file.no_delta).unwrap_or(false),
         store_memory: bytes(given.store_memory.or(file.store_memory)),

@@ -66,7 +66,7 @@ pub fn restore(RestoreArgs { dir, urls, voters, plain, join, format }: RestoreAr
         format!(
             "{}\nOn the folder of every other store and voter, run\n\n    reshard restore --dir FOLDER --join \
              {restoration}\n\nThen start all nodes and jobs with the new URLs. The old ones don't work here. The archives are \
-             stopped: unless this is a trial, give each model its `--archive` and `--archive-every` again.",
+             stopped: unless this is a trial, give each model its `--archive` again.",
             init::cluster_text(&urls, &admin)
         )
     })

@@ -37,6 +37,14 @@ impl ArchiveOptions {
     }
 }
 
+/// The bucket of a stopped archive may have other versions and pins than the cluster, even if nothing waits.
+fn check_running(status: &ArchiveStatus) -> Result<()> {
+    match status.trouble.as_ref().filter(|_| status.is_stopped) {
+        Some(why) => Err(Error::conflict(why.clone()).with_code(ErrorCode::NotArchived)),
+        None => Ok(()),
+    }
+}
+
 impl Store {
     /// [`Self::configure`], which also changes and returns the model's archive. A change to that needs an administrator's
     /// credential for all models, since the stores write to the bucket with their own.
@@ -91,7 +99,8 @@ impl Store {
                 Some(version) => self.archived(model, version).await?,
                 None => self.all_archived(model).await?,
             }
-            Ok(self.archiving(model, 0).await?.0)
+            let status = self.archiving(model, 0).await?.0;
+            check_running(&status).map(|()| status)
         };
         self.session().within(timeout, || format!("waiting for the archive of model {model:?}"), work).await
     }
@@ -147,14 +156,9 @@ impl Store {
     }
 
     async fn pause_for_upload(&self, status: ArchiveStatus) -> Result<()> {
-        match status.trouble {
-            Some(why) if status.is_stopped => {
-                return Err(Error::conflict(why).with_code(ErrorCode::NotArchived));
-            }
-            Some(why) => {
-                self.session().note_failure(reshard_session::Effort::Archive, &Error::unavailable(why))
-            }
-            None => {}
+        check_running(&status)?;
+        if let Some(why) = status.trouble {
+            self.session().note_failure(reshard_session::Effort::Archive, &Error::unavailable(why));
         }
         tokio::time::sleep(POLL_EVERY).await;
         Ok(())

@@ -22,11 +22,4 @@ impl Store {
         let response = self.ask(CatalogRequest::ArchivedModels, timeout).await?;
         expect!(response, CatalogResponse::Names(models) => !models.is_empty())
     }
-
-    /// The same, but a no waits for a few seconds, in which it becomes a yes as soon as a model gets an archive.
-    /// Its no may be out of date too.
-    pub async fn await_archive(&self, timeout: Duration) -> Result<bool> {
-        let response = self.ask(CatalogRequest::AwaitArchive, timeout).await?;
-        expect!(response, CatalogResponse::Names(models) => !models.is_empty())
-    }
 }

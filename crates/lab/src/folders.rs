@@ -50,6 +50,11 @@ impl Cluster {
     /// Makes a copied folder pass for its original, as a snapshot of a whole disk does. It is forged into one of
     /// release 0.3, which kept no sign of being a copy.
     pub fn pass_for_snapshot(&self, host: usize) -> Result<()> {
+        self.forge_an_original(host).and_then(|()| self.format(host, Source::New))
+    }
+
+    /// The same, but leaves the labels to the node. It needs no URL.
+    pub fn forge_an_original(&self, host: usize) -> Result<()> {
         let dir = self.data_dir(host);
         let parts = [("", "folder"), ("extents/", "extents"), ("catalog/", "catalog")];
         let labels = parts.map(|(place, part)| [1, 2].map(|copy| format!("{place}{part}.{copy}.label")));
@@ -61,7 +66,6 @@ impl Cluster {
         }
         let mut record = self.record(host)?;
         (record["format"], record["format_again"]) = (3.into(), 3.into());
-        fs::write(dir.join("node.json"), record.to_string())?;
-        self.format(host, Source::New)
+        Ok(fs::write(dir.join("node.json"), record.to_string())?)
     }
 }

@@ -439,6 +439,7 @@ impl Archiving {
             trouble: self.uploads.get(name).and_then(|upload| upload.trouble.clone()).or(status.trouble),
             unrecorded_pins: model.and_then(Model::unrecorded_pins),
             awaiting_pins: model.into_iter().flat_map(Model::unchecked_moves).map(|(it, _)| it).collect(),
+            forced_at: model.and_then(Model::forced_at),
             ..status
         }
     }

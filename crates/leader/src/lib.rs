@@ -475,7 +475,6 @@ impl State {
             | Models
             | Names
             | ArchivedModels
-            | AwaitArchive
             | Quotas
             | Fleets
             | Status => {
@@ -568,7 +567,7 @@ impl State {
                 models.map(|(name, model)| model.summary(catalog.parked_in(name))).collect(),
             ),
             Names => CatalogResponse::Names(models.map(|(name, _)| name.clone()).collect()),
-            ArchivedModels | AwaitArchive => CatalogResponse::Names(catalog.archived_models()),
+            ArchivedModels => CatalogResponse::Names(catalog.archived_models()),
             Quotas => CatalogResponse::Quotas(catalog.quotas_within(scope)),
             Fleets => self.fleets.summaries(step, scope),
             IsLost(extent) => CatalogResponse::Lost(self.repair.is_beyond_repair(step, &self.nodes, *extent)),

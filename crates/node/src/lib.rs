@@ -93,6 +93,8 @@ pub struct NodeConfig {
     pub scratch: bool,
     /// Whether its store confirms deltas without reading back what they rest on.
     pub trust_disk: bool,
+    /// Whether it belongs to a job that has named no archive, and so as a leader gives no model one.
+    pub refuses_archives: bool,
     /// Whether it shares parcels with other hosts.
     pub relay: bool,
     /// Whether it asks for deltas.
@@ -383,6 +385,9 @@ impl Node {
             consensus,
         };
         let (node, lead) = parts.assemble(Some(folder.clone()), pulse);
+        node.catalog.iter().for_each(|it| {
+            it.refuses_archives.store(config.refuses_archives, std::sync::atomic::Ordering::Relaxed)
+        });
         lanes.catalog.spawn(lead);
         Ok(Started { node, folder, voter, tcp, unix })
     }

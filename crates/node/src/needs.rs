@@ -71,7 +71,7 @@ impl Needs {
             Heartbeat(beat) => Self::of_heartbeat(beat, from_store),
             Census => needs(Reader, [Subject::Cluster]),
             Clients(list) => needs(Stager, [Subject::Node(list.node)]),
-            FinishUpgrade | ArchivedModels | AwaitArchive => needs(Admin, [Subject::Cluster]),
+            FinishUpgrade | ArchivedModels => needs(Admin, [Subject::Cluster]),
             Readers { model } | WaitApplied { model, .. } => needs(Reader, [named(model)]),
             // The ids of reporters and readers are random, and only voters are ever told them.
             Report(report) => needs(Reader, report.changed.iter().map(|reader| named(&reader.model))),

@@ -293,62 +293,27 @@ def test_a_job_whose_cluster_is_silent_keeps_its_folders():
     assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
 
 
-def fail_with_own_archive_and_no_voter(is_watch_blind):
-    slurm = Slurm(2)
-    s3.start(GATEWAY)
-    s3.make_bucket()
-    blind = "touch started; until [[ -e blind ]]; do sleep 0.1; done" if is_watch_blind else ""
-    script = f"""{blind}
-        reshard configure {MODEL} --archive {s3.ARCHIVE}; touch configured
-        until [[ -e go ]]; do sleep 0.1; done"""
-    job = slurm.submit("cluster.sbatch", script, "--nodes=2", TMPDIR=os.getcwd())
-    if is_watch_blind:
-        until("the command runs", Path("started").exists)
-        run("kill", "-STOP", *processes("job", "watch"))
-        Path("blind").touch()
-    until("the archive is set", Path("configured").exists)
-    nodes = processes("node", "--advertise")
-    run("kill", "-STOP", *nodes)
-    Path("go").touch()
-    until("the script ends its nodes", lambda: list(Path().glob("tmp.*/ended")))
-    subprocess.run(["kill", "-CONT", *map(str, nodes + processes("job", "watch"))])
-    assert slurm.finish(job)[0] == 5
-    assert all(list(host.root.glob("var/tmp/*/job.env")) for host in slurm.hosts)
-
-
-@needs_slurm
-@isolated
-def test_a_job_that_has_set_its_own_archive_fails_if_no_voter_answers():
-    fail_with_own_archive_and_no_voter(is_watch_blind=False)
-
-
-@known_bug("job-with-its-own-archive-succeeds-unarchived", certain=True)
-@needs_slurm
-@isolated
-def test_a_job_fails_though_its_watch_has_missed_its_archive():
-    fail_with_own_archive_and_no_voter(is_watch_blind=True)
-
-
 @needs("weed")
 @isolated
-def test_nodes_that_have_heard_of_an_archive_keep_their_folders_if_their_job_is_killed():
+def test_only_a_job_that_has_named_an_archive_gets_one_and_keeps_its_folders_if_it_is_killed():
     s3.start("127.0.0.1")
     s3.make_bucket()
     hosts = ",".join(f"127.0.0.1:{7400 + index}" for index in range(2))
     os.environ.update(RESHARD_JOB_HOSTS=hosts, RESHARD_JOB_DIR=os.getcwd())
-    for has_archive in False, True:
-        os.environ["RESHARD_JOB_SECRET"] = secrets.token_hex()
+    for named in "", s3.ARCHIVE:
+        os.environ.update(RESHARD_JOB_SECRET=secrets.token_hex(), RESHARD_JOB_ARCHIVE=named)
         commands = [
             ["reshard", "job", "node", f"--index={index}", "--until-input-ends"] for index in range(2)
         ]
         nodes = [subprocess.Popen(command, stdin=subprocess.PIPE) for command in commands]
         os.environ["RESHARD_URL"] = subprocess.check_output(["reshard", "job", "url"], text=True).strip()
-        if has_archive:
-            run("reshard", "configure", MODEL, "--archive", s3.ARCHIVE)
+        refusal = pytest.raises(reshard.Conflict, match="RESHARD_JOB_ARCHIVE")
+        with reshard.connect(node=False) as store, contextlib.nullcontext() if named else refusal:
+            store.configure(MODEL, archive=s3.ARCHIVE)
         run("sh", "-c", f"{CLIENT} publish 1")
         for node in nodes:
             node.communicate()
-        assert len(list(Path().glob("reshard-job-*"))) == 2 * has_archive
+        assert len(list(Path().glob("reshard-job-*"))) == (2 if named else 0)
 
 
 @known_bug("killed-exports-and-jobs-leave-files", certain=True)

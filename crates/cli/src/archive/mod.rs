@@ -1,5 +1,6 @@
 //! `reshard archive`: versions in object storage.
 
+mod lost;
 mod ls;
 mod restore;
 
@@ -76,6 +77,9 @@ pub struct ArchiveFlags {
     /// Archive nothing more; what is in the bucket stays
     #[arg(long, conflicts_with_all = ["archive", "archive_every"])]
     no_archive: bool,
+    /// After a force, mark the archived versions that only the lost voters had as removed
+    #[arg(long, requires = "archive")]
+    overrule_lost: bool,
 }
 
 impl From<ArchiveFlags> for ArchiveOptions {

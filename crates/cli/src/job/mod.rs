@@ -8,7 +8,6 @@ mod ending;
 mod folder;
 mod lasting;
 mod node;
-mod watch;
 
 use std::{env, ffi::OsString, time::Duration};
 
@@ -17,11 +16,7 @@ use reshard_client::{ConnectOptions, Store};
 use reshard_net::Url;
 use tokio::time::{Instant, sleep};
 
-use crate::{
-    client::{Client, parse_seconds},
-    init::check_addresses,
-    output, runtime,
-};
+use crate::{client::parse_seconds, init::check_addresses, output, runtime};
 
 const SECRET_VARIABLE: &str = "RESHARD_JOB_SECRET";
 const MIN_SECRET_BYTES: usize = 32;
@@ -44,8 +39,6 @@ pub enum JobCommand {
     Resume(lasting::ResumeArgs),
     /// End all changes to the models that have an archive, archive their last versions, and wait for all that are due
     Finish(lasting::FinishArgs),
-    /// Print a line, and wait until a model has an archive. Exit with 3 if standard input ends or gives a line first
-    Watch(Client),
     /// Become a program that adopts its descendants' orphans, so that a scheduler still finds and signals them
     Adopt(adopt::AdoptArgs),
 }
@@ -91,7 +84,6 @@ pub fn job(command: JobCommand, program: &[OsString]) -> Result<u8> {
         JobCommand::Url { job, timeout } => runtime::run(print_url(&job, timeout)),
         JobCommand::Resume(args) => runtime::run(lasting::resume(args)),
         JobCommand::Finish(args) => runtime::run_for_code(lasting::finish(args)),
-        JobCommand::Watch(client) => runtime::block_on(watch::watch(client)),
         JobCommand::Adopt(args) => adopt::adopt(args),
     }
 }

@@ -10,15 +10,15 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use reshard_base::{Context, Error, ErrorKind, NodeId, Result};
 use reshard_net::{Role, Url};
 use tokio::{process::Command, time::timeout};
 
 use super::{
-    Job, SECRET_VARIABLE, connect,
+    Job, SECRET_VARIABLE,
     ending::{self, Ending},
     folder::Folder,
-    watch::until_archive,
 };
 use crate::{exit_code, output, runtime, up::child_node};
 
@@ -43,7 +43,7 @@ pub struct NodeArgs {
     /// Ignore signals, and end when standard input does, or gives the line `delete` or `keep` for the folder
     #[arg(long)]
     until_input_ends: bool,
-    /// Keep the folder at any end but the line `delete` [default: if $RESHARD_JOB_ARCHIVE is set, or a model gets an archive]
+    /// Keep the folder at any end but the line `delete` [default: if $RESHARD_JOB_ARCHIVE is set]
     #[arg(long)]
     keep: bool,
     /// Start on the folder that this job has had on this host, and keep it likewise
@@ -69,14 +69,14 @@ pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
         true => Folder::find(&args.dir, &admin, args.index)?,
         false => Folder::make(&args.dir, &admin, args.index, &variables(&args, &admin)?)?,
     };
-    let command = command(&args, &admin, &folder.path, program)?;
+    let mut command = command(&args, &admin, &folder.path, program)?;
     let has_archive = env::var_os(ARCHIVE_VARIABLE).is_some_and(|it| !it.is_empty());
-    let is_needed = async {
-        if !(args.keep || args.again || has_archive) {
-            until_archive(None, async || connect(&admin).await).await;
-        }
-    };
-    let ending = keep_running(command, Box::pin(is_kept(ending, is_needed))).await;
+    // At the job's end no voter may be left to tell of an archive, so only one that all knew from the start is safe.
+    command.args((!has_archive).then_some("--refuse-archives"));
+    let is_needed = args.keep || args.again || has_archive;
+    let is_kept =
+        ending.map(|ending| if is_needed { ending != Ending::Delete } else { ending == Ending::Keep });
+    let ending = keep_running(command, is_kept).await;
     // After an error the node has never run, so a new folder has nothing.
     let keeps = *ending.as_ref().unwrap_or(&args.again);
     if keeps {
@@ -86,15 +86,6 @@ pub async fn node(args: NodeArgs, program: &[OsString]) -> Result<()> {
     }
     ending?;
     remove_sockets(&admin, folder.node)
-}
-
-/// Whether the folder outlasts the job's ending. One without a word deletes it only before it `is_needed`.
-async fn is_kept(mut ending: impl Future<Output = Ending> + Unpin, is_needed: impl Future) -> bool {
-    tokio::select! {
-        biased;
-        _ = is_needed => ending.await != Ending::Delete,
-        ending = &mut ending => ending == Ending::Keep,
-    }
 }
 
 /// What it takes to start the node again, and to finish the job.

@@ -4,7 +4,7 @@ use reshard_base::{Error, ErrorKind::*, Hash, Result, Scope};
 use reshard_catalog::{Command, Commit, Outcome};
 use reshard_leader::Event;
 use reshard_wire::{
-    ArchiveStatus, ExtentId, PublishId, PublishOptions, Selector, VersionState,
+    ArchiveStatus, ExtentId, PublishId, PublishOptions, VersionState,
     change::{ArchiveChange, Change},
     message::{ArchiveOrder, ArchivePart, CatalogRequest, CatalogResponse, Uploaded},
 };
@@ -453,8 +453,7 @@ fn an_unpin_reaches_the_bucket_right_after_an_upgrade_and_across_a_change_of_ser
         let ArchivePart::Pins { record, .. } = rig.upload_all().pop().unwrap().part else {
             panic!("no pins")
         };
-        // A series speaks for its own manifests, and another has to name what it has removed.
-        let removal = changes_series.then_some((None, 2));
+        let removal = Some((None, 1 + u64::from(changes_series)));
         assert_eq!(record.pins.get("old").map(|it| (it.version, it.series)), removal);
     }
 }
@@ -538,6 +537,12 @@ fn force(rig: &mut Rig) {
     rig.catalog.force(reshard_base::Era { number: 1, forced_at_us: 0 }, []);
 }
 
+/// Its archives ran on, and the entries that followed must replay as they did.
+fn force_as_release_0_6(rig: &mut Rig) {
+    force(rig);
+    rig.catalog.models.get_mut(MODEL).unwrap().archive.as_mut().unwrap().stopped_at = None;
+}
+
 fn pin_first(rig: &mut Rig, name: &str) {
     rig.make(Change::Pin { model: MODEL.into(), version: 1, name: name.into() }).unwrap();
 }
@@ -548,7 +553,7 @@ fn a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived() {
     rig.save_next(1, pinned("prod"));
     let (_, before) = last_record(&mut rig);
     rig.save_next(2, Default::default());
-    force(&mut rig);
+    force_as_release_0_6(&mut rig);
     rig.tick(1);
     let orders = rig.upload_all();
     assert!(orders.iter().any(|it| matches!(it.part, ArchivePart::Manifest { .. })));
@@ -561,32 +566,6 @@ fn a_force_leaves_the_record_of_pins_alone_until_a_new_version_is_archived() {
 }
 
 #[test]
-fn the_pins_that_a_force_gives_by_itself_leave_the_record_alone() {
-    for is_saved in [true, false] {
-        let mut rig = Rig::archiving(1, 1);
-        rig.save_next(1, pinned("prod"));
-        rig.save_next(is_saved.into(), Default::default());
-        rig.upload_all();
-        let publish = PublishId { sequence: 1, ..FIRST };
-        if is_saved {
-            rig.make(Change::ClaimPin { model: MODEL.into(), version: 2, name: "prod".into() }).unwrap();
-        } else {
-            let commit = crate::catalog::commit(1, 1);
-            let unsaved = Commit { options: pinned("prod"), state: VersionState::Committed, ..commit };
-            rig.catalog.apply(Command::Commit(unsaved)).unwrap();
-        }
-        let changes = |rig: &Rig| rig.catalog.models[MODEL].pin_ledger().unwrap().changes;
-        let before = changes(&rig);
-        force(&mut rig);
-        rig.catalog.apply(Command::Save(vec![publish])).unwrap();
-        rig.tick(1);
-        rig.upload_all();
-        assert_eq!(rig.catalog.models[MODEL].resolve(&Selector::Pin("in-doubt.2.prod".into())), Ok(2));
-        assert_eq!(changes(&rig), before, "saved: {is_saved}");
-    }
-}
-
-#[test]
 fn a_pin_that_waited_for_its_upload_at_a_force_is_recorded_as_without_one() {
     let records = [true, false].map(|is_forced| {
         let mut rig = Rig::archiving(0, 1);
@@ -596,37 +575,41 @@ fn a_pin_that_waited_for_its_upload_at_a_force_is_recorded_as_without_one() {
         rig.save_next(1, pinned("prod"));
         rig.upload_all();
         rig.make(Change::MovePin { model: MODEL.into(), version: 1, name: "prod".into() }).unwrap();
-        is_forced.then(|| force(&mut rig));
+        is_forced.then(|| force_as_release_0_6(&mut rig));
         last_record(&mut rig)
     });
     assert_eq!((records[0].0.version.map(|it| it.number), records[0]), (Some(1), records[1]));
 }
 
-/// An open bug, which `journal/bugs/discarded-commit-is-resumed.md` describes.
 #[test]
-#[should_panic(expected = "never hears of it")]
-fn the_bucket_hears_that_a_parked_commit_was_discarded() {
-    let mut rig = Rig::archiving(1, 1);
-    rig.save_next(1, Default::default());
-    rig.upload_all();
-    let commit = crate::catalog::commit(1, 1);
-    let publish = commit.publish;
-    rig.catalog.force(reshard_base::Era { number: 1, forced_at_us: 0 }, [Command::Commit(commit)]);
-    rig.make(Change::Discard { model: MODEL.into(), publish }).unwrap();
-    rig.tick(1);
-    assert!(!rig.upload_all().is_empty(), "a bucket that has the commit never hears of it");
+fn the_raise_stops_an_archive_that_an_earlier_release_has_forced_unless_it_has_gone_on() {
+    for has_gone_on in [false, true] {
+        let mut rig = Rig::archiving(1, 1);
+        rig.save_next(1, pinned("prod"));
+        force_as_release_0_6(&mut rig);
+        has_gone_on.then(|| pin_first(&mut rig, "eval"));
+        rig.catalog.feature_level = Some(reshard_wire::FeatureLevel::SECOND);
+        rig.catalog = raised(rig.catalog);
+        assert_eq!(rig.archive().forced_at.map(|it| it.number), (!has_gone_on).then_some(1));
+    }
 }
 
-/// An open bug, which `journal/bugs/force-makes-inherited-pins-conflict.md` describes.
 #[test]
-#[should_panic(expected = "passes for changed")]
-fn a_forced_cluster_that_sets_one_pin_changes_no_other() {
-    let mut rig = Rig::archiving(1, 1);
-    rig.save_next(1, pinned("prod"));
-    let (before, _) = last_record(&mut rig);
+fn a_forced_archive_goes_on_from_an_unsaved_version_only_once_that_is_saved() {
+    let mut rig = Rig::archiving(0, 1);
+    let unsaved = |group| {
+        Command::Commit(Commit { state: VersionState::Committed, ..crate::catalog::commit(group, 0) })
+    };
+    rig.catalog.apply(unsaved(1)).unwrap();
     force(&mut rig);
-    pin_first(&mut rig, "eval");
-    assert_eq!(last_record(&mut rig).0, before, "a pin that nobody has touched passes for changed");
+    assert_refused(rig.make(configure(URL, 0, 2)), Conflict, "isn't saved yet");
+    rig.send(opening("b", 0, 1, 9));
+    let group = *rig.catalog.groups.keys().next_back().unwrap();
+    rig.catalog.apply(unsaved(group)).unwrap();
+    rig.make(configure(URL, 0, 2)).unwrap();
+    assert_eq!(rig.archive().waiting, []);
+    rig.catalog.apply(Command::Save(vec![FIRST, PublishId { group, ..FIRST }])).unwrap();
+    assert_eq!(rig.archive().waiting, [rig.catalog.latest(MODEL).unwrap()]);
 }
 
 #[test]
@@ -651,7 +634,7 @@ fn a_force_records_its_pins_above_the_changes_that_it_has_lost() {
     rig.make(Change::Unpin { model: MODEL.into(), name: "prod".into() }).unwrap();
     let (_, lost) = last_record(&mut rig);
     rig.catalog = survivor;
-    force(&mut rig);
+    force_as_release_0_6(&mut rig);
     pin_first(&mut rig, "eval");
     let (pin, changes) = last_record(&mut rig);
     assert!(pin.version == kept.version && pin.change > lost && changes >= pin.change);

@@ -118,15 +118,9 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
         | NextNumber { .. }
         | Info { .. }
         | IsLost(_) => false,
-        Models
-        | Names
-        | ArchivedModels
-        | AwaitArchive
-        | Quotas
-        | Status
-        | ChangesMade
-        | Change { .. }
-        | Revert { .. } => false,
+        Models | Names | ArchivedModels | Quotas | Status | ChangesMade | Change { .. } | Revert { .. } => {
+            false
+        }
         Promote { .. } | Revoke { .. } | Census | FinishUpgrade | Timeline { .. } | ByHash(_) => false,
         Answer(_) | Vet { .. } | AwaitRoll { .. } | Readers { .. } | Fleets | Follow(_) => false,
     };

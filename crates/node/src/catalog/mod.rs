@@ -23,7 +23,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -45,17 +45,15 @@ use reshard_raft::{Frozen, Leadership, Machine, Saved};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session, patience_for};
 use reshard_wire::{
     NodeStats,
-    change::Change,
+    change::{ArchiveChange, Change},
     message::{CatalogRequest, CatalogResponse},
 };
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::clients::Clients;
 
 /// How many stores a caller is told of, for the day that all voters have moved.
 const STORES_NAMED: usize = 4;
-/// The longest that an `AwaitArchive` waits. Its caller then finds out whether this voter still leads.
-const AWAITS_ARCHIVE_FOR: Duration = Duration::from_secs(2);
 
 /// The catalog, as Raft's state machine.
 #[derive(Default)]
@@ -134,8 +132,8 @@ pub(crate) struct CatalogServer {
     duplicate_ids: duplicate_ids::DuplicateIds,
     callbacks: Arc<callbacks::Callbacks>,
     witness: witness::Witness,
-    /// Told of each change of a model's settings, before its caller is.
-    configured: Notify,
+    /// Whether it belongs to a job that has named no archive.
+    pub refuses_archives: AtomicBool,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -194,7 +192,7 @@ impl CatalogServer {
                 duplicate_ids,
                 callbacks,
                 witness,
-                configured: Notify::new(),
+                refuses_archives: AtomicBool::new(false),
             },
             lead,
         )
@@ -337,17 +335,8 @@ impl CatalogServer {
             Err(error) => return refused(error),
         };
         // A credential with a scope is refused below.
-        let asks_for_archives = !asked.access.scope.is_limited()
-            && matches!(asked.request, CatalogRequest::ArchivedModels | CatalogRequest::AwaitArchive);
-        if asks_for_archives && matches!(asked.request, CatalogRequest::AwaitArchive) && self.leads() {
-            let configured = tokio::time::timeout(AWAITS_ARCHIVE_FOR, self.configured.notified());
-            if self.voter.read(Catalog::archived_models).is_empty() {
-                _ = connection.working(Box::pin(configured)).await?;
-            }
-            let models = self.voter.read(Catalog::archived_models);
-            return Ok(CatalogReply::unstamped(Ok(CatalogResponse::Names(models)), Vec::new()));
-        }
-        if asks_for_archives
+        if matches!(asked.request, CatalogRequest::ArchivedModels)
+            && !asked.access.scope.is_limited()
             && let models = self.voter.read(Catalog::archived_models)
             && !models.is_empty()
         {
@@ -386,11 +375,11 @@ impl CatalogServer {
             });
         }
         let direct = self.begins_direct_read(&request);
-        let is_revert = matches!(request, CatalogRequest::Revert { .. } | CatalogRequest::Promote { .. });
+        // After a force, a new archive may begin with a revert.
+        let is_revert = sets_archive(&request)
+            || matches!(request, CatalogRequest::Revert { .. } | CatalogRequest::Promote { .. });
         let keepalive = keepalive(&request).max(Duration::from_millis(keepalive_ms.unwrap_or(0).into()));
-        let configures = matches!(request, CatalogRequest::Change { change: Change::Configure { .. }, .. });
         let response = connection.working_at(keepalive, self.answer(call, request, access)).await;
-        configures.then(|| self.configured.notify_waiters());
         let response = response.inspect_err(|_| self.hang_up(call))?;
         if let Ok(CatalogResponse::Elsewhere(_)) = response {
             return Ok(self.elsewhere());
@@ -472,6 +461,12 @@ impl CatalogServer {
             CatalogRequest::Change { change: Change::Revoke(_), .. } => {
                 return Err(Error::invalid("a revocation needs an administrator's warrant"));
             }
+            _ if sets_archive(&request) && self.refuses_archives.load(Relaxed) => {
+                return Err(Error::conflict(
+                    "this job named no archive at its start, so its end wouldn't wait for one; start the next job's nodes \
+                     with $RESHARD_JOB_ARCHIVE or Ray's `archive=`, and `reshard export` what this one must keep",
+                ));
+            }
             CatalogRequest::Census => {
                 return Box::pin(self.upgrade_status(call)).await.map(CatalogResponse::Upgrade);
             }
@@ -507,6 +502,13 @@ impl CatalogServer {
             (response, None) => response,
         }
     }
+}
+
+fn sets_archive(request: &CatalogRequest) -> bool {
+    let CatalogRequest::Change { change: Change::Configure { archive, .. }, .. } = request else {
+        return false;
+    };
+    matches!(archive, Some(ArchiveChange::Set { url: Some(_), .. }))
 }
 
 /// How often a caller that waits is shown that this voter lives.

@@ -165,18 +165,15 @@ pub enum CatalogRequest {
     WaitApplied { model: String, version: u64, among: Among, within_ms: u64 },
     /// Takes part in a rolling update. Answered with `Rollout` once that differs from what the follower has heard, or after a while.
     Follow(super::FollowerReport),
-    /// Answered with `History`. It needs the second feature level.
+    /// Answered with `History`.
     History { model: String, pin: Option<String> },
     /// Answered with the `Names` of the models that have an archive. A voter that knows of any answers even if it doesn't lead.
-    /// It needs the second feature level.
     ArchivedModels,
     /// Answered with `Owner`: the claim of the trainer that has the model.
     Owner { model: String },
     /// Has the holders read a version back, which has this pin or a claim to it. Answered with `Done`, also if the version is
-    /// gone, or with `Unconfirmed`. It needs the second feature level.
+    /// gone, or with `Unconfirmed`.
     Verify { model: String, version: u64, pin: String },
-    /// `ArchivedModels`, once there is one or after a few seconds. No quorum confirms a no. It needs the second feature level.
-    AwaitArchive,
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.

@@ -94,7 +94,7 @@ pub struct ArchiveStatus {
     /// The removed versions that have yet to be marked so in the bucket.
     #[serde(default)]
     pub removals: Vec<u64>,
-    /// Whether nothing goes up until the URL is set again, as in a cluster that was restored from a backup.
+    /// Whether nothing goes up until the URL is set again, as in a cluster that was forced or restored from a backup.
     #[serde(default)]
     pub is_stopped: bool,
     /// The longest that a version has waited under this leader.
@@ -115,4 +115,7 @@ pub struct ArchiveStatus {
     /// The versions that get a pin, and are due, once the stores have read them back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaiting_pins: Vec<u64>,
+    /// If a force has stopped it: its series, and the last version there that the cluster has had or passed over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forced_at: Option<crate::message::ArchiveOrigin>,
 }

@@ -128,7 +128,7 @@ pub struct PublishOptions {
     pub step: Option<i64>,
     /// Whether `pin` may be taken from another version. It is enough that one rank says so.
     pub move_pin: bool,
-    /// For a restore from an archive: what was restored, and what the archive had besides. It takes feature level 2.
+    /// For a restore from an archive: what was restored, and what the archive had besides.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<Box<crate::message::ArchiveDescent>>,
 }

@@ -37,6 +37,7 @@ mod sending;
 mod slow_disks;
 mod spills;
 mod stored;
+mod stored_releases;
 mod stores;
 mod surplus;
 mod upgrades;

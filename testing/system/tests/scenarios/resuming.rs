@@ -619,15 +619,16 @@ async fn the_pin_of_a_job_without_a_descent_is_not_dropped_in_silence() {
     job(&Rig::launch(&[BOTH, STORE], &[]).await, "resume", &[]).fails(Conflict, &["--id"]);
 }
 
-/// Open: `journal/bugs/restore-before-the-upgrades-finish-forks-the-archive.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the archive has forked")]
-async fn a_job_that_could_not_record_its_restore_leaves_a_newest_version() {
-    let _s3 = S3Server::for_this_test().expect("the archive has forked in the inner run");
+async fn an_id_ends_the_fork_of_a_job_that_could_not_record_its_restore() {
+    let Some(_s3) = S3Server::for_this_test() else { return };
     let first = resumed(&[]).await;
     archive(&first, 1).await;
     let earlier = bucket().list("versions").await.unwrap();
     job_without_a_descent(resumed(&[]).await, &[2], &earlier).await;
     assert_eq!(listed(&first, "version"), [1, 2]);
-    assert_eq!(restore(&first, &["--as", "copy"]).code, Some(0), "the archive has forked");
+    let id = listed(&first, "id")[1].as_str().unwrap().to_owned();
+    restore(&first, &["--as", "copy"]).fails(Conflict, &["--id", &id]);
+    archive(&resumed(&["--id", &id]).await, 3).await;
+    assert_newest(&first, 3).await;
 }

@@ -21,16 +21,16 @@ use crate::{
     rig::*,
 };
 
-const HOSTS: usize = 2;
+pub const HOSTS: usize = 2;
 /// The format that this release writes.
 const FORMAT: u32 = 2;
 /// The fixture of format 2 that has files of deltas.
-const CHAINS: &str = "2-chains";
+pub const CHAINS: &str = "2-chains";
 /// The fixture whose newest deltas and bases have parity.
-const PARITY: &str = "3-parity";
+pub const PARITY: &str = "3-parity";
 
 /// Its bytes don't depend on a random number generator's version.
-fn model(version: u64) -> Model {
+pub fn model(version: u64) -> Model {
     let mut model = sized(0, 2048);
     let bytes = &mut model.get_mut("w").unwrap().bytes;
     (0..).zip(bytes).for_each(|(place, byte): (u64, _)| *byte = (place * version % 251) as u8);
@@ -38,7 +38,7 @@ fn model(version: u64) -> Model {
 }
 
 /// Version 3 with a few bytes changed in each rank's half.
-fn stepped(steps: usize) -> Model {
+pub fn stepped(steps: usize) -> Model {
     let mut model = model(3);
     let bytes = &mut model.get_mut("w").unwrap().bytes;
     (0..steps).flat_map(|step| [step, 1500 + step]).for_each(|place| bytes[place] ^= 1);
@@ -59,7 +59,7 @@ fn empty() -> Cluster {
     Cluster::new(spec(&[BOTH, STORE], &[])).unwrap()
 }
 
-fn unpacked(format: impl Display) -> Cluster {
+pub fn unpacked(format: impl Display) -> Cluster {
     let cluster = empty();
     tar(&cluster, "-xzf", format);
     cluster

@@ -65,7 +65,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         Names | Quotas | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
         Revocations { .. } | Revoke { .. } | Promote { .. } => Gets::Refusal,
         Report(_) | Readers { .. } | WaitApplied { .. } | Follow(_) => Gets::Refusal,
-        Census | Clients(_) | FinishUpgrade | ArchivedModels | AwaitArchive => Gets::Refusal,
+        Census | Clients(_) | FinishUpgrade | ArchivedModels => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
         Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => Gets::Refusal,
@@ -198,7 +198,6 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Quotas,
         ArchivedModels,
         Verify { model: model(), version: 1, pin: "pin".into() },
-        AwaitArchive,
         WaitApplied { model: model(), version: 1, among: reshard_wire::Among::count(1), within_ms: 0 },
         Follow(message::FollowerReport {
             site: None,
