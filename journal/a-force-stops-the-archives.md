@@ -44,7 +44,10 @@ Only the last of each question was built.
 The leader's orders go to a real bucket. The bucket must not change before `configure`, and afterwards a job must get just the cluster's newest version and pins. It then removes the newest version, and checks again.
 
 The first check never failed. The second did, at the fourth seed: the lost voters had removed a version that the survivor still had, and the job passed over it.
-I had expected the force to undo that removal. It stands, as it does after a backup's restore, and a user did ask for it. So the second check leaves out runs with such a mark. SEEDCOUNT
+I had expected the force to undo that removal. It stands, as it does after a backup's restore, and a user did ask for it. So the second check leaves out runs with such a mark.
+
+It failed again at seed 544 of a longer run. The lost voters had set a pin on an old version and then moved it on. A job that resumes an older version looks back for such pins, and only a change under the same name could end one.
+Now any later series that had all pins, and lacks that name, ends it. CI runs 60 seeds and that one.
 
 ## What it costs
 

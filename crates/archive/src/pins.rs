@@ -163,6 +163,15 @@ impl<'a> Witnesses<'a> {
     fn last_changes(&self, pin: &str) -> BTreeSet<Change> {
         let words = self.records.iter().map(|(series, record)| (*series, record, record.pins.get(pin)));
         let words = Vec::from_iter(words.filter(|(.., change)| change.is_none_or(|it| self.is_usable(it))));
+        // A series that had all pins, and has none of this name, also ends the pin's earlier place.
+        let is_gone = |change: &Change| {
+            words.iter().any(|(series, record, word)| {
+                !self.is_own(*series)
+                    && self.had_all(*series, record)
+                    && record.has_seen(change)
+                    && word.is_none_or(|it| it.to.is_none())
+            })
+        };
         let before = self.before.get(pin);
         let is_dropped = |change: &Change| {
             let knows = |series, record: &Record| {
@@ -182,7 +191,11 @@ impl<'a> Witnesses<'a> {
         let told = words.iter().filter_map(|(series, record, word)| {
             word.filter(|it| it.series == *series || self.had_all(*series, record))
         });
-        told.filter(|it| !is_dropped(it)).chain(before).filter(|it| !is_replaced(it)).copied().collect()
+        told.filter(|it| !is_dropped(it))
+            .chain(before.filter(|it| !is_gone(it)))
+            .filter(|it| !is_replaced(it))
+            .copied()
+            .collect()
     }
 
     /// Each pin's last change. Two that differ, and of which neither knew of the other, are a `Conflict`, unless the user

@@ -21,6 +21,7 @@ use reshard_wire::{
 use crate::rig::{MODEL, Rig, heartbeat, opening, placed};
 
 const SEEDS: u64 = 60;
+const ONCE_FAILED: [u64; 1] = [544];
 const PINS: [&str; 3] = ["prod", "best", "eval"];
 
 /// The steps of the newest version and of each pin's version. No two publishes have the same step.
@@ -179,7 +180,7 @@ impl Run {
 async fn after_a_force_the_next_job_gets_just_the_clusters_newest_version_and_pins() {
     let Some(_s3) = S3Server::for_this_test() else { return };
     let (mut overruled, mut gone_back) = (0, 0);
-    for seed in 0..SEEDS {
+    for seed in (0..SEEDS).chain(ONCE_FAILED) {
         let mut run = Run::new(seed);
         run.configure(1);
         run.publish();
