@@ -43,11 +43,13 @@ Only the last of each question was built.
 `crates/leader/tests/forced_archives.rs` takes random commits, pins, removals and uploads, forces a survivor that lags by up to 11 steps, and promotes or discards its parked commit.
 The leader's orders go to a real bucket. The bucket must not change before `configure`, and afterwards a job must get just the cluster's newest version and pins. It then removes the newest version, and checks again.
 
-The first check never failed. The second did, at the fourth seed: the lost voters had removed a version that the survivor still had, and the job passed over it.
-I had expected the force to undo that removal. It stands, as it does after a backup's restore, and a user did ask for it. So the second check leaves out runs with such a mark.
+The checks before the removal never failed. The last one did, at the fourth seed: the lost voters had removed a version that the survivor still had, and the job passed over it.
+I had expected the force to undo that removal. It stands, as it does after a backup's restore, and a user did ask for it. So that check leaves out runs with such a mark.
 
 It failed again at seed 544 of a longer run. The lost voters had set a pin on an old version and then moved it on. A job that resumes an older version looks back for such pins, and only a change under the same name could end one.
-Now any later series that had all pins, and lacks that name, ends it. CI runs 60 seeds and that one.
+Now any later series that had all pins, and lacks that name, ends it.
+
+At seed 1,052 the survivor removed a version that only the lost voters had archived, and so wrote no mark. Now every removal between a force and the next series gets one. CI runs 60 seeds and those two.
 
 ## What it costs
 

@@ -317,7 +317,10 @@ impl Model {
             None => self.versions.keys().copied().collect(),
         };
         doomed.iter().try_for_each(|number| self.check_unpinned(*number))?;
-        let withdrawn = only.filter(|number| level >= FeatureLevel::SECOND && self.may_be_archived(*number));
+        // The voters that a force has lost may have archived any version.
+        let is_forced = level >= FeatureLevel::THIRD && self.latest_at_force().is_some();
+        let withdrawn =
+            only.filter(|number| is_forced || level >= FeatureLevel::SECOND && self.may_be_archived(*number));
         for number in &doomed {
             self.lose(*number, "it was removed");
             self.skip_archiving(*number, "it was removed");

@@ -21,7 +21,7 @@ use reshard_wire::{
 use crate::rig::{MODEL, Rig, heartbeat, opening, placed};
 
 const SEEDS: u64 = 60;
-const ONCE_FAILED: [u64; 1] = [544];
+const ONCE_FAILED: [u64; 2] = [544, 1052];
 const PINS: [&str; 3] = ["prod", "best", "eval"];
 
 /// The steps of the newest version and of each pin's version. No two publishes have the same step.
