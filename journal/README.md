@@ -85,7 +85,9 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [moving-on](moving-on.md) | A read that named no number leaves a version that can't be read. | |
 | [lapsed-holds](lapsed-holds.md) | A holder takes a lapsed hold again, and a cancelled read leaves one whole version. | The hour for every hold is superseded by [holds-and-leases](holds-and-leases.md). |
 | [holds-and-leases](holds-and-leases.md) | `hold()` never expires, and a read in progress has a lease that can yield. | |
-| [yielding-room](yielding-room.md) | Nothing yields to a publish that can't fit, and its own models yield first. | |
+| [yielding-room](yielding-room.md) | Nothing yields to a publish that can't fit, and its own models yield first. | [Only leases](a-backlog-keeps-its-room.md) yield to a publish, and the trial placement is gone. |
+| [a-backlog-keeps-its-room](a-backlog-keeps-its-room.md) | A version that waits for a bucket yields only to the repair of an acknowledged copy, and `plan` counts the backlog. | |
+| [reviewing-the-fault-model](reviewing-the-fault-model.md) | Fifteen known issues are limits of the fault model, each with a passing test. | |
 | [who-has-what](who-has-what.md) | The leader counts a reader only if it confirms during the call. | The voters' copies of the list are gone: see [whom-to-wait-for](whom-to-wait-for.md). |
 | [whom-to-wait-for](whom-to-wait-for.md) | `wait_applied` needs `count` or `names`, and the list of readers is a hint. | |
 

@@ -35,3 +35,7 @@ Before a planned loss, pinning a version again under the same name reads that ve
 ## Cost
 
 None.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

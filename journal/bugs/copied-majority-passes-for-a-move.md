@@ -39,3 +39,7 @@ Images of whole disks [can't be told](../knowing-a-copy.md#what-cant-be-known) f
 It was not fixed, and no rule can fix it. A snapshot of a whole disk equals a power cut, from which the cluster must return unattended. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.
 
 That holds only where the images are all that the voters expect to hear. Where two or more stores don't vote, images of the voters alone now [wait for one of those](../a-stores-word.md).
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

@@ -30,3 +30,7 @@ The expected failure `test_copies_show_on_a_file_system_without_times_of_birth_o
 ## Cost
 
 None.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

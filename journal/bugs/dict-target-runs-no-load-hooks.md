@@ -27,3 +27,7 @@ Yet the hook must run for one, and must not for the other. Refusing every dict o
 ## Cost
 
 None.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

@@ -29,3 +29,7 @@ The expected failure `test_a_force_keeps_a_commit_that_its_survivor_never_got`.
 ## Cost
 
 None.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

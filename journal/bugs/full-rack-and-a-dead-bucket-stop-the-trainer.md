@@ -25,3 +25,7 @@ A model's leases and waiting versions yield together, and models yield in one or
 ## Cost
 
 None.
+
+## Since then
+
+Since 0.7 this refusal is the rule: [no publish takes the room of a version that waits for a bucket](../a-backlog-keeps-its-room.md), and `plan` counts that room. The expected failure is deleted.

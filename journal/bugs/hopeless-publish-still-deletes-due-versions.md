@@ -40,3 +40,7 @@ The second case could be fixed, and no fix was built. Every store would have to 
 ## Cost
 
 A publish that finds the stores full has each asked one question. Its ranks wait for each other without a limit, as they do for a commit, and the protocol has one more answer. The trial allows 4% and 20 KiB for each file, a little more than it takes, so a publish that would fill the last 1% may be refused.
+
+## Since then
+
+Fixed in 0.7, by changing the promise: [no publish takes the room of a version that waits for a bucket](../a-backlog-keeps-its-room.md). `test_due_versions_yield_neither_to_a_publish_nor_to_an_import` shows it, and the tests of the old rule are deleted.

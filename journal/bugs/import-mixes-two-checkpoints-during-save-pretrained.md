@@ -46,3 +46,7 @@ in `crates/cli/tests/import_faults.rs`. `python/tests/test_half_saved.py` is exp
 ## Cost
 
 An import of shards that were written a moment ago may wait up to 5 s. A sound folder may need `--ignore-times`.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

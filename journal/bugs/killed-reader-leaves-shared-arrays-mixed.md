@@ -46,3 +46,7 @@ Another attempt must sum only within the caller's own calls, or learn of a write
 ## Cost
 
 Each use of `version` passes over arrays that map a file or shared memory, and a whole version is always summed for them. If they cast, each apply also makes a temporary copy. None of it was timed. Private arrays pay nothing.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

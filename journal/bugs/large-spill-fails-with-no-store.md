@@ -50,3 +50,7 @@ It was not fixed, and no rule can fix it. Neither version's bytes are within rea
 
 A second developer (a model) checked that argument, and that for the `timeout`. A read that has overwritten some of the arrays can end in time only by leaving a mix, so one of the two promises must go, and waiting gives no wrong byte.
 `test_a_read_whose_spill_file_and_stores_fail_keeps_its_timeout_and_one_version` asks for both, and is expected to fail.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

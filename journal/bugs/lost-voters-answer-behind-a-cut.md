@@ -26,3 +26,7 @@ The expected failure `test_voters_that_were_called_lost_give_no_old_latest`.
 ## Cost
 
 None.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

@@ -28,3 +28,7 @@ Device tensors stay unchecked if a module's own loading code fills them, or a pl
 ## Cost
 
 Device tensors that torch didn't allocate cross the bus twice in each apply.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

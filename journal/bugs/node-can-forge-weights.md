@@ -23,3 +23,7 @@ None was tried. It takes a cryptographic hash for each chunk, which is a new sto
 ## Cost
 
 None.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

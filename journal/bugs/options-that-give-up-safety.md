@@ -24,3 +24,7 @@ The scrub does so for the first, and a clean stop for the second.
 ## Cost
 
 None.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

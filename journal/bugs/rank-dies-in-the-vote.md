@@ -49,3 +49,7 @@ The last rank listens on a port. A rank that a firewall keeps from it waits 10 s
 No protocol closes this gap, so it is a limit of the fault model, and the store's decision and the referee [are deleted](../private-votes.md#a-lost-outcome). A rank that can't learn the outcome raises and has no
 version. `test_a_rank_that_cannot_learn_a_votes_outcome_raises_and_has_no_version` asserts that.
 `test_that_rank_has_the_weights_of_the_others` is expected to fail.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

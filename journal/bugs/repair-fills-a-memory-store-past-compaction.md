@@ -29,3 +29,16 @@ Even then the test took 150 s. The small store still refused about every other d
 ## Cost
 
 None.
+
+## Since then
+
+It was worse than this. With two copies and one lost store, repair filled the small store in the same way, and commits stopped in 3 of 4 runs.
+
+It is fixed in 0.7. Both attempts had looked for memory for the new base, and a store also has a disk. **A fold whose base doesn't fit in memory now writes it to the disk,** as a clean stop would. That needs no credit, so no budget is overdrawn,
+and repair may still take the last byte, so a restarted store regains all that it held. The base comes back to memory only when two would fit. Otherwise a fold for room could take more memory than it frees.
+Repair also folds before it takes a delta or a whole extent, as a writer's delta does. A store whose memory and disk are both full still refuses, and says so.
+
+That alone passed the first test, and failed the case with two copies in both runs. Since [no waiting version yields to a publish](../a-backlog-keeps-its-room.md), the store had 14 of its 16 MiB in live versions, and refused the writer's delta to keep room for a base.
+So a delta now keeps that room only if the disk has none, and a store that is out of memory folds onto the disk for any delta that this frees, even one that is shorter than the base.
+
+The first test now passes, and `test_commits_go_on_after_repair_has_filled_a_small_memory_store` has the case with two copies.

@@ -26,3 +26,7 @@ The expected failure `test_a_restore_onto_new_disks_passes_a_number_that_a_write
 ## Cost
 
 None.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

@@ -24,3 +24,12 @@ The expected failure `test_a_version_outlives_the_only_voters_disk`.
 ## Cost
 
 None.
+
+## Since then
+
+The loss has no fix, but nobody had chosen it: `init` took one voter without a word, and `status` said healthy. Since 0.7, `init` refuses fewer than three without `--few-voters`, and `status` has a line that names the risk.
+
+That line is no problem for `--check`. Jobs of one or two hosts, and every cluster just after a force, have too few voters for good reasons, and their scripts wait for the check. `up`, `job`, `restore` and the Helm chart take no flag,
+since their callers give a count of nodes or are recovering.
+
+`testing/system/tests/commands/deploy.rs` tests the refusal and the line. `test_without_the_only_voters_disk_nothing_is_answered_and_no_file_is_freed` has replaced the expected failure.

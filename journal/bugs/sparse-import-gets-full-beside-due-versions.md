@@ -23,3 +23,7 @@ Nobody knows the size of an extent that an import or a restore has yet to read, 
 ## Cost
 
 None.
+
+## Since then
+
+Since 0.7 this refusal is the rule: [no publish takes the room of a version that waits for a bucket](../a-backlog-keeps-its-room.md), and `plan` counts that room. The expected failure is deleted.

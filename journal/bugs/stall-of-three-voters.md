@@ -54,3 +54,7 @@ That test takes twice as long.
 It was not fixed, and no rule can fix it. Going on could lose a commit, so the refusal is right. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.
 
 [A store's word](../a-stores-word.md) doesn't end the stall. It can disprove a log but not prove one, since stores hear of a commit after its writer does.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

@@ -31,3 +31,7 @@ A replica that the balancer never gives to the trainer can't be found. The train
 ## Cost
 
 One listing of the readers when other workers answer.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

@@ -42,3 +42,7 @@ One more call into torch for each tensor in each copy, and a few reads once for 
 ## How it ended
 
 It was not fixed, and no rule can fix it. It is the caller's use after free. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

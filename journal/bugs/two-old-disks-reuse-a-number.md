@@ -42,3 +42,7 @@ The same test with `as_snapshot` shows it, and so does `voters_with_old_disks_wa
 
 The voters still answer if the store that vouches for them has missed the commit too, or if fewer than two stores don't vote and none that knows better is up. All that they reach then
 [looks as after a power cut](../knowing-a-copy.md#what-cant-be-known), as when [every node goes back](restoring-every-node-reuses-numbers.md), whose test shows it.
+
+## Since then
+
+What is left is not fixed. It is a limit of the [fault model](../../docs/guarantees.md#the-fault-model). [A review](../reviewing-the-fault-model.md) names the passing test that has replaced the expected failure.

@@ -402,7 +402,8 @@ class Store(ClosingAfterCommits):
 
         It copies no bytes, and writers stay open. Readers that wait with `after=` take it like any other.
         Like any commit, it waits until two stores have confirmed each part, which they read back from their
-        disks. After a `Timeout` it may still commit.
+        disks. After a `Timeout` it may still commit. `Lost` means that it has committed, so that readers may
+        have the new number, and that its copies were lost while it waited for a second rack.
         """
         if version is None:
             raise InvalidArgument("give the number or the pin of the version to go back to")

@@ -1,4 +1,4 @@
-"""The mark for a test that shows a bug which is still open, or a limit of the fault model."""
+"""The mark for a test that shows a bug which is still open."""
 
 from pathlib import Path
 
@@ -7,11 +7,13 @@ import pytest
 ROOT = Path(__file__).parents[2]
 
 
-def known_bug(name: str, *, certain: bool = False):
-    """Expect the test to fail, for the reason that the journal gives.
+def known_bug(name: str, error=None, match: str | None = None, *, certain: bool = False):
+    """Expect the test to raise an `error` whose text has the pattern `match`, for the journal's reason.
 
-    Most faults race with the cluster, so a pass is an error only if the failure is `certain`.
+    A pass fails, and so does any other error, so that a broken rig can't pass for the bug.
     """
     entry = f"journal/bugs/{name}.md"
     assert (ROOT / entry).exists(), f"{entry} must describe the bug"
-    return pytest.mark.xfail(reason=entry, strict=certain)
+    if error is None:
+        return pytest.mark.xfail(reason=entry, strict=certain)
+    return pytest.mark.xfail(reason=entry, strict=True, raises=pytest.RaisesExc(error, match=match))

@@ -123,6 +123,9 @@ pub struct PlanArgs {
     /// How many stores hold each byte
     #[arg(long, value_name = "2|3", default_value_t = 2)]
     pub(crate) copies: u32,
+    /// The model's --archive-every, if it has an archive. The disks then have room for what waits for a dead bucket
+    #[arg(long, value_name = "N")]
+    pub(crate) archive_every: Option<u32>,
 }
 
 /// Runs one rank of a benchmark, which gives it orders on standard input.

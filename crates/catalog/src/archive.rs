@@ -1,7 +1,7 @@
 //! Which of a model's versions are due to be archived, and how long retention keeps them for that.
 //!
 //! The archive keeps the versions that wait, and the newest that it has, from which the next deltas are made. It keeps
-//! only a few, and none if a publish needs the room. See `journal/archive.md`.
+//! only a few, and none if the repair of an acknowledged copy needs the room. See `journal/archive.md`.
 
 use reshard_wire::change::ArchiveChange;
 use std::collections::{BTreeSet, VecDeque};
@@ -354,12 +354,16 @@ impl Catalog {
         })
     }
 
-    /// Deletes all that only these models' archives keep, for a publish that needs the room.
+    /// Deletes all that only these models' archives keep, for repair that needs the room.
     pub(super) fn yield_archives(&mut self, models: Vec<String>) {
+        let reason = match self.feature_level() >= FeatureLevel::THIRD {
+            true => "the repair of a lost copy needed its room",
+            false => "a publish needed its room",
+        };
         for name in models {
             _ = self.edit(&name, |model| {
                 let kept = Vec::from_iter(model.kept_only_for_archive());
-                kept.iter().for_each(|number| model.skip_archiving(*number, "a publish needed its room"));
+                kept.iter().for_each(|number| model.skip_archiving(*number, reason));
                 Ok(kept)
             });
         }

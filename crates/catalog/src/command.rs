@@ -68,7 +68,7 @@ pub enum Command {
     FoundRemoved(reshard_wire::message::ManifestName),
     /// Gives up on archiving a version.
     SkipArchiving { model: String, version: u64, reason: String },
-    /// Deletes the versions that only archives keep.
+    /// Deletes the versions that only archives keep. Only old logs have it.
     YieldArchives,
     /// The same for these models alone.
     YieldArchivesOf(Vec<String>),

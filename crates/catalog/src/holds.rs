@@ -4,7 +4,7 @@ use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, no_model};
-use reshard_wire::{HoldId, Selector, Tenure};
+use reshard_wire::{HoldId, Selector, Tenure, limits::MAX_HOLDS_PER_MODEL};
 
 /// A hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,22 @@ impl Catalog {
             self.models.get_mut(&wish.model).ok_or_else(|| no_model(&wish.model))?.hold(selector)?;
         self.holds.insert(id, Hold { version, ..wish });
         Ok(version)
+    }
+
+    /// Fails if this hold would be a new one beyond its model's limit. The leader asks, since the log's entries must keep
+    /// their effect.
+    pub fn check_hold_count(&self, id: HoldId, model: &str) -> Result<()> {
+        let count = || self.models.get(model).map_or(0, |it| it.versions.values().map(|it| it.holds).sum());
+        if self.holds.len() as u64 >= MAX_HOLDS_PER_MODEL
+            && !self.holds.contains_key(&id)
+            && count() >= MAX_HOLDS_PER_MODEL
+        {
+            return Err(Error::full(format!(
+                "model {model:?} has {MAX_HOLDS_PER_MODEL} holds and leases, which is the limit; close those that are \
+                 done with, or end those of vanished holders with `reshard release`"
+            )));
+        }
+        Ok(())
     }
 
     /// Whether a leader has seen proof that the hold's holder is dead.

@@ -1,13 +1,20 @@
 //! `reshard credential`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use bytesize::ByteSize;
-use reshard_base::{Error, Result, Scope};
+use reshard_base::{Context, Error, Result, Scope, timing::NODE_DEAD_AFTER};
+use reshard_client::Store;
 use reshard_net::Role;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use crate::{client::Client, files, output};
+
+const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum CredentialCommand {
@@ -32,7 +39,7 @@ pub enum CredentialCommand {
         #[command(flatten)]
         client: Client,
     },
-    /// Refuse a credential from now on, on open connections too
+    /// Refuse a credential from now on, on open connections too. It fails unless every node confirms
     Revoke {
         /// The id that `issue` gave, or a file with the URL
         #[arg(value_name = "ID|FILE")]
@@ -108,5 +115,31 @@ async fn revoke(credential: &str, client: &Client) -> Result<()> {
     }
     store.revoke(id, client.timeout()).await?;
     let id = output::id(id);
+    await_nodes(&store, client).await.map_err(|error| {
+        Error::unavailable(format!("credential {id} is revoked, and stays so, but {}", error.message))
+    })?;
     client.format.announce(json!({ "id": id }), || format!("Revoked credential {id}."))
+}
+
+/// Waits until every node refuses what is revoked, or only nodes that are silent don't.
+async fn await_nodes(store: &Store, client: &Client) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let status = store.status(client.timeout()).await.context(|| "the nodes can't be asked")?;
+        let behind = Vec::from_iter(status.nodes.iter().filter(|node| node.lacks_revocations));
+        if behind.is_empty() {
+            return Ok(());
+        }
+        // A node that has only just started gets the time for a heartbeat.
+        let are_silent =
+            began.elapsed() > NODE_DEAD_AFTER && behind.iter().all(|it| !it.alive && !it.awaited);
+        if are_silent || began.elapsed() >= client.timeout() {
+            return Err(Error::unavailable(format!(
+                "the nodes at {} haven't confirmed that, and may still serve it; bring them back or remove them, and run \
+                 this again",
+                output::list(behind.iter().map(|node| &node.address))
+            )));
+        }
+        sleep(POLL).await;
+    }
 }

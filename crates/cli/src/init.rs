@@ -7,6 +7,7 @@ use std::{
 
 use reshard_base::{Context, Error, Result};
 use reshard_net::{Role, Url};
+use reshard_wire::risk_of_few_voters;
 use serde_json::{Map, Value, json};
 
 use crate::{
@@ -33,11 +34,18 @@ pub struct InitArgs {
     /// Use no TLS between hosts; only for a network that you trust
     #[arg(long)]
     plain: bool,
+    /// Allow one or two voters, though the loss of one then stops the cluster, or loses all its versions
+    #[arg(long, env = "RESHARD_FEW_VOTERS", value_parser = clap::builder::BoolishValueParser::new())]
+    few_voters: bool,
     #[command(flatten)]
     format: Format,
 }
 
 pub fn init(args: InitArgs) -> Result<()> {
+    check_voters(&args.voters)?;
+    if let Some(risk) = risk_of_few_voters(args.voters.len()).filter(|_| !args.few_voters) {
+        return Err(Error::invalid(format!("{risk}; list three or five, or accept that with --few-voters")));
+    }
     let admin = create_cluster(&args.dir, &args.dir, args.voters, args.plain)?;
     args.format.announce(cluster_json(&args.dir, &admin), || {
         format!(

@@ -18,6 +18,7 @@ impl Store {
     /// Commits an earlier version's contents under a new number, and returns that. It copies no bytes, and writers stay open.
     ///
     /// It keeps that version, and like any commit waits until two stores have confirmed each part. After a `Timeout` it may still commit.
+    /// `Lost` means that it has committed, and that its copies were lost while it waited for a second rack.
     pub async fn revert(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
         self.check_role(Role::Writer)?;
         let (began, what) = (Instant::now(), || "asking the catalog for the version to revert to".into());

@@ -183,6 +183,7 @@ impl Cluster {
         let mut init = command(&self.spec.program)?;
         init.args(["init", "--voters", &addresses.join(","), "--dir"]).arg(self.data_dir(founder));
         init.args((self.spec.security == Security::Never).then_some("--plain")).stdout(Stdio::null());
+        init.env("RESHARD_FEW_VOTERS", "1");
         let mut init = Process::spawn("`reshard init`".into(), init, &self.log("init"))?;
         let status = init.wait().await;
         if !status.success() {

@@ -381,6 +381,11 @@ pub(super) struct Archiving {
 }
 
 impl Archiving {
+    /// Whether the model has an upload under way, and nothing has gone wrong with that.
+    pub fn is_moving(&self, model: &str) -> bool {
+        self.uploads.get(model).is_some_and(|upload| upload.trouble.is_none())
+    }
+
     /// Ends the uploads that the catalog has no more use for, begins those that are due, and gives the stores their orders.
     pub fn advance(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair) {
         let (mut uploads, mut seen) = (std::mem::take(&mut self.uploads), std::mem::take(&mut self.seen));

@@ -127,12 +127,14 @@ impl Holds {
         match request {
             Resolve { model, selector, hold: id, by_node } => {
                 check_name("model", &model)?;
+                step.catalog.check_hold_count(id, &model)?;
                 let pending = Pending::Hold(call, id, model.clone());
                 let (tenure, credential) = (Tenure::Lease, None);
                 step.propose(pending, Command::Hold { id, model, selector, by_node, tenure, credential });
             }
             Keep { hold: id, model, version, by_node, tenure, credential } => {
                 check_name("model", &model)?;
+                step.catalog.check_hold_count(id, &model)?;
                 // Before the entry is applied, so that no scan ends the hold under its old tenure.
                 self.note_heard(step, id);
                 let selector = Selector::Number(version);

@@ -17,11 +17,9 @@ mod census;
 mod confirming;
 mod crowded;
 mod draining;
-mod fitting;
 mod fleet;
 mod holds;
 mod keepers;
-mod lacking;
 mod levelling;
 mod manifests;
 mod nodes;
@@ -379,7 +377,7 @@ impl State {
             | ReleaseSilent { .. }
             | Release(_) => self.holds.request(step, call, request, scope)?,
             MakeRoom { group, lack } => {
-                self.room.make(step, (&self.nodes, &self.holds, &self.publishes), (call, group, &scope), lack)
+                self.room.make(step, (&self.nodes, &self.holds, &self.archiving), (call, group, &scope), lack)
             }
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
             Census => self.censuses.begin(step, call),

@@ -58,6 +58,7 @@ pub(super) struct Node {
     pub usage: Usage,
     pub unready: bool,
     pub scrub_overdue: bool,
+    pub credentials: reshard_wire::Credentials,
     pub disk_trouble: Option<DiskTrouble>,
     pub whole_reads: Vec<WholeRead>,
     /// Whether it runs as a store now. A store's folder may be started again without `--store`.
@@ -176,6 +177,7 @@ impl Nodes {
         (node.heard_before, node.heard, node.usage) = (heard_before, step.now, beat.usage);
         (node.unready, node.store) = (beat.condition.unready, beat.store);
         (node.place, node.feature_levels) = (beat.place.clone(), beat.condition.feature_levels);
+        node.credentials = *beat.condition.credentials.unwrap_or_default();
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
         node.whole_reads.clone_from(&beat.condition.whole_reads);
@@ -376,11 +378,6 @@ impl Nodes {
         node.inventory.as_ref().is_some_and(|has| {
             !has.sound.contains(extent) && (has.damaged.contains(extent) || !words().any(outweighs_inventory))
         })
-    }
-
-    /// Whether the node is known to run a release that doesn't reach this level.
-    pub fn is_below(&self, id: NodeId, level: reshard_wire::FeatureLevel) -> bool {
-        self.heard.get(&id).is_some_and(|node| node.feature_levels.highest < level)
     }
 
     /// How a store that runs is doing.

@@ -119,13 +119,18 @@ impl State {
         let models = || catalog.models.iter().filter(|(name, _)| scope.has(name));
         let last_copies = self.nodes.last_copies(step, scope);
         let ids: BTreeSet<_> = catalog.stores.keys().chain(self.nodes.heard.keys()).collect();
+        let revocations = reshard_wire::change::fingerprint(&catalog.revoked);
         let nodes = ids.into_iter().filter_map(|id| {
             let (store, heard) = (catalog.stores.get(id), self.nodes.heard.get(id));
             let told = heard.map(|node| (&node.address, &node.host, &node.place));
             let (address, host, place) =
                 told.or(store.map(|store| (&store.address, &store.host, &store.place)))?;
             let has_reported = self.nodes.is_alive(step, *id) && self.nodes.has_reported(*id);
+            let credentials = heard.map(|node| node.credentials).unwrap_or_default();
             Some(NodeStatus {
+                // Nobody talks to a node whose own credential is revoked.
+                lacks_revocations: credentials.revoked != revocations
+                    && !catalog.revoked.contains(&credentials.own),
                 id: *id,
                 address: address.clone(),
                 host: host.clone(),

@@ -156,6 +156,10 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             whole_reads: node.stager.whole_reads(),
             stagings: stagings.clone(),
             crossed: crossed.clone(),
+            credentials: Some(Box::new(reshard_wire::Credentials {
+                own: node.session.endpoint.url().credential_id(),
+                revoked: node.session.revocations_taken(),
+            })),
         },
     };
     let response = node.session.call(&CatalogRequest::Heartbeat(heartbeat)).await?;

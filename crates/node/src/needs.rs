@@ -131,6 +131,7 @@ impl Needs {
             whole_reads,
             stagings: _,
             crossed: _,
+            credentials: _,
         } = condition;
         if *store || inventory.is_some() || from_store {
             return needs(Role::Node, [Subject::Cluster]);

@@ -89,7 +89,7 @@ pub struct CatalogReply {
     pub sighting: Sighting,
     /// Whether it came through another voter.
     pub passed_on: bool,
-    /// The [fingerprint](crate::fingerprint) of the revocations in the catalog that answered.
+    /// The [fingerprint](reshard_wire::change::fingerprint) of the revocations in the catalog that answered.
     pub revocations: u64,
     /// A few stores that don't vote, if the caller wanted them. They can tell it where the voters have moved to.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

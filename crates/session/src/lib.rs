@@ -49,7 +49,6 @@ use reshard_wire::{
     Place,
     message::{CatalogRequest, CatalogResponse, Crossing, PeerRequest, PeerResponse, Request},
 };
-pub use revocations::fingerprint;
 use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
 pub use trouble::Effort;

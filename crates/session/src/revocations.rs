@@ -9,17 +9,12 @@ use parking_lot::Mutex;
 use reshard_base::Era;
 use reshard_net::Role;
 use reshard_wire::{
-    change::Warrants,
+    change::{Warrants, fingerprint},
     message::{CatalogRequest, CatalogResponse},
 };
 use tokio::sync::watch;
 
 use super::Session;
-
-/// Tells lists of revoked credentials apart. Their ids are hashes already.
-pub fn fingerprint(revoked: &BTreeSet<u64>) -> u64 {
-    revoked.iter().fold(0, |sum, id| sum.wrapping_add(*id))
-}
 
 /// The fingerprints of the catalog's lists, and a node's warrants.
 #[derive(Default)]
@@ -45,6 +40,12 @@ impl Session {
     /// The fingerprint of the revocations that this process knows.
     pub fn revocations(&self) -> u64 {
         fingerprint(&self.endpoint.revoked().borrow())
+    }
+
+    /// The fingerprint of the newest list of the catalog that is all in force here. This process may know further ones.
+    pub fn revocations_taken(&self) -> u64 {
+        let taken = self.revocations.last_heard().filter(|theirs| !self.lacks_revocations(*theirs));
+        taken.unwrap_or_else(|| self.revocations())
     }
 
     /// Puts revocations in force. Whoever sees them in [`reshard_net::Endpoint::revoked`] finds their warrants here.

@@ -135,6 +135,10 @@ impl Rig {
     }
 
     fn open_within(disk_bytes: u64, dir: TempDir, is_idle: bool) -> Self {
+        Self::open_with_memory(u64::MAX, disk_bytes, dir, is_idle)
+    }
+
+    fn open_with_memory(memory_bytes: u64, disk_bytes: u64, dir: TempDir, is_idle: bool) -> Self {
         let [lies, is_full] = <[Arc<AtomicBool>; 2]>::default();
         let openings = Arc::<AtomicU64>::default();
         let disk = Box::new(LyingDisk {
@@ -144,7 +148,7 @@ impl Rig {
             is_full: is_full.clone(),
         });
         let (memory, disk_budget) =
-            (Budget::new("its memory", u64::MAX), Budget::new("its disk", disk_bytes));
+            (Budget::new("its memory", memory_bytes), Budget::new("its disk", disk_bytes));
         let chains = Chains::open(Environment::real(), disk, NodeId(1), disk_budget).unwrap();
         let store = Store::idle(chains, memory, false);
         let store = if is_idle { store } else { store.start() };
@@ -516,6 +520,20 @@ async fn a_copy_that_was_mended_into_memory_replaces_its_damaged_file_once_the_d
     rig.is_full.store(false, Relaxed);
     sleep(Duration::from_secs(60)).await;
     assert!(!is_damaged() && rig.confirms(0).await);
+}
+
+#[tokio::test]
+async fn a_store_whose_memory_is_full_folds_onto_its_disk() {
+    let roomy = Rig::open(tempfile::tempdir().unwrap(), true);
+    roomy.add_chain(30, Durability::Memory).await;
+    let rig =
+        Rig::open_with_memory(roomy.store.cache.memory.used(), u64::MAX, tempfile::tempdir().unwrap(), true);
+    rig.add_chain(30, Durability::Memory).await;
+    rig.free(0..27);
+    rig.store.compactor.make_room_in_memory(LEN as u64).await.unwrap();
+    for sequence in 27..=30 {
+        assert!(rig.read(sequence).await == Some(bytes(sequence)), "version {sequence}");
+    }
 }
 
 #[tokio::test]

@@ -90,5 +90,10 @@ pub fn forgotten_request() -> Error {
     .with_code(ErrorCode::ForgottenRequest)
 }
 
+/// Tells lists of revoked credentials apart. Their ids are hashes already.
+pub fn fingerprint(revoked: &std::collections::BTreeSet<u64>) -> u64 {
+    revoked.iter().fold(0, |sum, id| sum.wrapping_add(*id))
+}
+
 /// By the id of a revoked credential, an administrator's signature on its revocation.
 pub type Warrants = BTreeMap<u64, Bytes>;

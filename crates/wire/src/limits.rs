@@ -12,6 +12,8 @@ pub const MAX_CATALOG_BYTES: u64 = 1280 << 20;
 pub const MAX_WORLD_SIZE: u32 = 1 << 16;
 /// The most open readers that a cluster lists. Each rank of a group counts.
 pub const MAX_READERS: usize = 1 << 16;
+/// The most holds and leases on one model: 16 for each of 8,192 workers that have no node to share them.
+pub const MAX_HOLDS_PER_MODEL: u64 = 1 << 17;
 /// The highest version number. It fits a signed 64-bit integer, as most languages want.
 pub const MAX_VERSION: u64 = i64::MAX as u64;
 /// The most versions of a model that wait to be saved. It outlasts two passes of reading and a repair.

@@ -1,6 +1,9 @@
 //! How much disk and memory a job needs. `docs/operations/sizing.md` explains the parts.
 
-use crate::{Copies, limits::MAX_UNSAVED_VERSIONS};
+use crate::{
+    Copies,
+    limits::{MAX_KEPT_FOR_ARCHIVE, MAX_UNSAVED_VERSIONS},
+};
 
 /// The most that a delta takes for each changed byte: the new value, and its place.
 const DELTA_BYTES_PER_CHANGED_BYTE: f64 = 1.25;
@@ -8,6 +11,8 @@ const DELTA_BYTES_PER_CHANGED_BYTE: f64 = 1.25;
 const UPSETS: f64 = 2.0;
 /// Versions that are stored beside the retained ones: the one that arrives, and one that a reader still holds.
 const VERSIONS_IN_TRANSIT: f64 = 2.0;
+/// A chain gets a new base after so many deltas, whatever that frees.
+const DELTAS_PER_BASE: f64 = 64.0;
 /// A store may have this much more than the mean before levelling moves any of it.
 const UNEVENNESS: f64 = 9.0 / 8.0;
 /// What a file takes for each of its bytes, with its parity and checksums.
@@ -44,6 +49,8 @@ pub struct Job {
     pub retain: u32,
     /// How many stores hold each extent.
     pub copies: Copies,
+    /// Every how many versions one is archived, if the model has an archive. With 0, only pushed and pinned ones are.
+    pub archive_every: Option<u32>,
 }
 
 impl Job {
@@ -51,7 +58,17 @@ impl Job {
         (DELTA_BYTES_PER_CHANGED_BYTE * self.changed_share).min(1.0)
     }
 
-    /// The `--disk` of each of so many stores. It outlasts a dense step, a new layout and the loss of as many stores as
+    /// How many more files an extent has while a dead bucket's backlog is at its bound, and how many whole extents they
+    /// amount to. The last archived version and the one that is being uploaded may be of any age, so they are whole.
+    fn backlog(&self) -> (f64, f64) {
+        let Some(every) = self.archive_every else { return (0.0, 0.0) };
+        let steps = if every == 0 { DELTAS_PER_BASE } else { f64::from(every).min(DELTAS_PER_BASE) };
+        let (later, each) =
+            ((MAX_KEPT_FOR_ARCHIVE - 1) as f64, steps * (self.delta_share() + 1.0 / DELTAS_PER_BASE));
+        (2.0 + later * steps, 2.0 + later * each.min(1.0))
+    }
+
+    /// The `--disk` of each of so many stores. It outlasts a dense step, a new layout, a dead bucket and the loss of as many stores as
     /// its copies allow, all at once.
     pub fn disk_bytes(&self, stores: usize) -> u64 {
         let copies = self.copies.count();
@@ -63,6 +80,7 @@ impl Job {
         // Versions that are saved by their commit, as dense ones are, leave no trail.
         let unsaved = if self.delta_share() < 1.0 { MAX_UNSAVED_VERSIONS as f64 } else { 0.0 };
         let (versions, wholes) = (versions + unsaved, wholes + (unsaved * self.delta_share()).min(1.0));
+        let (versions, wholes) = (versions + self.backlog().0, wholes + self.backlog().1);
         let extent_bytes = self.model_bytes as f64 / f64::from(self.extents.max(1));
         let bytes =
             extents * (wholes * extent_bytes * FILE_BYTES_PER_BYTE + (versions + UPSETS) * BYTES_PER_FILE);
@@ -97,17 +115,24 @@ mod tests {
 
     #[test]
     fn a_sparse_job_has_room_for_three_whole_versions_and_a_dense_one_for_all() {
-        let shares = |changed_share, stores| {
+        let shares_with = |changed_share, stores, archive_every| {
             let job = Job {
                 model_bytes: 140_000_000_000,
                 extents: 4352,
                 changed_share,
                 retain: 4,
                 copies: Copies::TWO,
+                archive_every,
             };
             let share_bytes = 2.0 * job.model_bytes as f64 / stores as f64;
             (10.0 * job.disk_bytes(stores) as f64 / share_bytes).round() / 10.0
         };
+        let shares = |changed_share, stores| shares_with(changed_share, stores, None);
+        let archiving = [(0.02, 1), (0.02, 10), (0.02, 0), (1.0, 1)];
+        assert_eq!(
+            archiving.map(|(changed, every)| shares_with(changed, 32, Some(every))),
+            [8.0, 11.6, 17.7, 20.7]
+        );
         assert_eq!(
             [shares(0.02, 2), shares(0.02, 32), shares(0.3, 32), shares(1.0, 32)],
             [4.2, 4.9, 8.1, 8.3]

@@ -22,7 +22,8 @@ def pytest_pyfunc_call(pyfuncitem):
     if FOLDER_VARIABLE in os.environ:
         return None
     as_root = ["--map-root-user"] if os.geteuid() else []
-    options = ["-q", "--runxfail", "--timeout=0", "-p", "no:cacheprovider"]
+    options = ["-q", "--timeout=0", "-p", "no:cacheprovider"]
+    options += ["--runxfail"] * pyfuncitem.config.option.runxfail
     # pytest's own folders have names too long for a Unix socket.
     with tempfile.TemporaryDirectory(prefix="reshard-") as folder:
         environment = {name: it for name, it in os.environ.items() if not name.startswith("RESHARD_")}
@@ -38,6 +39,9 @@ def pytest_pyfunc_call(pyfuncitem):
             for log in sorted(Path(folder).glob("*.log")):
                 print(f"--- The end of {log.name}", *log.read_text().splitlines()[-20:], sep="\n")
             pytest.fail("it failed in its namespaces, as its output shows", pytrace=False)
+    # The run inside has compared the error with the mark's.
+    if known := pyfuncitem.get_closest_marker("xfail"):
+        pytest.xfail(known.kwargs["reason"])
     return True
 
 

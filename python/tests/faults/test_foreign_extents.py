@@ -62,7 +62,10 @@ def test_a_store_is_refused_the_extents_of_another_cluster(make_cluster):
     shell(f"cd {cluster.folder}; mv {old_files} data; rm -r h0 h1 h2 *.url")
     shell(f"cd {cluster.folder}; mkdir -m 700 h1; ln -s ../data {old_files}")
     voter, store, other = cluster.hosts
-    assert cluster.offline("init", "--dir", voter.folder, "--voters", voter.address).returncode == 0
+    assert (
+        cluster.offline("init", "--few-voters", "--dir", voter.folder, "--voters", voter.address).returncode
+        == 0
+    )
     shell(f"mv {voter.folder}/*.url {cluster.folder}")
     cluster.url = (cluster.folder / "admin.url").read_text().strip()
 

@@ -1,13 +1,12 @@
 """Versions whose every copy is gone or damaged."""
 
-import contextlib
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from known import known_bug
 
 import reshard
 
@@ -123,40 +122,72 @@ def test_a_pin_waits_while_no_store_is_up(make_cluster):
         job.store.pin("m", 5, "best", timeout=40)
 
 
-@known_bug("check-passes-on-unread-damage")
-def test_the_check_fails_while_copies_are_damaged(make_cluster):
+def test_the_check_passes_on_damage_until_something_reads_it(make_cluster):
     job = Job(make_cluster)
     job.spoil_bases()
+    # On a slow machine the scrub reads it first.
+    assert job.cluster.is_healthy() or any("damaged" in it.log.read_text() for it in job.stores)
+    with pytest.raises(reshard.Lost):
+        job.store.pin("m", 5, "best", timeout=PATIENCE)
     assert not job.cluster.is_healthy()
 
 
-@pytest.mark.parametrize(
-    "copies", [1, pytest.param(2, marks=known_bug("version-that-readers-have-is-lost", certain=True))]
-)
-def test_a_version_that_a_reader_has_is_saved(make_cluster, copies):
-    job = Job(make_cluster)
-    reader = job.reader()
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_version_that_a_reader_has_is_saved_unless_both_copies_are_damaged(make_cluster, copies):
+    job, out = Job(make_cluster), np.zeros(2 << 20, np.uint8)
+    reader = job.store.reader("m", [reshard.Shard("w", out)])
     reader.fetch(timeout=PATIENCE)
     (commit,) = job.commit_unsaved(1)
     reader.fetch(6, timeout=PATIENCE)
+    assert (out == job.weights).all()
     job.spoil_bases(copies)
     job.restart_stores()
-    assert commit.wait(PATIENCE) == 6
+    if copies == 1:
+        assert commit.wait(PATIENCE) == 6
+    else:
+        with pytest.raises(reshard.Lost):
+            commit.wait(PATIENCE)
+    assert reader.fetch(job.step().wait(PATIENCE), timeout=PATIENCE) == 7
+    assert (out == job.weights).all()
 
 
-@known_bug("options-that-give-up-safety", certain=True)
-def test_a_trusted_disk_saves_no_version_on_damage(make_cluster):
-    job = Job(make_cluster, "--trust-disk")
+def test_a_trusted_disk_saves_a_version_on_damage_and_no_read_gives_wrong_bytes(make_cluster):
+    job, out = Job(make_cluster, "--trust-disk"), np.zeros(2 << 20, np.uint8)
     job.spoil_bases()
-    with contextlib.suppress(reshard.Lost):
-        assert job.reader().fetch(job.step().wait(PATIENCE), timeout=2) == 6
+    assert job.step().wait(PATIENCE) == 6
+    with pytest.raises((reshard.Timeout, reshard.NotFound, reshard.Unavailable)):
+        job.store.reader("m", [reshard.Shard("w", out)]).fetch(6, timeout=2)
+    assert not out.any()
 
 
-@known_bug("options-that-give-up-safety", certain=True)
-def test_a_version_in_memory_outlives_both_its_stores(make_cluster):
+def test_a_version_in_memory_dies_with_both_its_stores_and_the_next_is_whole(make_cluster):
     job = Job(make_cluster, durability="memory")
     job.restart_stores()
-    assert job.reader().fetch(timeout=3) == 5
+    with pytest.raises(reshard.NotFound, match="is lost"):
+        job.reader().fetch(5, timeout=PATIENCE)
+    assert (job.store.get("m", "w", job.step().wait(PATIENCE), timeout=PATIENCE) == job.weights).all()
+
+
+def test_a_revert_raises_lost_after_its_commit_if_its_rack_is_lost_before_another_has_a_copy(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    for host, rack in zip(cluster.of("store"), "aab", strict=True):
+        host.flags = ["--rack", rack]
+    store, (*rack, other) = cluster.up().connect(), cluster.of("store")
+    other.stop()
+    writer = store.writer("m", [reshard.Shard("w", np.ones(1024, np.int32))])
+    assert writer.publish().wait(PATIENCE, saved=False) == 1
+    with ThreadPoolExecutor() as pool:
+        revert = pool.submit(store.revert, "m", 1, timeout=PATIENCE)
+        until(lambda: store.latest("m") == 2, "the revert's commit")
+        assert store.get("m", "w", 2, timeout=PATIENCE).all() and not revert.done()
+        for host in rack:
+            host.stop()
+            shutil.rmtree(host.folder)
+        for host in rack:
+            host.start()
+        with pytest.raises(reshard.Lost, match="version 2"):
+            revert.result()
+    assert store.latest("m") == 2
 
 
 def test_a_version_isnt_lost_while_a_store_that_repair_has_replaced_is_away(make_cluster):

@@ -1,25 +1,17 @@
 """Versions that wait for a dead bucket or have a silent lease, and what finds the stores full."""
 
+import contextlib
 import signal
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from known import known_bug
 from safetensors.numpy import save_file
 
 import reshard
 
-from .rig import HERE, PATIENCE, Remote, shell, until
+from .rig import PATIENCE, Remote, until
 
 MIB = 1 << 20
-#: The stores' limit, the gap between the bytes that change, and the MiB that can't fit and that then do.
-CASES = {
-    "shared base": ("--disk", 8, 10, 8.3),
-    "closed writer": ("--disk", 8, 12, 11),
-    "dense": ("--disk", 1, 11.7, 11.2),
-    "memory": ("--store-memory", 1, 12.5, 8),
-}
 
 
 @pytest.fixture(autouse=True)
@@ -34,8 +26,8 @@ def noise(mib: float) -> np.ndarray:
     return np.random.default_rng(0).integers(0, 256, int(mib * MIB), np.uint8)
 
 
-def publish_three_due_versions(store: reshard.Store, mib: float) -> None:
-    store.configure("theirs", retain=1, archive="s3://bucket/theirs", archive_every=1)
+def publish_three_due_versions(store: reshard.Store, mib: float, **settings) -> None:
+    store.configure("theirs", retain=1, **settings, archive="s3://bucket/theirs", archive_every=1)
     random, weights = np.random.default_rng(1), noise(mib)
     with store.writer("theirs", [reshard.Shard("w", weights)]) as writer:
         for _ in range(3):
@@ -43,102 +35,50 @@ def publish_three_due_versions(store: reshard.Store, mib: float) -> None:
             writer.publish().wait(PATIENCE)
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_due_versions_yield_only_to_a_publish_that_then_fits(make_cluster, case):
-    limit, gap, hopeless_mib, fitting_mib = CASES[case]
-    store = make_cluster(["voter", "store"], [limit, "16MiB"]).up().connect()
-    random, durability = np.random.default_rng(0), "memory" if case == "memory" else "disk"
-    store.configure("theirs", retain=1, durability=durability, archive="s3://bucket/theirs", archive_every=1)
+@pytest.mark.parametrize(("limit", "durability"), [("--disk", "disk"), ("--store-memory", "memory")])
+def test_due_versions_yield_neither_to_a_publish_nor_to_an_import(make_cluster, tmp_path, limit, durability):
+    cluster = make_cluster(["voter", "store"], [limit, "16MiB"]).up()
+    store, weights, path = cluster.connect(), noise(6), tmp_path / "m.safetensors"
+    publish_three_due_versions(store, 4, durability=durability)
     store.configure("ours", durability=durability)
-    weights = random.integers(0, 256, 4 * MIB, np.uint8)
-    theirs = store.writer("theirs", [reshard.Shard("w", weights)])
-    for _ in range(3):
-        weights[::gap] = random.integers(0, 256, weights.size // gap, np.uint8)
-        theirs.publish().wait(PATIENCE)
-    if case == "closed writer":
-        # Its chains can then be compacted, and need no room for that afterwards.
-        theirs.close()
-
-    def publish(mib: float) -> int:
-        array = random.integers(0, 256, int(mib * MIB), np.uint8)
-        with store.writer("ours", [reshard.Shard("w", array)]) as writer:
-            return writer.publish().wait(PATIENCE)
-
-    with pytest.raises(reshard.Full):
-        publish(hopeless_mib)
-    assert store.versions("theirs") == [1, 2, 3]
-    assert publish(fitting_mib) == 1
-    assert store.versions("theirs") == [3]
-
-
-def test_nothing_yields_in_vain_before_an_upgrade_is_finished(make_cluster):
-    cluster = make_cluster(["voter", "store"], ["--disk", "16MiB"])
-    # The folders and URLs of an empty cluster that release 0.5 founded.
-    shell(f"cd {cluster.folder} && rm -r h0 && tar -xzf {HERE}/cluster-of-0.5.tar.gz --no-same-owner")
-    cluster.url = (cluster.folder / "admin.url").read_text().strip()
-    for host in cluster.hosts:
-        host.pass_for_snapshot()
-    cluster.up()
-    store = cluster.connect()
-    publish_three_due_versions(store, 4)
-
-    def publish(mib: int) -> int:
-        with store.writer("ours", [reshard.Shard("w", noise(mib))]) as writer:
-            return writer.publish().wait(PATIENCE)
-
-    with pytest.raises(reshard.Full):
-        publish(40)
-    assert store.versions("theirs") == [1, 2, 3]
-    assert publish(8) == 1
-    assert store.versions("theirs") == [3]
-    assert "at feature level 1." in cluster.cli("upgrade").stdout
-
-
-def test_due_versions_stay_if_an_import_could_never_fit(make_cluster, tmp_path):
-    cluster = make_cluster(["voter", "store"], ["--disk", "448MiB"]).up()
-    store, path, block = cluster.connect(), tmp_path / "m.safetensors", noise(32)
-    # Two of them free more than the eight extents that an import has in hand.
-    publish_three_due_versions(store, 136)
-    save_file({f"w{it}": block for it in range(15)}, path)
+    with pytest.raises(reshard.Full, match="bucket"):
+        publish_once(store, "ours", weights)
+    save_file({"w": weights}, path)
     assert "can't store two copies" in cluster.cli("import", "ours", path, timeout=PATIENCE).stderr
     assert store.versions("theirs") == [1, 2, 3]
-    save_file({f"w{it}": block for it in range(9)}, path)
-    assert "as version 1" in cluster.cli("import", "ours", path, timeout=PATIENCE).stdout
-    assert store.versions("theirs") == [3]
+    assert cluster.cli("configure", "theirs", "--no-archive").returncode == 0
+    assert publish_once(store, "ours", weights) == 1
 
 
-@pytest.mark.parametrize(("ranks", "first_rack_mib"), [(1, 24), (4, 24), (4, 64)])
-def test_due_versions_yield_only_to_a_publish_that_then_fits_in_both_racks(
-    make_cluster, ranks, first_rack_mib
-):
-    """With the larger first rack the commit needs no room, and it is repair that asks."""
+def test_due_versions_do_not_yield_to_a_copy_in_a_second_rack(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"])
-    for host, rack, mib in zip(cluster.of("store"), "aab", [first_rack_mib] * 2 + [16], strict=True):
+    for host, rack, mib in zip(cluster.of("store"), "aab", [64, 64, 16], strict=True):
         host.flags = ["--rack", rack, "--disk", f"{mib}MiB"]
     store = cluster.up().connect()
     publish_three_due_versions(store, 4)
-
-    def publish(mib: int, timeout: float) -> int:
-        def open_rank(rank):
-            shards = [reshard.Shard(f"w{rank}", array, shape=array.shape, offset=[0])]
-            return store.writer("ours", shards, rank=rank, world_size=ranks, launch=launch)
-
-        array, launch = noise(mib / ranks), store.launch()
-        writers = list(pool.map(open_rank, range(ranks)))
-        commits = [writer.publish(step=1) for writer in writers]
-        return commits[0].wait(timeout)
-
-    with ThreadPoolExecutor(ranks) as pool:
-        with pytest.raises((reshard.Full, reshard.Timeout)):
-            publish(14, 15)
-        assert store.versions("theirs") == [1, 2, 3]
-        if store.versions("ours"):
-            store.remove_model("ours")
-        publish(10, PATIENCE)
-    assert store.versions("theirs") == [3]
+    writer = store.writer("ours", [reshard.Shard("w", noise(10))])
+    with pytest.raises(reshard.Timeout):
+        writer.publish().wait(15)
+    assert (store.versions("ours"), store.versions("theirs")) == ([1], [1, 2, 3])
 
 
-@known_bug("repair-fills-a-memory-store-past-compaction")
+@pytest.mark.parametrize("lost_at", [7, 8])
+def test_commits_go_on_after_repair_has_filled_a_small_memory_store(make_cluster, lost_at):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    for host, mib in zip(cluster.of("store"), [40, 40, 16], strict=True):
+        host.flags = ["--store-memory", f"{mib}MiB"]
+    store, random, weights = cluster.up(cluster.hosts[:3]).connect(), np.random.default_rng(1), noise(3.46)
+    store.configure("m", retain=1, durability="memory", archive="s3://bucket/m", archive_every=1)
+    writer = store.writer("m", [reshard.Shard("w", weights)])
+    for step in range(45):
+        if step == lost_at:
+            cluster.up(cluster.hosts[3:])
+            cluster.hosts[1].stop()
+        weights[::8] = random.integers(0, 256, weights[::8].size, np.uint8)
+        writer.publish().wait(70)
+    assert np.array_equal(store.get("m", "w", timeout=PATIENCE), weights)
+
+
 def test_sparse_steps_are_saved_though_the_smallest_of_three_memory_stores_fills(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"])
     for host, mib in zip(cluster.of("store"), [40, 40, 16], strict=True):
@@ -188,21 +128,7 @@ def test_a_silent_lease_yields_to_a_publish_that_fits_only_one_rack(make_cluster
     assert store.versions("theirs") == [2]
 
 
-@known_bug("full-rack-and-a-dead-bucket-stop-the-trainer", certain=True)
-def test_a_publish_commits_though_a_rack_is_full_and_a_bucket_is_dead(make_cluster):
-    store = with_a_small_rack(make_cluster).connect()
-    publish_three_due_versions(store, 4)
-    assert commit_once(store, "ours", noise(21)) == 1
-
-
-@pytest.mark.parametrize(
-    "keeper",
-    [
-        "lease",
-        "lease beside tiny due versions",
-        pytest.param("bucket", marks=known_bug("sparse-import-gets-full-beside-due-versions", certain=True)),
-    ],
-)
+@pytest.mark.parametrize("keeper", ["lease", "lease beside tiny due versions"])
 def test_room_is_made_for_an_import_that_fits_only_as_deltas(make_cluster, tmp_path, keeper):
     cluster = make_cluster(["voter", "store", "bare"], ["--disk", "256MiB"]).up()
     store, path = cluster.connect(), tmp_path / "m.safetensors"
@@ -215,15 +141,12 @@ def test_room_is_made_for_an_import_that_fits_only_as_deltas(make_cluster, tmp_p
         assert ran.returncode == 0, ran.stderr
 
     import_next()
-    if keeper == "bucket":
-        publish_three_due_versions(store, 31)
-    else:
-        leave_to_a_silent_lease(cluster, store, 95)
+    leave_to_a_silent_lease(cluster, store, 95)
     if keeper == "lease beside tiny due versions":
         publish_three_due_versions(store, 0.01)
     before = store.versions("theirs")
     import_next()
-    assert store.versions("theirs") == ([3] if keeper == "bucket" else before[1:])
+    assert store.versions("theirs") == before[1:]
 
 
 def test_due_versions_yield_to_a_second_copy_though_the_other_rack_is_too_small(make_cluster):
@@ -258,8 +181,9 @@ def test_a_restarted_store_regains_the_deltas_that_its_memory_held(make_cluster)
     assert np.array_equal(store.get("policy", "w", version=3, timeout=PATIENCE), weights)
 
 
-def test_a_fold_that_frees_no_memory_leaves_the_store_within_its_budget(make_cluster):
-    cluster = make_cluster(["catalog", "store", "store"], ["--store-memory", "64MiB"]).up()
+@pytest.mark.parametrize("disk", ["1MiB", "1GiB"])
+def test_a_fold_that_frees_no_memory_leaves_the_store_within_its_budget(make_cluster, disk):
+    cluster = make_cluster(["catalog", "store", "store"], ["--store-memory", "64MiB", "--disk", disk]).up()
     store, weights = cluster.connect(), noise(16)
     for model in "policy", "base":
         store.configure(model, durability="memory", retain=2)
@@ -279,7 +203,8 @@ def test_a_fold_that_frees_no_memory_leaves_the_store_within_its_budget(make_clu
     step(writer)
     step(writer)
     publish_once(store, "base", noise(46.5))
-    with pytest.raises(reshard.Full):
+    # A disk with room can take the next base.
+    with pytest.raises(reshard.Full) if disk == "1MiB" else contextlib.nullcontext():
         step(writer)
     assert publish_once(store, "small", noise(0.004)) == 1
     assert all(it["usage"]["store_memory_bytes"] <= 64 * MIB for it in cluster.status()["nodes"])

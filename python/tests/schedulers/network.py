@@ -50,9 +50,8 @@ def isolated(test):
         unshare = ["unshare", "--net", "--mount", "--uts", "--pid", "--fork", "--mount-proc", "--kill-child"]
         # The shell stays, to reap orphans.
         shell = ["sh", "-ec", 'ip link set lo up; mount -t tmpfs none /run; "$@"; exit', "-"]
-        call = f"from {test.__module__} import {test.__name__} as test; test.__wrapped__()"
-        # The namespace's end stops what the test has started, sooner than their own handlers would.
-        call += "; import os; os._exit(0)"
+        call = f"from {test.__module__} import {test.__name__} as test"
+        call += f"; from {__name__} import inside; inside(test)"
         environment = {key: value for key, value in os.environ.items() if not key.lower().endswith("_proxy")}
         environment = {
             key: value for key, value in environment.items() if not key.startswith(("RESHARD_", "AWS_"))
@@ -66,9 +65,21 @@ def isolated(test):
             ran = subprocess.run([*unshare, *shell, sys.executable, "-uc", call], cwd=folder, env=environment)
             for log in sorted(Path(folder).glob("*.log")) if ran.returncode else []:
                 print(f"--- {log.name}", *log.read_text().splitlines()[-15:], sep="\n")
-        assert ran.returncode == 0
+            errors = [it.read_text() for it in Path(folder).glob("error.txt")]
+        assert ran.returncode == 0, errors
 
     return outside
+
+
+def inside(test):
+    error_file = Path("error.txt").absolute()
+    try:
+        test.__wrapped__()
+    except Exception as error:
+        error_file.write_text(repr(error))
+        raise
+    # The namespace's end stops what the test has started, sooner than their own handlers would.
+    os._exit(0)
 
 
 class Network:

@@ -170,17 +170,19 @@ def test_a_job_is_archived_and_cancelled_if_its_first_host_is_lost_but_not_if_on
     assert s3.versions(MODEL, archives[0])[-1] == 2
 
 
-@known_bug("job-that-loses-its-first-host-at-its-start-stays", certain=True)
 @needs_slurm
 @isolated
-def test_something_ends_a_job_that_loses_its_first_host_at_its_start():
+def test_a_job_that_loses_its_first_host_at_its_start_stays_empty_until_it_is_cancelled():
     slurm = Slurm(2)
     Path("stall").write_text("touch started; sleep infinity")
     slurm.submit("cluster.sbatch", "true", "--nodes=2", BASH_ENV=os.path.abspath("stall"))
     until("the script has started", Path("started").exists)
     slurm.hosts[0].lose_power()
     call_down("host0")
-    assert not running_jobs() or listeners_step("host1")
+    (job,) = running_jobs()
+    assert not listeners_step("host1") and not list(slurm.hosts[1].root.glob("var/tmp/*"))
+    run("scancel", job)
+    until("the job has ended", lambda: not running_jobs())
 
 
 @needs_slurm

@@ -167,7 +167,7 @@ def test_the_end_of_an_arrays_task_leaves_its_sibling_alone():
 @isolated
 def test_an_inference_job_keeps_its_stagers_through_a_warning_and_then_stops_them_cleanly():
     slurm = Slurm()
-    run("reshard", "init", "--dir=urls", f"--voters={GATEWAY}:7400")
+    run("reshard", "init", "--few-voters", "--dir=urls", f"--voters={GATEWAY}:7400")
     with open("voter.log", "w") as log:
         subprocess.Popen(["reshard", "node", "--dir=urls", "--voter", f"--listen={GATEWAY}:7400"], stderr=log)
     script = """trap 'touch warned$SLURM_PROCID' USR2; touch serving$SLURM_PROCID

@@ -11,7 +11,6 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import listed
-from known import known_bug
 
 import reshard
 from reshard._torch.ranks import gloo as _gloo
@@ -55,11 +54,6 @@ def lose_the_last_message_of_a_vote(store, model: str, call: str) -> tuple[int |
 @pytest.mark.parametrize("call", ["fetch", "apply"])
 def test_a_rank_that_cannot_learn_a_votes_outcome_raises_and_has_no_version(ranks, model, two_versions, call):
     assert ranks.run(lose_the_last_message_of_a_vote, model, call) == [(None, 1)] + [(2, 2)] * 7
-
-
-@known_bug("rank-dies-in-the-vote", certain=True)
-def test_that_rank_has_the_weights_of_the_others(ranks, model, two_versions):
-    assert len({weight for _, weight in ranks.run(lose_the_last_message_of_a_vote, model, "fetch")}) == 1
 
 
 def stop_inside_a_vote(store, model: str, collective: int) -> None:

@@ -132,7 +132,14 @@ async fn publish_on_small_disks(session: &Session) {
 pub async fn shrink_disks(session: &Session, changed_share: f64, versions: u32) {
     let model_bytes = ROWS * COLUMNS * size_of::<u16>() as u64;
     let extents = model_bytes.div_ceil(EXTENT_BYTES as u64) as u32;
-    let job = Job { model_bytes, extents, changed_share, retain: versions, copies: Default::default() };
+    let job = Job {
+        model_bytes,
+        extents,
+        changed_share,
+        retain: versions,
+        copies: Default::default(),
+        archive_every: None,
+    };
     for store in 0..world().store_count() {
         world().machines[store].disk_limit_bytes.set(job.disk_bytes(world().store_count()));
         faults::crash(store, false);

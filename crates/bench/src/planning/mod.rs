@@ -51,6 +51,7 @@ pub struct Report {
     /// The `--disk` of each store, and what that would be if every step were dense.
     disk_bytes: u64,
     dense_disk_bytes: u64,
+    archive_every: Option<u32>,
     /// The `--stage-memory` of the reader host that needs most.
     stage_memory_bytes: u64,
     /// Empty if the workload names no sites.
@@ -108,10 +109,11 @@ impl Report {
             false => Traffic { stores_send: total(pullers, Plan::bytes), host_sends: 0, host_receives: 0 },
         };
         let (plan_reader_s, plan_reader_bytes) = cost_of_one_reader(&workload, &layout)?;
-        let job = sizing_job(&workload, &layout, args.retain, copies);
+        let job = sizing_job(&workload, &layout, args, copies);
         Ok(Self {
             disk_bytes: job.disk_bytes(stores),
             dense_disk_bytes: sizing::Job { changed_share: 1.0, ..job }.disk_bytes(stores),
+            archive_every: args.archive_every,
             stage_memory_bytes: sites.iter().map(|site| site.stage_memory_bytes(&job)).max().unwrap_or(0),
             sites: sites.iter().filter(|_| sites.len() > 1).map(|site| site.report(&layout, &job)).collect(),
             tensors: workload.tensor_count,
@@ -137,15 +139,16 @@ impl Report {
     }
 }
 
-fn sizing_job(workload: &Workload, layout: &Layout, retain: Option<u32>, copies: Copies) -> sizing::Job {
+fn sizing_job(workload: &Workload, layout: &Layout, args: &PlanArgs, copies: Copies) -> sizing::Job {
     let steps =
         (2..=workload.versions.clamp(2, MAX_STEPS_SIZED)).map(|version| workload.changed_share(version));
     sizing::Job {
         model_bytes: workload.model_bytes,
         extents: layout.extent_count(),
         changed_share: steps.fold(0.0, f64::max),
-        retain: retain.unwrap_or_else(|| workload.retain()),
+        retain: args.retain.unwrap_or_else(|| workload.retain()),
         copies,
+        archive_every: args.archive_every,
     }
 }
 
@@ -265,6 +268,10 @@ impl fmt::Display for Report {
         let LinkBytes { trainer_out, store_in, store_out, reader_in, reader_out } = self.link_bytes;
         let [disk, dense_disk, stage_memory] =
             [self.disk_bytes, self.dense_disk_bytes, self.stage_memory_bytes].map(flag_size);
+        let archive = match self.archive_every {
+            Some(_) => "--disk has room for all versions that may wait for a dead bucket",
+            None => "none; a model that has one needs more --disk, which --archive-every counts",
+        };
         let rows = [
             ("Workload", format!("{workload:?}: {writers} writers and {readers} readers on {hosts} hosts")),
             ("Model", format!("{} in {tensors} tensors and {extents} extents", Bytes(self.model_bytes))),
@@ -279,6 +286,7 @@ impl fmt::Display for Report {
             ("Store link", format!("{} in, {} out", Bytes(store_in), Bytes(store_out))),
             ("Reader link", format!("{} in, {} out", Bytes(reader_in), Bytes(reader_out))),
             ("Each store", format!("--disk {disk}, or {dense_disk} if every step may be dense")),
+            ("Archive", archive.into()),
             ("Reader host", format!("--stage-memory {stage_memory}")),
             ("Link bound", format!("{} at {link_mbit} Mbit/s", time(self.bound_s))),
             (
@@ -304,7 +312,15 @@ mod tests {
             no_stagers: false,
             no_relay,
         };
-        Report::new(&PlanArgs { job, json: true, link_mbit: 375.0, retain: None, copies: 2 }).unwrap()
+        Report::new(&PlanArgs {
+            job,
+            json: true,
+            link_mbit: 375.0,
+            retain: None,
+            copies: 2,
+            archive_every: None,
+        })
+        .unwrap()
     }
 
     #[test]

@@ -7,7 +7,9 @@ use std::{
 
 use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_client::Store;
-use reshard_wire::{ClusterStatus, ParkedStatus, UnsavedStatus, limits::MAX_CATALOG_BYTES, list_ranks};
+use reshard_wire::{
+    ClusterStatus, ParkedStatus, UnsavedStatus, limits::MAX_CATALOG_BYTES, list_ranks, risk_of_few_voters,
+};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -48,6 +50,7 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     let mut json = json!(status);
     json["health"] = json!(health);
     json["problems"] = json!(problems);
+    json["risk"] = json!(risk(&status));
     // Ids are text, as the other commands take them, since many JSON readers round large numbers.
     json["nodes"] = status.nodes.iter().map(|node| with_id(node, node.id)).collect();
     json["voters"] = status.voters.iter().map(|voter| with_id(voter, voter.id)).collect();
@@ -132,12 +135,18 @@ fn with_id(item: &impl Serialize, id: NodeId) -> Value {
     json
 }
 
+fn risk(status: &ClusterStatus) -> Option<String> {
+    let risk = risk_of_few_voters(status.voters.iter().filter(|voter| voter.voting).count())?;
+    Some(format!("{risk}; have three or five nodes run with --voter"))
+}
+
 fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String {
     let (one, none) = (status.extents_with_one_copy, status.extents_with_no_copy);
     let two = status.extents_with_two_copies();
     let leader = status.voters.iter().find(|voter| voter.leader).map(|voter| &voter.address);
     let mut fields = vec![("health", health.to_owned())];
     fields.extend(problems.iter().map(|problem| ("problem", problem.clone())));
+    fields.extend(risk(status).map(|risk| ("risk", risk)));
     fields.push(("catalog", format!("{} voters, led by {}", status.voters.len(), output::list(leader))));
     // A credential for some models isn't told the size.
     if status.catalog_bytes > 0 {

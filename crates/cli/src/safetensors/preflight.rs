@@ -11,7 +11,7 @@ use std::{
 use reshard_base::{Error, ErrorKind, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
 use reshard_net::Role;
-use reshard_wire::{ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
+use reshard_wire::{ArchiveState, ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
 use reshard_wire::{GroupPhase, GroupStatus, ModelSummary, VersionState, list_ranks};
 
 use crate::output;
@@ -106,16 +106,20 @@ fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
     status.nodes.iter().filter(|node| node.store && node.alive && !node.draining).filter(has_a_disk)
 }
 
-/// What all copies take of the versions that would yield to a publish, since only silent leases or an archive keep them.
+/// What all copies take of the versions that would yield to a publish, since only silent leases keep them.
 fn yielding_bytes(status: &ClusterStatus, models: &[ModelSummary]) -> u64 {
     let of_model = |model: &ModelSummary| {
-        let is_held = |number| {
+        let has_only_silent_leases = |number| {
             let mut holds = status.holds.iter().filter(|it| it.model == model.name && it.version == number);
-            holds.any(|it| it.leases.min(it.silent) < it.holds)
+            holds.any(|it| it.leases.min(it.silent) == it.holds)
         };
         let unretained = model.versions.iter().rev().skip(model.settings.retain as usize);
-        let yielding = unretained
-            .filter(|it| it.state == VersionState::Saved && it.pins.is_empty() && !is_held(it.number));
+        let yielding = unretained.filter(|it| {
+            it.state == VersionState::Saved
+                && it.pins.is_empty()
+                && it.archive != Some(ArchiveState::Waiting)
+                && has_only_silent_leases(it.number)
+        });
         yielding.map(|it| it.stored_bytes().unwrap_or(it.bytes)).sum::<u64>()
             * model.settings.copies.count() as u64
     };

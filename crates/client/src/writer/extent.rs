@@ -9,7 +9,7 @@ use reshard_base::{
 use reshard_session::Effort;
 use reshard_wire::{
     Copies, Durability, ExtentId, Footprint, Place, Placed, PublishId,
-    message::{Base, Unstored},
+    message::{Base, CatalogRequest, CatalogResponse, Lack},
     placement::{StoreEntry, Wish},
 };
 use tokio::time::{Instant, sleep};
@@ -23,7 +23,7 @@ use super::{
     sealed::Sealed,
     snapshot::{Difference, Packed},
     takers::{Taker, Takers},
-    waiting::Waiting,
+    waiting::{Shortfall, Waiting},
 };
 
 /// A version with fewer extents than this commits too soon for an early report to gain anything.
@@ -117,9 +117,9 @@ impl Extent {
                 break;
             };
             let error = shortfall.error();
-            self.note_copies(shortfall.holders.clone());
+            let copies = self.note_copies(shortfall.holders.len());
             let elapsed = began.elapsed();
-            let make_room = || self.rank().ask_for_room(self.index(), durability, shortfall.silent_hosts());
+            let make_room = || self.ask_for_room(durability, copies, &shortfall);
             if !waiting.goes_on(&shortfall, elapsed)
                 && !Box::pin(waiting.goes_on_for_leases(&shortfall, elapsed, make_room())).await
             {
@@ -129,19 +129,34 @@ impl Extent {
             sleep(ROUND_PAUSE).await;
         }
         self.rank().session.note_success(Effort::Put(self.index()));
-        self.rank().lacking.lock().extents.remove(&self.index());
+        self.rank().lacking.lock().remove(&self.index());
         self.whole.release();
         Ok(takers)
     }
 
-    /// Notes that these hosts have it, and so how many more a commit needs at least.
-    pub fn note_copies(&self, holders: Vec<String>) {
-        let chain = self.offer.link.iter().flat_map(|link| &link.parent.holders).map(|holder| holder.id);
-        let delta = self.offer.delta().map(|delta| (delta.len() as u32, chain.collect()));
+    /// Notes that so many hosts have it, and returns how many more a commit needs at least.
+    pub fn note_copies(&self, holders: usize) -> u8 {
         let needed = if self.is_whole() { self.rank().outlook.lock().copies } else { Copies::TWO };
-        let (index, copies) = (self.index(), needed.count().saturating_sub(holders.len()) as u8);
-        let unstored = Unstored { index, len: self.offer.seal.len, delta, holders, copies, is_unread: false };
-        self.rank().lacking.lock().extents.insert(index, unstored);
+        let copies = needed.count().saturating_sub(holders);
+        let len = self.offer.delta().map_or(self.offer.seal.len as usize, <[u8]>::len);
+        self.rank().lacking.lock().insert(self.index(), (copies * len) as u64);
+        copies as u8
+    }
+
+    /// Has silent leases yield, and tells whether room may come.
+    async fn ask_for_room(&self, durability: Durability, copies: u8, shortfall: &Shortfall) -> bool {
+        let chain = self.offer.link.iter().flat_map(|link| &link.parent.holders).map(|holder| holder.id);
+        let lack = Lack {
+            durability,
+            len: self.offer.seal.len,
+            delta: self.offer.delta().map(|delta| (delta.len() as u32, chain.collect())),
+            holders: shortfall.holders.clone(),
+            copies,
+            all_bytes: self.rank().lacking.lock().values().sum(),
+            silent: shortfall.silent_hosts(),
+        };
+        let request = CatalogRequest::MakeRoom { group: self.rank().group, lack };
+        self.rank().session.call(&request).await == Ok(CatalogResponse::RoomMayCome(true))
     }
 
     /// How long it should take, to judge by the last whole extents.

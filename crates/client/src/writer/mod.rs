@@ -12,7 +12,6 @@ mod fate;
 mod fill;
 mod holders;
 mod inbox;
-mod lacking;
 mod memory;
 mod options;
 mod pace;

@@ -1,6 +1,7 @@
 //! A rank's place in its group, and what it says to the catalog.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -18,8 +19,8 @@ use reshard_wire::{
 use tokio::time::timeout;
 
 use super::{
-    fate::Fate, holders::Outlook, lacking::Lacking, options::WriterOptions, progress::Progress, saves::Saves,
-    seat::Seat, succession::LastWriter,
+    fate::Fate, holders::Outlook, options::WriterOptions, progress::Progress, saves::Saves, seat::Seat,
+    succession::LastWriter,
 };
 use crate::Store;
 
@@ -48,7 +49,8 @@ pub(super) struct Rank {
     /// Shifts the model round the ring of stores, so that small models don't all land on the first.
     pub spread: u32,
     pub outlook: Mutex<Outlook>,
-    pub lacking: Arc<Mutex<Lacking>>,
+    /// By index, the least that the missing copies of each extent of the open publish take.
+    pub lacking: Mutex<BTreeMap<u32, u64>>,
     pub group: u64,
     pub seat: Arc<Seat>,
     /// The hash of the rank's declaration.
@@ -147,7 +149,7 @@ impl Rank {
             hosts,
             spread: u32::from(checksum(model.as_bytes()) as u16),
             outlook: Mutex::new(Outlook::new(stores, durability, copies, predecessor)),
-            lacking: Arc::default(),
+            lacking: Mutex::default(),
             group,
             seat,
             declared,

@@ -104,7 +104,6 @@ impl Upload {
         let (rank, publish) = (self.rank.clone(), self.publish);
         let indices = rank.layout.extents_of(rank.rank);
         let mut to_arrive = indices.len() - self.extents.len();
-        rank.lacking.lock().is_packing = to_arrive > 0;
         let lacking = self.extents.extract_if(.., |_, (_, takers)| !takers.are_enough);
         let mut queue = Queue { waiting: lacking.map(|(_, extent)| extent).collect(), ..Default::default() };
         let (mut unreported, mut reporting) = (Vec::new(), None);
@@ -131,8 +130,7 @@ impl Upload {
                     let packed = packed.ok_or_else(|| rank.ended())?;
                     to_arrive -= 1;
                     let extent = Extent::new(rank.clone(), publish, packed);
-                    extent.note_copies(Vec::new());
-                    rank.lacking.lock().is_packing = to_arrive > 0;
+                    extent.note_copies(0);
                     queue.waiting.push_back((extent, Takers::default()));
                 }
                 Some(()) = OptionFuture::from(reporting.as_mut()) => reporting = None,

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
 use reshard_memory::Memory;
 use reshard_plan::{Checksums, Declaration, Layout, ReplicaSums};
-use reshard_wire::{Footprint, PublishOptions, limits::check_name, message::Unstored};
+use reshard_wire::{Footprint, PublishOptions, limits::check_name};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
@@ -21,7 +21,6 @@ use super::{
     commit::Launch,
     fate::Fate,
     inbox::{Job, Unbegun},
-    lacking::Lacking,
     rank::Rank,
     seat::{Place, Seat},
     session,
@@ -69,7 +68,7 @@ impl Feed {
     async fn open(
         (store, model): (&Store, &str),
         place: WriterOptions,
-        (layout, lacking): (&Layout, Arc<Mutex<Lacking>>),
+        layout: &Layout,
         options: PublishOptions,
         replicas: oneshot::Receiver<ReplicaSums>,
     ) -> Result<Self> {
@@ -79,17 +78,6 @@ impl Feed {
         let mut rank = Rank::join(store, model, &place, true, seat.clone(), declared).await?;
         // A rank gives its own host's store a copy of each extent, which here would be the whole model.
         rank.host.clear();
-        // No version that waits for a bucket may yield to the few extents in hand, unless the rest would fit too.
-        let copies = rank.outlook.lock().copies.count() as u8;
-        let unread = |index| Unstored {
-            index,
-            len: layout.extent(index).len as u32,
-            copies,
-            is_unread: true,
-            ..Unstored::default()
-        };
-        lacking.lock().extents.extend(layout.extents_of(place.rank).map(|index| (index, unread(index))));
-        rank.lacking = lacking;
         let (rank, (jobs, inbox)) = (Arc::new(rank), mpsc::channel(1));
         store.session().spawn_goodbye(session::run(rank.clone(), inbox));
         let (ready, extents) = mpsc::unbounded_channel();
@@ -154,7 +142,6 @@ impl Store {
         check_name("model", model).and_then(|()| options.check())?;
         let (world_size, launch) = (layout.world_size(), Some(self.launch()));
         let (finished, replicas): (Vec<_>, Vec<_>) = (0..world_size).map(|_| oneshot::channel()).unzip();
-        let lacking = Arc::new(Mutex::new(Lacking { is_of_group: true, ..Lacking::default() }));
         let open = |(rank, replicas)| {
             let place = WriterOptions {
                 rank,
@@ -164,7 +151,7 @@ impl Store {
                 aliases: Vec::new(),
                 succession: None,
             };
-            Feed::open((self, model), place, (layout, lacking.clone()), options.clone(), replicas)
+            Feed::open((self, model), place, layout, options.clone(), replicas)
         };
         let what = || format!("opening a writer of model {model:?}");
         let feeds = self.session().within(timeout, what, try_join_all((0..).zip(replicas).map(open))).await?;

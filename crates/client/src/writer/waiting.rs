@@ -59,15 +59,6 @@ impl Shortfall {
     }
 }
 
-/// The answer to asking for room.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Prospect {
-    NoRoom,
-    MayCome,
-    /// Nothing yields before all that the publish lacks is known. It couldn't commit before that anyway.
-    AwaitsRanks,
-}
-
 /// One extent's wait.
 #[derive(Default)]
 pub(super) struct Waiting {
@@ -75,15 +66,9 @@ pub(super) struct Waiting {
     full_since: Option<Duration>,
     /// Whether the leader said last that room may come.
     awaits_room: bool,
-    /// How much of it was spent on waiting for the ranks, which doesn't count.
-    excused: Duration,
 }
 
 impl Waiting {
-    fn limit(&self) -> Duration {
-        self.excused + STORES_UNREACHABLE_FOR
-    }
-
     /// Whether to try again after a round that ended `elapsed` after the first began.
     pub fn goes_on(&mut self, shortfall: &Shortfall, elapsed: Duration) -> bool {
         // Without a refusal there may just be too few stores, and another may yet register.
@@ -93,10 +78,10 @@ impl Waiting {
             elapsed > STORE_LOST_AFTER && shortfall.is_mended_by(|it| it.kind == ErrorKind::Full);
         if none_refused || shortfall.is_mended_by(Error::is_transient) && !wants_room {
             self.full_since = None;
-            return elapsed < self.limit();
+            return elapsed < STORES_UNREACHABLE_FOR;
         }
         let full_since = *self.full_since.get_or_insert(elapsed);
-        shortfall.lacks_room() && elapsed < self.limit().min(full_since + FULL_FOR)
+        shortfall.lacks_room() && elapsed < STORES_UNREACHABLE_FOR.min(full_since + FULL_FOR)
     }
 
     /// Whether to wait once more where [`Self::goes_on`] has said no. `make_room` has silent leases yield, and tells whether
@@ -105,17 +90,12 @@ impl Waiting {
         &mut self,
         shortfall: &Shortfall,
         elapsed: Duration,
-        make_room: impl Future<Output = Prospect>,
+        make_room: impl Future<Output = bool>,
     ) -> bool {
-        if !shortfall.lacks_room() || elapsed >= self.limit() {
+        if !shortfall.lacks_room() || elapsed >= STORES_UNREACHABLE_FOR {
             return false;
         }
-        let prospect =
-            tokio::time::timeout(self.limit() - elapsed, make_room).await.unwrap_or(Prospect::NoRoom);
-        if prospect == Prospect::AwaitsRanks {
-            self.excused = elapsed;
-        }
-        let may_come = prospect != Prospect::NoRoom;
+        let may_come = tokio::time::timeout(STORES_UNREACHABLE_FOR - elapsed, make_room).await == Ok(true);
         self.full_since = None;
         std::mem::replace(&mut self.awaits_room, may_come)
             || may_come
@@ -144,7 +124,7 @@ mod tests {
         for second in start..1000 {
             let (shortfall, elapsed) = (shortfall(failures), Duration::from_secs(second));
             if !waiting.goes_on(&shortfall, elapsed)
-                && !waiting.goes_on_for_leases(&shortfall, elapsed, async { Prospect::NoRoom }).await
+                && !waiting.goes_on_for_leases(&shortfall, elapsed, async { false }).await
             {
                 return Some(second);
             }
@@ -177,17 +157,6 @@ mod tests {
         let mut waiting = Waiting::default();
         assert!(waiting.goes_on(&shortfall(&[("b", Unavailable)]), Duration::from_secs(9)));
         assert_eq!(gives_up(&mut waiting, 10, &[("b", Full)]).await, Some(15));
-    }
-
-    #[tokio::test]
-    async fn the_wait_for_other_ranks_does_not_count() {
-        let (mut waiting, shortfall) = (Waiting::default(), shortfall(&[("b", Full)]));
-        for second in 0..=720 {
-            let elapsed = Duration::from_secs(second);
-            let prospect = if second <= 600 { Prospect::AwaitsRanks } else { Prospect::MayCome };
-            let goes_on = waiting.goes_on_for_leases(&shortfall, elapsed, async { prospect }).await;
-            assert_eq!(goes_on, second < 720, "after {second} s");
-        }
     }
 
     #[test]

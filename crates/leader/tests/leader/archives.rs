@@ -178,7 +178,7 @@ fn only_a_saved_version_is_archived() {
 }
 
 #[test]
-fn a_dead_bucket_keeps_eight_versions_and_none_from_a_publish_that_needs_room() {
+fn a_dead_bucket_keeps_eight_versions_and_an_old_logs_entry_still_deletes_them() {
     let mut rig = Rig::archiving(1, 1);
     rig.save_next(1, Default::default());
     rig.upload_all();
@@ -187,10 +187,9 @@ fn a_dead_bucket_keeps_eight_versions_and_none_from_a_publish_that_needs_room() 
     rig.save_next(10, Default::default());
     assert_eq!(rig.existing(), [1, 2, 4, 7, 8, 9, 10, 11, 12, 13, 14]);
     assert_eq!((rig.skipped("too far behind"), rig.uploading()), (vec![3, 5, 6], vec![(1, 2, Some(0))]));
-    assert_eq!(
-        rig.ask(CatalogRequest::MakeRoom { group: 1, lack: Default::default() }),
-        Ok(CatalogResponse::RoomMayCome(true))
-    );
+    rig.ask(CatalogRequest::MakeRoom { group: 1, lack: Default::default() }).unwrap();
+    assert_eq!(rig.existing().len(), 11);
+    rig.catalog.apply(Command::YieldArchives).unwrap();
     assert_eq!((rig.existing(), rig.skipped("needed its room").len()), (vec![4, 14], 8));
     rig.upload_all();
     let ArchiveStatus { newest, archived_count, skipped_count, .. } = rig.archive();

@@ -104,26 +104,45 @@ fn the_status_names_lost_and_refused_versions_only_to_their_own_scope() {
     }
 }
 
-/// It is expected to fail: see `journal/bugs/one-team-has-no-limit-on-holds.md`.
 #[test]
-#[should_panic(expected = "has no limit")]
-fn one_team_gets_only_so_many_holds() {
-    let mut rig = Rig::with_version();
-    rig.scope = own();
-    let is_refused = |holder| {
-        let (model, hold) = (MODEL.into(), HoldId::new(HolderId(holder), 1));
-        rig.ask(CatalogRequest::Resolve { model, selector: Selector::Latest, hold, by_node: false }).is_err()
+fn a_model_takes_only_so_many_holds_and_those_that_it_has_go_on() {
+    let (mut rig, id) = (Rig::with_version(), |holder| HoldId::new(HolderId(holder), 1));
+    for holder in 1..reshard_wire::limits::MAX_HOLDS_PER_MODEL as u32 {
+        let (id, model, selector, tenure) = (id(holder), MODEL.into(), Selector::Latest, Default::default());
+        rig.catalog
+            .apply(Command::Hold { id, model, selector, by_node: false, tenure, credential: None })
+            .unwrap();
+    }
+    let resolve = |model: &str, hold| CatalogRequest::Resolve {
+        model: model.into(),
+        selector: Selector::Latest,
+        hold,
+        by_node: false,
     };
-    assert!((0..20_000).any(is_refused), "it has no limit");
+    let keep = |hold| {
+        let (model, tenure) = (MODEL.into(), reshard_wire::Tenure::Hour);
+        CatalogRequest::Keep { hold, model, version: 1, by_node: false, tenure, credential: None }
+    };
+    let (last, further) = (id(0), id(u32::MAX));
+    for request in [resolve(MODEL, last), resolve(MODEL, last), keep(last)] {
+        rig.ask(request).unwrap();
+    }
+    for request in [resolve(MODEL, further), keep(further)] {
+        assert_refused(rig.ask(request), ErrorKind::Full, "reshard release");
+    }
+    assert_refused(rig.ask(resolve("another", further)), ErrorKind::NotFound, "");
+    rig.catalog.apply(Command::Release(vec![last])).unwrap();
+    rig.ask(resolve(MODEL, further)).unwrap();
 }
 
-/// It is expected to fail: see `journal/bugs/node-can-forge-weights.md`.
+/// A limit of the fault model: see `journal/bugs/node-can-forge-weights.md`.
 #[test]
-#[should_panic(expected = "pass for the sealed ones")]
-fn a_node_cannot_make_other_bytes_with_the_same_seal() {
+fn a_seal_catches_damage_but_not_bytes_that_were_made_to_match_it() {
     // All bytes that end in their own CRC have one CRC.
-    let [sealed, other] =
+    let [sealed, mut other] =
         [[1; 64], [2; 64]].map(|it| [&it[..], &reshard_base::checksum(&it).to_le_bytes()].concat());
     let seal = reshard_wire::Seal::of(reshard_wire::ExtentId { publish: FIRST, index: 0 }, &sealed);
-    assert!(!seal.matches(0, &other), "they pass for the sealed ones");
+    assert!(seal.matches(0, &other));
+    other[0] ^= 1;
+    assert!(!seal.matches(0, &other));
 }

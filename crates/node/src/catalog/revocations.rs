@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result, Stamp};
 use reshard_catalog::Command;
 use reshard_raft::{Leadership, VoterInfo};
-use reshard_session::fingerprint;
+use reshard_wire::change::fingerprint;
 use reshard_wire::{
     NodeStats,
     change::Warrants,

@@ -69,18 +69,22 @@ impl Fold {
         (has_mark(&fold.chain.deltas) && is_affordable || length >= longest).then_some(fold)
     }
 
-    /// Every fold that frees more than it writes. Each makes a base of a listed state whose parent is no longer listed.
+    /// Every fold that frees more than it writes.
     pub fn for_room(index: &Index) -> impl Iterator<Item = Self> {
+        Self::all(index).filter(|fold| fold.gain_bytes() > 0)
+    }
+
+    /// Every fold that makes a base of a listed state whose parent is no longer listed.
+    pub fn all(index: &Index) -> impl Iterator<Item = Self> {
         let listed = || index.listed().filter_map(|id| index.sound(id).next());
         let parents: BTreeSet<_> = listed().filter_map(|copy| copy.parent()).collect();
         let oldest = listed().filter(|copy| copy.parent().is_some_and(|parent| !index.is_listed(parent.id)));
-        let folds = oldest.filter_map(move |copy| {
+        oldest.filter_map(move |copy| {
             let mut fold = Self::at(index, copy.state())?;
             // A chain's newest delta stays for its readers, and any other goes.
             fold.freed_bytes += if parents.contains(&copy.state()) { copy.bytes() } else { 0 };
             Some(fold)
-        });
-        folds.filter(|fold| fold.gain_bytes() > 0)
+        })
     }
 
     /// How much more it frees than it writes.
@@ -88,7 +92,7 @@ impl Fold {
         self.freed_bytes.saturating_sub(self.chain.base.bytes())
     }
 
-    /// A chain that is only in memory stays there.
+    /// A chain that is only in memory stays there, if its new base fits.
     pub fn is_on_disk(&self) -> bool {
         self.chain.head().is_on_disk()
     }

@@ -148,12 +148,15 @@ impl Compactor {
         let _turn = self.turn.lock().await;
         let Some(fold) = pick(&self.chains.index.lock()) else { return Ok(false) };
         let seal = fold.chain.head().seal.clone();
-        let in_memory = if fold.is_on_disk() { None } else { Some(self.cache.buffer_for(&seal).await?) };
+        // Repair and whole extents may have filled the memory. The base then goes to the disk, or nothing could be freed.
+        // It comes back only with room for the next fold too.
+        let needed_bytes = u64::from(seal.len) * (1 + u64::from(fold.chain.base.is_on_disk()));
+        let in_memory = match !fold.is_on_disk() && self.fits_in_memory(needed_bytes) {
+            true => self.cache.buffer_for(&seal).await.ok(),
+            false => None,
+        };
         self.blocking(move |part| {
-            let Some(mut arrival) = in_memory else {
-                let _turn = part.disk_turn.lock();
-                return part.fold_on_disk(fold);
-            };
+            let Some(mut arrival) = in_memory else { return part.fold_taking_turn(fold) };
             fold.chain
                 .read(&part.chains.index, Wanted::Once, |rebuilder| rebuilder.fill(0, &mut arrival.buffer))?;
             drop(fold);
@@ -161,6 +164,13 @@ impl Compactor {
         })
         .await?;
         Ok(true)
+    }
+
+    fn fold_taking_turn(&self, fold: Fold) -> Result<(), Fault> {
+        let _turn = self.disk_turn.lock();
+        // Memory that it frees doesn't pay for a file.
+        let freed_bytes = if fold.is_on_disk() { fold.freed_bytes } else { 0 };
+        self.fold_on_disk(Fold { freed_bytes, ..fold })
     }
 
     /// The caller has the disk's turn.

@@ -148,19 +148,45 @@ impl Compactor {
         self.share.run(&self.chains.traffic, self.fold(|index| best_fold(index, on_disk))).await
     }
 
-    /// Comes before a delta that is to stay in memory. As on the disk, it must leave room for a
-    /// base, or the store could never free anything again.
-    pub(crate) async fn make_room_in_memory(self: &Arc<Self>, link: &Link) -> Result<()> {
-        let needed_bytes = u64::from(link.seal.len) + 2 * u64::from(link.len);
-        let fits = |used_bytes: u64| used_bytes.saturating_add(needed_bytes) <= self.cache.memory.limit();
-        let kept_bytes = || copies(&self.chains.index.lock(), false).map(|copy| copy.bytes()).sum();
-        while !fits(self.cache.memory.used()) && !fits(kept_bytes()) {
+    /// Comes before a delta that is to stay in memory. It must leave room for a base there or on the disk, or the store could
+    /// never free anything again.
+    pub(crate) async fn make_room_for_delta(self: &Arc<Self>, link: &Link) -> Result<()> {
+        let fits_on_disk = self.room.accounts.lock()[0].free_bytes >= file_bytes(link.seal.len as usize);
+        let base_bytes = if fits_on_disk { 0 } else { link.seal.len.into() };
+        self.make_room_in_memory(base_bytes + 2 * u64::from(link.len)).await
+    }
+
+    /// Folds the chains in memory until so many bytes fit beside them.
+    pub(crate) async fn make_room_in_memory(self: &Arc<Self>, needed_bytes: u64) -> Result<()> {
+        while !self.fits_in_memory(needed_bytes) {
             self.chains.index.lock().set_tight(true);
-            if !self.fold(|index| best_fold(index, false)).await? && !fits(kept_bytes()) {
+            let has_folded =
+                self.fold(|index| best_fold(index, false)).await? || self.fold_out_of_memory().await?;
+            if !has_folded && !self.fits_in_memory(needed_bytes) {
                 return Err(self.cache.memory.refusal(needed_bytes));
             }
         }
         Ok(())
+    }
+
+    /// A base on the disk takes no memory, so it is worth writing for any delta that it frees. Tells whether it has.
+    async fn fold_out_of_memory(self: &Arc<Self>) -> Result<bool, Fault> {
+        let _turn = self.turn.lock().await;
+        let frees_memory = |fold: &Fold| !fold.is_on_disk() && fold.freed_bytes > 0;
+        let fold =
+            Fold::all(&self.chains.index.lock()).filter(frees_memory).max_by_key(|fold| fold.freed_bytes);
+        let Some(fold) = fold else { return Ok(false) };
+        match self.blocking(move |part| part.fold_taking_turn(fold)).await {
+            Err(Fault::Failed(error)) if error.kind == ErrorKind::Full => Ok(false),
+            folded => folded.map(|()| true),
+        }
+    }
+
+    /// Whether so many bytes fit beside the copies that have no file.
+    pub(super) fn fits_in_memory(&self, needed_bytes: u64) -> bool {
+        let fits = |used_bytes: u64| used_bytes.saturating_add(needed_bytes) <= self.cache.memory.limit();
+        fits(self.cache.memory.used())
+            || fits(copies(&self.chains.index.lock(), false).map(|copy| copy.bytes()).sum())
     }
 
     /// [`Self::save_making_room`] for a copy from another store. A base that replaces no damaged file must leave room for
@@ -237,7 +263,7 @@ impl Compactor {
         };
         let reason = format!(
             "{}. {contents}. To get room, lower `retain`, `unpin` or `rm` versions, close readers that hold old ones, \
-             add a store, or raise the limit to what `reshard plan` prints",
+             mend a bucket that `reshard status` shows versions waiting for, add a store, or raise the limit to what `reshard plan` prints",
             full.message
         );
         let needs_bytes = if on_disk { disk } else { memory }.room_bytes().saturating_add(given_bytes + len);

@@ -93,7 +93,7 @@ impl Ingest {
         let transfer = inline.is_none().then(|| offer.transfer(link.len, connection));
         let admitted = async {
             if offer.durability == Durability::Memory {
-                Box::pin(self.compactor.make_room_in_memory(link)).await?;
+                Box::pin(self.compactor.make_room_for_delta(link)).await?;
             }
             let permit = OptionFuture::from(transfer.map(|transfer| self.admission.enter(transfer))).await;
             Ok((permit, self.cache.buffer_for_delta(link).await?))

@@ -385,6 +385,10 @@ impl Repairer {
         if rung.own.delta == Condition::Sound {
             return Ok(true);
         }
+        if goal.durability == Durability::Memory {
+            // Unlike a writer's delta, it may take the last room: what a store once held must fit again, in any order.
+            _ = Box::pin(self.compactor.make_room_for_delta(link)).await;
+        }
         let (mut arrival, place) = (self.cache.buffer_for_delta(link).await?, DeltaFrame::of(link).delta());
         let (delta, own_link) = (&mut arrival.buffer[place], link.clone());
         match self.on_disk(move |part| part.chains.find_delta(&own_link)).await {

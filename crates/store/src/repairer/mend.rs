@@ -55,7 +55,7 @@ impl Repairer {
     ) -> Result<(), Fault> {
         let mut fetched = None;
         for source in sources.answering().into_iter().filter(|_| own.whole != Condition::Damaged) {
-            match self.fetch_whole(own.state, sources, source).await {
+            match self.fetch_whole(own.state, durability, sources, source).await {
                 Ok(whole) => fetched = Some(whole),
                 Err(Fault::Failed(error)) => return Err(error.into()),
                 Err(fault @ Fault::Unreachable(_)) => sources.drop_source(source, fault),
@@ -83,6 +83,7 @@ impl Repairer {
     async fn fetch_whole(
         &self,
         State { id, digest }: State,
+        durability: Durability,
         sources: &Sources<'_>,
         source: &str,
     ) -> Result<(Seal, Arrival), Fault> {
@@ -91,6 +92,10 @@ impl Repairer {
         let seal = expect!(response, StoreResponse::Extent(seal) => seal).map_err(of_source)?;
         if seal.digest() != digest {
             return Err(Fault::Unreachable(format!("{source} sent another extent than {id}")));
+        }
+        if durability == Durability::Memory {
+            // If that isn't enough, the wait for the buffer says so.
+            _ = Box::pin(self.compactor.make_room_in_memory(seal.len.into())).await;
         }
         let mut arrival = self.cache.buffer_for(&seal).await?;
         let sums =

@@ -236,8 +236,6 @@ pub enum CatalogResponse {
     Holds(Vec<HoldStatus>),
     /// Whether the publish may yet fit, in room that is being freed or may soon be.
     RoomMayCome(bool),
-    /// The same as `RoomMayCome(true)`, while nothing yields because other ranks have yet to say what they lack.
-    RanksAwaited,
     Announced(Announcement),
     Upcoming(Hash),
     Layout(Bytes),
@@ -380,30 +378,11 @@ pub struct Closing {
     pub stand_ins_rest_on: BTreeSet<PublishId>,
 }
 
-/// What a rank has found no room for.
+/// An extent that a rank has found no room for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lack {
-    /// The rank.
-    pub rank: u32,
     /// Whether the room is on the disks or in memory.
     pub durability: Durability,
-    /// All that the rank has yet to store.
-    #[serde(default)]
-    pub extents: Vec<Unstored>,
-    /// Whether those include what the other ranks lack, since one process is all of them.
-    #[serde(default)]
-    pub is_of_group: bool,
-    /// The hosts whose stores don't answer the rank, so that their room is of no use to it.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub silent: Vec<String>,
-}
-
-/// An extent that lacks copies.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unstored {
-    /// Its index in the layout.
-    #[serde(default)]
-    pub index: u32,
     /// Its length.
     pub len: u32,
     /// The length of its delta, and the stores that have what that rests on.
@@ -412,9 +391,10 @@ pub struct Unstored {
     pub holders: Vec<String>,
     /// How many more it needs.
     pub copies: u8,
-    /// Whether an import or a restore has yet to read it, so that nobody knows whether it will be a delta.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_unread: bool,
+    /// The least that all copies take which the rank has yet to store.
+    pub all_bytes: u64,
+    /// The hosts whose stores don't answer the rank, so that their room is of no use to it.
+    pub silent: Vec<String>,
 }
 
 /// A version and where its bytes are.

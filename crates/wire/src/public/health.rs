@@ -14,6 +14,17 @@ const MAX_LAG_ENTRIES: u64 = 100;
 /// The most versions that are named as problems.
 const MAX_NAMED_VERSIONS: usize = 16;
 
+/// What so many voters can't outlast, if they are fewer than three. It fails no check, since an operator has chosen it.
+pub fn risk_of_few_voters(count: usize) -> Option<&'static str> {
+    match count {
+        1 => {
+            Some("with one voter, the loss of its disk loses every version that isn't archived or backed up")
+        }
+        2 => Some("with two voters, the loss of either stops the cluster until a majority is forced"),
+        _ => None,
+    }
+}
+
 impl ClusterStatus {
     /// `healthy`, `degraded`, `unknown` or `unreadable`.
     pub fn health(&self) -> &'static str {

@@ -13,6 +13,7 @@ mod upgrade;
 mod version;
 
 pub use archive::*;
+pub use health::risk_of_few_voters;
 pub use quota::*;
 pub use readers::*;
 pub use report::*;

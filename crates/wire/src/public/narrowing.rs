@@ -69,6 +69,7 @@ impl NodeStatus {
             alive: _,
             awaited: _,
             ready: _,
+            lacks_revocations: _,
             process: _,
             unchecked_files,
             refusal: _,

@@ -204,6 +204,9 @@ pub struct NodeStatus {
     pub room_bytes: Option<u64>,
     /// Whether its extents are being moved away.
     pub draining: bool,
+    /// Whether it has yet to confirm to this leader that it refuses every revoked credential.
+    #[serde(default)]
+    pub lacks_revocations: bool,
     /// Whether its scrub has fallen far behind, so that damage may go unnoticed.
     pub scrub_overdue: bool,
     /// Present while its disk is slow or hangs.

@@ -137,6 +137,18 @@ pub struct Condition {
     /// The bytes that it has taken from other sites for each publish, unless the leader knows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub crossed: Vec<(PublishId, u64)>,
+    /// What it proves, and what it refuses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<Box<Credentials>>,
+}
+
+/// What a node says of credentials.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credentials {
+    /// The id of its own.
+    pub own: u64,
+    /// The [fingerprint](crate::change::fingerprint) of the catalog's revocations that it has in force.
+    pub revoked: u64,
 }
 
 /// One host's part in a [`SyncReport`].

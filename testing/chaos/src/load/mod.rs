@@ -289,8 +289,15 @@ pub fn planned_disk_bytes(copies: Copies) -> u64 {
     let of_model = |model: Model| {
         let model_bytes = model.shards(&model.whole()).iter().map(Shard::bytes).sum();
         let retain = model.spec().retain + visitors::PINS_KEPT as u32 + u32::from(model == cast::PROMOTED);
-        sizing::Job { model_bytes, extents: crew::MAX_RANKS, changed_share: 1.0, retain, copies }
-            .disk_bytes(STORES)
+        sizing::Job {
+            model_bytes,
+            extents: crew::MAX_RANKS,
+            changed_share: 1.0,
+            retain,
+            copies,
+            archive_every: None,
+        }
+        .disk_bytes(STORES)
     };
     Model::ALL.into_iter().map(of_model).sum()
 }

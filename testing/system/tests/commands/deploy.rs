@@ -14,7 +14,11 @@ use serde_json::Value;
 fn nodes_take_flags_then_the_environment_then_a_file() {
     let home = Home::new();
     let [a, b, c] = free_addresses();
-    let created = home.run(&["init", "--dir", "a", "--voters", &a, "--json"]).json();
+    for (voters, risk) in [(a.clone(), "loses every version"), (format!("{a},b:1"), "stops the cluster")] {
+        home.run(&["init", "--dir", "a", "--voters", &voters])
+            .fails(InvalidArgument, &[risk, "--few-voters"]);
+    }
+    let created = home.run(&["init", "--few-voters", "--dir", "a", "--voters", &a, "--json"]).json();
     for role in ["admin", "node", "stager", "writer", "reader"] {
         assert_eq!(created["url_files"][role], format!("a/{role}.url"));
         assert_eq!(
@@ -22,7 +26,7 @@ fn nodes_take_flags_then_the_environment_then_a_file() {
             0o600
         );
     }
-    home.run(&["init", "--dir", "a", "--voters", &a]).fails(Conflict, &["admin.url"]);
+    home.run(&["init", "--few-voters", "--dir", "a", "--voters", &a]).fails(Conflict, &["admin.url"]);
 
     let flags =
         ["node", "--dir", "a", "--voter", "--store", "--listen", &a, "--host-id", "flags", "--log-json"];
@@ -48,6 +52,7 @@ fn nodes_take_flags_then_the_environment_then_a_file() {
     eventually("the voter listens", || TcpStream::connect(&a).is_ok());
     eventually("all three join", || admin(&["status"])["nodes"].as_array().unwrap().len() == 3);
     let status = admin(&["status"]);
+    assert!(status["risk"].as_str().unwrap().contains("one voter"), "{status}");
     for (address, host, store) in [(a, "flags", true), (b, "environment", true), (c, "overridden", false)] {
         let member = crate::common::member(&status, &address);
         assert_eq!((&member["host"], &member["store"]), (&host.into(), &store.into()));
@@ -184,7 +189,7 @@ fn a_jobs_node_refuses_bad_input_and_leaves_no_folder() {
 fn a_node_makes_its_socket_again_when_a_cleaner_has_deleted_it() {
     let home = Home::new();
     let [a] = free_addresses();
-    home.run(&["init", "--dir", "a", "--voters", &a, "--json"]).json();
+    home.run(&["init", "--few-voters", "--dir", "a", "--voters", &a, "--json"]).json();
     let flags =
         ["node", "--dir", "a", "--voter", "--listen", &a, "--socket", "tmp/a.sock", "--socket-mode", "660"];
     let _node = Process::start(&mut home.command(&flags));

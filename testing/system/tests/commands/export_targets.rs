@@ -25,7 +25,7 @@ fn a_url_is_never_taken_for_a_local_path() {
         &["export", "m", "s3:/bucket/ckpt"],
         &["export", "m", "gs://bucket/model.safetensors"],
         &["import", "m", "hf:/team/model"],
-        &["init", "--dir", "s3://bucket/cluster", "--voters", "127.0.0.1:1"],
+        &["init", "--few-voters", "--dir", "s3://bucket/cluster", "--voters", "127.0.0.1:1"],
         &["credential", "issue", "reader", "--out", "s3://bucket/reader.url"],
     ];
     for words in commands {

@@ -82,7 +82,7 @@ impl Site {
 
     fn start(&mut self, names: &[String], init: &[&str]) {
         let voters = names[..3].iter().map(|name| format!("{name}:7400")).collect::<Vec<_>>().join(",");
-        self.home.run(&[&["init", "--dir", "n0", "--voters", &voters], init].concat()).ok();
+        self.home.run(&[&["init", "--few-voters", "--dir", "n0", "--voters", &voters], init].concat()).ok();
         (1..names.len())
             .for_each(|at| crate::common::format(&self.home.path(&format!("n{at}")), &self.url("node")));
         self.nodes = names

@@ -230,7 +230,7 @@ async fn up_runs_on_a_copy_of_its_folder_only_if_the_original_was_retired() {
 /// A cluster's only voter, stopped, and the arguments that start it.
 fn sole_voter() -> (Home, Vec<String>) {
     let (home, [address]) = (Home::new(), free_addresses());
-    home.run(&["init", "--dir", "n", "--voters", &address]).ok();
+    home.run(&["init", "--few-voters", "--dir", "n", "--voters", &address]).ok();
     let args = ["node", "--dir", "n", "--voter", "--store", "--listen", &address];
     let mut node = Process::start(&mut home.command(&args));
     eventually("the voter leads", || home.run(&["ls", "--url-file", "n/admin.url"]).code == Some(0));

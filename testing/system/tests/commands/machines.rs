@@ -67,7 +67,7 @@ fn a_folder_whose_locks_stay_on_this_machine_is_refused() {
         Ran::of(command.args(args).current_dir(home.path("")).env("RESHARD_RUNTIME_DIR", home.path("")))
     };
     let [address] = free_addresses();
-    let init = ["init", "--dir", "a", "--voters", &address];
+    let init = ["init", "--few-voters", "--dir", "a", "--voters", &address];
     run("nfs nolock rw,vers=3,local_lock=posix", &init).ok();
     for (mount, word) in [
         ("nfs host:/ rw,vers=3,nolock,local_lock=all", "nolock"),
@@ -130,7 +130,7 @@ fn containers_with_their_own_boot_ids_are_one_host() {
 #[test]
 fn a_store_whose_kernel_does_not_name_its_machine_needs_a_host_id() {
     let (home, [address]) = (Home::new(), free_addresses());
-    home.run(&["init", "--dir", "n", "--voters", &address]).ok();
+    home.run(&["init", "--few-voters", "--dir", "n", "--voters", &address]).ok();
     // It then has an old release's number, as gVisor has, and a boot id that nothing is mounted over.
     let mut command = Command::new("timeout");
     command.args(["20", "setarch", "--uname-2.6", env!("CARGO_BIN_EXE_reshard-tested")]);

@@ -77,7 +77,7 @@ async fn a_wrong_or_revoked_credential_gets_nothing() {
     publish(&cluster.store().await, "m", &small_model(1)).await.unwrap();
 
     let addresses = cluster.url.split_once('@').unwrap().1;
-    cluster.home.run(&["init", "--dir", "other", "--voters", addresses]).ok();
+    cluster.home.run(&["init", "--few-voters", "--dir", "other", "--voters", addresses]).ok();
     let wrong = fs::read_to_string(cluster.home.path("other/admin.url")).unwrap();
     cluster.run_as(wrong.trim(), &["ls"]).fails(Denied, &[]);
     cluster.run_as(&format!("reshard://{addresses}"), &["ls"]).fails(InvalidArgument, &["credential"]);

@@ -163,16 +163,20 @@ async fn an_upload_outlasts_a_faulty_bucket_a_dead_store_and_a_new_leader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_dead_bucket_does_not_stop_a_trainer_whose_stores_are_full() {
+async fn a_dead_bucket_fails_a_publish_on_stores_that_are_too_small_and_loses_no_version() {
     let Some(s3) = S3Server::for_this_test() else { return };
     let rig = archiving(&[BOTH, STORE], 1, &["--disk", "8MiB"]).await;
     s3.set_faults(|_| Fault::Status(403));
-    for seed in 1..=4 {
+    for seed in 1..=3 {
         rig.publish(&sized(seed, 2 * MIB)).await.unwrap();
     }
-    run(&rig, &["archive", "wait", MODEL, "1"]).fails(Conflict, &["skipped", "needed its room"]);
+    let full = rig.publish(&sized(4, 2 * MIB)).await.unwrap_err();
+    assert!(full.kind == reshard_base::ErrorKind::Full && full.message.contains("bucket"), "{full}");
     s3.heal();
-    wait(&rig, 4).await;
+    for version in 1..=3 {
+        wait(&rig, version).await;
+    }
+    assert_eq!(rig.publish(&sized(4, 2 * MIB)).await, Ok(4));
 }
 
 #[tokio::test(flavor = "multi_thread")]

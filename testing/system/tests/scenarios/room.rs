@@ -77,8 +77,14 @@ async fn the_deltas_below_a_pin_and_above_it_make_way() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_planned_disk_outlasts_a_dense_step_a_new_layout_and_a_lost_store_at_once() {
-    let job =
-        Job { model_bytes: 16 * MIB, extents: 8, changed_share: 0.02, retain: 4, copies: Default::default() };
+    let job = Job {
+        model_bytes: 16 * MIB,
+        extents: 8,
+        changed_share: 0.02,
+        retain: 4,
+        copies: Default::default(),
+        archive_every: None,
+    };
     let rig =
         Rig::launch(&[VOTER, STORE, STORE, STORE, STORE], &["--disk", &job.disk_bytes(4).to_string()]).await;
     let mut run = Run::begin(&rig, job.model_bytes, 2).await;
