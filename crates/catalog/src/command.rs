@@ -39,7 +39,7 @@ pub enum Command {
     Save(Vec<PublishId>),
     /// Gives up on a committed version that can't be read back, or that waits for a rack. An acknowledged one stays as it is.
     Lose { publish: PublishId, reason: String },
-    /// Moves a pin whose claim has waited `since` that call for its version to be read back, or drops the claim for its `loss`.
+    /// Moves a pin whose bid has waited `since` that call for its version to be read back, or drops the bid for its `loss`.
     SettleMove { model: String, version: u64, pin: String, since: u64, loss: Option<Error> },
     /// Resolves a version and holds it, or raises the tenure of a hold that exists. Revoking `credential` ends the hold.
     Hold {
@@ -114,7 +114,7 @@ impl Command {
             Self::OpenGroup { group, .. } | Self::OpenStandby { group, .. } if group.claim.is_some() => {
                 FeatureLevel::SECOND
             }
-            Self::Change { change: Change::FinishJob | Change::ClaimPin { .. }, .. } => FeatureLevel::SECOND,
+            Self::Change { change: Change::FinishJob | Change::BidForPin { .. }, .. } => FeatureLevel::SECOND,
             Self::YieldArchivesOf(_) | Self::NoteDeaths { .. } | Self::SettleMove { .. } => {
                 FeatureLevel::SECOND
             }

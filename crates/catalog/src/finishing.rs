@@ -22,11 +22,11 @@ impl Catalog {
     }
 
     pub(super) fn check_change_lasts(&self, change: &Change) -> Result<()> {
-        use Change::{ClaimPin, MovePin, Pin, Remove, Unpin};
+        use Change::{BidForPin, MovePin, Pin, Remove, Unpin};
         match change {
             Pin { model, .. }
             | MovePin { model, .. }
-            | ClaimPin { model, .. }
+            | BidForPin { model, .. }
             | Unpin { model, .. }
             | Remove { model, .. } => self.check_unfinished(model),
             _ => Ok(()),

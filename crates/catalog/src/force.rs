@@ -26,7 +26,7 @@ impl Catalog {
         }
         self.keep_holds(&supposed);
         self.keep_pinned(&supposed);
-        self.divert_claims(&supposed);
+        self.divert_bids(&supposed);
         let reason = Error::conflict(
             "a forced majority of the voters has ended this writer group, and its last publish may be lost or parked; \
              start the trainer again, to open a new writer in a new launch",
@@ -67,7 +67,9 @@ impl Catalog {
             (Command::Change { change, .. }, _) => match change {
                 Change::Pin { model, version, name }
                 | Change::MovePin { model, version, name }
-                | Change::ClaimPin { model, version, name } => self.keep_pin(supposed, &model, version, name),
+                | Change::BidForPin { model, version, name } => {
+                    self.keep_pin(supposed, &model, version, name)
+                }
                 Change::Revoke(credential) => self.revoke(credential),
                 _ => {}
             },
@@ -107,7 +109,7 @@ impl Catalog {
                 supposed.is_acknowledged(*number)
                     && !matches!(model.unchecked_move(*number, pin), Ok(Some(_)))
             };
-            for (number, pin) in Vec::from_iter(moved.chain(supposed.saving.claimed().filter(is_in_doubt))) {
+            for (number, pin) in Vec::from_iter(moved.chain(supposed.saving.all_bids().filter(is_in_doubt))) {
                 if model.pins.get(&pin) != Some(number) && model.resolve(&Selector::Number(number)).is_ok() {
                     model.insert_pin(stand_in(number, &pin), number);
                 }
@@ -115,12 +117,12 @@ impl Catalog {
         }
     }
 
-    /// A later call may have ended any claim, in an entry that is in doubt or lost. So none takes its name from another
+    /// A later call may have ended any bid, in an entry that is in doubt or lost. So none takes its name from another
     /// version. A name that no version has is left to the one that was last given it.
-    fn divert_claims(&mut self, supposed: &Self) {
+    fn divert_bids(&mut self, supposed: &Self) {
         for (name, model) in &mut self.models {
             let supposed = &supposed.models[name];
-            for (number, pin) in Vec::from_iter(model.saving.claimed()) {
+            for (number, pin) in Vec::from_iter(model.saving.all_bids()) {
                 let last =
                     supposed.saving.heir_of(&pin).or(supposed.pins.get(&pin)).or(model.saving.heir_of(&pin));
                 if model.pins.get(&pin).or(last) != Some(number) {
@@ -129,7 +131,7 @@ impl Catalog {
                         "a forced majority of the voters has ended the move of pin {pin:?} to version {number} of model \
                          {name:?}; move it again, and unpin {stand_in:?}"
                     ));
-                    model.divert_claim((number, pin), stand_in, refusal);
+                    model.divert_bid((number, pin), stand_in, refusal);
                 }
             }
             model.settle_superseded();

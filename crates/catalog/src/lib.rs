@@ -8,7 +8,7 @@
 
 mod archive;
 mod archived_pins;
-mod claims;
+mod bids;
 mod command;
 mod copies;
 mod descent;
@@ -546,9 +546,9 @@ impl Catalog {
                 check_pin(&name)?;
                 self.edit_pin(&model, name, |model, name| model.move_pin(version, name, level))?;
             }
-            Change::ClaimPin { model, version, name } => {
+            Change::BidForPin { model, version, name } => {
                 check_pin(&name)?;
-                self.edit_pin(&model, name, |model, name| model.claim_pin(version, name).map(|()| None))?;
+                self.edit_pin(&model, name, |model, name| model.bid_for_pin(version, name).map(|()| None))?;
             }
             Change::Unpin { model, name } => self.edit_pin(&model, name, |model, name| model.unpin(&name))?,
             Change::Discard { model, publish } => self.discard(&model, publish)?,

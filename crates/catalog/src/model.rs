@@ -271,7 +271,7 @@ impl Model {
         self.check_pin_is_free(number, &pin)?;
         // The pin may be free only because of a move to this version, which it must not hurry.
         match self.unchecked_move(number, &pin) {
-            Ok(Some(_)) => self.claim_pin(number, pin),
+            Ok(Some(_)) => self.bid_for_pin(number, pin),
             _ => self.move_pin(number, pin, level).map(drop),
         }
     }
@@ -280,7 +280,7 @@ impl Model {
     pub(super) fn move_pin(&mut self, number: u64, pin: String, level: FeatureLevel) -> Result<Vec<u64>> {
         self.resolve(&Selector::Number(number))?;
         if level >= FeatureLevel::SECOND && !self.is_acknowledged(number) {
-            return self.claim_pin(number, pin).map(|()| Vec::new());
+            return self.bid_for_pin(number, pin).map(|()| Vec::new());
         }
         self.check_saved(number)?;
         let kept = self.kept_by(&pin);
@@ -407,7 +407,7 @@ impl Model {
 
     /// Returns the version that had the pin. No version that is saved later takes it back.
     pub(super) fn set_pin(&mut self, number: u64, pin: String) -> Option<u64> {
-        self.saving.claims.forget_refusal(number, &pin);
+        self.saving.bids.forget_refusal(number, &pin);
         self.saving.cancel_pin(&pin, ..);
         self.insert_pin(pin, number)
     }

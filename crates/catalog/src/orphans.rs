@@ -1,7 +1,7 @@
-//! The overtaken claims whose versions retention has deleted while they waited for a rack.
+//! The overtaken bids whose versions retention has deleted while they waited for a rack.
 //!
-//! Such an *orphan* can't be fulfilled, and its version isn't acknowledged while it lasts. It ends like any claim, when a later
-//! call decides on the pin. It *fails* if no later claim is left to do that, and its version is then lost.
+//! Such an *orphan* can't be fulfilled, and its version isn't acknowledged while it lasts. It ends like any bid, when a later
+//! call decides on the pin. It *fails* if no later bid is left to do that, and its version is then lost.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,13 +10,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::claims::Turn;
+use super::bids::Turn;
 use reshard_wire::PublishId;
 
 /// How many a pin keeps apart. A trainer may pin every step of a long outage, so the oldest are then merged.
 const KEPT_APART: usize = 256;
 
-/// One claim, or several that were merged. Those stand for every deleted version between them, with the last of their turns.
+/// One bid, or several that were merged. Those stand for every deleted version between them, with the last of their turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Orphan {
     first: u64,
@@ -76,11 +76,11 @@ impl Orphans {
         }
     }
 
-    /// Takes out those that come after their pin's last claim, and returns them with their pins.
-    pub fn take_failed(&mut self, last_claim: impl Fn(&str) -> Option<Turn>) -> Vec<(String, Orphan)> {
+    /// Takes out those that come after their pin's last bid, and returns them with their pins.
+    pub fn take_failed(&mut self, last_bid: impl Fn(&str) -> Option<Turn>) -> Vec<(String, Orphan)> {
         let mut failed = Vec::new();
         self.by_pin.retain(|pin, orphans| {
-            let last = last_claim(pin);
+            let last = last_bid(pin);
             let has_failed = |it: &Orphan| last <= Some(it.turn);
             failed.extend(orphans.iter().copied().filter(has_failed).map(|it| (pin.clone(), it)));
             orphans.retain(|it| !has_failed(it));

@@ -13,7 +13,7 @@ use reshard_wire::{
 
 impl Model {
     /// Whether a version is crowded. One that retention has deleted meanwhile stays so until a later one is acknowledged,
-    /// and until its claims to pins have ended.
+    /// and until its bids for pins have ended.
     pub fn awaits_racks(&self, number: u64) -> bool {
         match self.versions.contains_key(&number) {
             true => self.saving.crowded.contains(&number),

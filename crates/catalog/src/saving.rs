@@ -9,7 +9,7 @@ use std::{
 use reshard_base::{Error, ErrorCode, Result, wire::is_default};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Model, Version, claims::Claims, orphans::Orphans};
+use super::{Catalog, Model, Version, bids::Bids, orphans::Orphans};
 use reshard_wire::{
     PublishId, Selector, VersionState, limits::MAX_UNSAVED_VERSIONS, message::Trail,
     sizing::max_unsaved_bytes,
@@ -29,15 +29,15 @@ pub(super) struct Saving {
     /// By number, those that still may be. Each has the pin that it will then get.
     pub unsaved: BTreeMap<u64, Option<String>>,
     /// The other pins that versions will get.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub claims: Claims,
+    #[serde(default, rename = "claims", skip_serializing_if = "is_default")]
+    pub bids: Bids,
     /// Those that have been read back, and wait for a rack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub crowded: BTreeSet<u64>,
     /// The last ones that retention deleted while they were crowded. A later version decides what their writers are told.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     superseded: BTreeMap<u64, PublishId>,
-    /// The claims of such versions. A later call for the pin decides too.
+    /// The bids of such versions. A later call for the pin decides too.
     #[serde(default, skip_serializing_if = "Orphans::is_empty")]
     pub orphans: Orphans,
     /// The last versions that were saved after their commit. Retention may delete one in the very entry that saves it.
@@ -59,7 +59,7 @@ impl Saving {
     pub fn note_deleted(&mut self, version: &Version) {
         if self.crowded.remove(&version.info.number) {
             self.superseded.insert(version.info.number, maker_of(version));
-            self.orphan_claims(version.info.number, maker_of(version));
+            self.orphan_bids(version.info.number, maker_of(version));
         }
         self.take_pins(version.info.number);
         // One more than `losses` holds, so that their loss moves `forgotten` past those that are dropped here.
@@ -86,7 +86,7 @@ impl Saving {
         for (pin, orphan) in self.take_failed_orphans() {
             let (numbers, mut publish) = (orphan.numbers(), orphan.publish);
             self.superseded.retain(|number, _| !numbers.contains(number));
-            // Of those that were merged, only the last is known to have had a claim. The others are too old to tell.
+            // Of those that were merged, only the last is known to have had a bid. The others are too old to tell.
             if numbers.start() < numbers.end() {
                 self.saved.retain(|number| !numbers.contains(number));
                 self.forgotten = self.forgotten.max(Some(publish));
@@ -199,7 +199,7 @@ impl Model {
     /// Gives an unsaved version its last state. Tells whether it was unsaved.
     fn settle(&mut self, number: u64, state: VersionState) -> bool {
         let Some(pin) = self.saving.unsaved.remove(&number) else { return false };
-        pin.into_iter().for_each(|pin| self.saving.claims.adopt(number, pin));
+        pin.into_iter().for_each(|pin| self.saving.bids.adopt(number, pin));
         Arc::make_mut(&mut self.versions.get_mut(&number).expect("an unsaved version stays").info).state =
             state;
         (state == VersionState::Saved).then(|| self.archive_in_turn(number));
@@ -222,7 +222,7 @@ impl Model {
     }
 
     /// A version that was deleted while crowded is acknowledged with a later one, and lost once no later one waits. One
-    /// that had a claim is also lost if that fails.
+    /// that had a bid is also lost if that fails.
     pub(super) fn settle_superseded(&mut self) {
         self.saving.lose_failed_orphans();
         if self.saving.superseded.is_empty() {

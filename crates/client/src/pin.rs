@@ -44,7 +44,7 @@ impl Store {
                 _ => self.lease_named(model, selector).await.map(|(number, lease)| (number, Some(lease)))?,
             };
             let change = match (moving, model.to_owned(), name.to_owned()) {
-                (true, model, name) => Change::ClaimPin { model, version, name },
+                (true, model, name) => Change::BidForPin { model, version, name },
                 (false, model, name) => Change::Pin { model, version, name },
             };
             self.change(change, FOREVER).await.map_err(as_loss)?;

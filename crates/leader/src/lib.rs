@@ -497,7 +497,7 @@ impl State {
     /// Refuses what would add to a catalog that is past its limit. The catalog itself can't, since the entries that an
     /// earlier release has applied must give the same result again.
     fn check_growth(&mut self, step: &mut Step, request: &CatalogRequest) -> Result<()> {
-        use reshard_wire::change::Change::{ClaimPin, MovePin, Pin};
+        use reshard_wire::change::Change::{BidForPin, MovePin, Pin};
         let check_share = |model: &str| match self.quotas_past_their_share.iter().any(|it| it.has(model)) {
             true => Err(catalog::past_its_share(model)),
             false => Ok(()),
@@ -517,7 +517,7 @@ impl State {
                 Ok(())
             }
             CatalogRequest::Change {
-                change: Pin { model, .. } | MovePin { model, .. } | ClaimPin { model, .. },
+                change: Pin { model, .. } | MovePin { model, .. } | BidForPin { model, .. },
                 ..
             } => check(model),
             CatalogRequest::Revert { model, .. } => check_share(model),

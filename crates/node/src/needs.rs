@@ -89,7 +89,7 @@ impl Needs {
         match change {
             Pin { model, .. }
             | MovePin { model, .. }
-            | ClaimPin { model, .. }
+            | BidForPin { model, .. }
             | Unpin { model, .. }
             | Claim { model, .. }
             | Fence { model } => needs(Role::Writer, [named(model)]),

@@ -47,7 +47,8 @@ pub enum Change {
     /// Ends the writer groups of the models that have an archive, and refuses all later changes to their versions and pins.
     FinishJob,
     /// Like `MovePin`, but both versions are kept, and the name stays, until the new one has been read back.
-    ClaimPin { model: String, version: u64, name: String },
+    #[serde(rename = "ClaimPin")]
+    BidForPin { model: String, version: u64, name: String },
     /// Gives a model to a trainer, and fences the last one. It does nothing unless the claim is still `from`.
     Claim { model: String, from: Option<ClaimId>, to: ClaimId },
 }

@@ -1,6 +1,6 @@
 //! Retention, pins, holds, removal and retries, on the replicated state alone.
 
-mod claims;
+mod bids;
 mod owners;
 mod quotas;
 mod racks;

@@ -127,7 +127,7 @@ pub(super) fn applied(before: &Catalog, command: &Command, outcome: &Result<Outc
             match change.clone() {
                 Change::Pin { model, version, name } => pins::ask(&model, &name, version, false),
                 Change::MovePin { model, version, name } => pins::ask(&model, &name, version, true),
-                Change::ClaimPin { model, version, name } => pins::claim(&model, &name, version),
+                Change::BidForPin { model, version, name } => pins::bid(&model, &name, version),
                 Change::Unpin { model, name } => pins::set(&model, &name, None),
                 Change::Remove { model, version } => {
                     super::racks::removed(before, &model, version);

@@ -199,12 +199,12 @@ pub(super) fn ask(model: &str, name: &str, version: u64, moves: bool) {
     let is_moving = !moves && find(|it| it.is_unchecked && it.is(model, name, version)).is_some();
     match is_acknowledged(model, version) && !is_moving {
         true => set(model, name, Some(version)),
-        false => claim(model, name, version),
+        false => bid(model, name, version),
     }
 }
 
 /// A user has asked for a move.
-pub(super) fn claim(model: &str, name: &str, version: u64) {
+pub(super) fn bid(model: &str, name: &str, version: u64) {
     let has_rival =
         |it: &Promise| it.model == model && it.name == name && it.version != version && !it.is_orphan;
     match place(model, name) == Some(version) && find(has_rival).is_none() {

@@ -261,7 +261,7 @@ fn a_pin_names_only_a_saved_version() {
 }
 
 #[test]
-fn a_version_that_waits_for_a_pin_goes_only_if_it_and_a_later_claimant_wait_for_a_rack() {
+fn a_version_that_waits_for_a_pin_goes_only_if_it_and_a_later_bidder_wait_for_a_rack() {
     fn delete(crowded: &[u64]) {
         crowded.iter().for_each(|number| racks::make_wait(MODEL, *number));
         [NEWEST - 1, NEWEST].into_iter().for_each(|number| pins::promise(MODEL, "best", number, false));

@@ -142,7 +142,7 @@ fn wipe_the_only_rack() {
     stores_in("a").into_iter().for_each(node::start);
 }
 
-/// Two versions claim one pin, so retention deletes the first. A later one, which has no pin, is the first in two racks.
+/// Two versions bid for one pin, so retention deletes the first. A later one, which has no pin, is the first in two racks.
 async fn overtake_a_pin(job: &mut Job, is_lost: bool) {
     cut_a_rack_off(job, 2).await;
     sleep(2 * STORE_LOST_AFTER).await;

@@ -55,7 +55,7 @@ fn a_version_in_two_racks_lets_the_last_acknowledged_one_go() {
     assert_eq!((subject.stored(), is_acknowledged(&subject, 2)), (vec![3], true));
 }
 
-/// Each version from 2 to `last` claims the pin. The one after them doesn't, and is in two racks.
+/// Each version from 2 to `last` bids for the pin. The one after them doesn't, and is in two racks.
 fn overtaken(last: u64) -> Subject {
     let mut subject = with_racks();
     (2..=last).for_each(|_| _ = subject.publish(pinned()).unwrap());
@@ -81,7 +81,7 @@ fn a_deleted_version_is_acknowledged_only_once_its_pin_has_moved_on() {
         repair,
         |subject, _| _ = subject.unpin("best").unwrap(),
         |subject, last| {
-            subject.claim(last + 1);
+            subject.bid(last + 1);
             subject.settle(last + 1, None);
         },
     ];
@@ -101,7 +101,7 @@ fn a_deleted_version_is_acknowledged_only_once_its_pin_has_moved_on() {
 #[test]
 fn a_deleted_version_is_lost_if_no_later_move_of_its_pin_is_made() {
     let ends: [fn(&mut Subject, u64); 2] = [lose, |subject, last| {
-        let change = Change::ClaimPin { model: MODEL.into(), version: last + 1, name: "best".into() };
+        let change = Change::BidForPin { model: MODEL.into(), version: last + 1, name: "best".into() };
         subject.force([Command::Change { request: 99_999.into(), change }]);
     }];
     for (last, end) in [3, 258, 259, 600].into_iter().flat_map(|last| ends.map(|end| (last, end))) {
@@ -122,7 +122,7 @@ fn a_deleted_version_is_lost_if_no_later_move_of_its_pin_is_made() {
 #[test]
 fn a_deleted_version_waits_for_any_later_move_and_for_no_earlier_one() {
     let mut subject = overtaken(3);
-    subject.claim(4);
+    subject.bid(4);
     lose(&mut subject, 3);
     assert!(!is_acknowledged(&subject, 2));
     subject.settle(4, None);
@@ -131,7 +131,7 @@ fn a_deleted_version_waits_for_any_later_move_and_for_no_earlier_one() {
     let mut subject = with_racks();
     subject.publish(Default::default()).unwrap();
     subject.pin(2, "other").unwrap();
-    subject.claim(2);
+    subject.bid(2);
     (3..=4).for_each(|_| _ = subject.publish(pinned()).unwrap());
     repair(&mut subject, 2);
     assert_eq!((subject.stored(), subject.best()), (vec![2, 4], Some(2)));
@@ -144,7 +144,7 @@ fn an_acknowledged_version_whose_move_is_held_back_is_never_overtaken() {
     let mut subject = with_racks();
     subject.pin(1, "best").unwrap();
     subject.publish(pinned()).unwrap();
-    subject.claim(1);
+    subject.bid(1);
     repair(&mut subject, 2);
     subject.catalog.apply(Command::Commit(Commit { extents: vec![placed([1, 3])], ..commit(1, 2) })).unwrap();
     subject.publish(pinned()).unwrap();
@@ -269,7 +269,7 @@ fn a_lost_version_takes_no_other_versions_pin_with_it() {
         let mut subject = with_racks();
         subject.retain(3).unwrap();
         (0..2).for_each(|_| _ = subject.publish(Default::default()).unwrap());
-        [first, second].into_iter().for_each(|version| subject.claim(version));
+        [first, second].into_iter().for_each(|version| subject.bid(version));
         let publish = PublishId { group: 1, sequence: second - 1 };
         subject.catalog.apply(Command::Lose { publish, reason: "it is gone".into() }).unwrap();
         subject.change(Change::RemoveNode(NodeId(3))).unwrap();

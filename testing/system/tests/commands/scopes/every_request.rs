@@ -248,7 +248,7 @@ fn changes(store: NodeId) -> [Change; 18] {
         },
         Change::Discard { model: model(), publish: PublishId::default() },
         Change::MovePin { model: model(), version: 1, name: name() },
-        Change::ClaimPin { model: model(), version: 1, name: name() },
+        Change::BidForPin { model: model(), version: 1, name: name() },
     ]
 }
 

@@ -6,7 +6,7 @@ use super::*;
 fn moving() -> Subject {
     let mut subject = Subject::with_versions(2).at_second_level();
     subject.pin(2, "best").unwrap();
-    subject.claim(1);
+    subject.bid(1);
     subject.retain(1).unwrap();
     subject.publish(PublishOptions::default()).unwrap();
     assert_eq!(subject.state(), (vec![1, 2, 3], Some(2)));
@@ -14,8 +14,8 @@ fn moving() -> Subject {
 }
 
 impl Subject {
-    pub(super) fn claim(&mut self, version: u64) {
-        self.change(Change::ClaimPin { model: MODEL.into(), version, name: "best".into() }).unwrap();
+    pub(super) fn bid(&mut self, version: u64) {
+        self.change(Change::BidForPin { model: MODEL.into(), version, name: "best".into() }).unwrap();
     }
 
     fn unchecked(&self, version: u64) -> Result<Option<u64>> {
@@ -50,7 +50,7 @@ fn repeating_a_move_neither_hurries_nor_delays_it() {
     let mut subject = moving();
     let verdict = subject.verdict(1, None);
     subject.pin(1, "best").unwrap();
-    subject.claim(1);
+    subject.bid(1);
     assert_eq!(subject.best(), Some(2));
     assert_eq!(Catalog::from_stored(&subject.catalog.to_stored()).as_ref(), Ok(&subject.catalog));
     subject.catalog.apply(verdict).unwrap();
@@ -72,7 +72,7 @@ fn a_later_call_ends_a_move_and_lets_its_version_go() {
         ),
         (
             |it| {
-                it.claim(3);
+                it.bid(3);
                 it.settle(3, None);
             },
             (vec![3], Some(3)),
@@ -92,7 +92,7 @@ fn an_earlier_publish_gets_the_pin_only_if_the_move_is_slower_or_fails() {
     for (is_slower, loss, last) in [(true, None, 3), (false, None, 3), (false, Some(Error::lost("rot")), 4)] {
         let mut subject = moving();
         subject.commit_unsaved(Some("best"));
-        subject.claim(3);
+        subject.bid(3);
         if is_slower {
             subject.save(4);
             assert_eq!(subject.state(), (vec![3, 4], Some(4)));
@@ -114,10 +114,10 @@ fn a_refusal_outlasts_its_version() {
 #[test]
 fn a_read_back_for_a_move_that_has_ended_decides_no_later_one() {
     let mut subject = moving();
-    subject.claim(3);
+    subject.bid(3);
     let verdict = subject.verdict(3, None);
     subject.unpin("best").unwrap();
-    subject.claim(3);
+    subject.bid(3);
     subject.catalog.apply(verdict).unwrap();
     assert_eq!(subject.best(), None);
 }
@@ -125,7 +125,7 @@ fn a_read_back_for_a_move_that_has_ended_decides_no_later_one() {
 #[test]
 fn a_force_keeps_the_version_of_a_move_in_doubt() {
     let mut subject = moving();
-    let change = Change::ClaimPin { model: MODEL.into(), version: 3, name: "best".into() };
+    let change = Change::BidForPin { model: MODEL.into(), version: 3, name: "best".into() };
     subject.force([Command::Change { request: 99.into(), change }]);
     assert_eq!([2, 3].map(|it| subject.pins_on(it)), ["best", "in-doubt.3.best"]);
 }
@@ -135,8 +135,8 @@ fn after_a_force_no_waiting_move_takes_a_pin_from_its_version() {
     for has_logged_the_move_back in [true, false] {
         let (mut subject, mut lost) = (moving(), moving());
         let stale = subject.verdict(1, None);
-        lost.claim(2);
-        let change = Change::ClaimPin { model: MODEL.into(), version: 2, name: "best".into() };
+        lost.bid(2);
+        let change = Change::BidForPin { model: MODEL.into(), version: 2, name: "best".into() };
         let back = [Command::Change { request: 99.into(), change }, lost.verdict(2, None)];
         subject.force(back.into_iter().filter(|_| has_logged_the_move_back));
         subject.catalog.apply(stale).unwrap();
@@ -163,7 +163,7 @@ fn a_move_back_holds_earlier_ones_back_and_ends_them_unless_it_fails() {
         let mut subject = moving();
         assert_refused(subject.pin(2, "best"), Conflict, "is moving to version 1");
         subject.commit_unsaved(Some("best"));
-        subject.claim(2);
+        subject.bid(2);
         subject.settle(1, None);
         subject.save(4);
         assert_eq!(subject.state(), (vec![1, 2, 4], Some(2)));
@@ -176,6 +176,6 @@ fn a_move_back_holds_earlier_ones_back_and_ends_them_unless_it_fails() {
 fn repeating_a_move_that_was_made_starts_no_other() {
     let mut subject = moving();
     subject.settle(1, None);
-    subject.claim(1);
+    subject.bid(1);
     assert_eq!((subject.unchecked(1), subject.best()), (Ok(None), Some(1)));
 }
