@@ -4,6 +4,7 @@ use reshard_base::ErrorKind::*;
 use reshard_catalog::{Command, NewGroup};
 use reshard_wire::{
     PublishId, PublishOptions, Selector,
+    change::Change,
     launch::{Footing, Members},
     message::{CatalogRequest, CatalogResponse, Opening},
 };
@@ -18,6 +19,14 @@ fn at(step: i64) -> PublishOptions {
 
 fn align(rank: u32, step: i64) -> CatalogRequest {
     CatalogRequest::Align { publish: REOPENED, rank, first_step: 10, step, beginning: Default::default() }
+}
+
+/// The model has a claim, and no group.
+fn owned_by(claim: &str) -> Rig {
+    let (mut rig, change) =
+        (Rig::new(), Change::Claim { model: MODEL.into(), from: None, to: launch(claim) });
+    rig.catalog.apply(Command::Change { request: 1.into(), change }).unwrap();
+    rig
 }
 
 /// Step 10 is version 1. Both ranks then failed.
@@ -125,7 +134,7 @@ fn the_log_refuses_a_second_set_of_processes_that_gathered_before_the_first_was_
 
 #[test]
 fn a_launch_that_the_catalog_has_forgotten_takes_back_only_ranks_that_were_in_it() {
-    let mut rig = Rig::new();
+    let mut rig = owned_by("a");
     let survivor = rig.send(reopening(0, 10));
     assert_refused(rig.ask(opening("a", 1, 2, 11)), InvalidArgument, "opening as rank 1 of 2");
     assert_refused(rig.reply(survivor).unwrap(), InvalidArgument, "admits no new process");
@@ -191,9 +200,7 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
 
 #[test]
 fn one_ranks_claim_admits_its_group_whatever_the_others_carry() {
-    let mut rig = Rig::new();
-    let change = reshard_wire::change::Change::Claim { model: MODEL.into(), from: None, to: launch("own") };
-    rig.catalog.apply(Command::Change { request: 1.into(), change }).unwrap();
+    let mut rig = owned_by("own");
     let mut opens = |run: &str, token: u64, claims: [Option<&str>; 2]| {
         let calls = [0, 1].map(|rank| {
             let opening = opening(run, rank, 2, token + u64::from(rank));
