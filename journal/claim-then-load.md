@@ -7,7 +7,7 @@ Five known wrong answers had one cause. The catalog first heard of a trainer whe
 from whether a writer was closed in good order, and from the last 256 groups. Each fix left a case, and [one pair of tests](bugs/first-save-of-a-woken-trainer.md) had the same calls and needed opposite outcomes.
 
 We ran 60 random orders of three trainers that each load `last` and save twice. In 40, a save was acknowledged over a state that its trainer had never loaded: 1 of 20 with direct calls, 19 through pool tasks and 20 through pickles.
-With an empty opening before each load, as a stand-in for a claim, none was, and no trainer was locked out.
+With `store.claim` before each load, none was, and no trainer was locked out.
 
 ## The rule
 
@@ -55,6 +55,7 @@ These were weighed by reasoning, and only the last row of each table was built.
 
 - We first meant a force to forget the owners, as it had. Then a trainer without a claim would find the model new, and save over its successor. So the force leaves a token that nobody has, also for claims in doubt.
 - A new `launch=` was to take the model over in every case. But a trainer that claims, loads, is replaced and only then opens would take the model back with its old state.
+- The word already meant a pin's waiting move in the catalog. That is now a *bid*, under its old stored names.
 - The claim was to fence imports, as an opening does. An import belongs to no trainer, and a late claim would have ended it.
 - The known issue named only single ranks that close and reopen. A `Publisher` of several ranks did the same, since each new one drew a launch. It now continues too.
 

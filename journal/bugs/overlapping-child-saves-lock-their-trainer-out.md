@@ -20,7 +20,7 @@ One of two overlapping saves may still fail, since a model has one writer group 
 
 ## Test
 
-`a_first_save_does_not_replace_an_unknown_trainer_whose_entry_is_on_its_way`, in `crates/proto/tests/proto/reopening.rs`, and `test_a_child_that_hears_late_of_its_opening_doesnt_lock_its_trainer_out`, in `python/tests/torch_sync/test_first_saves.py`.
+[Claims](../claim-then-load.md) have replaced this fix and its tests. Children now carry one token, so neither can lock the other out.
 
 ## Cost
 
