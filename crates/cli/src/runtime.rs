@@ -1,31 +1,23 @@
 //! The threads that a command runs on, and the signals that end it.
 
 use std::{
-    future,
-    sync::{
-        Arc, LazyLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{LazyLock, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
 use futures::TryFutureExt;
 use libc::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
-use reshard_base::{Context, Error, Result};
-use tokio::{
-    runtime::Handle,
-    signal::unix::{SignalKind, signal},
-};
+use reshard_base::{Context, Result};
+use reshard_hf::Stop;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::INTERRUPTED;
 
 /// How long unfinished tasks get to drop what they own, such as half-written files.
 const SHUTDOWN_TIME: Duration = Duration::from_secs(10);
-const STOP_POLL: Duration = Duration::from_millis(50);
 
 /// The signal's handler sets this itself. Tokio tells of a signal later, and not while the command blocks.
-static IS_STOPPED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
-static MUST_FINISH: AtomicBool = AtomicBool::new(false);
+pub static STOP: LazyLock<Stop> = LazyLock::new(Stop::default);
 
 /// Runs a future on a runtime of its own. The future itself stays on the calling thread.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
@@ -59,54 +51,28 @@ async fn until_stopped(command: impl Future<Output = Result<u8>>, stop: impl Fut
     tokio::pin!(command);
     tokio::select! {
         outcome = &mut command => match outcome {
-            Err(_) if must_stop() => Ok(INTERRUPTED),
+            Err(_) if STOP.is_due() => Ok(INTERRUPTED),
             outcome => outcome,
         },
-        _ = stop => if MUST_FINISH.load(SeqCst) { command.await } else { Ok(INTERRUPTED) },
+        _ = stop => if STOP.must_finish() { command.await } else { Ok(INTERRUPTED) },
     }
-}
-
-fn must_stop() -> bool {
-    is_stopped() && !MUST_FINISH.load(SeqCst)
-}
-
-/// Blocks any thread of a command until a future ends, or a signal ends the command.
-pub fn wait_for<T>(runtime: &Handle, future: impl Future<Output = Result<T>>) -> Result<T> {
-    let unless_stopped = async {
-        tokio::pin!(future);
-        while !must_stop() {
-            if let Ok(outcome) = tokio::time::timeout(STOP_POLL, &mut future).await {
-                return outcome;
-            }
-        }
-        Err(Error::unavailable("the command was interrupted"))
-    };
-    tokio::task::block_in_place(|| runtime.block_on(unless_stopped))
 }
 
 /// Has [`is_stopped`] tell of SIGINT and SIGTERM from now on.
 pub fn note_stop_signals() -> Result<()> {
     for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, IS_STOPPED.clone()).context(|| "cannot catch signals")?;
+        signal_hook::flag::register(signal, STOP.asked.clone()).context(|| "cannot catch signals")?;
     }
     Ok(())
 }
 
 pub fn is_stopped() -> bool {
-    IS_STOPPED.load(SeqCst)
-}
-
-/// Ends the command here if a signal has come. A later one lets it finish, and say what it has done.
-pub async fn last_chance_to_stop() {
-    if is_stopped() {
-        future::pending().await
-    }
-    finish_despite_signals();
+    STOP.asked.load(SeqCst)
 }
 
 /// For a command that has made its change, or can no longer take it back.
 pub fn finish_despite_signals() {
-    MUST_FINISH.store(true, SeqCst);
+    STOP.pass_last_chance();
 }
 
 /// Catches SIGINT and SIGTERM from now on. The future resolves at the first.

@@ -6,10 +6,11 @@ use futures::FutureExt;
 use reshard_archive::{Archive, Choice, Contents, Entry, Restore};
 use reshard_base::{Context, Result};
 use reshard_client::{ExtentSource, PublishOptions};
+use reshard_hf::preflight;
 use reshard_wire::message::ArchiveDescent;
 use serde_json::json;
 
-use crate::{client::Client, output, runtime, safetensors::preflight};
+use crate::{client::Client, output, runtime};
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {

@@ -2,6 +2,7 @@
 
 use reshard_base::Result;
 use reshard_client::{Info, Layout, Selector, TensorInfo};
+use reshard_hf::file_in;
 use reshard_wire::{ClusterStatus, HostReport, SyncReport};
 use serde::Serialize;
 use serde_json::{
@@ -13,7 +14,6 @@ use super::{footprint_cells, version_json};
 use crate::{
     client::{Client, VersionArg},
     output,
-    safetensors::file_in,
 };
 
 /// How many tensors the text lists without `--all`.

@@ -19,14 +19,12 @@ use reshard_base::{Context, Result, checksum};
 
 use super::{PENDING_FILE, Replacement, adapter, is_drawn};
 use crate::{
-    runtime,
-    safetensors::{
-        header::Header,
-        index,
-        leftovers::Leftovers,
-        source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, WHOLE_FILE},
-        volume::{Staged, Volume},
-    },
+    Caller, Stop,
+    header::Header,
+    index,
+    leftovers::Leftovers,
+    source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, WHOLE_FILE},
+    volume::{Staged, Volume},
 };
 
 /// How long a folder doesn't load after its small files have changed. A loader that has just read the old ones then
@@ -41,7 +39,7 @@ impl Replacement<'_> {
         mut self,
         weights: Vec<Staged>,
         headers: &[Header],
-        timeout: Duration,
+        caller: &Caller,
     ) -> Result<Vec<PathBuf>> {
         weights.iter().try_for_each(Staged::sync)?;
         let extras = self.extras.drafts(self.volume, self.folder)?;
@@ -51,10 +49,10 @@ impl Replacement<'_> {
             }
             _ => None,
         };
-        let _lock = self.volume.lock(self.folder, timeout).await?;
+        let _lock = self.volume.lock(self.folder, caller.bulk_timeout).await?;
         self.volume.refresh();
         match self.volume {
-            Volume::Local => self.swap_locally(weights, extras, headers).await?,
+            Volume::Local => self.swap_locally(weights, extras, headers, &caller.stop).await?,
             Volume::Remote(remote) => {
                 let reused = Vec::from_iter(self.paths().into_iter().filter(|path| !is_drawn(path)));
                 remote.void_earlier_writes(reused, mark().len() as u64)?;
@@ -74,6 +72,7 @@ impl Replacement<'_> {
         mut weights: Vec<Staged>,
         mut extras: Vec<Staged>,
         headers: &[Header],
+        stop: &Stop,
     ) -> Result<()> {
         let (volume, folder, old) = (self.volume, self.folder, self.old_files()?);
         if self.avoid_old_names() {
@@ -99,7 +98,7 @@ impl Replacement<'_> {
         if let ([whole], false) = (&self.names[..], small_files_change) {
             doomed.remove(whole);
         }
-        runtime::last_chance_to_stop().await;
+        stop.last_chance().await;
         volume.place(unfinished)?;
         self.while_unloadable(|| {
             volume.sync_folder(folder)?;

@@ -13,7 +13,8 @@ use super::{
     source::{ADAPTER_CONFIG_FILE, CONFIG_FILE, FILE_SUFFIX, WEIGHTS_KEY, is_index},
     volume::{Found, Staged, Volume},
 };
-use crate::{files, output};
+use crate::size;
+use reshard_files as files;
 
 /// A tensor whose name starts with this is a file. The Python package knows it too.
 const PREFIX: &str = ".files/";
@@ -210,7 +211,7 @@ fn is_pickle(bytes: &[u8]) -> bool {
 fn read_if_small(volume: &Volume, path: &Path, limit: u64) -> Result<Option<Vec<u8>>> {
     let Found::File { bytes } = volume.find(path)? else { return Ok(None) };
     let too_large = || {
-        let (each, all) = (output::size(MAX_FILE_BYTES), output::size(MAX_TOTAL_BYTES));
+        let (each, all) = (size(MAX_FILE_BYTES), size(MAX_TOTAL_BYTES));
         Error::invalid(format!(
             "{path:?} is beyond the limits of {each} a file, {all} in all and {MAX_FILES} files"
         ))

@@ -29,6 +29,7 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// An empty one, which is to get this path.
     pub fn new(path: &Path, mode: u32) -> Result<Self> {
         let mut builder = tempfile::Builder::new();
         builder.prefix(PREFIX).rand_bytes(RANDOM_LETTERS).suffix(SUFFIX);
@@ -44,20 +45,24 @@ impl Draft {
         Err(Error::conflict(format!("cannot write {path:?}: something keeps removing its temporary file")))
     }
 
+    /// One that has these bytes.
     pub fn with_bytes(path: &Path, mode: u32, bytes: &[u8]) -> Result<Self> {
         let draft = Self::new(path, mode)?;
         draft.file().write_all(bytes).context(|| format!("cannot write {path:?}"))?;
         Ok(draft)
     }
 
+    /// The open file.
     pub fn file(&self) -> &File {
         self.file.as_file()
     }
 
+    /// The path that it is to get.
     pub fn path(&self) -> &Path {
         &self.path
     }
 
+    /// Where it lies until then.
     pub fn temporary_path(&self) -> &Path {
         self.file.path()
     }
@@ -67,6 +72,7 @@ impl Draft {
         self.path.set_file_name(name);
     }
 
+    /// Waits until its bytes are on the disk.
     pub fn sync(&self) -> Result<()> {
         self.file().sync_all().context(|| format!("cannot sync {:?}", self.path))
     }

@@ -1,7 +1,8 @@
-//! Reading and writing the files that users name, such as those that hold URLs.
+//! Reading and writing the files that users name.
+
+#![forbid(unsafe_code)]
 
 mod draft;
-mod lock;
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -14,9 +15,7 @@ use std::{
 };
 
 pub use draft::{Draft, sync_folder};
-pub use lock::ExportLock;
-use reshard_base::{Context, Error, ErrorKind, Result};
-use reshard_net::Url;
+use reshard_base::{Error, ErrorKind, Result};
 
 /// Far above any URL, settings file or index, and it stops a wrong path from filling memory.
 pub const MAX_TEXT_BYTES: u64 = 256 << 20;
@@ -45,6 +44,7 @@ pub fn parent(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Makes a folder, and those above it, for this user alone.
 pub fn create_private_dir(dir: &Path) -> Result<()> {
     DirBuilder::new()
         .recursive(true)
@@ -62,6 +62,7 @@ pub fn read(path: &Path, limit: u64) -> Result<Option<Vec<u8>>> {
     Ok(Some(bytes).filter(|bytes| bytes.len() as u64 <= limit))
 }
 
+/// A whole file of text.
 pub fn read_text(path: &Path) -> Result<String> {
     decode_text(path, read(path, MAX_TEXT_BYTES)?)
 }
@@ -75,14 +76,6 @@ pub fn decode_text(path: &Path, bytes: Option<Vec<u8>>) -> Result<String> {
         return Err(Error::invalid(format!("cannot read {path:?}: it is not {} text", encoding.name())));
     }
     Ok(text.into_owned())
-}
-
-pub fn read_url(path: &Path) -> Result<Url> {
-    read_text(path)?.trim().parse::<Url>().context(|| format!("{path:?}"))
-}
-
-pub fn write_url(path: &Path, url: &Url) -> Result<()> {
-    write_private(path, &url.reveal())
 }
 
 /// Writes one line, which only this user can read.

@@ -3,6 +3,7 @@
 //! The rules for folders are written once, over [`Volume`]. A remote file's path is its URL, and every call blocks.
 
 mod file;
+mod lock;
 mod note;
 mod remote;
 
@@ -14,53 +15,15 @@ use std::{
     time::Duration,
 };
 
-use clap::builder::{PathBufValueParser, TypedValueParser};
 pub use file::OpenFile;
 use futures::future::Either;
+use lock::ExportLock;
 pub use remote::Remote;
 use reshard_base::{Context, Error, Result};
+use reshard_files::{self as files, Draft, ORDINARY, path_error};
 use reshard_objects::Upload;
 
-use crate::{
-    files::{self, Draft, ExportLock, ORDINARY, path_error},
-    paths,
-};
-
-/// A path or a URL, as the user gave it.
-#[derive(Clone)]
-pub struct Named(PathBuf);
-
-impl Named {
-    /// Takes a local path, or a URL that starts with one of `schemes`.
-    pub fn parser(schemes: &'static [&str]) -> impl TypedValueParser<Value = Self> {
-        PathBufValueParser::new().try_map(move |path| {
-            if path.to_str().is_some_and(|text| schemes.iter().any(|scheme| text.starts_with(scheme))) {
-                return Ok(Self(path));
-            }
-            let also =
-                |refusal| format!("{refusal}. It also takes a URL that starts with {}", schemes.join(" or "));
-            paths::local(path).map(Self).map_err(also)
-        })
-    }
-
-    /// [`Self::open`] for an export. It clears a bucket of what this machine's killed exports to the same URL have left.
-    pub async fn open_to_write(&self) -> Result<(Volume, PathBuf)> {
-        let (volume, path) = self.open().await?;
-        if let Volume::Remote(remote) = &volume {
-            remote.begin_export(&path).await;
-        }
-        Ok((volume, path))
-    }
-
-    /// Its volume, and its path as that takes it.
-    pub async fn open(&self) -> Result<(Volume, PathBuf)> {
-        match self.0.to_str() {
-            Some(url) if url.starts_with("s3://") => Remote::in_bucket(&url.parse()?),
-            Some(url) if url.starts_with("hf://") => Remote::on_hub(&url.parse()?).await,
-            _ => Ok((Volume::Local, self.0.clone())),
-        }
-    }
-}
+use crate::Stop;
 
 /// A tree of files.
 #[derive(Clone)]
@@ -99,6 +62,27 @@ impl Staged {
 }
 
 impl Volume {
+    /// The volume of a local path or a URL, and its path as that takes it.
+    pub async fn at(place: &Path, stop: &Stop) -> Result<(Self, PathBuf)> {
+        match place.to_str() {
+            Some(url) if url.starts_with("s3://") => Remote::in_bucket(&url.parse()?, stop),
+            Some(url) if url.starts_with("hf://") => Remote::on_hub(&url.parse()?, stop).await,
+            _ => Ok((Self::Local, place.to_owned())),
+        }
+    }
+
+    /// [`Self::at`] for an export. It clears a bucket of what this machine's killed exports to the same URL have left.
+    pub async fn to_write_at(place: &Path, stop: &Stop) -> Result<(Self, PathBuf)> {
+        if place.to_str().is_some_and(|url| url.starts_with("hf://")) {
+            return Err(Error::invalid(format!("cannot export to {place:?}: name a local path or a bucket")));
+        }
+        let (volume, path) = Self::at(place, stop).await?;
+        if let Self::Remote(remote) = &volume {
+            remote.begin_export(&path).await;
+        }
+        Ok((volume, path))
+    }
+
     /// Fails if any request has. A failed request may have looked like a missing file, so ask before acting on that.
     pub fn check_answered(&self) -> Result<()> {
         if let Self::Remote(remote) = self { remote.check_answered() } else { Ok(()) }

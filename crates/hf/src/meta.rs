@@ -27,6 +27,7 @@ struct ByFile {
     homes: Vec<usize>,
 }
 
+/// Reads the JSON object that an import keeps with its version.
 pub fn parse(text: &str) -> serde_json::Result<Meta> {
     // A writer makes this check too, of nesting and of numbers' range, but only after it has fenced others.
     serde_json::from_str::<Value>(text)?;

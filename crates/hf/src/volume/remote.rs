@@ -19,8 +19,8 @@ use super::{
     note::{Begun, Note},
 };
 use crate::{
-    runtime,
-    safetensors::source::{FILE_SUFFIX, WHOLE_FILE},
+    Stop,
+    source::{FILE_SUFFIX, WHOLE_FILE},
 };
 
 const REQUESTS_AT_ONCE: usize = 16;
@@ -56,20 +56,21 @@ pub struct Remote {
     /// The ids of the uploads that this process has begun.
     uploads: Arc<Mutex<Vec<String>>>,
     runtime: Handle,
+    stop: Stop,
 }
 
 impl Remote {
-    pub(super) fn in_bucket(location: &Location) -> Result<(Volume, PathBuf)> {
+    pub(super) fn in_bucket(location: &Location, stop: &Stop) -> Result<(Volume, PathBuf)> {
         let server = Server::Bucket(Bucket::open(&location.root())?);
-        Ok((Self::volume(server, location.root(), location.prefix()), location.to_string().into()))
+        Ok((Self::volume(server, location.root(), location.prefix(), stop), location.to_string().into()))
     }
 
-    pub(super) async fn on_hub(location: &HubLocation) -> Result<(Volume, PathBuf)> {
+    pub(super) async fn on_hub(location: &HubLocation, stop: &Stop) -> Result<(Volume, PathBuf)> {
         let server = Server::Hub(Hub::open(location, &Variables::of_process()).await?.into());
-        Ok((Self::volume(server, location.root(), &location.path), location.to_string().into()))
+        Ok((Self::volume(server, location.root(), &location.path, stop), location.to_string().into()))
     }
 
-    fn volume(server: Server, root: impl ToString, named: &str) -> Volume {
+    fn volume(server: Server, root: impl ToString, named: &str, stop: &Stop) -> Volume {
         let (root, named, runtime) = (root.to_string().into(), named.to_owned(), Handle::current());
         let (listings, watched, failure, note, uploads) = Default::default();
         Volume::Remote(Arc::new(Self {
@@ -82,6 +83,7 @@ impl Remote {
             note,
             uploads,
             runtime,
+            stop: stop.clone(),
         }))
     }
 
@@ -96,7 +98,7 @@ impl Remote {
 
     pub(super) fn wait<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         self.check_answered()?;
-        runtime::wait_for(&self.runtime, request).inspect_err(|error| _ = self.failure.set(error.clone()))
+        self.stop.wait_for(&self.runtime, request).inspect_err(|error| _ = self.failure.set(error.clone()))
     }
 
     pub(super) fn refresh(&self) {
@@ -234,7 +236,7 @@ impl Remote {
     /// The lock never expires, since an export that is only paused would still write.
     pub(super) async fn lock(&self, folder: &Path) -> Result<Lock<'_>> {
         // A signal must not leave the lock behind.
-        runtime::last_chance_to_stop().await;
+        self.stop.last_chance().await;
         let (path, owner) = (folder.join(LOCK_FILE), format!("{:016x}\n", random_u64()));
         let key = self.key(&path);
         self.note.get().inspect(|note| note.add(&Begun::Lock { key: key.clone(), owner: owner.clone() }));
@@ -362,7 +364,7 @@ impl Drop for Lock<'_> {
             return;
         }
         // A conflict means that the next export has the lock already.
-        if let Err(error) = runtime::wait_for(&remote.runtime, remote.bucket().delete_present(key))
+        if let Err(error) = remote.stop.wait_for(&remote.runtime, remote.bucket().delete_present(key))
             && error.kind != ErrorKind::Conflict
         {
             tracing::warn!("{error}; delete it before the next export");

@@ -8,8 +8,7 @@ use std::{
 };
 
 use reshard_base::{Error, Result};
-
-use super::{is_at, path_error};
+use reshard_files::{is_at, path_error};
 
 /// The lock is on a file, since a lock on the folder itself doesn't reach other NFS clients.
 const LOCK_FILE: &str = ".reshard-lock";

@@ -14,7 +14,7 @@ use reshard_net::Role;
 use reshard_wire::{ArchiveState, ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
 use reshard_wire::{GroupPhase, GroupStatus, ModelSummary, VersionState, list_ranks};
 
-use crate::output;
+use crate::size;
 
 /// How long an import that lacks room waits for the trainer's open publish to end, before it takes that for stuck.
 const PUBLISH_ENDS_WITHIN: Duration = Duration::from_secs(10);
@@ -138,8 +138,8 @@ fn check_room(status: &ClusterStatus, yielding_bytes: u64, bytes: u64, copies: u
         return Err(Error::full(format!(
             "{copies} copies on different hosts take {}, and the stores have room for {} of that; make room first, \
              since the import would take it from the model's open writers",
-            output::size(needed),
-            output::size(room)
+            size(needed),
+            size(room)
         )));
     }
     Ok(())

@@ -20,7 +20,7 @@ use reshard_memory::Memory;
 use reshard_objects::{Object, Payload, RANGE_BYTES};
 
 use super::Remote;
-use crate::files::{is_at, path_error};
+use reshard_files::{is_at, path_error};
 
 /// The coarsest tick of a file system's clock. A second write within one tick leaves a file's times as they were.
 const COARSEST_TICK: Duration = Duration::from_secs(2);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::Path};
 
 use reshard_base::Result;
 
-use crate::safetensors::{
+use crate::{
     index,
     source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE},
     volume::{Staged, Volume},

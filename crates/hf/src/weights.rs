@@ -8,17 +8,17 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use indicatif::ProgressBar;
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use reshard_base::{Context, Error, Result};
 use reshard_client::{DType, Destinations, Held, Shard};
+use reshard_files::{Draft, ORDINARY};
 use reshard_memory::Memory;
 use reshard_objects::Upload;
 use rustix::fs::{Advice, fadvise};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     batches::{Batch, batches},
@@ -26,10 +26,7 @@ use super::{
     stacks::Stacks,
     volume::{Remote, Staged, Volume},
 };
-use crate::{
-    files::{Draft, ORDINARY},
-    runtime,
-};
+use crate::{Caller, Progress};
 
 /// Together these bound the memory of an export's reads, whatever the size of the model or of a tensor.
 const BATCH_BYTES: u64 = 16 << 20;
@@ -39,8 +36,7 @@ const BATCHES_IN_FLIGHT: usize = 6;
 pub struct Weights {
     pub held: Arc<Held>,
     pub stacks: Arc<Stacks>,
-    pub timeout: Duration,
-    pub bar: ProgressBar,
+    pub caller: Caller,
 }
 
 /// The reads that fill some local files, which the workers take in turn.
@@ -82,14 +78,14 @@ impl Weights {
         if shards.is_empty() {
             return Ok(());
         }
-        self.held.read(shards, &mut Destinations::contiguous(arrays), self.timeout).await
+        self.held.read(shards, &mut Destinations::contiguous(arrays), self.caller.bulk_timeout).await
     }
 
     /// An upload takes its bytes in order. The next file's reads begin while the last one's parts are in flight.
     async fn upload(&self, remote: &Remote, files: &[(&Path, &Header)]) -> Result<Vec<Staged>> {
         let read = |batch: Batch| {
             let weights = self.clone();
-            runtime::spawn(async move {
+            spawn(async move {
                 let mut memory = Memory::private(batch.bytes as usize)?;
                 weights.read(&batch, &mut memory).await.map(|()| Bytes::from_owner(memory))
             })
@@ -105,13 +101,13 @@ impl Weights {
                 let length = bytes.len() as u64;
                 upload.write(bytes).await?;
                 missing -= length;
-                self.bar.inc(length);
+                (self.caller.progress)(Progress::Moved(length));
             }
             upload.end().await?;
             // Otherwise an export of many small files would try them all on a server that is gone.
             uploads.iter_mut().try_for_each(Upload::check)?;
         }
-        self.bar.set_message("finishing");
+        (self.caller.progress)(Progress::Step("finishing"));
         try_join_all(uploads.iter_mut().map(Upload::flush)).await?;
         Ok(uploads.into_iter().map(Staged::Large).collect())
     }
@@ -125,8 +121,8 @@ impl Weights {
         }
         let work = Arc::new(work);
         let workers = work.batches.len().min(BATCHES_IN_FLIGHT);
-        try_join_all((0..workers).map(|_| runtime::spawn(self.clone().fill(work.clone())))).await?;
-        self.bar.set_message("syncing");
+        try_join_all((0..workers).map(|_| spawn(self.clone().fill(work.clone())))).await?;
+        (self.caller.progress)(Progress::Step("syncing"));
         let work = Arc::into_inner(work).expect("the workers have ended");
         Ok(work.files.into_iter().map(|(draft, _)| Staged::File(draft)).collect())
     }
@@ -148,8 +144,14 @@ impl Weights {
                 let _ = fadvise(draft.file(), offset, NonZeroU64::new(batch.bytes), Advice::DontNeed);
                 Ok::<(), Error>(())
             })?;
-            self.bar.inc(batch.bytes);
+            (self.caller.progress)(Progress::Moved(batch.bytes));
         }
         Ok(())
     }
+}
+
+/// Runs a future on another thread, until it ends or the result is dropped.
+fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> impl Future<Output = T> {
+    AbortOnDropHandle::new(tokio::spawn(future))
+        .map(|ended| ended.expect("a task ends early only by a panic"))
 }

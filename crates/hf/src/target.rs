@@ -10,7 +10,7 @@ use super::{
     source::{FILE_SUFFIX, INDEX_FILE, WHOLE_FILE, is_index},
     volume::Volume,
 };
-use crate::files;
+use reshard_files as files;
 
 /// Whether the export is to one file, and not a folder. It fails if that file would destroy something else.
 pub fn is_one_file(volume: &Volume, path: &Path) -> Result<bool> {

@@ -13,7 +13,7 @@ use super::{
     header::{Header, Unique},
     volume::Volume,
 };
-use crate::files;
+use reshard_files as files;
 
 /// The only file in the index of an unfinished export. It never exists, so loaders fail and name it.
 const NEVER_WRITTEN: &str = "the-export-to-this-folder-is-unfinished.safetensors";
