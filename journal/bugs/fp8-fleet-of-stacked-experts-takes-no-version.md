@@ -29,7 +29,7 @@ So the version has the stacks in FP8, and an exported folder has them in bf16. T
 | Refuse the export | A right answer can be had. |
 | Dequantise the stacks in the export | Chosen. `--as-stored` keeps them, for an engine that is to follow the model. |
 
-A checkpoint that [no export wrote](reimported-fp8-stacks-export-as-codes.md) has no such note, so its export is what was imported. A single `.safetensors` file has no config, so it needs `--as-stored`.
+A checkpoint that [no export wrote](reimported-fp8-stacks-export-as-codes.md) has no such note, so it is exported only with `--as-stored`. A single `.safetensors` file has no config, so it needs `--as-stored`.
 
 ## Test
 

@@ -24,13 +24,13 @@ An export to one `.safetensors` file is refused without `--as-stored`, and the e
 | bf16 | They contradict the version's config, so an engine looks for scales that aren't there. |
 | bf16, with scales of 1 | An engine rounds them to FP8 unscaled, where weights below 1/64 lose bits. |
 
-**Still open:** a checkpoint that was quantised elsewhere has no note. Its export is the same bytes as its original, and transformers misreads both alike.
-The stacks could be told from their shapes, but dequantising them would break the promise that a round trip keeps every tensor, for the engines that read such a checkpoint rightly. So the fix belongs in transformers.
+A checkpoint that was quantised elsewhere has no note, and transformers misreads its export as it does the original. To dequantise it would mean guessing its blocks and which axis they lie on.
+So a plain export refuses any FP8 tensor of three axes that has scales in its module and isn't in the note. With `--as-stored` it gives the original's bytes.
 
 ## Test
 
-`test_it_opens_one_of_stacks_that_were_imported_as_stored` and the two after it, in `python/tests/torch_sync/test_quantised_families.py`. `test_transformers_opens_those_too` is expected to fail.
+`test_it_opens_one_of_stacks_that_were_imported_as_stored` and the three after it, in `python/tests/torch_sync/test_quantised_families.py`.
 
 ## Cost
 
-One more small file in such a folder. An export of such a version to one file needs `--as-stored`.
+One more small file in such a folder. An export of such a version to one file, or of stacks from elsewhere, needs `--as-stored`.

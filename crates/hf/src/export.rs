@@ -124,6 +124,9 @@ impl Export {
         } else {
             Stacks::make_plain(&mut extras, held.layout())?
         };
+        if !options.as_stored {
+            stacks.check_has_all(held.layout())?;
+        }
 
         // PEFT reads no index, so an adapter is one file whatever its size.
         let shard_bytes = options.shard_bytes.unwrap_or(DEFAULT_SHARD_BYTES);

@@ -3,7 +3,7 @@
 //! transformers pairs scales only with a tensor named `weight`. Where it dequantises a checkpoint, as on CPUs, it would take a
 //! stack's codes for its values.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use half::{bf16, f16};
 use reshard_base::{Error, Result};
@@ -73,6 +73,27 @@ impl Stacks {
         Ok(())
     }
 
+    /// Refuses a version that has other stacks than these: tensors in FP8 with three axes, whose module has scales.
+    pub fn check_has_all(&self, layout: &Layout) -> Result<()> {
+        let scales = layout
+            .tensors()
+            .filter_map(|tensor| tensor.name.rfind("scale").map(|at| module_of(&tensor.name[..at])));
+        let scaled = BTreeSet::from_iter(scales);
+        let mut stacks = layout.tensors().filter(|tensor| {
+            matches!(tensor.dtype, DType::F8E4M3 | DType::F8E5M2)
+                && tensor.shape.len() == 3
+                && (scaled.contains(module_of(tensor.name)) || scaled.contains(tensor.name))
+        });
+        match stacks.find(|tensor| self.get(tensor.name).is_none()) {
+            Some(stack) => Err(Error::invalid(format!(
+                "the version has {:?} as stacked experts in FP8, whose scales transformers may drop, and no {FILE} says \
+                 how to write them in bf16; add --as-stored to export them as they are, for an engine",
+                stack.name
+            ))),
+            None => Ok(()),
+        }
+    }
+
     pub fn get(&self, name: &str) -> Option<&Stack> {
         self.0.get(name)
     }
@@ -129,6 +150,10 @@ impl Stack {
             }
         }
     }
+}
+
+fn module_of(name: &str) -> &str {
+    name.rsplit_once('.').map_or("", |(module, _)| module)
 }
 
 fn start_of(part: &Shard) -> [u64; 3] {

@@ -9,7 +9,6 @@ import torch
 import torch.distributed as dist
 import transformers
 from conftest import COMMAND
-from known import known_bug
 from safetensors.torch import load_file
 
 from reshard._torch.quantising.scheme import PRESETS
@@ -81,24 +80,27 @@ def test_one_file_has_stacks_only_as_stored(stacked, model, tmp_path):
     }
 
 
-@pytest.fixture
-def round_trip(stacked, model, tmp_path):
-    """A checkpoint with stacks that says nothing of reshard, and the export of its import."""
+@pytest.mark.parametrize("target", ["folder", "one.safetensors"])
+def test_stacks_that_were_quantised_elsewhere_are_exported_only_as_stored(stacked, model, tmp_path, target):
     subprocess.run([*COMMAND, "export", model, original := tmp_path / "original", "--as-stored"], check=True)
     (original / "reshard_fp8_stacks.json").unlink()
     subprocess.run([*COMMAND, "import", model, original], check=True)
-    subprocess.run([*COMMAND, "export", model, exported := tmp_path / "exported"], check=True)
-    return original, exported
+    command = [*COMMAND, "export", model, exported := tmp_path / target]
+    refused = subprocess.run(command, capture_output=True, text=True)
+    assert refused.returncode and "add --as-stored" in refused.stderr and not exported.exists()
+    subprocess.run([*command, "--as-stored"], check=True)
+    weights = exported / "model.safetensors" if exported.is_dir() else exported
+    assert weights.read_bytes() == (original / "model.safetensors").read_bytes()
 
 
-def test_stacks_that_were_quantised_elsewhere_are_exported_as_they_came(round_trip):
-    for name in ("model.safetensors", "config.json"):
-        assert len({(it / name).read_bytes() for it in round_trip}) == 1
-
-
-@known_bug("reimported-fp8-stacks-export-as-codes", certain=True)
-def test_transformers_opens_those_too(stacked, round_trip):
-    assert max(every_family.errors(stacked, round_trip[1]).values()) < every_family.MAX_ERROR
+@pytest.mark.parametrize(
+    ("scales", "is_refused"),
+    [("experts.up_scale", True), ("experts.up.scale", True), ("experts.scales", True), ("norm.scale", False)],
+)
+def test_a_stack_is_any_that_has_scales_in_its_module(store, model, tmp_path, scales, is_refused):
+    source = {"experts.up": torch.ones(2, 4, 4).to(torch.float8_e4m3fn), scales: torch.ones(2)}
+    Publisher(store, model, source).publish().wait()
+    assert bool(subprocess.run([*COMMAND, "export", model, tmp_path]).returncode) == is_refused
 
 
 @pytest.mark.parametrize(
