@@ -185,6 +185,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [streaming-imports](streaming-imports.md) | An import sweeps its files once, and a bucket follows the rules for folders. | |
 | [exports-to-a-bucket](exports-to-a-bucket.md) | New shards come first, then the index, and the deletions last. | |
 | [quantising](quantising.md) | Each rank quantises its own shards, and the ranks exchange the maxima of blocks that straddle them. | |
+| [fp8-in-engines](fp8-in-engines.md) | A preset quantises only the language model, and connectors refuse loaders that drop scales. | |
+| [hf-crate](hf-crate.md) | Import and export are a library, whose caller supplies the stop and the progress. | |
 | [what-is-quantised](what-is-quantised.md) | A checkpoint has scales only where loaders take them, and a sweep of transformers' families checks that. | |
 | [what-fits-an-engine](what-fits-an-engine.md) | An engine takes shapes and settings from its own config, and never from a version. | |
 | [own-code-of-a-version](own-code-of-a-version.md) | An engine takes only remote code that its checkpoint has, and the trainer lists that code's defaults. | Superseded by [equal-settings](equal-settings.md). The code is gone. |

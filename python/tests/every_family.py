@@ -59,6 +59,8 @@ DERIVED = ("per_layer_config", "mamba_d_head", "d_head")
 #: GPT-2 has no linear layers. transformers opens none of the others' checkpoints in one of the formats.
 REFUSED = {"gpt-sw3", "gpt2", "openai-gpt", "llama4", "llama4_text", "ergo", "ernie4_5_vl_moe", "hrm_text"}
 REFUSED |= {"inkling_mm_model", "qianfan_ocr", "unlimited_ocr"}
+#: An engine would load these as other models.
+REFUSED |= {"blip-2", "gpt_bigcode", "gpt_oss", "minicpm3"}
 #: Saving these computes values, so they can't be published under a checkpoint's names at all.
 REFUSED |= {"inkling2", "inkling2_loop", "inkling2_loop_text", "inkling2_text"}
 #: Rounding to FP8 gives about 0.027.
@@ -139,5 +141,5 @@ def assert_exports_load(store, name: str, folder: Path, part: int, presets: list
             quantised = (it for it in store.info(name).tensors.values() if it.dtype == "f8_e4m3")
             wrong |= {(family, preset, it.name): "a router" for it in quantised if it.shape[0] == EXPERTS}
             shutil.rmtree(folder)
-    assert wrong == {}
+    assert not wrong, wrong
     assert len(unbuilt) < len(families) / 4, unbuilt

@@ -17,7 +17,7 @@ import reshard
 from reshard._engines.forms import Form, check_form, forms_in, forms_of, quantisation_of
 from reshard._engines.settings import Settings
 from reshard._torch.peft.adapter_files import config_size
-from reshard._torch.quantising.served import check_cast, check_format
+from reshard._torch.quantising.served import check_format, check_loaded
 from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared, is_within
 
@@ -67,9 +67,10 @@ class Served:
         """What the loaders do with a version. One that doesn't fit raises `InvalidArgument`."""
         self._check_forms(info)
         found, frozen = self._rehearse(info.tensors, f"version {info.version}"), declared(info)
-        for name, reads in found.reads.items():
-            for dtype in reads.dtypes if "scale" not in name else ():
-                check_cast(name, dtype_of(info.tensors[name]), dtype)
+        check_loaded(info.tensors, found.reads, f"version {info.version}")
+        if frozen and self.known and quantisation_of(self.runner.model_config):
+            whose = "its own checkpoint"
+            check_loaded(self.known, self._rehearse(self.known, whose).reads, whose)
         trained = {name: it for name, it in self.known.items() if not is_within(name, frozen)}
         is_alike = not trained or trained == forms_of(info)
         usual = found if is_alike else self._rehearse(trained, "its own checkpoint again")

@@ -18,6 +18,7 @@ from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared
 
 from ._fit import Served
+from ._packed_scales import unpacked
 from ._rehearsal import load
 
 
@@ -92,7 +93,8 @@ class Load:
         with self._frozen_left_alone():
             runner.weight_updater.begin_weight_update()
             try:
-                load(runner, ((name, self._tensor(it)) for name, it in self._reads.items()))
+                with unpacked(runner.model):
+                    load(runner, ((name, self._tensor(it)) for name, it in self._reads.items()))
             except Unforeseen:
                 self._is_foreseen = False
                 raise

@@ -20,6 +20,8 @@ from torch.utils._pytree import tree_leaves
 import reshard
 from reshard._torch.streams.slices import Reads, rehearsal, sliced, written_by
 
+from ._packed_scales import unpack
+
 aten = torch.ops.aten
 
 
@@ -64,6 +66,7 @@ def rehearse(
 
     with _attributes_restored(model), rehearsal(model):
         runner.weight_updater.begin_weight_update()
+        unpack(model)
         state = {name: (_storage(it), it.nbytes) for name, it in model.state_dict().items()}
         try:
             with _Writes() as writes:

@@ -18,11 +18,11 @@ from vllm.utils.cpu_resource_utils import get_cgroup_memory_limit
 
 import reshard
 from reshard._engines.buffers import marks_of, unfamiliar
-from reshard._engines.forms import Form, ending, forms_of, tensors_of
+from reshard._engines.forms import Form, ending, forms_of, quantisation_of, tensors_of
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
 from reshard._torch.device import spare_buffers as _spare_buffers
-from reshard._torch.quantising.served import check_cast
+from reshard._torch.quantising.served import check_loaded
 from reshard._torch.streams.slices import Bounds, Reads, Unforeseen, sliced
 from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared
@@ -104,8 +104,11 @@ class Load:
                 it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None
             }
             reads = reads_of(model, config, [it for it in metas if it.name not in planned], known, self._load)
-        boxes = {name: [box for box, _ in plan.get_dest(name)] for name in planned}
-        check_reads(info, boxes | {name: it.boxes for name, it in reads.items()}, {*expected, *self._offered})
+        all_reads = {name: _planned_reads(plan, it) for name, it in planned.items()} | reads
+        check_reads(info, {name: it.boxes for name, it in all_reads.items()}, {*expected, *self._offered})
+        check_loaded(info.tensors, all_reads, f"version {info.version}")
+        if self.frozen and quantisation_of(config):
+            self._check_checkpoint(config)
         is_all = len(planned) == len(metas) and self._head is None
         self._copies = self._add_boxes(plan, addresses, planned.values(), device, is_all)
         self._add_sliced([(it, reads[it.name]) for it in metas if it.name in reads], device)
@@ -212,7 +215,6 @@ class Load:
             for write, (box, live) in zip(
                 plan.entries[meta.name].writes, plan.get_dest(meta.name), strict=True
             ):
-                self._check_cast(meta, live.dtype)
                 boxes.append((meta, box))
                 lives.append(live)
                 offset_bytes = live.data_ptr() - addresses[write.module, write.tensor]
@@ -235,15 +237,14 @@ class Load:
     def _add_sliced(self, tensors: list[tuple[ParamMeta, Reads]], device: torch.device) -> None:
         self._sliced = tensors
         hosts = iter(self._buffers_for([(meta, box) for meta, it in tensors for box in it.boxes], device))
-        for meta, reads in tensors:
+        for _, reads in tensors:
             reads.buffers = [next(hosts) for _ in reads.boxes]
-            for dtype in reads.dtypes:
-                self._check_cast(meta, dtype)
 
-    def _check_cast(self, meta: ParamMeta, parameter: torch.dtype) -> None:
-        """The tensors that are known have been compared already."""
-        if meta.name not in self._known:
-            check_cast(meta.name, meta.dtype, parameter)
+    def _check_checkpoint(self, config: ModelConfig) -> None:
+        """The frozen layers keep whatever the loaders have made of it."""
+        metas = [ParamMeta(name, dtype_of(it), it.shape) for name, it in self._known.items()]
+        reads = reads_of(self._model, config, metas, self._known, self._load)
+        check_loaded(self._known, reads, "its own checkpoint")
 
     def _buffers_for(self, boxes: list[tuple[ParamMeta, Bounds]], device: torch.device) -> list[torch.Tensor]:
         buffers = buffers_for([(box, meta.dtype) for meta, box in boxes], device)
@@ -281,6 +282,11 @@ def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> tuple[Any, dict[tup
     except RuntimeError as reason:
         logger.info("reshard finds this rank's boxes without a load plan: %s", reason)
         return None, {}
+
+
+def _planned_reads(plan: Any, meta: ParamMeta) -> Reads:
+    places = plan.get_dest(meta.name)
+    return Reads(meta.name, meta.shape, [box for box, _ in places], dtypes={it.dtype for _, it in places})
 
 
 def _of_checkpoint(model: torch.nn.Module, info: reshard.Info) -> list[reshard.TensorInfo]:

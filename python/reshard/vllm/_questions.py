@@ -16,6 +16,7 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, R
 
 import reshard
 from reshard._arguments import seconds
+from reshard._torch.quantising.scheme import IN_POWERS_OF_TWO
 from reshard._torch.ranks.meeting import MIN_WAIT_S
 
 from ._signing import several_replicas, signed
@@ -78,7 +79,11 @@ def served_format(client: object, timeout: float | None) -> dict[str, Any]:
             "the client's replicas are quantised in different ways; publish a model for each format"
         )
     # A worker that has no checkpoint on its host lists fewer plain layers.
-    return max(answers, key=lambda it: len(str(it)))
+    fullest = max(answers, key=lambda it: len(str(it)))
+    # Powers of two suit the replicas on other GPUs too.
+    if any(IN_POWERS_OF_TWO.items() <= it.get("quantize", {}).items() for it in answers):
+        return fullest | {"quantize": fullest["quantize"] | IN_POWERS_OF_TWO}
+    return fullest
 
 
 def engines_of(workers: list[dict[str, Any]]) -> frozenset[str]:

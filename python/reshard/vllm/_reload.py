@@ -31,6 +31,18 @@ def is_direct(model: torch.nn.Module) -> bool:
     return hasattr(model, "_ckpt_param_names")
 
 
+def check_allowed(model: torch.nn.Module) -> None:
+    """Ask each `WeightReloadValidator`, as vLLM's own reload does. vLLM 0.34 has no such class."""
+    for path, module in model.named_modules():
+        if hasattr(type(module), "validate_weight_reload"):
+            try:
+                module.validate_weight_reload()
+            except Exception as error:
+                raise reshard.InvalidArgument(
+                    f"vLLM can't reload {path!r}, so start the engine from each version's export: {error}"
+                ) from error
+
+
 def loadable(model: torch.nn.Module) -> dict[tuple[str, ...], torch.Tensor]:
     """The model's tensors by their module and their own name, as a load plan gives them."""
     return {name.rpartition(".")[::2]: it for name, it in direct.loadable_tensors(model)}

@@ -23,6 +23,7 @@ from vllm.distributed.weight_transfer.base import (
     WeightTransferUpdateInfo,
 )
 from vllm.model_executor.model_loader.reload import start_reload
+from vllm.utils import deep_gemm
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
@@ -288,7 +289,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         known = self._known or forms_in(self.model_config.model, self.model_config.revision)
         text = json.dumps(config, sort_keys=True, default=str)
         try:
-            return {"config": text, "quantize": wanted(config, known)}
+            return {
+                "config": text,
+                "quantize": wanted(config, known, requantises=deep_gemm.is_deep_gemm_e8m0_used()),
+            }
         except reshard.InvalidArgument as error:
             return {"config": text, "refusal": str(error)}
 
@@ -332,6 +336,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if model not in (None, init.model):
             raise reshard.Conflict(f"the update is of model {model!r}, but this engine reads {init.model!r}")
         self._check_awake()
+        _reload.check_allowed(self.model)
         deadline, follower = Deadline(init.timeout, TRANSFER_TIMEOUT), self._follower
         staged = (yield from aside(lambda: follower.freeze(version))) if follower else None
         announced, self._announced = self._announced, None
@@ -396,6 +401,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     def _plan(self, info: reshard.Info, known: dict[str, Form]) -> Load:
         # The engine may have gone to sleep since the last step.
         self._check_awake()
+        _reload.check_allowed(self.model)
         _reload.keep_biases(self.model)
         with set_current_vllm_config(self.vllm_config):
             return Load(self.model, self.model_config, self.device, info, known, self._expected)

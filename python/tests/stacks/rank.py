@@ -51,6 +51,12 @@ def combining(model, weights, load):
     return load(model, weights.items()) | {first, second}
 
 
+def dropping_scales(model, weights, load):
+    """It has no use for one layer's scales, as if it had built that layer plain."""
+    lost = "model.layers.0.mlp.down_proj.weight_scale_inv"
+    return load(model, (it for it in weights if it[0] != lost)) | {lost}
+
+
 def renaming(model, weights, load):
     return load(model, (("model.norm.weight" if name == "last_gain" else name, it) for name, it in weights))
 
@@ -213,6 +219,21 @@ def use_fp8_kernels(rank: int) -> None:
 
     # vLLM would take half a minute to compile its quantiser.
     torch.compiler.set_stance("force_eager")
+
+
+def pretend_to_have_deep_gemm(rank: int) -> None:
+    """Until the next `boot`, and only on one rank."""
+    mock.patch("vllm.utils.deep_gemm.is_deep_gemm_e8m0_used", return_value=rank == 1).start()
+
+
+def forbid_reloads(rank: int) -> None:
+    from vllm.model_executor.model_loader.reload.types import WeightReloadValidator
+
+    class Pool(torch.nn.Module, WeightReloadValidator):
+        def validate_weight_reload(self):
+            raise RuntimeError("the pool is shared")
+
+    now.engine.model.pool = Pool()
 
 
 def served_format(rank: int) -> dict:

@@ -188,3 +188,49 @@ def test_an_engine_takes_fp8_stacks_as_a_cold_start_does(ranks, model, publish, 
     ranks.run(rank.boot, tmp_path / "bare", {"model": model}, load_format="dummy")
     ranks.run(rank.update, version)
     assert ranks.run(rank.weights) == ranks.run(rank.weights_of, tmp_path / "cold")
+
+
+def test_a_server_with_deep_gemm_asks_for_scales_that_it_leaves_as_they_are(
+    ranks, store, model, publish, export
+):
+    from vllm.model_executor.layers.quantization.utils.fp8_utils import requant_weight_ue8m0_inplace
+
+    config = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
+    ranks.run(rank.boot, export(publish(dense(0), quantize=config)), {"model": model})
+    ranks.run(rank.pretend_to_have_deep_gemm)
+    answers = ranks.run(rank.served_format)
+    answers[0]["quantize"]["modules_to_not_convert"].append("a.layer.that.only.this.replica.has.seen")
+    with mock.patch.object(_questions, "_ask", return_value=answers):
+        served = _questions.served_format(None, None)["quantize"]
+
+    for quantize, is_kept in ((config, False), ("fp8-block", True), (served, True)):
+        ranks.run(rank.update, publish(dense(1), quantize=quantize))
+        tensors, name = dict(iter_weights(store, model)), "model.layers.0.self_attn.o_proj.weight"
+        codes, scales = tensors[name], tensors[f"{name}_scale_inv"]
+        before = codes.float() * scales.kron(torch.ones(128, 128))
+        with torch.compiler.set_stance("force_eager"):
+            requant_weight_ue8m0_inplace(codes, scales)
+        assert torch.equal(before, codes.float() * scales.kron(torch.ones(128, 128))) == is_kept
+
+
+def test_an_engine_that_drops_its_own_checkpoints_scales_is_refused(ranks, store, model, publish, export):
+    start = export(publish(dense(0), quantize="fp8-block"))
+    ranks.run(rank.boot, start, {"model": model}, loader=rank.dropping_scales)
+    assert_refused(ranks, version := publish(dense(1), quantize="fp8-block"), "drops their scales")
+    assert_refused(ranks, without(store, model, version, ["model.layers.0"]), "in its own checkpoint for")
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_so_is_one_that_rounds_its_plain_layers(ranks, model, publish, export, mode):
+    config = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
+    start = export(version := publish(dense(0), quantize=config | {"modules_to_not_convert": ["o_proj"]}))
+    (start / "config.json").write_text((start / "config.json").read_text().replace("o_proj", "unknown"))
+    ranks.run(rank.boot, start, {"model": model}, mode=mode)
+    assert_refused(ranks, version, "rounds .*o_proj.* with no scales")
+
+
+def test_a_module_may_forbid_a_reload(ranks, model, publish, export):
+    ranks.run(rank.boot, export(publish(dense(0))), {"model": model})
+    ranks.run(rank.update, publish(dense(1)))
+    ranks.run(rank.forbid_reloads)
+    assert_refused(ranks, publish(dense(2)), "the pool is shared")

@@ -4,6 +4,8 @@ import every_family
 import pytest
 import transformers
 
+from . import sweep
+
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
@@ -19,3 +21,9 @@ def test_each_familys_export_loads_or_its_publish_is_refused(store, model, tmp_p
 @pytest.mark.parametrize("part", range(every_family.PARTS))
 def test_so_it_is_in_blocks(store, model, tmp_path, part):
     every_family.assert_exports_load(store, model, tmp_path / "export", part, ["fp8-block"])
+
+
+def test_vllm_loads_each_preset_as_the_trainers_model(store, model, tmp_path):
+    families = ["gemma3n_text", "glm4v", "glm_ocr", "internvl", "minimax_m2", "qwen3_5_moe", "minicpm3"]
+    found = sweep.not_right("Vllm", model, tmp_path / "export", families)
+    assert found == {("minicpm3", "fp8-block"): "refused"}

@@ -48,6 +48,8 @@ def reference(name: str, weight: torch.Tensor, quantize) -> dict[str, torch.Tens
     block = blocks[quantize] if isinstance(quantize, str) else quantize["weight_block_size"]
     padded = torch.nn.functional.pad(weight.float(), (0, -columns % block[1], 0, -rows % block[0]))
     scales = _choose_scale_float8(padded, [1] * len(stack) + block)
+    if quantize == "fp8-block":
+        scales = scales.double().log2().ceil().exp2().float()
     values = _quantize_affine_float8(padded, scales)[..., :rows, :columns]
     return {name: values, name + ("_scale" if quantize == "fp8-channel" else "_scale_inv"): scales}
 

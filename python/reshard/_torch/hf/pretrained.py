@@ -16,6 +16,7 @@ import torch
 
 from reshard import InvalidArgument
 from reshard._torch.peft.adapters import BASE_CONFIG, ONE_CONFIG, Adapters
+from reshard._torch.tensors.names import key_prefix
 from reshard._torch.tensors.origins import Computes, inputs_of
 from reshard._torch.tensors.tracing import StandIn
 
@@ -106,6 +107,26 @@ def ties_and_head(model: Any) -> set[str]:
     head = model.get_output_embeddings()
     heads = (f"{path}.weight" for path, it in model.named_modules() if it is head)
     return {*ties(model), *ties(model).values(), *heads}
+
+
+def beside_the_language_model(module: Any) -> set[str]:
+    """The keys of the parameters whose innermost model of transformers doesn't have a text's config."""
+    modules = dict(module.named_modules(remove_duplicate=False)) if module is not None else {}
+    models = {path: it for path, it in modules.items() if _is_instance(it, "transformers", "PreTrainedModel")}
+    kinds = [(type(it.config), type(it.config.get_text_config(decoder=True))) for it in models.values()]
+    # A config that has no part for text gives itself, which counts only for the outermost.
+    texts = {text for at, (own, text) in enumerate(kinds) if at == 0 or text is not own}
+    is_beside: dict[str, bool] = {}
+    for path in modules:
+        inherited = is_beside.get(path.rpartition(".")[0], False)
+        is_beside[path] = type(models[path].config) not in texts if path in models else inherited
+    return {
+        key_prefix(path) + name
+        for path, it in modules.items()
+        if is_beside[path]
+        # FSDP1 may leave only a view of its flat parameter.
+        for name in ("weight", *it._parameters)
+    }
 
 
 def stacks_with_inputs_last(model: Any) -> set[str]:

@@ -9,6 +9,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from reshard import InvalidArgument
+from reshard._torch.hf.pretrained import beside_the_language_model
 from reshard._torch.tensors.state import Entry, Origin, Scan
 
 from .scheme import COMPRESSED, MATRIX, MX_BLOCK, NEVER, Scheme, is_matrix, layer_of
@@ -16,29 +17,33 @@ from .scheme import COMPRESSED, MATRIX, MX_BLOCK, NEVER, Scheme, is_matrix, laye
 #: A layer of one of a model's repeated blocks. Heads, poolers and projectors are outside those.
 IN_A_BLOCK = re.compile(r"\.\d+\.")
 ONE_EXPERT = re.compile(r"(.*experts)\.(expert_)?\d+\..*")
-#: The layers that engines join into one, which is either quantised or plain.
-JOINED = (
-    ("q_proj", "k_proj", "v_proj"),
-    ("query", "key", "value"),
-    ("wq", "wk", "wv", "weights_proj"),
-    ("gate_proj", "up_proj"),
-    ("w1", "w3"),
-    ("q_a_proj", "kv_a_proj_with_mqa"),
-    ("wq_a", "wkv"),
-    ("in_proj_qkv", "in_proj_z"),
-    ("in_proj_a", "in_proj_b"),
-)
+#: The layers that engines join into one, which is either quantised or plain, by its usual name.
+JOINED = {
+    "qkv_proj": ("q_proj", "k_proj", "v_proj", "qkv"),
+    "query_key_value": ("query", "key", "value"),
+    "wqkv": ("wq", "wk", "wv", "weights_proj"),
+    "gate_up_proj": ("gate_proj", "up_proj"),
+    "w13": ("w1", "w3"),
+    "fused_qkv_a_proj": ("q_a_proj", "kv_a_proj_with_mqa"),
+    "fused_wqa_wkv": ("wq_a", "wkv"),
+    "in_proj_qkvz": ("in_proj_qkv", "in_proj_z"),
+    "in_proj_ba": ("in_proj_a", "in_proj_b"),
+}
 #: By `quant_method`, the families whose conversions transformers can't run on a quantised checkpoint.
 CLOSED_FAMILIES = {
     "fp8": {"ernie4_5_vl_moe", "hrm_text", "inkling_mm_model", "qianfan_ocr", "unlimited_ocr"}
     | {"molmo2", "molmo2_text", "molmo3", "molmo3_text"},
     COMPRESSED: {"ernie4_5_vl_moe", "llama4", "llama4_text"},
 }
+#: Likewise, those of which vLLM or SGLang makes another model. Each builds some layers plain, or quantised,
+#: whatever the config lists, and the other or transformers doesn't.
+_MISREAD = {"blip-2", "gpt_bigcode", "gpt_oss", "hrm_text"}
+MISREAD_FAMILIES = {"fp8": _MISREAD | {"minicpm3"}, COMPRESSED: _MISREAD}
 #: In any other family's FP8 checkpoint, transformers renames the tensors that are called `scale`.
 KEEPS_ITS_SCALES = "inkling2"
 #: T5Gemma 2's vision layers. transformers 5.18 gives their scales names in the text model, and drops them.
 LOSES_ITS_SCALES = re.compile(r"(^|\.)encoder\.vision_tower\.encoder\.layers\.")
-_FIRST_JOINED = {name: names[0] for names in JOINED for name in names}
+_FIRST_JOINED = {name: names[0] for names in JOINED.values() for name in names}
 
 
 def joined(layer: str) -> str:
@@ -57,6 +62,11 @@ def check_family(scheme: Scheme, family: str, names: Iterable[str]) -> None:
             f"transformers opens no checkpoint of model_type={family!r} with quant_method={method!r}; use a "
             "preset with another method, or the quantization_config of a checkpoint that your engine serves"
         )
+    if scheme.is_preset and family in MISREAD_FAMILIES[method]:
+        raise InvalidArgument(
+            f"vLLM or SGLang would load model_type={family!r} in this preset as another model; give the "
+            "quantization_config of a checkpoint that your engine serves, or let the engine quantise online"
+        )
     scale = next((it for it in names if ".scale" in it), None)
     if scale is not None and method != COMPRESSED and not family.startswith(KEEPS_ITS_SCALES):
         raise InvalidArgument(
@@ -68,14 +78,18 @@ def check_family(scheme: Scheme, family: str, names: Iterable[str]) -> None:
 def unloadable(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> list[str]:
     """The `joined` names of this rank's layers that aren't known to load in this scheme."""
     origins = scan.origins()
-    return sorted(
-        {
-            joined(layer_of(name))
-            for name, entry in entries.items()
-            if is_matrix(name, shape := entry.locals[0].cut.shape)
-            and not all(_loads(scheme, name, shape, it) for it in origins.get(name) or [Origin(name)])
-        }
-    )
+    # Engines build the towers for images and sound plain, or quantised, as each family's code has it. Only a
+    # plain one loads in both cases.
+    beside = beside_the_language_model(scan.keyed_by) if scheme.is_ours_to_choose else set()
+
+    def loads(name: str, entry: Entry) -> bool:
+        shape = entry.locals[0].cut.shape
+        return not is_matrix(name, shape) or (
+            all(_loads(scheme, name, shape, it) for it in origins.get(name) or [Origin(name)])
+            and beside.isdisjoint(scan.key(at) for at, _ in entry.locals)
+        )
+
+    return sorted({joined(layer_of(name)) for name, entry in entries.items() if not loads(name, entry)})
 
 
 def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> bool:
@@ -86,8 +100,11 @@ def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> b
     keeps_scales = origin.is_whole or bool(ONE_EXPERT.fullmatch(name))
     if not keeps_scales or origin.is_shared or NEVER.search(layer_of(origin.key)):
         return False
-    is_ours_to_choose = scheme.is_preset or not scheme.lists_its_layers
-    if is_ours_to_choose and scheme.config["quant_method"] != COMPRESSED and LOSES_ITS_SCALES.search(name):
+    if (
+        scheme.is_ours_to_choose
+        and scheme.config["quant_method"] != COMPRESSED
+        and LOSES_ITS_SCALES.search(name)
+    ):
         return False
     if not scheme.is_preset:
         return True
@@ -118,6 +135,8 @@ def names_of_layers(scheme: Scheme, scan: Scan, plain: Mapping[str, Sequence[int
                     # vLLM looks for each expert's own layers, and puts no prefix of its own into a pattern.
                     start = found.start() if (found := IN_A_BLOCK.search(experts)) else 0
                     yield rf"re:.*{re.escape(experts[start:])}\..*"
+                    # It may call their module `mlp`, whatever the checkpoint does.
+                    yield from [rf"re:.*{re.escape(found[0])}mlp\.experts\..*"] if found else []
 
 
 def _experts(name: str, shape: Sequence[int]) -> str | None:

@@ -22,6 +22,8 @@ NEVER = re.compile(
     r"(^|\.)(\w*emb\w*|wte|wpe|lm_head|score|classifier|(gate|\w*router)(\..*)?|shared_experts?_gate)$"
 )
 MX_BLOCK = (1, 32)
+#: With DeepGEMM, engines quantise a block again unless its scale is a power of two.
+IN_POWERS_OF_TWO = {"scale_fmt": "ue8m0"}
 
 
 def _compressed(file_format: str, weights: dict[str, Any], inputs: dict[str, Any]) -> dict[str, Any]:
@@ -47,6 +49,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "fmt": "e4m3",
         "activation_scheme": "dynamic",
         "weight_block_size": [128, 128],
+        **IN_POWERS_OF_TWO,
     },
     "fp8-channel": _compressed("float-quantized", {"strategy": "channel"}, {"strategy": "token"}),
     "mxfp8": _compressed("mxfp8-quantized", _MX, _MX),
@@ -75,6 +78,11 @@ class Scheme(NamedTuple):
     is_preset: bool = False
     #: Whether the config is as a checkpoint's file has it, with a list of the layers that are plain there.
     lists_its_layers: bool = False
+
+    @property
+    def is_ours_to_choose(self) -> bool:
+        """Whether no checkpoint and no engine has said which layers stay plain."""
+        return not (self.lists_its_layers or self.is_served)
 
     def block_of(self, shape: Sequence[int]) -> tuple[int, ...]:
         rows, columns = self.block
@@ -157,8 +165,8 @@ def _of_fp8(config: dict[str, Any]) -> Scheme:
     if config["quant_method"] == "mxfp8":
         _expect(config, weight_block_size=(list(MX_BLOCK), None))
         return Scheme(config, MX_BLOCK, "_scale_inv", torch.uint8, True, ignore_key)
-    block, in_powers = _block(config, "weight_block_size"), config.get("scale_fmt") == "ue8m0"
-    return Scheme(config, block, "_scale_inv", torch.float32, in_powers, ignore_key)
+    block = _block(config, "weight_block_size")
+    return Scheme(config, block, "_scale_inv", torch.float32, _in_powers(config), ignore_key)
 
 
 def _of_compressed(config: dict[str, Any]) -> Scheme:
@@ -175,7 +183,11 @@ def _of_compressed(config: dict[str, Any]) -> Scheme:
         _expect(weights, **{key: (value,) for key, value in _MX.items()})
         return Scheme(config, MX_BLOCK, "_scale", torch.uint8, True, "ignore", targets)
     block = (1, None) if weights["strategy"] == "channel" else _block(weights, "block_structure")
-    return Scheme(config, block, "_scale", torch.float32, False, "ignore", targets)
+    return Scheme(config, block, "_scale", torch.float32, _in_powers(config), "ignore", targets)
+
+
+def _in_powers(config: dict[str, Any]) -> bool:
+    return IN_POWERS_OF_TWO.items() <= config.items()
 
 
 def _block(settings: Mapping[str, Any], key: str) -> tuple[int, int]:

@@ -8,11 +8,14 @@ from typing import Any, Protocol
 import torch
 
 from reshard import InvalidArgument
+from reshard._torch.streams.slices import Reads
 
-from .scheme import Scheme, is_matrix, layer_of, scheme_of
+from .scheme import IN_POWERS_OF_TWO, Scheme, is_matrix, layer_of, scheme_of
 
 #: How dtypes' names start, in reshard and, in capitals, in safetensors.
 FP8, PLAIN, EXPONENTS = ("f8_e4", "f8_e5"), ("f32", "f16", "bf16"), ("u8", "f8_e8m0")
+#: What follows a weight's name in that of its scales.
+SUFFIXES = ("_scale", "_scale_inv")
 ADVICE = "give the Publisher the `quantization_config` of the engine's checkpoint as quantize="
 
 
@@ -24,10 +27,15 @@ class Stored(Protocol):
     def dtype(self) -> str: ...
 
 
-def wanted(config: object, checkpoint: Mapping[str, Stored]) -> dict[str, Any]:
-    """The `quantize` that gives the engine's format. A config may not list all that stays plain."""
+def wanted(config: object, checkpoint: Mapping[str, Stored], *, requantises: bool) -> dict[str, Any]:
+    """The `quantize` that gives the engine's format. A config may not list all that stays plain.
+
+    An engine that `requantises` rounds each block again, unless its scale is a power of two.
+    """
     matrices = {name: it for name, it in checkpoint.items() if is_matrix(name, it.shape)}
-    return scheme_of(config).without({layer_of(name) for name, it in matrices.items() if it.dtype in PLAIN})
+    scheme = scheme_of(config)
+    found = scheme.without({layer_of(name) for name, it in matrices.items() if it.dtype in PLAIN})
+    return found | IN_POWERS_OF_TWO if requantises and scheme.block[0] > 1 else found
 
 
 def check_format(
@@ -57,10 +65,32 @@ def check_format(
             _check_scales(scheme, name, checkpoint, tensors, version)
 
 
-def check_cast(name: str, given: torch.dtype, parameter: torch.dtype) -> None:
-    """Refuse a matrix that a loader would round to FP8 with no scale."""
-    if parameter.is_floating_point and parameter.itemsize == 1 < given.itemsize:
-        raise InvalidArgument(f"the version has {name!r} as {given}, and the engine as {parameter}; {ADVICE}")
+def check_loaded(tensors: Mapping[str, Stored], reads: Mapping[str, Reads], whose: str) -> None:
+    """Refuse tensors of which the engine's loaders would make another model, though they raise nothing.
+
+    `reads` has what they do with each. They may do anything with one that it lacks.
+    """
+
+    def is_read(name: str) -> bool:
+        return name not in reads or reads[name].is_whole or bool(reads[name].boxes)
+
+    for name, tensor in tensors.items():
+        if "scale" in name.rpartition(".")[2] or not is_read(name):
+            continue
+        if tensor.dtype.startswith(FP8):
+            for scales in (name + it for it in SUFFIXES):
+                if scales in tensors and not is_read(scales):
+                    raise InvalidArgument(
+                        f"the engine takes the FP8 codes of {name!r} in {whose} for weights, and drops their "
+                        "scales; publish with that layer among those that the quantization_config leaves "
+                        "plain, or with quantize='fp8-channel', and start the engine from that export"
+                    )
+        elif tensor.dtype in (*PLAIN, "f64") and name in reads:
+            for dtype in (it for it in reads[name].dtypes if it.is_floating_point and it.itemsize == 1):
+                raise InvalidArgument(
+                    f"the engine rounds {name!r}, which is {tensor.dtype} in {whose}, to {dtype} with no "
+                    f"scales; {ADVICE}, which must list each plain layer by the engine's name for it"
+                )
 
 
 def _check_scales(

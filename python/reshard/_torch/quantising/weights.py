@@ -15,7 +15,8 @@ from reshard._torch.tensors.boxes import Box
 from reshard._torch.tensors.dtypes import CASTABLE
 from reshard._torch.tensors.state import Entry, Scan
 
-from .loadable import check_family, joined, names_of_layers, unloadable
+from .listing import other_names
+from .loadable import ONE_EXPERT, check_family, joined, names_of_layers, unloadable
 from .scheme import NEVER, Scheme, is_matrix, layer_of
 
 #: A checkpoint leaves out a head that is tied, but its config must still say that the head is plain.
@@ -33,6 +34,8 @@ class Totals(NamedTuple):
     #: The shapes of the stacks of experts that are quantised, and their layers.
     stacks: dict[str, tuple[int, ...]]
     stacked: list[str]
+    #: One rank's layers that are quantised, as the checkpoint and the model call them. Experts count as one.
+    quantised: list[str]
     #: The layers that stay plain because some rank has found them `unloadable`.
     held_back: frozenset[str] = frozenset()
 
@@ -79,7 +82,9 @@ def weights_of(
     plain = _plain_layers(scheme, scan, entries, chosen)
     stacks = {name: matrices[name] for name in names if len(matrices[name]) == 3}
     stacked = sorted(set(names_of_layers(scheme, scan, stacks))) if stacks else []
-    return names, Totals(straddled, plain, bool(names) or scheme.is_served, stacks, stacked)
+    return names, Totals(
+        straddled, plain, bool(names) or scheme.is_served, stacks, stacked, _layers(scan, names)
+    )
 
 
 def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chosen: set[str]) -> list[str]:
@@ -121,7 +126,16 @@ def agree_on_totals(
     plain = sorted({layer for it in sent for layer in it.plain})
     stacks = {name: shape for it in sent for name, shape in it.stacks.items()}
     stacked = sorted({layer for it in sent for layer in it.stacked})
-    return Totals(straddled, plain, True, stacks, stacked, held_back)
+    if family is not None and scheme.is_ours_to_choose:
+        quantised = {layer for it in sent for layer in it.quantised}
+        plain = sorted({*plain, *other_names(scheme, family, plain, quantised)})
+    return Totals(straddled, plain, True, stacks, stacked, [], held_back)
+
+
+def _layers(scan: Scan, names: list[str]) -> list[str]:
+    origins = scan.origins()
+    keys = (key for name in names for key in (name, *(it.key for it in origins.get(name, ()))))
+    return sorted({ONE_EXPERT.sub(r"\1", layer_of(it)) for it in keys})
 
 
 def _of_other_layers(module: torch.nn.Module | None) -> set[str]:

@@ -1,18 +1,22 @@
 """reshard's dtypes in torch."""
 
 from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import torch
 
-from reshard import TensorInfo
 from reshard._dtypes import FRAMEWORK_NAMES
 
 #: The dtypes that can be cast to each other.
 CASTABLE = (torch.float32, torch.bfloat16, torch.float16)
 
 
-def dtype_of(tensor: TensorInfo) -> torch.dtype:
+class _Typed(Protocol):
+    @property
+    def dtype(self) -> str: ...
+
+
+def dtype_of(tensor: _Typed) -> torch.dtype:
     dtype: torch.dtype = getattr(torch, FRAMEWORK_NAMES[tensor.dtype])
     return dtype
 

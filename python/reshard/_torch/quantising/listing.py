@@ -1,0 +1,48 @@
+"""How a config lists its plain layers, so that a loader finds them whatever it calls them.
+
+A loader compares the list with the names of its own modules, and rounds a weight that it doesn't find to FP8.
+Engines fuse layers, and put their own words before a checkpoint's names.
+"""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Collection, Iterator
+
+from .loadable import JOINED
+from .scheme import COMPRESSED, Scheme
+
+#: vLLM compares whole names with `quant_method="fp8"`, and has these starts for a family's layers.
+STARTS_IN_VLLM = {"gemma3n_text": ("model.", "model.self_decoder.")}
+_FUSED = {part: whole for whole, parts in JOINED.items() for part in parts}
+
+
+def other_names(scheme: Scheme, family: str, plain: Collection[str], quantised: Collection[str]) -> set[str]:
+    """More entries for the `plain` layers, none of which any loader takes for a `quantised` one."""
+    names = {it for it in plain if not it.startswith("re:")}
+    for parent, dot, own in [it.rpartition(".") for it in names]:
+        names.update([parent + dot + _FUSED[own]] if own in _FUSED else [])
+    taken = {run for it in quantised for run in _runs(it)}
+    names -= set(quantised)
+    marks = set(filter(None, (next((it for it in _marks(name) if it not in taken), None) for name in names)))
+    if scheme.config["quant_method"] == COMPRESSED:
+        return names | {rf"re:(.*\.)?{re.escape(it)}(\..*)?$" for it in marks}
+    ours, theirs = STARTS_IN_VLLM.get(family, ("", ""))
+    # transformers also compares an entry with the start and the end of each name, inside a word too.
+    ends = "\n".join(["", *quantised, ""])
+    marks = {it for it in marks if f"{it}\n" not in ends and f"\n{it}" not in ends}
+    return names | marks | {theirs + it.removeprefix(ours) for it in names if it.startswith(ours)}
+
+
+def _marks(layer: str) -> Iterator[str]:
+    """What may tell a layer from others under any prefix: a word before its block, or all from there on."""
+    words = layer.split(".")
+    number = next((at for at, it in enumerate(words) if it.isdigit()), len(words))
+    yield from words[:number]
+    if 0 < number < len(words):
+        yield ".".join(words[number - 1 :])
+
+
+def _runs(layer: str) -> Iterator[str]:
+    words = layer.split(".")
+    return (".".join(words[start:stop]) for stop in range(len(words) + 1) for start in range(stop))
