@@ -22,7 +22,7 @@ A load takes about a third of a second. vLLM 0.36 and SGLang 1.0.1 can each buil
 ## The rules
 
 1. **A preset quantises only the language model.** A plain tower can be loaded by code that quantises towers, since the list says so, and by code that doesn't. A quantised one suits only the first.
-   The language model is found from the configs of the model's parts, and not from names. This also ended the errors of eight families that vLLM refused.
+   The language model is found from the configs of the model's parts, and not from names. This also ended the errors of six families that vLLM refused.
 2. **The list has each plain layer in forms that survive renaming:** the name of the fused layer that it is part of, and the first word, or the tail from its block, that no quantised layer has.
    SGLang matches such a run of words anywhere, and `compressed-tensors` takes it as a pattern. With the method `fp8`, vLLM compares whole names, so one family has its prefix in a table.
 3. **Where no choice suits all loaders, the preset is refused.** That is five families. A config from the caller still works.
