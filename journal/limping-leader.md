@@ -41,3 +41,20 @@ All of these showed in the voters' simulation, on a virtual clock.
 | Campaigning after the usual wait of up to 375 ms | In 1 of 30 seeds the leader woke between the pre-vote and the vote, and gave the other follower one more entry. The candidate lost, the leader was deposed, and all three waited out their patience. Voters that are known to be prompt now spread over 150 ms, and a candidate that meets a longer log is at once willing to vote. |
 
 With those changes, 480 simulated limps of three and five voters ended 1.7 to 3.9 s after their first stall, with a median of 2.1 s.
+
+## Results
+
+Release 0.6 and this change ran in turn, three times each, on a quiet machine with 32 cores. Five voters, three stores and four reader hosts had a network namespace each, a sync came every second and took 0.02 s, and every read was checked.
+
+| The leader's fault, for 25 s | 0.6 | Now |
+|---|---|---|
+| Stalls grow from 0.4 to 2 s, 50 ms apart | It stays. Every sync waits, the worst for 3.09 s. | Replaced. Two syncs wait, the worst for 0.60 s. |
+| Stalls grow from 0.4 to 4 s, 1 s apart | It stays. Every sync waits, the worst for 4.02 s. | Replaced. Three syncs wait, the worst for 0.86 s. |
+| It runs for 25 ms in every 500 | It stays. Every sync takes 0.46 s. | Replaced. Two syncs wait, the worst for 0.50 s. |
+| All five voters stall by themselves for 70% of 45 s, up to 1.5 s at a time | One leader throughout | One leader throughout |
+| It dies 0.6 s after a follower's cut of 1.9 s; nine times | 11.0 to 11.5 s | 1.6 to 2.1 s |
+
+The last row misses its aim of 1.5 s, which the simulation meets. The likely cause, not traced: the kernel sends the heartbeat that the cut held up again 3 s after its first try, which is half a second after the leader's death, and the follower's 0.75 s count from there.
+A refused connection would prove the death sooner, but a firewall refuses too.
+
+A link that is only thin, and doesn't delay small messages, is not noticed.
