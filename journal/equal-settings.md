@@ -22,6 +22,7 @@ We had [rejected "always refuse" before](bugs/engine-serves-a-config-that-only-t
 
 The engine's class fills in both configs. Every setting outside the list of labels must then be equal to the checkpoint's, to the engine's override, or to what a trainer would have made of the checkpoint's.
 A setting that is `None` differs from an absent one, since code may fall back on another value. That refuses no more of these families.
+We also narrowed the list. It had let through any name that ends in `_version`, or has `jitter` or `token_dropout` in it, though a model may compute with those when it infers.
 
 If a version names classes of its own, its `auto_map` must be the checkpoint's, and each of its Python files must have the hash of the engine's. We compare all of its files, since finding those that a class imports meant parsing again. An adapter's base config carries the hashes.
 

@@ -49,7 +49,7 @@ For transformers' own classes alone it refused nothing sound. That part still ne
 
 ## Test
 
-`test_a_setting_that_one_side_lacks_must_be_allowed`, in `python/tests/stacks/test_fleet_settings.py`.
+`test_a_setting_that_one_side_lacks_must_be_allowed`, in `python/tests/test_engine_settings.py`.
 
 ## Cost
 

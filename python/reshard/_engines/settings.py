@@ -32,10 +32,11 @@ FREE = re.compile(
     "|".join(
         [
             # Labels.
-            r"_.*|.*_version|architectures|auto_map|model_type|id2label|label2id|finetuning_task|tokenizer_class",
-            # Training.
-            r".*(dropout|pdrop|layerdrop|drop_path|loss|jitter|initializer).*|init_std|problem_type",
-            r"gradient_checkpointing|pretraining_tp",
+            r"_.*|(transformers|unsloth)_version|architectures|auto_map|model_type|id2label|label2id",
+            r"finetuning_task|tokenizer_class",
+            # Training. ESM and NLLB scale by their dropout of tokens when they infer too.
+            r"(?!.*token_dropout).*(dropout|pdrop|layerdrop|drop_path|initializer).*|(.*_)?loss(_.*)?",
+            r"init_std|problem_type|gradient_checkpointing|pretraining_tp",
             # What a call returns, how it is run, and when it stops.
             r"output_(attentions|hidden_states|router_logits)|return_dict|use_cache|.*_implementation",
             r"chunk_size_feed_forward|use_mamba_kernels|ep_size|(bos|eos|pad)_token_id",

@@ -13,6 +13,7 @@ import peft
 import pytest
 import transformers
 from conftest import COMMAND
+from test_engine_settings import follow_the_advice
 
 import reshard
 from reshard._engines.settings import Settings
@@ -20,7 +21,6 @@ from reshard._torch.peft.adapter_files import AdapterFiles
 from reshard.torch import Publisher
 
 from .models import llama
-from .test_fleet_settings import follow_the_advice
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
