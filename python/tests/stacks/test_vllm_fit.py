@@ -70,7 +70,7 @@ def test_each_versions_config_is_compared_though_its_tensors_are_as_before(pair,
         trainer.config.update({"use_cache": False, "eos_token_id": 7, "rms_norm_eps": 1e-4})
         pair.run(rank.update, publisher.publish().wait())
         trainer.config.rope_parameters["attention_factor"] = 2.0
-        assert_refused(pair, publisher.publish().wait(), r"attention_factor=2\.0, and the engine's has None")
+        assert_refused(pair, publisher.publish().wait(), r"attention_factor=2\.0, and the engine's has no ")
         del trainer.config.rope_parameters["attention_factor"]
         trainer.config.rope_parameters["rope_theta"] = 1e6
         pair.run(rank.wait_until_staged, version := publisher.publish().wait())
