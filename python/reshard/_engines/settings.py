@@ -102,7 +102,7 @@ class Settings:
             given = _parsed(contents)
             differences = {
                 f"{name}={theirs}": f"its {file} has {_shown(name, theirs)}, "
-                f"and the engine's has {_shown(name, ours)}"
+                f"and the engine's has {ours or 'no such setting'}"
                 for name, theirs, ours in (*self._differences(given), *self._other_classes(given))
             }
             # Without classes of its own, a model runs none of its files.
