@@ -13,7 +13,7 @@ import safetensors.torch
 import torch
 import torch.distributed as dist
 import transformers
-from tiny_models import AutoBridge, bridge_of, build, config_of, exported, parallel, randomise
+from tiny_models import AutoBridge, bridge_of, build, build_wrapped, config_of, exported, parallel, randomise
 from torch.distributed.tensor.debug import CommDebugMode
 from torch_sync.ranks import Ranks, same_bits
 
@@ -79,6 +79,18 @@ TIED = {"tie_word_embeddings": True}
 )
 def test_a_version_is_bridges_export(ranks, model, sizes, cases):
     ranks.run(in_layout, model, sizes, cases)
+
+
+def from_builders(store, model: str) -> None:
+    with parallel(tp=2, pp=2, ep=2):
+        for family in ("Qwen3Next", "GptOss"):
+            bridge = bridge_of(family)
+            publishes_the_export(store, f"{model}-{family.lower()}", bridge, build_wrapped(bridge))
+
+
+def test_wrapped_models_from_bridges_builders_are_published(ranks, model):
+    """GPT-OSS has experts that are stacked, transposed and interleaved in its checkpoint."""
+    ranks.run(from_builders, model)
 
 
 @torch.no_grad()

@@ -35,6 +35,7 @@ FAMILIES = {
     "Llama": {"num_key_value_heads": 2, "head_dim": 8},
     "Qwen2": {"num_key_value_heads": 4},
     "Qwen3Moe": MIXTURE | {"num_experts": 8, "num_key_value_heads": 2, "head_dim": 8, "norm_topk_prob": True},
+    "GptOss": {"num_key_value_heads": 4, "head_dim": 8, "num_local_experts": 8, "num_experts_per_tok": 2},
     "DeepseekV3": ROUTED
     | {"num_key_value_heads": 8, "q_lora_rank": 24, "kv_lora_rank": 16, "v_head_dim": 12}
     | {"qk_rope_head_dim": 8, "qk_nope_head_dim": 16, "topk_method": "noaux_tc", "scoring_func": "sigmoid"},
@@ -81,24 +82,37 @@ def parallel(**sizes: int) -> Iterator[None]:
         dist.destroy_process_group(group)
 
 
-def build(bridge, **settings) -> list:
-    """This rank's chunks, with the fused kernels off."""
-    provider = bridge.to_megatron_provider(load_weights=False)
-    fused = [name for name, it in vars(provider).items() if name.endswith("_fusion") and it is True]
+def for_cpus(config, own_settings, settings: dict) -> None:
+    """Turn the fused kernels off."""
+    fused = [name for name, it in vars(own_settings).items() if name.endswith("_fusion") and it is True]
     on_cpus = dict.fromkeys([*fused, "persist_layer_norm", "moe_shared_expert_overlap"], False) | {
         "use_cpu_initialization": True,
         "moe_token_dispatcher_type": "allgather",
-        "pipeline_dtype": provider.params_dtype,
+        "pipeline_dtype": config.params_dtype,
         "should_pad_vocab": True,
         "make_vocab_size_divisible_by": 64,
     }
     for name, value in (on_cpus | _sizes | settings).items():
-        setattr(provider, name, value)
-    provider.finalize()
+        setattr(config, name, value)
+    config.finalize()
+    config.gdn_kernel_backend, config.deterministic_mode = "torch", True
+
+
+def build(bridge, **settings) -> list:
+    """This rank's chunks, from Bridge's provider."""
+    provider = bridge.to_megatron_provider(load_weights=False)
+    for_cpus(provider, provider, settings)
     provider._pg_collection = ProcessGroupCollection.use_mpu_process_groups()
-    provider.gdn_kernel_backend, provider.deterministic_mode = "torch", True
     stages = provider.virtual_pipeline_model_parallel_size
     return [provider.provide(vp_stage=it).eval() for it in (range(stages) if stages else [None])]
+
+
+def build_wrapped(bridge, **settings) -> list:
+    """This rank's chunks, from Bridge's newer builders, and in Megatron's wrapper for mixed precision."""
+    config = bridge.get_model_config()
+    for_cpus(config, config.transformer, settings)
+    groups = ProcessGroupCollection.use_mpu_process_groups()
+    return bridge.get_model(config, load_weights=False, pg_collection=groups, wrap_with_ddp=False)
 
 
 @torch.no_grad()
