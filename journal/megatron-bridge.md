@@ -28,19 +28,29 @@ A task that computes ends Bridge's generator, so the export starts again after i
 We didn't replay their recorded operations, since a hook may work on tensors that the recording never saw. So an engine's loader can use this recorder for its moves, but writes into real tensors and the replay of derived ones are still to be added.
 
 **The check** is Bridge's real export, with its gathers and broadcasts, on random finite bits that differ for each shard. A new model's norms are all ones, and would hide any swap.
-It takes one tensor for each combination of a name without its numbers, a mapping's class, a parameter's flags and a map, on any rank. That is 12 of a rank's 8,600 tasks in the largest benchmark.
+It takes one tensor for each combination of a name without its numbers, a mapping's class, a parameter's flags and a map, on any rank. That is 12 of a rank's 8,600 tasks for a Qwen3-MoE of 512 experts.
 It is there for code that treats stand-ins and real tensors differently. A hook that does so for just one unsampled layer would pass. To check all tensors would cost a whole gathered export.
 
 **Bridge can be wrong too.** It exports the same bytes whatever `rotary_interleaved` or `layernorm_zero_centered_gamma` is, and a release that doesn't know a setting ignores it. No comparison with Bridge shows that.
-So the releases are pinned, 15 settings must equal those of the bridge's own provider, and so must any setting that isn't Megatron's. The 15 were chosen by their names among about 450, which is the weakest part of this. The tests have a second judge, in Megatron's own logits.
+So the releases are pinned, 15 settings must equal those of the bridge's own provider, and so must any setting that isn't Megatron's. The 15 were chosen by their names among some hundreds, which is the weakest part of this. The tests have a second judge, in Megatron's own logits.
 
 **A publish** gives the `Publisher` the parameters and a plan, and not a view for each box. Views would keep offloaded memory alive, and making them anew is Python for each tensor. A test counts the lines that a publish runs, and finds the same number for four times as many experts.
 
 ## Numbers
 
-These were taken on a machine with a load average of 60 on 32 cores.
+These are single runs on a busy machine, with eight ranks and three nodes sharing three cores, and a debug build of the native module.
 
-See the benchmark in [the guide](../docs/guides/megatron.md#what-it-costs).
+| What | Result | Goal |
+|---|---|---|
+| A publish's block for 1.5 GB, against Bridge's gathered export (`megatron_bridge.py block`) | 1.77 s against 9.45 s, or 0.19 | 0.2 |
+| Opening 101,973 tensors (`megatron_bridge.py opening`) | 30 s, in which a rank used 9.7 CPU-seconds for the source and 1.6 for the `Publisher` | 10 s |
+| A publish's block for those | 0.25 s | |
+| Recording one rank's part of 8 layers at DeepSeek-V3's real sizes, of 32 ranks, with interleaved experts | 1.3 CPU-seconds | |
+| The same for Qwen3-Next | 1.9 CPU-seconds | |
+
+The opening follows the tensors of a rank's pipeline stage, at about 0.1 ms each, and not the rank's own share of them, since Bridge names every other rank's experts too.
+
+Qwen3, Mistral, OLMoE, GLM-4.7-Flash and MiniMax-M2 also equalled Bridge's export in one run, with no code for them. Qwen3.5's hybrid builder doesn't run on the stand-ins for Transformer Engine.
 
 ## What failed
 

@@ -2,10 +2,11 @@
 
 `block` times `publish` against Bridge's gathered export of the same Qwen3-MoE, in turns, with 2% of the
 weights changed before each. `opening` times the source and the Publisher for a model of 100,000 small
-tensors. Each time is the slowest rank's, in seconds, and the last version is checked against the export.
+tensors. Each time is the slowest rank's, in seconds, and the last version is compared with the export.
 """
 
 import argparse
+import functools
 import json
 import multiprocessing
 import os
@@ -31,6 +32,8 @@ from reshard.torch import Publisher, iter_weights
 
 WARM_UPS = 2
 CHANGED_EVERY = 50
+#: To gather all of 100,000 tensors takes minutes.
+CHECKED_EVERY = 97
 LAYOUT = {"tp": 2, "pp": 2, "ep": 4}
 #: 1.5 GB in bf16.
 LARGE = {"vocab_size": 16384, "hidden_size": 1024, "head_dim": 128, "moe_intermediate_size": 512}
@@ -55,14 +58,13 @@ def nudge(chunks: list) -> None:
         parameter.view(-1).view(torch.int16)[::CHANGED_EVERY] += 1
 
 
-def checked_tensors(store: reshard.Store, bridge, chunks: list) -> int:
-    stored = dict(iter_weights(store, "policy")) if dist.get_rank() == 0 else None
-    count = 0
-    for name, tensor in bridge.export_hf_weights(chunks, show_progress=False):
-        assert stored is None or same_bits(stored.pop(name), tensor), name
-        count += 1
-    assert not stored
-    return count
+def checked_tensors(store: reshard.Store, bridge, chunks: list, every: int = 1) -> int:
+    """Compare the export of some of Bridge's tasks with the last version, and count its tensors."""
+    stored = dict(iter_weights(store, "policy")) if dist.get_rank() == 0 else {}
+    tasks = bridge._model_bridge.build_conversion_tasks(bridge.hf_pretrained, chunks)[::every]
+    for name, tensor in bridge.export_hf_weights(chunks, show_progress=False, conversion_tasks=tasks):
+        assert dist.get_rank() or same_bits(stored[name], tensor), name
+    return len(stored)
 
 
 def block(store: reshard.Store, rounds: int) -> dict:
@@ -78,9 +80,9 @@ def block(store: reshard.Store, rounds: int) -> dict:
 
         seconds: dict[str, list[float]] = {"publish": [], "export": []}
         with Publisher(store, "policy", reshard.megatron.source(chunks, bridge)) as publisher:
-            for _ in range(WARM_UPS + rounds):
+            for step in range(WARM_UPS + rounds):
                 nudge(chunks)
-                took, _, commit = timed(publisher.publish)
+                took, _, commit = timed(functools.partial(publisher.publish, step=step))
                 seconds["publish"].append(took)
                 commit.wait()
                 seconds["export"].append(timed(export)[0])
@@ -98,9 +100,9 @@ def opening(store: reshard.Store, rounds: int) -> dict:
         *opened, publisher = timed(lambda: Publisher(store, "policy", source))
         seconds = []
         with publisher:
-            for _ in range(WARM_UPS + rounds):
+            for step in range(WARM_UPS + rounds):
                 nudge(chunks)
-                took, _, commit = timed(publisher.publish)
+                took, _, commit = timed(functools.partial(publisher.publish, step=step))
                 seconds.append(took)
                 commit.wait()
         return {
@@ -108,7 +110,7 @@ def opening(store: reshard.Store, rounds: int) -> dict:
             "source, and its CPU": recorded,
             "Publisher, and its CPU": opened,
             "publish": statistics.median(seconds[WARM_UPS:]),
-            "tensors": checked_tensors(store, bridge, chunks),
+            "tensors": checked_tensors(store, bridge, chunks, CHECKED_EVERY),
         }
 
 
