@@ -7,6 +7,7 @@ warming up.
 """
 
 import argparse
+import itertools
 import json
 import os
 import statistics
@@ -52,11 +53,11 @@ def new_model() -> torch.nn.Module:
 
 
 def through_reshard(store: reshard.Store, name: str, source, target, read: dict, **options) -> Sync:
-    publisher = Publisher(store, name, source, **options)
+    publisher, steps = Publisher(store, name, source, **options), itertools.count()
     subscriber = Subscriber(store, name, target, **read) if dist.get_rank() == 0 else None
 
     def sync() -> None:
-        version = publisher.publish().wait()
+        version = publisher.publish(step=next(steps)).wait()
         if subscriber:
             subscriber.fetch(version)
 
