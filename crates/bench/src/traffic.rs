@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use reshard_base::{Hash, NodeId};
 use reshard_plan::{Layout, Plan, Profile};
 use reshard_rosters::Rosters;
-use reshard_transfer::pull::{Owners, Routes};
+use reshard_transfer::schedule::{Owners, Routes};
 use reshard_wire::{
     Located,
     message::{Interest, Reading, Roster, RosterKey, Tier},

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
 use reshard_base::{Result, timing::FAR_PATIENCE};
-use reshard_session::{Lease, exchange, expect};
+use reshard_session::{Callee, Lease, expect};
 use reshard_stager::Survivors;
 use reshard_wire::{
     PublishOptions, Selector,
@@ -43,8 +43,8 @@ impl Store {
         let nodes =
             self.status(timeout).await?.nodes.into_iter().filter(|node| node.usage.keep_memory_bytes > 0);
         let ask = |address: String| async move {
-            let mut connection = self.session().connect_for(model, &address, FAR_PATIENCE).await?;
-            let answer = exchange(&mut connection, &PeerRequest::Keepers { model: model.into() }).await?;
+            let call = self.session().call_peer(&address, Callee::SourceOf(model), FAR_PATIENCE).await?;
+            let answer = call.ask(&PeerRequest::Keepers { model: model.into() }).await?;
             expect!(answer, PeerResponse::Keepers(table, _) => table)
         };
         let answers =

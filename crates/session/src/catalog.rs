@@ -22,9 +22,8 @@ use tokio::{
 };
 
 use super::{
-    CatalogCall, CatalogReply, Effort, Errand, Session, Signed,
+    CatalogCall, CatalogReply, Effort, Errand, PeerCall, Session, Signed,
     pace::{Manner, Pace},
-    round_trip,
     search::LeaderSearch,
 };
 
@@ -421,7 +420,7 @@ impl Session {
                 let connected = endpoint.connect(&Address::Tcp(store), Lane::Data, PATIENCE).await;
                 let Ok(connection) = connected else { return };
                 if let Ok(PeerResponse::Voters(voters, _)) =
-                    round_trip(connection, &PeerRequest::Voters).await
+                    PeerCall::over(connection).ask(&PeerRequest::Voters).await
                 {
                     search.lock().add_hints(&voters);
                 }

@@ -15,6 +15,7 @@ mod lease;
 mod marks;
 mod once;
 mod pace;
+mod peer_call;
 mod recent;
 mod reporter;
 mod revocations;
@@ -40,6 +41,7 @@ pub use lease::Renewal;
 pub use marks::Mark;
 pub use pace::Pace;
 use parking_lot::Mutex;
+pub use peer_call::{Callee, PeerCall};
 pub use recent::Recent;
 pub use reporter::Heard;
 use reshard_base::{Error, Hash, Result, timing::PATIENCE};
@@ -191,9 +193,9 @@ impl Session {
         *self.bearings.round_trip.lock()
     }
 
-    /// What to tell a store at another site in a request on this connection.
-    pub fn crossing(&self, connection: &Connection) -> Crossing {
-        self.keep_spares(connection.peer(), Lane::Data);
+    /// What to tell a store at another site in a request.
+    pub fn crossing(&self, store: &Address) -> Crossing {
+        self.keep_spares(store, Lane::Data);
         Crossing {
             site: self.place().and_then(|place| place.site.clone()),
             takes_coded: self.environment.may_code(),
@@ -218,22 +220,17 @@ impl Session {
         self.environment.spawn(self.goodbyes.track_future(task))
     }
 
-    /// Connects to the store or voter at an advertised address.
-    pub async fn connect(&self, address: &str, patience: Duration) -> Result<Connection> {
-        self.dial(address, patience).await?.trusted_with(None)
-    }
-
-    /// Connects to a source of a model's parcels, which may also be a stager.
-    pub async fn connect_for(&self, model: &str, address: &str, patience: Duration) -> Result<Connection> {
-        self.dial(address, patience).await?.trusted_with(Some(model))
-    }
-
-    async fn dial(&self, address: &str, patience: Duration) -> Result<Connection> {
-        let address = match &self.own {
+    /// The way to the node at an advertised address: its socket, if it is this very node.
+    pub fn way_to(&self, address: &str) -> Address {
+        match &self.own {
             Some((own, socket)) if own == address => Address::Unix(socket.clone()),
             _ => Address::Tcp(address.to_owned()),
-        };
-        self.endpoint.connect(&address, Lane::Data, patience).await
+        }
+    }
+
+    /// Readies a call to the node at an advertised address.
+    pub async fn call_peer(&self, address: &str, callee: Callee<'_>, patience: Duration) -> Result<PeerCall> {
+        PeerCall::open(self, &self.way_to(address), callee, patience).await
     }
 
     /// Makes one exchange that has no payload with a node.
@@ -243,7 +240,7 @@ impl Session {
         request: &R,
         patience: Duration,
     ) -> Result<R::Response> {
-        round_trip(self.endpoint.connect(address, Lane::Data, patience).await?, request).await
+        PeerCall::open(self, address, Callee::AnyNode, patience).await?.ask(request).await
     }
 
     /// The layout with this hash, fetched once: from the host's node if one is given, and otherwise from the catalog.
@@ -277,15 +274,7 @@ impl Session {
     }
 }
 
-/// Makes one exchange, and returns the connection to the pool.
-async fn round_trip<R: Request>(mut connection: Connection, request: &R) -> Result<R::Response> {
-    let response = connection.call(&request.envelope()).await?;
-    connection.recycle();
-    response
-}
-
-/// Sends a request, and takes the node's refusal as the error. The caller keeps the connection for what
-/// follows.
+/// Sends a request in a reader's conversation with its own node, and takes the node's refusal as the error.
 pub async fn exchange<R: Request>(connection: &mut Connection, request: &R) -> Result<R::Response> {
     connection.call(&request.envelope()).await?
 }

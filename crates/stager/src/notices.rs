@@ -8,8 +8,8 @@ use reshard_base::{
     timing::{NOTICE_RENEWAL, PATIENCE},
 };
 use reshard_plan::{Demand, Layout};
-use reshard_session::{Session, exchange};
-use reshard_transfer::pull::Routes;
+use reshard_session::{Callee, Session};
+use reshard_transfer::schedule::Routes;
 use reshard_wire::{
     Manifest,
     message::{Notice, PeerRequest},
@@ -127,9 +127,7 @@ impl Herald {
         let wanted = parcels.iter().map(|parcel| &orders.parcels[*parcel as usize]);
         let stencils = wanted.map(|wanted| (wanted.extent, wanted.stencils.clone())).collect();
         let notice = Notice { model: self.model.clone(), layout, asker: self.asker, stencils };
-        let mut connection = self.session.connect_for(&self.model, address, PATIENCE).await?;
-        exchange(&mut connection, &PeerRequest::Expect(notice)).await?;
-        connection.recycle();
-        Ok(())
+        let call = self.session.call_peer(address, Callee::SourceOf(&self.model), PATIENCE).await?;
+        call.ask(&PeerRequest::Expect(notice)).await.map(drop)
     }
 }

@@ -4,32 +4,19 @@ use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use reshard_base::{Error, Result, timing::UNREADABLE_AFTER};
 use reshard_session::Session;
-use reshard_transfer::pull::LossCheck;
+use reshard_transfer::pull::{Progress, Pull};
+use reshard_transfer::schedule::LossCheck;
 use reshard_wire::{
     ExtentId, HoldId, Selector,
     message::{CatalogRequest, CatalogResponse, Resolved},
 };
 
-use crate::{outage::Outage, pull::Pull};
+use crate::outage::Outage;
 
 /// How long stuck pulls wait between asking where their extents are now.
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
 /// How long a pull may bring nothing before the catalog is asked whether its version can be read at all.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
-
-/// What a task that pulls reports.
-#[derive(Clone, Debug, Default)]
-pub(crate) enum Progress {
-    #[default]
-    Pulling,
-    /// No source would give some part. `lacking` is an extent that both its holders say they lack. `lasted` is
-    /// how long ago that part was first stuck.
-    Stuck {
-        lacking: Option<u32>,
-        lasted: Duration,
-    },
-    Complete,
-}
 
 /// Returns once the pulls are complete. Whenever they are stuck, they are given the catalog's current manifest.
 ///

@@ -8,15 +8,15 @@ use std::{
 
 use reshard_base::{Checksum, Error, Hash, Result};
 use reshard_memory::Buffer;
-use reshard_net::Connection;
 use reshard_plan::{Gather, Parcel, Plan, copy_past_cache};
-use reshard_session::{Environment, expect};
+use reshard_session::{Environment, PeerCall, expect};
+use reshard_transfer::pull::Sink;
 use reshard_wire::{
     Located, PublishId,
     message::{Form, Head, ParcelName, Tier},
 };
 
-use crate::{pull::Sink, spill::SpillFile, spilled::Record};
+use crate::{spill::SpillFile, spilled::Record};
 
 /// A parcel that is in its slot, verified.
 #[derive(Clone, Copy)]
@@ -106,7 +106,7 @@ impl Slots {
         buffer: &Buffer,
         name: ParcelName,
         sum: u64,
-        connection: &mut Connection,
+        call: &mut PeerCall,
     ) -> Result<()> {
         let Parcel { offset, len, .. } = self.plan.parcel(name.index);
         if let Some(touch) = buffer.touching(offset as usize..offset as usize + len as usize) {
@@ -115,7 +115,7 @@ impl Slots {
         // SAFETY: the slot is inside the buffer, which `self` keeps alive. The scheduler gives an unfilled parcel to
         // one request at a time, and nothing reads a slot before it is filled.
         let slot = unsafe { &mut *self.slot(buffer, name.index) };
-        read_checked(connection, slot, name.begin_checksum(), sum).await
+        read_checked(call, slot, name.begin_checksum(), sum).await
     }
 
     /// A write goes on if the request is cancelled. That does no harm, since only a checked parcel is written.
@@ -124,11 +124,11 @@ impl Slots {
         file: &SpillFile,
         name: ParcelName,
         sum: u64,
-        connection: &mut Connection,
+        call: &mut PeerCall,
     ) -> Result<()> {
         let (plan, len) = (self.plan.clone(), self.plan.parcel(name.index).len as usize);
         let mut bytes = file.spares.take();
-        read_checked(connection, &mut bytes[..len], name.begin_checksum(), sum).await?;
+        read_checked(call, &mut bytes[..len], name.begin_checksum(), sum).await?;
         let write = move |file: &SpillFile| {
             Record::new(&plan, &file.seams, name)
                 .write(file, &bytes[..len])
@@ -171,12 +171,12 @@ impl Sink for Slots {
         parcel: u32,
         extent: &Located,
         head: Head,
-        connection: &mut Connection,
+        call: &mut PeerCall,
     ) -> Result<u64> {
         let (name, sum) = (self.name(parcel, extent.digest), expect!(head, Head::Packed { sum } => sum)?);
         match &self.space {
-            Space::Memory(buffer) => self.read_into_buffer(buffer, name, sum, connection).await?,
-            Space::File(file) => self.read_into_file(file, name, sum, connection).await?,
+            Space::Memory(buffer) => self.read_into_buffer(buffer, name, sum, call).await?,
+            Space::File(file) => self.read_into_file(file, name, sum, call).await?,
         }
         let filled = Filled { digest: extent.digest, sum };
         assert!(self.filled[parcel as usize].set(filled).is_ok(), "a parcel is staged once");
@@ -189,18 +189,13 @@ impl Sink for Slots {
 }
 
 /// Reads a payload into a slot while it adds it to `found`, so that each byte goes to memory once, and only once.
-async fn read_checked(
-    connection: &mut Connection,
-    mut slot: &mut [u8],
-    mut found: Checksum,
-    sum: u64,
-) -> Result<()> {
+async fn read_checked(call: &mut PeerCall, mut slot: &mut [u8], mut found: Checksum, sum: u64) -> Result<()> {
     let len = slot.len();
     let keep = |piece: &[u8]| {
         found.update(piece);
         copy_past_cache(piece, slot.split_off_mut(..piece.len()).expect("the pieces add up to the length"));
     };
-    connection.visit_payload(len, keep).await?;
+    call.visit_payload(len, keep).await?;
     if found.finish() != sum {
         return Err(Error::unavailable("its checksum is wrong"));
     }

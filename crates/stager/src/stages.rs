@@ -10,16 +10,16 @@ use reshard_base::{Error, Hash, Result, encode};
 use reshard_memory::Pool;
 use reshard_plan::{Demand, Layout, Plan, Seams};
 use reshard_session::{Recent, Session};
+use reshard_transfer::pull::{Pull, Reach, Tally, Transfer};
 use reshard_wire::{Manifest, PublishId, message::Goal};
 use tokio::sync::{Notify, watch};
 
 use super::{
-    Loan, Staging, Tally,
+    Loan, Staging,
     notices::{Herald, Outlook},
     patches::Patchings,
-    peers::Peers,
+    peers::{Peers, PeersOfTransfer},
     planning::PlanBudget,
-    pull::{Pull, Reach, Transfer},
     slots::{Slots, Space},
     spill::SpillFolder,
 };
@@ -157,7 +157,8 @@ impl Stagings {
 
     /// Whom a transfer may ask, if its twins have `key`.
     pub(super) fn reach(&self, key: Hash, has_owners: bool) -> Reach {
-        self.peers.clone().map_or(Reach::Stores(None), |peers| Reach::Peers { peers, key, has_owners })
+        let of_transfer = |peers| Reach::Peers(Box::new(PeersOfTransfer { peers, key, has_owners }));
+        self.peers.clone().map_or(Reach::Stores(None), of_transfer)
     }
 
     /// The first staging that `wanted` accepts.

@@ -13,14 +13,13 @@ use reshard_memory::Buffer;
 use reshard_plan::{Demand, Plan, Seams};
 use reshard_session::Session;
 use reshard_source::Parcel;
+use reshard_transfer::pull::{Pull, Tally};
 use reshard_wire::{
     HoldId, Located, Manifest, PublishId, Selector,
     message::{Head, ParcelName, Resolved},
 };
 
 use crate::{
-    Tally,
-    pull::Pull,
     repairs::await_completion,
     slots::{Slots, Space},
 };
@@ -39,6 +38,11 @@ pub struct Staging {
 }
 
 impl Staging {
+    /// Where its bytes have come from so far.
+    pub fn tally(&self) -> &Tally {
+        &self.tally
+    }
+
     /// The publish.
     pub fn publish(&self) -> PublishId {
         self.slots.publish

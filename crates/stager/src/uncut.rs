@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reshard_base::{Error, Result};
 use reshard_memory::Pool;
-use reshard_net::Connection;
 use reshard_plan::{CHUNK_BYTES, Layout};
+use reshard_session::PeerCall;
 use reshard_source::Resident;
 use reshard_wire::{Located, Seal, message::Hop};
 
@@ -21,14 +21,14 @@ pub(crate) fn bytes_of_deltas(hops: &[Hop], extent_len: u64) -> Result<u64> {
 
 /// Reads deltas, and checks each against its writer's checksum.
 pub(crate) async fn read_deltas(
-    connection: &mut Connection,
+    call: &mut PeerCall,
     (layout, extent): (&Layout, &Located),
     hops: Vec<Hop>,
 ) -> Result<Vec<(Hop, Bytes)>> {
     bytes_of_deltas(&hops, layout.extent(extent.index).len)?;
     let mut deltas = Vec::new();
     for hop in hops {
-        let delta = connection.read_new(hop.len as usize).await?;
+        let delta = call.read_new(hop.len as usize).await?;
         if !hop.matches(&delta) {
             return Err(Error::unavailable("a delta is not what its writer sent"));
         }
@@ -39,7 +39,7 @@ pub(crate) async fn read_deltas(
 
 /// Reads an extent, and checks it against its digest.
 pub(crate) async fn read_whole(
-    connection: &mut Connection,
+    call: &mut PeerCall,
     (layout, extent): (&Layout, &Located),
     seal: &Seal,
     pool: &Arc<Pool>,
@@ -51,7 +51,7 @@ pub(crate) async fn read_whole(
     // Few sizes, so that buffers are reused.
     let mut buffer = pool.take(len.next_power_of_two())?;
     for (number, chunk) in buffer[..len].chunks_mut(CHUNK_BYTES).enumerate() {
-        connection.read_payload(chunk).await?;
+        call.read_payload(chunk).await?;
         if !seal.matches(number, chunk) {
             return Err(Error::unavailable("the extent's checksum is wrong"));
         }
@@ -92,7 +92,7 @@ mod tests {
                 let mut connection =
                     endpoint.connect(&listener.address(), Lane::Data, Duration::from_secs(60)).await?;
                 connection.recv::<()>().await?;
-                read_whole(&mut connection, (&layout, &extent), &seal, &pool).await
+                read_whole(&mut PeerCall::over(connection), (&layout, &extent), &seal, &pool).await
             };
             let (sent, read) = tokio::join!(send, read);
             sent.unwrap();

@@ -6,9 +6,8 @@ use std::{
 };
 
 use reshard_base::{Context, Error, ErrorCode, ErrorKind, NodeId, Result, timing::PATIENCE};
-use reshard_net::Lane;
 use reshard_plan::{Sum, Summed};
-use reshard_session::{exchange, expect};
+use reshard_session::{Callee, PeerCall, expect};
 use reshard_wire::{
     Durability, ExtentId, Peer,
     message::{Body, Change, Descent, StoreRequest, StoreResponse, Witness},
@@ -116,24 +115,23 @@ impl Offer {
         patience: Duration,
     ) -> Result<Kept> {
         let (began, address) = (Instant::now(), self.rank.address_of(store));
-        let mut connection =
-            self.rank.session.endpoint.connect(&address, Lane::Data, patience).await?.trusted_with(None)?;
+        let mut call = PeerCall::open(&self.rank.session, &address, Callee::Store, patience).await?;
         let delta = self.delta().filter(|_| base.is_some());
         // Patience grows only once every store has been tried, and then a slow disk is better than none.
         let (turn, insists) = (self.turn, patience > PATIENCE);
         let offer =
             StoreRequest::Put { store: store.id, turn, insists, seal: self.seal.get(), durability, base };
-        let mut response = exchange(&mut connection, &offer).await?;
+        let mut response = call.begin(&offer).await?;
         if let StoreResponse::Admitted { delta: wants_delta } = response {
             match delta.filter(|_| wants_delta) {
-                Some(delta) => connection.send_with(&Body::Delta(delta.len() as u32), delta).await?,
-                None => self.whole()?.fetch().await?.send(&mut connection).await?,
+                Some(delta) => call.send_with(&Body::Delta(delta.len() as u32), delta).await?,
+                None => self.whole()?.fetch().await?.send(&mut call).await?,
             }
-            response = connection.recv::<Result<StoreResponse>>().await??;
+            response = call.answer().await?;
         }
         let took = began.elapsed();
         let kept = expect!(response, StoreResponse::Kept { is_delta, file_bytes } => Kept { is_delta, file_bytes, took })?;
-        connection.recycle();
+        call.finish();
         Ok(kept)
     }
 

@@ -167,12 +167,14 @@ impl Rank {
         Sender { host: &self.host, place, hosts: self.hosts }
     }
 
-    /// The way to a store: its socket if it is the host's own.
+    /// A store's socket, if it is the host's own.
+    pub fn socket_of(&self, store: &Peer) -> Option<&Address> {
+        self.local.as_ref().filter(|(id, _)| *id == store.id).map(|(_, socket)| socket)
+    }
+
+    /// The best way to a store.
     pub fn address_of(&self, store: &Peer) -> Address {
-        match &self.local {
-            Some((id, socket)) if *id == store.id => socket.clone(),
-            _ => Address::Tcp(store.address.clone()),
-        }
+        self.socket_of(store).cloned().unwrap_or_else(|| Address::Tcp(store.address.clone()))
     }
 
     /// Keeps the first reason why this rank can't publish, for the other ranks and for later calls.

@@ -151,8 +151,7 @@ impl Traffic {
     }
 }
 
-fn frame_bytes(connection: &Connection) -> u64 {
-    let traffic = connection.frame_bytes();
+fn frame_bytes(traffic: reshard_net::Traffic) -> u64 {
     traffic.sent + traffic.received
 }
 
@@ -209,7 +208,7 @@ impl CatalogServer {
     pub async fn serve(&self, mut connection: Connection, clients: &Clients) -> Result<()> {
         let visit = clients.visit(&connection);
         loop {
-            let before = frame_bytes(&connection);
+            let before = frame_bytes(connection.frame_bytes());
             let Some(CatalogCall {
                 seen,
                 errand,
@@ -229,7 +228,11 @@ impl CatalogServer {
             let asked = match errand {
                 Errand::Ask(request) => {
                     visit.note_call(&request);
-                    Ok(Asked::directly(&connection, request.into_owned(), frame_bytes(&connection) - before))
+                    Ok(Asked::directly(
+                        &connection,
+                        request.into_owned(),
+                        frame_bytes(connection.frame_bytes()) - before,
+                    ))
                 }
                 Errand::Around { leader, signed } if self.follows(&leader) => {
                     let passed = self.pass_on(&leader, connection.peer().to_string(), seen, signed);
@@ -289,7 +292,7 @@ impl CatalogServer {
                 return self.keep_lifeline(connection, call).await;
             }
             if counted {
-                self.traffic.count(frame_bytes(&connection) - before);
+                self.traffic.count(frame_bytes(connection.frame_bytes()) - before);
             }
         }
     }

@@ -11,7 +11,7 @@ use reshard_base::{
 use reshard_net::{Address, Lane};
 use reshard_raft::Leadership;
 use reshard_session::expect;
-use reshard_session::{CatalogCall, CatalogReply, Errand, Session, Signed, call_voter, patience_for};
+use reshard_session::{Callee, CatalogCall, CatalogReply, Errand, Session, Signed, call_voter, patience_for};
 use reshard_wire::message::{CatalogResponse, DataRequest, PeerRequest, Request, StoreRequest};
 
 use super::{CatalogServer, Traffic, frame_bytes};
@@ -56,13 +56,13 @@ impl Routes {
     }
 
     async fn ask_directly<R: Request>(&self, address: &str, request: &R) -> Result<R::Response> {
-        let mut connection = self.session.connect(address, PATIENCE).await?;
-        let before = frame_bytes(&connection);
-        let response = connection.call(&request.envelope()).await?;
+        let mut call = self.session.call_peer(address, Callee::Store, PATIENCE).await?;
+        let before = frame_bytes(call.frame_bytes());
+        let response = call.exchange(request).await?;
         if !matches!(request.envelope(), DataRequest::Peer(PeerRequest::Stats)) {
-            self.traffic.count(frame_bytes(&connection) - before);
+            self.traffic.count(frame_bytes(call.frame_bytes()) - before);
         }
-        connection.recycle();
+        call.finish();
         response
     }
 }

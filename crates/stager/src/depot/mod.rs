@@ -13,10 +13,10 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
 use reshard_memory::{Budget, Pool};
-use reshard_net::Connection;
 use reshard_plan::{Layout, MAX_OWNED_BYTES};
-use reshard_session::{Session, unexpected_answer};
+use reshard_session::{PeerCall, Session, unexpected_answer};
 use reshard_source::{Deltas, Parcel, Resident, Workshop, check_stencils};
+use reshard_transfer::pull::{Pull, Sink, Transfer};
 use reshard_wire::{
     Located, Seal,
     message::{Form, Goal, Head, Hop, Order, Tier},
@@ -26,7 +26,6 @@ use shelves::{Shelves, Uncut};
 
 use crate::{
     keep::Keep,
-    pull::{Pull, Sink, Transfer},
     uncut::{read_deltas, read_whole},
 };
 
@@ -192,9 +191,9 @@ impl Stock {
         &self,
         extent: &Located,
         (hops, seals): (Vec<Hop>, Vec<Seal>),
-        connection: &mut Connection,
+        call: &mut PeerCall,
     ) -> Result<u64> {
-        let deltas = Arc::new(Deltas::new(read_deltas(connection, (&self.layout, extent), hops).await?));
+        let deltas = Arc::new(Deltas::new(read_deltas(call, (&self.layout, extent), hops).await?));
         let bytes = deltas.bytes();
         self.shelves.lock().keep(
             extent,
@@ -209,8 +208,8 @@ impl Stock {
         Ok(bytes)
     }
 
-    async fn receive_whole(&self, extent: &Located, seal: Seal, connection: &mut Connection) -> Result<u64> {
-        let bytes = read_whole(connection, (&self.layout, extent), &seal, &self.pool).await?;
+    async fn receive_whole(&self, extent: &Located, seal: Seal, call: &mut PeerCall) -> Result<u64> {
+        let bytes = read_whole(call, (&self.layout, extent), &seal, &self.pool).await?;
         self.keep.offer((&self.goal, &self.layout), extent, &bytes);
         self.shelves.lock().keep(extent, Uncut::Whole(bytes), seal.len.into());
         Ok(seal.len.into())
@@ -231,11 +230,11 @@ impl Sink for Stock {
         _: u32,
         extent: &Located,
         head: Head,
-        connection: &mut Connection,
+        call: &mut PeerCall,
     ) -> Result<u64> {
         let bytes = match head {
-            Head::Hops(hops, seals) => self.receive_deltas(extent, (hops, seals), connection).await,
-            Head::Extent(seal) => self.receive_whole(extent, seal, connection).await,
+            Head::Hops(hops, seals) => self.receive_deltas(extent, (hops, seals), call).await,
+            Head::Extent(seal) => self.receive_whole(extent, seal, call).await,
             _ => Err(unexpected_answer()),
         }?;
         self.session.counters.owned.fetch_add(bytes, Relaxed);

@@ -5,10 +5,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use reshard_base::Result;
+use reshard_transfer::pull::Tally;
 use reshard_wire::{PublishId, StagingReport, StagingState};
 use tokio::time::Instant;
-
-use crate::Tally;
 
 /// How many versions are remembered. One that ends and is pushed out between two heartbeats goes unreported.
 const WAITS_KEPT: usize = 16;

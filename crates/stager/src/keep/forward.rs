@@ -1,27 +1,27 @@
 //! Passing an order on as it is, for what a keeper doesn't cut itself. Equal orders still cross only once.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, timing::KEEPER_LINGERS, wire};
-use reshard_net::Connection;
 use reshard_session::{Effort, unexpected_answer};
 use reshard_source::{Deltas, Parcel, check_stencils};
+use reshard_transfer::fetch::{Answers, Fetch, Source};
 use reshard_wire::{
     PublishId,
-    message::{Form, Head, Order, Tier},
+    message::{Form, Head, Tier},
 };
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::Instant,
 };
 
-use super::{Job, Keep, ask::Source, chain::CUTS_PER_DELTA, room::Charge};
-use crate::{patches::longest_patches, quiet::UnlessQuiet, uncut::bytes_of_deltas};
+use super::{Job, Keep, chain::CUTS_PER_DELTA, room::Charge};
+use crate::{patches::longest_patches, uncut::bytes_of_deltas};
 
 /// How many orders are being passed on to stores at a time.
 const ORDERS_AT_ONCE: usize = 48;
@@ -120,27 +120,36 @@ impl Keep {
 
     /// The parcel as another keeper gives it.
     pub(super) async fn pass_on(&self, address: &str, job: &Job, form: &Form) -> Result<Parcel> {
-        let keeper = Source { tier: Tier::Keeper, address, is_optional: true };
-        let order = Order { extent: job.extent.clone(), form: form.clone() };
-        let answer = keeper.ask(&self.session, &job.goal, order).await?;
-        self.read_parcel(keeper, job, form, answer).await?.parcel(job, form)
+        let (keeper, order) = (Source::optional(Tier::Keeper, address), job.order_of(form));
+        self.read_first(job, form, Fetch::parcel(&self.session, &job.goal, &order, [keeper]))
+            .await?
+            .parcel(job, form)
     }
 
-    /// Asks the stores in turn. If the first is quiet while the second answers, the first goes last.
     async fn fetch_parcel(&self, job: &Job, form: &Form) -> Result<Fetched> {
-        let mut stores = VecDeque::from_iter(job.extent.addresses_for(job.goal.base.is_some()));
-        let mut rival = stores.get(1).copied();
-        while let Some(address) = stores.pop_front() {
-            let store = Source { tier: Tier::Store, address, is_optional: false };
-            let order = Order { extent: job.extent.clone(), form: form.clone() };
-            let unless_quiet = UnlessQuiet { session: &self.session, rival: rival.take() };
-            let Some(answer) = store.ask_unless(unless_quiet, &job.goal, order).await.transpose() else {
-                stores.push_back(address);
-                continue;
-            };
-            match async { self.read_parcel(store, job, form, answer?).await }.await {
+        let stores = Vec::from_iter(job.extent.addresses_for(job.goal.base.is_some()).map(Source::store));
+        let order = job.order_of(form);
+        self.read_first(
+            job,
+            form,
+            Fetch::parcel(&self.session, &job.goal, &order, stores).leaving_a_quiet_one(),
+        )
+        .await
+    }
+
+    async fn read_first<'a>(
+        &self,
+        job: &Job,
+        form: &Form,
+        mut fetch: Fetch<'a, (Head, Answers<'a>)>,
+    ) -> Result<Fetched> {
+        while let Some((source, answer)) = fetch.next().await {
+            match async { self.read_parcel(job, form, answer?).await }.await {
                 Ok(fetched) => return Ok(fetched),
-                Err(error) => self.session.note_failure(Effort::Pull(job.goal.publish), &error),
+                Err(error) if source.tier == Tier::Store => {
+                    self.session.note_failure(Effort::Pull(job.goal.publish), &error)
+                }
+                Err(_) => {}
             }
         }
         Err(Error::not_found("no store gives this keeper the parcel"))
@@ -148,10 +157,9 @@ impl Keep {
 
     async fn read_parcel(
         &self,
-        source: Source<'_>,
         job: &Job,
         form: &Form,
-        (head, mut connection): (Head, Connection),
+        (head, mut answers): (Head, Answers<'_>),
     ) -> Result<Fetched> {
         let bytes = match (&head, form) {
             (Head::Packed { .. }, Form::Packed(_, gather)) => gather.check(job.len())?.into(),
@@ -163,15 +171,8 @@ impl Keep {
             (Head::Hops(hops, _), Form::Deltas) => bytes_of_deltas(hops, job.len())?,
             _ => return Err(unexpected_answer()),
         };
-        let before = connection.frame_bytes().received;
-        let body: Bytes = connection.read_new(bytes as usize).await?.into();
-        // Only coded bytes come in frames.
-        let coded_bytes = Some(connection.frame_bytes().received - before).filter(|bytes| *bytes > 0);
-        coded_bytes.inspect(|_| self.session.environment.note_coded(bytes));
-        if source.is_far(&self.session, &job.extent) {
-            self.session.counters.crossed.lock().add(job.goal.publish, coded_bytes.unwrap_or(bytes));
-        }
-        connection.recycle();
+        let body: Bytes = answers.call.read_new(bytes as usize).await?.into();
+        answers.finish(bytes);
         self.room.fetched_bytes.fetch_add(bytes, Relaxed);
         let mut rest = body.clone();
         let deltas = if let Head::Hops(hops, _) = &head {

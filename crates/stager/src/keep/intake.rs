@@ -9,9 +9,12 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
-use reshard_net::Connection;
 use reshard_plan::Layout;
-use reshard_session::unexpected_answer;
+use reshard_session::{PeerCall, unexpected_answer};
+use reshard_transfer::{
+    fetch::Answers,
+    pull::{Pull, Sink, Transfer},
+};
 use reshard_wire::{
     ExtentId, Located, Seal,
     chain::State,
@@ -21,12 +24,10 @@ use tokio::time::Instant;
 
 use super::{
     Job, Keep,
-    ask::Source,
     chain::{Base, Link},
 };
 use crate::{
     outage::Outage,
-    pull::{Pull, Sink, Transfer},
     uncut::{read_deltas, read_whole},
 };
 
@@ -59,6 +60,17 @@ fn form(may_be_whole: bool) -> Form {
     if may_be_whole { Form::Uncut } else { Form::Deltas }
 }
 
+impl Job {
+    /// Asks for the extent uncut, or for its deltas if the job has a base.
+    pub(super) fn order(&self) -> Order {
+        self.order_of(&form(self.goal.base.is_none()))
+    }
+
+    pub(super) fn order_of(&self, form: &Form) -> Order {
+        Order { extent: self.extent.clone(), form: form.clone() }
+    }
+}
+
 impl Keep {
     /// Fetches the job's extent from its stores, as deltas if the job has a base. The chain tells whether it has come.
     pub(super) async fn fetch_from_stores(self: &Arc<Self>, job: &Job, may_be_whole: bool) {
@@ -81,12 +93,10 @@ impl Keep {
         }
     }
 
-    /// The same from one source.
-    pub(super) async fn fetch_from(&self, source: Source<'_>, job: &Job) -> Result<()> {
-        let order = Order { extent: job.extent.clone(), form: form(job.goal.base.is_none()) };
-        let (head, mut connection) = source.ask(&self.session, &job.goal, order).await?;
-        self.receive(job, head, &mut connection).await?;
-        connection.recycle();
+    /// Keeps what one source has begun to send for [`Job::order`].
+    pub(super) async fn take(&self, job: &Job, (head, mut answers): (Head, Answers<'_>)) -> Result<()> {
+        let bytes = self.receive(job, head, &mut answers.call).await?;
+        answers.finish(bytes);
         Ok(())
     }
 
@@ -118,12 +128,12 @@ impl Keep {
     }
 
     /// What doesn't fit is dropped. Whoever asks for an extent without a base has made room for it.
-    async fn receive(&self, job: &Job, head: Head, connection: &mut Connection) -> Result<u64> {
+    async fn receive(&self, job: &Job, head: Head, call: &mut PeerCall) -> Result<u64> {
         let (Job { goal, layout, extent, kept }, room) = (job, &self.room);
         let bytes = match head {
             Head::Hops(hops, seals) => {
                 let bytes = hops.iter().map(|hop| u64::from(hop.len)).sum();
-                let deltas = read_deltas(connection, (layout, extent), hops).await?;
+                let deltas = read_deltas(call, (layout, extent), hops).await?;
                 if room.fits_deltas(bytes) {
                     self.link_up(job, deltas, seals)?
                         .into_iter()
@@ -133,7 +143,7 @@ impl Keep {
             }
             Head::Extent(seal) if State::of(&seal) == job.state() => {
                 let (bytes, buffer) =
-                    (seal.len.into(), read_whole(connection, (layout, extent), &seal, &room.pool).await?);
+                    (seal.len.into(), read_whole(call, (layout, extent), &seal, &room.pool).await?);
                 if goal.base.is_none() || room.fits_deltas(bytes) {
                     let others = if self.is_far(extent) { EARLIER_BASES } else { 0 };
                     kept.chain.lock().add_base(Base::new(room, buffer), others);
@@ -179,11 +189,11 @@ impl Sink for Inlet {
         _: u32,
         extent: &Located,
         head: Head,
-        connection: &mut Connection,
+        call: &mut PeerCall,
     ) -> Result<u64> {
         let keep = self.keep.upgrade().ok_or_else(|| Error::unavailable("the model is no longer kept"))?;
         let job = keep.job(&self.goal, &self.layout, Arc::new(extent.clone()));
-        let bytes = keep.receive(&job, head, connection).await?;
+        let bytes = keep.receive(&job, head, call).await?;
         self.ended.lock().insert(extent.index);
         Ok(bytes)
     }

@@ -3,7 +3,6 @@
 //! It is only a cache. Everything in it is named by a digest and checked after a parcel is made of it, and an asker that
 //! gets nothing here goes on to its next source.
 
-mod ask;
 mod chain;
 mod forward;
 mod intake;

@@ -1,18 +1,20 @@
 //! Reading a version's extents whole from whoever still has them.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Result};
+use reshard_base::{Error, Result};
 use reshard_memory::{Budget, Memory, Pool};
 use reshard_plan::Layout;
 use reshard_session::{Session, expect};
+use reshard_transfer::{
+    fetch::{Answers, Fetch, Record, Source},
+    lateness::Lateness,
+};
 use reshard_wire::{
     Located,
     message::{Form, Goal, Head, Keepers, Order, Resolved, Tier},
 };
 
-use super::ask::Source;
 use crate::uncut::read_whole;
 
 /// The stores and the keepers that may have one version.
@@ -23,8 +25,7 @@ pub struct Survivors {
     extents: Vec<Arc<Located>>,
     tables: Vec<Keepers>,
     pool: Arc<Pool>,
-    /// The nodes that have failed once, and are asked last.
-    failed: Mutex<BTreeSet<String>>,
+    record: Record,
 }
 
 impl Survivors {
@@ -45,7 +46,7 @@ impl Survivors {
             },
             extents: resolved.manifest.located().map(Arc::new).collect(),
             pool: Pool::new(Budget::new("the extents that are being read", u64::MAX), false),
-            failed: Mutex::default(),
+            record: Lateness::lasting().into(),
             session,
             layout,
             tables,
@@ -56,26 +57,24 @@ impl Survivors {
     pub async fn extent(&self, index: u32) -> Result<Memory> {
         let extent = &self.extents[index as usize];
         let keepers = self.tables.iter().flat_map(|it| [it.first(index), it.second(index), it.former(index)]);
-        let stores = extent.addresses().map(|store| (Tier::Store, store));
-        let mut sources =
-            Vec::from_iter(stores.chain(keepers.flatten().map(|keeper| (Tier::Keeper, keeper))));
-        sources.sort_by_cached_key(|(_, address)| self.failed.lock().contains(*address));
-        for (tier, address) in sources {
-            match self.read(Source { tier, address, is_optional: tier == Tier::Keeper }, extent).await {
+        let keepers = keepers.flatten().map(|keeper| Source::optional(Tier::Keeper, keeper));
+        let sources = Vec::from_iter(extent.addresses().map(Source::store).chain(keepers));
+        let order = Order { extent: extent.clone(), form: Form::Uncut };
+        let mut fetch = Fetch::parcel(&self.session, &self.goal, &order, sources).with_record(&self.record);
+        while let Some((source, answer)) = fetch.next().await {
+            let Ok(answer) = answer else { continue };
+            match self.read(extent, answer).await {
                 Ok(memory) => return Ok(memory),
-                Err(error) if error.kind == ErrorKind::NotFound => {}
-                Err(_) => _ = self.failed.lock().insert(address.to_owned()),
+                Err(error) => fetch.note_miss(source, &error),
             }
         }
         Err(Error::not_found(format!("no store or keeper that answers has extent {index}")))
     }
 
-    async fn read(&self, source: Source<'_>, extent: &Arc<Located>) -> Result<Memory> {
-        let order = Order { extent: extent.clone(), form: Form::Uncut };
-        let (head, mut connection) = source.ask(&self.session, &self.goal, order).await?;
+    async fn read(&self, extent: &Located, (head, mut answers): (Head, Answers<'_>)) -> Result<Memory> {
         let seal = expect!(head, Head::Extent(seal) => seal)?;
-        let buffer = read_whole(&mut connection, (&self.layout, extent), &seal, &self.pool).await?;
-        connection.recycle();
+        let buffer = read_whole(&mut answers.call, (&self.layout, extent), &seal, &self.pool).await?;
+        answers.finish(seal.len.into());
         let mut memory = Memory::private(seal.len as usize)?;
         memory.copy_from_slice(&buffer[..seal.len as usize]);
         Ok(memory)

@@ -9,12 +9,13 @@ use futures::StreamExt;
 use reshard_base::{Error, Result};
 use reshard_plan::{Layout, MAX_PARCEL_BYTES, Stencil};
 use reshard_source::{Deltas, Parcel, Resident, check_stencils};
+use reshard_transfer::fetch::{Fetch, Source};
 use reshard_wire::{
     Located, PublishId,
     message::{Form, Goal, Head, Order, Patch, Tier},
 };
 
-use super::{Job, Keep, ask::Source, chain::Base, intake::EARLIER_BASES};
+use super::{Job, Keep, chain::Base, intake::EARLIER_BASES};
 
 /// How many deltas of one batch are being taken ahead at a time.
 const DELTAS_AHEAD: usize = 256;
@@ -266,12 +267,16 @@ impl Keep {
         let is_here = || job.kept.chain.lock().recipe(job.state()).is_some();
         if !is_here() {
             let _reserved = self.reserve_base(&job).ok_or(Miss::Declined)?;
-            let table = self.table();
-            for address in self.neighbours(&table, job.extent.index) {
-                if !is_here() {
-                    _ = self
-                        .fetch_from(Source { tier: Tier::Keeper, address, is_optional: true }, &job)
-                        .await;
+            let (table, order) = (self.table(), job.order());
+            let neighbours = self.neighbours(&table, job.extent.index).into_iter();
+            let neighbours =
+                Vec::from_iter(neighbours.map(|address| Source::optional(Tier::Keeper, address)));
+            let mut fetch = Fetch::parcel(&self.session, &job.goal, &order, neighbours);
+            while !is_here()
+                && let Some((_, answer)) = fetch.next().await
+            {
+                if let Ok(answer) = answer {
+                    _ = self.take(&job, answer).await;
                 }
             }
             if !is_here() {

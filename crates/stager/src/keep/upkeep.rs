@@ -7,13 +7,20 @@ use std::{
 
 use reshard_base::{ErrorKind, timing::HEARTBEAT};
 use reshard_plan::Layout;
+use reshard_transfer::{
+    fetch::{Fetch, Record, Source},
+    lateness::Lateness,
+};
 use reshard_wire::{
     Manifest,
     message::{Goal, Keepers, Tier},
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
-use super::{Job, Keep, Kept, ask::Source};
+use super::{Job, Keep, Kept};
 
 /// How long it leaves a store that has declined alone, and how often it asks again.
 const DECLINED_FOR: Duration = Duration::from_millis(250);
@@ -32,7 +39,7 @@ pub(super) async fn run(keep: Weak<Keep>, mut news: watch::Receiver<()>) {
         let Some(keep) = keep.upgrade() else { return };
         keep.room.traffic.give_way().await;
         news.mark_unchanged();
-        Round { table: keep.table(), keep, silent: Vec::new() }.run(&news).await;
+        Round { table: keep.table(), keep, record: Lateness::lasting().into() }.run(&news).await;
         sleep(HEARTBEAT / 5).await;
     }
 }
@@ -40,12 +47,12 @@ pub(super) async fn run(keep: Weak<Keep>, mut news: watch::Receiver<()>) {
 struct Round {
     keep: Arc<Keep>,
     table: Arc<Keepers>,
-    /// The sources that have failed, and aren't asked again in this round.
-    silent: Vec<String>,
+    /// A source that has failed isn't asked again in this round.
+    record: Record,
 }
 
 impl Round {
-    async fn run(mut self, news: &watch::Receiver<()>) {
+    async fn run(self, news: &watch::Receiver<()>) {
         let (keep, jobs) = (self.keep.clone(), self.jobs());
         let is_here = |job: &Job| job.kept.chain.lock().recipe(job.state()).is_some();
         for job in jobs.iter().filter(|job| job.extent.is_delta) {
@@ -107,22 +114,27 @@ impl Round {
             .map(|it| (Tier::Owner, it))
             .into_iter()
             .chain(others.map(|(tier, it)| (tier, it.to_owned())));
-        all.filter(|(_, address)| !self.silent.contains(address)).collect()
+        all.filter(|(_, address)| !self.record.lock().has_failed(Instant::now(), address)).collect()
     }
 
-    async fn fetch(&mut self, job: &Job, may_ask_stores: bool) {
-        for (tier, address) in self.sources(job, may_ask_stores) {
-            for _ in 0..MAX_DECLINES {
-                self.keep.room.traffic.give_way().await;
-                match self.keep.fetch_from(Source { tier, address: &address, is_optional: true }, job).await {
-                    Ok(()) => return,
-                    Err(error) if error.kind == ErrorKind::Full => sleep(DECLINED_FOR).await,
-                    Err(error) => {
-                        self.silent.extend((error.kind != ErrorKind::NotFound).then_some(address));
-                        break;
-                    }
-                }
+    async fn fetch(&self, job: &Job, may_ask_stores: bool) {
+        let (keep, sources, order) = (&self.keep, self.sources(job, may_ask_stores), job.order());
+        let sources = Vec::from_iter(sources.iter().map(|(tier, address)| Source::optional(*tier, address)));
+        if sources.is_empty() {
+            return;
+        }
+        let mut fetch = Fetch::parcel(&keep.session, &job.goal, &order, sources).with_record(&self.record);
+        let mut declines = 0;
+        keep.room.traffic.give_way().await;
+        while let Some((source, answer)) = fetch.next().await {
+            let Err(error) = async { keep.take(job, answer?).await }.await else { return };
+            fetch.note_miss(source, &error);
+            declines = if error.kind == ErrorKind::Full { (declines + 1) % MAX_DECLINES } else { 0 };
+            if declines > 0 {
+                sleep(DECLINED_FOR).await;
+                fetch.retry(source);
             }
+            keep.room.traffic.give_way().await;
         }
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use reshard_base::{Result, timing::SOURCE_LATE_AT_LEAST};
-use reshard_session::{Session, exchange, expect};
+use reshard_session::{Callee, Session, expect};
 use reshard_wire::{
     ExtentId, Manifest, PublishId,
     chain::State,
@@ -78,9 +78,7 @@ async fn count_hops(
     base: PublishId,
     states: &[State],
 ) -> Result<Vec<Option<u32>>> {
-    let mut connection = session.connect(holder, patience(session)).await?;
-    let response =
-        exchange(&mut connection, &StoreRequest::CountHops { base, states: states.to_vec() }).await?;
-    connection.recycle();
+    let call = session.call_peer(holder, Callee::Store, patience(session)).await?;
+    let response = call.ask(&StoreRequest::CountHops { base, states: states.to_vec() }).await?;
     expect!(response, StoreResponse::Hops(hops) => hops)
 }

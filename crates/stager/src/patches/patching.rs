@@ -8,6 +8,7 @@ use reshard_memory::Pool;
 use reshard_plan::{Layout, Stencil};
 use reshard_session::Session;
 use reshard_source::Parcel;
+use reshard_transfer::pull::{Pull, Reach, Tally, Transfer};
 use reshard_wire::{
     HoldId, Located, Manifest, Selector,
     message::{Fingerprint, Goal, Head, Keepers, ParcelName, Patch, Resolved},
@@ -18,8 +19,6 @@ use super::{
     shelf::{Shelf, Shelved},
 };
 use crate::{
-    Tally,
-    pull::{Pull, Reach, Transfer},
     repairs::{await_completion, await_unreadable},
     staging::check_same_order,
 };

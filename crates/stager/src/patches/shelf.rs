@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Pool;
-use reshard_net::Connection;
-use reshard_session::expect;
+use reshard_session::{PeerCall, expect};
+use reshard_transfer::pull::Sink;
 use reshard_wire::{
     Located, PublishId,
     message::{Form, Head, Patch, PatchesHead, Tier},
@@ -14,7 +14,6 @@ use reshard_wire::{
 use tokio::sync::watch;
 
 use super::orders::Orders;
-use crate::pull::Sink;
 
 /// Patches may have this many bytes whatever the stager's budget, or one part in this many of their views.
 pub(super) const ALWAYS_FITS_BYTES: u64 = 1 << 30;
@@ -93,7 +92,7 @@ impl Sink for Shelf {
         parcel: u32,
         extent: &Located,
         head: Head,
-        connection: &mut Connection,
+        call: &mut PeerCall,
     ) -> Result<u64> {
         let (head, wanted) =
             (expect!(head, Head::Patches(head) => head)?, &self.orders.parcels[parcel as usize]);
@@ -101,7 +100,7 @@ impl Sink for Shelf {
         if bytes > longest_patches(wanted.bytes) {
             return Err(Error::unavailable("the patches are far longer than their pieces"));
         }
-        let body = Bytes::from(connection.read_new(bytes as usize).await?);
+        let body = Bytes::from(call.read_new(bytes as usize).await?);
         let patches = head.split(self.orders.name(parcel, extent.digest), self.base, &body)?;
         if patches.len() != wanted.stencils.len() {
             return Err(Error::unavailable("the patches aren't those that were asked for"));

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
+use reshard_transfer::fetch::Record;
 use reshard_wire::{ExtentId, chain::State};
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
@@ -10,8 +11,6 @@ use crate::gates::Gates;
 
 /// How many chains are taken over from one store at a time.
 const TAKEN_OVER_AT_ONCE: usize = 4;
-/// How long a source that has failed is asked last by repair, and not at all by hand-overs.
-const SHUN_FOR: Duration = Duration::from_secs(10);
 /// How long a state that couldn't be made up is remembered.
 const DEFEATS_LAST: Duration = Duration::from_secs(600);
 
@@ -26,8 +25,8 @@ pub(super) struct Copying {
     takeovers: Gates<String>,
     /// By writer group and extent.
     turns: Gates<(u64, u32)>,
-    /// When each source last failed.
-    failures: Mutex<BTreeMap<String, Instant>>,
+    /// A source that has failed is asked last by repair, and not at all by hand-overs.
+    sources: Record,
     /// When the files of all sources together last failed to make up each state.
     defeats: Mutex<BTreeMap<State, Instant>>,
     /// The bytes a second at which the last whole extent came.
@@ -71,13 +70,11 @@ impl Copying {
     }
 
     pub fn shun(&self, source: &str) {
-        let mut failures = self.failures.lock();
-        failures.retain(|_, when| when.elapsed() < SHUN_FOR);
-        failures.insert(source.to_owned(), Instant::now());
+        self.sources.lock().note_failed(Instant::now(), source.to_owned());
     }
 
     pub fn is_shunned(&self, source: &str) -> bool {
-        self.failures.lock().get(source).is_some_and(|when| when.elapsed() < SHUN_FOR)
+        self.sources.lock().has_failed(Instant::now(), source)
     }
 }
 

@@ -7,7 +7,8 @@ use std::{
 
 use reshard_base::Result;
 use reshard_plan::{CHUNK_BYTES, Sum};
-use reshard_session::expect;
+use reshard_session::{PeerCall, expect};
+use reshard_transfer::fetch::Source;
 use reshard_wire::{
     Durability, Seal,
     chain::{Ancestor, Condition, Link, State},
@@ -53,18 +54,10 @@ impl Repairer {
         insists: bool,
         sources: &mut Sources<'_>,
     ) -> Result<(), Fault> {
-        let mut fetched = None;
-        for source in sources.answering().into_iter().filter(|_| own.whole != Condition::Damaged) {
-            match self.fetch_whole(own.state, durability, sources, source).await {
-                Ok(whole) => fetched = Some(whole),
-                Err(Fault::Failed(error)) => return Err(error.into()),
-                Err(fault @ Fault::Unreachable(_)) => sources.drop_source(source, fault),
-                Err(_) => {}
-            }
-            if fetched.is_some() {
-                break;
-            }
-        }
+        let fetched = match own.whole {
+            Condition::Damaged => None,
+            _ => self.fetch_whole(own.state, durability, sources).await?,
+        };
         let is_pieced = fetched.is_none();
         let (seal, arrival) = match fetched {
             Some(whole) => whole,
@@ -80,15 +73,37 @@ impl Repairer {
         Ok(())
     }
 
+    /// The extent from the first source that has it whole, if one does.
     async fn fetch_whole(
+        &self,
+        state: State,
+        durability: Durability,
+        sources: &mut Sources<'_>,
+    ) -> Result<Option<(Seal, Arrival)>, Fault> {
+        let request = StoreRequest::ReadExtent { id: state.id, digest: state.digest };
+        let mut fetch = sources.ask_each(&sources.answering(), request);
+        while let Some((Source { address: source, .. }, answer)) = fetch.next().await {
+            let read = async {
+                self.read_whole(state, durability, sources, source, answer.map_err(of_source)?).await
+            };
+            match read.await {
+                Ok(whole) => return Ok(Some(whole)),
+                Err(Fault::Failed(error)) => return Err(error.into()),
+                Err(fault @ Fault::Unreachable(_)) => sources.drop_source(source, fault),
+                Err(_) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read_whole(
         &self,
         State { id, digest }: State,
         durability: Durability,
         sources: &Sources<'_>,
         source: &str,
+        (mut call, response): (PeerCall, StoreResponse),
     ) -> Result<(Seal, Arrival), Fault> {
-        let (mut connection, response) =
-            sources.ask(source, &StoreRequest::ReadExtent { id, digest }).await?;
         let seal = expect!(response, StoreResponse::Extent(seal) => seal).map_err(of_source)?;
         if seal.digest() != digest {
             return Err(Fault::Unreachable(format!("{source} sent another extent than {id}")));
@@ -99,8 +114,8 @@ impl Repairer {
         }
         let mut arrival = self.cache.buffer_for(&seal).await?;
         let sums =
-            sources.read_extent((source, &mut connection), &self.chains.traffic, &mut arrival.buffer).await?;
-        connection.recycle();
+            sources.read_extent((source, &mut call), &self.chains.traffic, &mut arrival.buffer).await?;
+        call.finish();
         check_arrival(&seal, &sums).map_err(of_source)?;
         Ok((seal, arrival))
     }

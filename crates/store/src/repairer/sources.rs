@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use futures::FutureExt;
 use reshard_base::{
     Error, ErrorKind, checksum,
     timing::{PATIENCE, SOURCE_ANSWERS_WITHIN},
 };
-use reshard_net::Connection;
 use reshard_plan::CHUNK_BYTES;
-use reshard_session::{Session, exchange, expect};
+use reshard_session::{Callee, PeerCall, Session, expect};
+use reshard_transfer::fetch::{Fetch, Source};
 use reshard_wire::{
     Seal,
     chain::{Ancestor, Link, State},
@@ -76,11 +77,12 @@ impl<'a> Sources<'a> {
         source: &str,
         wait: impl Future<Output = reshard_base::Result<T>>,
     ) -> Result<T, Fault> {
-        if self.purpose == Purpose::Repair && self.answering.last() == Some(&source) {
-            return wait.await.map_err(of_source);
-        }
-        let late = |_| Fault::Unreachable(format!("{source} didn't answer in time"));
-        timeout(limit, wait).await.map_err(late)?.map_err(of_source)
+        unless_last(self.last_resort(), limit, source, wait).await.map_err(of_source)
+    }
+
+    /// The source that gets all the time that it needs.
+    fn last_resort(&self) -> Option<&'a str> {
+        self.answering.last().copied().filter(|_| self.purpose == Purpose::Repair)
     }
 
     /// Waits for a sync to pass, unless the copying is a part of that.
@@ -93,7 +95,7 @@ impl<'a> Sources<'a> {
     /// Reads a whole extent, and gives its chunks' checksums. The source isn't blamed for the time that it gives way.
     pub async fn read_extent(
         &self,
-        (source, connection): (&str, &mut Connection),
+        (source, call): (&str, &mut PeerCall),
         traffic: &Traffic,
         bytes: &mut [u8],
     ) -> Result<Vec<u64>, Fault> {
@@ -102,7 +104,7 @@ impl<'a> Sources<'a> {
             for slice in chunk.chunks_mut(SLICE_BYTES) {
                 self.give_way(traffic).await;
                 let began = Instant::now();
-                self.within(limit.saturating_sub(took), source, connection.read_payload(slice)).await?;
+                self.within(limit.saturating_sub(took), source, call.read_payload(slice)).await?;
                 took += began.elapsed();
             }
             sums.push(checksum(chunk));
@@ -115,22 +117,24 @@ impl<'a> Sources<'a> {
         self.answering.clone()
     }
 
-    fn window(&self, connection: &Connection) -> Option<usize> {
-        self.copying.window(connection.round_trip().least).filter(|_| self.purpose == Purpose::Repair)
-    }
-
-    pub async fn ask(
-        &self,
-        source: &str,
-        request: &StoreRequest,
-    ) -> Result<(Connection, StoreResponse), Fault> {
-        let connected = self.session.connect(source, 2 * PATIENCE).await;
-        let mut connection = connected.map_err(|error| Fault::Unreachable(error.message))?;
-        if let (StoreRequest::ReadExtent { .. }, Some(bytes)) = (request, self.window(&connection)) {
-            connection.limit_window(bytes);
-        }
-        let response = self.in_time(source, 0, exchange(&mut connection, request)).await?;
-        Ok((connection, response))
+    /// Asks these sources in turn, for as long as the caller wants more answers.
+    pub fn ask_each(&self, sources: &[&str], request: StoreRequest) -> Fetch<'a, (PeerCall, StoreResponse)> {
+        let (&Self { session, copying, purpose, .. }, last_resort) = (self, self.last_resort());
+        let yields = purpose == Purpose::Repair && matches!(request, StoreRequest::ReadExtent { .. });
+        let sources =
+            sources.iter().filter_map(|source| self.answering.iter().find(|it| *it == source)).copied();
+        let begin = move |source: &'a str, request: StoreRequest| async move {
+            let opened = session.call_peer(source, Callee::Store, 2 * PATIENCE).await;
+            let mut call = opened.map_err(|error| Error::unavailable(error.message))?;
+            if yields && let Some(bytes) = copying.window(call.round_trip().least) {
+                call.limit_window(bytes);
+            }
+            let response = unless_last(last_resort, time_for(0), source, call.begin(&request)).await?;
+            Ok(Some((call, response)))
+        };
+        Fetch::new(sources.map(Source::store), move |source, _| {
+            begin(source.address, request.clone()).boxed()
+        })
     }
 
     /// Asks every store a question to which no bytes follow. A store whose answer `pick` refuses is asked no more.
@@ -139,10 +143,10 @@ impl<'a> Sources<'a> {
         request: StoreRequest,
         pick: impl Fn(StoreResponse) -> Option<T>,
     ) -> Vec<(&'a str, T)> {
-        let mut answers = Vec::new();
-        for source in self.answering() {
-            let answer = self.ask(source, &request).await.and_then(|(connection, response)| {
-                connection.recycle();
+        let (mut answers, mut fetch) = (Vec::new(), self.ask_each(&self.answering, request));
+        while let Some((Source { address: source, .. }, answer)) = fetch.next().await {
+            let answer = answer.map_err(of_source).and_then(|(call, response)| {
+                call.finish();
                 pick(response).ok_or_else(|| {
                     Fault::Unreachable(format!("the answer of {source} doesn't fit the request"))
                 })
@@ -191,28 +195,26 @@ impl<'a> Sources<'a> {
     }
 
     /// Fills `bytes` from the first of the holders that has the delta, and tells whether one has.
-    pub async fn fetch_delta(&mut self, mut holders: Vec<&str>, link: &Link, bytes: &mut [u8]) -> bool {
-        holders.retain(|holder| self.answering.contains(holder));
+    pub async fn fetch_delta(&mut self, holders: Vec<&str>, link: &Link, bytes: &mut [u8]) -> bool {
         self.fetch(holders, StoreRequest::ReadDelta(link.clone()), link.sum, bytes).await
     }
 
     /// What is left on each of the holders of the `len` bytes that the request names.
     pub async fn fetch_scraps(
         &mut self,
-        mut holders: Vec<&'a str>,
+        holders: Vec<&'a str>,
         request: StoreRequest,
         len: usize,
     ) -> Vec<(&'a str, Scraps)> {
-        holders.retain(|holder| self.answering.contains(holder));
-        let mut found = Vec::new();
-        for source in holders {
+        let (mut found, mut fetch) = (Vec::new(), self.ask_each(&holders, request));
+        while let Some((Source { address: source, .. }, answer)) = fetch.next().await {
             let read = async {
-                let (mut connection, response) = self.ask(source, &request).await?;
+                let (mut call, response) = answer.map_err(of_source)?;
                 let doubtful =
                     expect!(response, StoreResponse::Scraps { doubtful } => doubtful).map_err(of_source)?;
                 let mut bytes = vec![0; len];
-                self.in_time(source, bytes.len(), connection.read_payload(&mut bytes)).await?;
-                connection.recycle();
+                self.in_time(source, bytes.len(), call.read_payload(&mut bytes)).await?;
+                call.finish();
                 Ok(Scraps { doubtful, bytes })
             };
             match read.await {
@@ -225,11 +227,12 @@ impl<'a> Sources<'a> {
     }
 
     async fn fetch(&mut self, sources: Vec<&str>, request: StoreRequest, sum: u64, bytes: &mut [u8]) -> bool {
-        for source in sources {
+        let mut fetch = self.ask_each(&sources, request);
+        while let Some((Source { address: source, .. }, answer)) = fetch.next().await {
             let read = async {
-                let (mut connection, _) = self.ask(source, &request).await?;
-                self.in_time(source, bytes.len(), connection.read_payload(bytes)).await?;
-                connection.recycle();
+                let (mut call, _) = answer.map_err(of_source)?;
+                self.in_time(source, bytes.len(), call.read_payload(bytes)).await?;
+                call.finish();
                 match checksum(bytes) == sum {
                     true => Ok(()),
                     false => {
@@ -267,6 +270,20 @@ impl<'a> Sources<'a> {
             None => Fault::Absent(what),
         }
     }
+}
+
+/// Gives a wait for a source a deadline, unless that source is the last resort.
+async fn unless_last<T>(
+    last_resort: Option<&str>,
+    limit: Duration,
+    source: &str,
+    wait: impl Future<Output = reshard_base::Result<T>>,
+) -> reshard_base::Result<T> {
+    if last_resort == Some(source) {
+        return wait.await;
+    }
+    let late = |_| Err(Error::unavailable(format!("{source} didn't answer in time")));
+    timeout(limit, wait).await.unwrap_or_else(late)
 }
 
 fn time_for(bytes: usize) -> Duration {

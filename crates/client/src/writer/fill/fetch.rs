@@ -1,51 +1,35 @@
 //! Reading a version's bytes from its stores, for a fill.
 //!
 //! Unlike a reader, a fill takes no hold and waits for no repair. It asks each holder once, and does without what none gives.
-//! A store whose disk is slow keeps sending keepalives, so the next holder is asked too if an answer takes long to begin.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
-use reshard_base::{Error, Hash, NodeId, Result, encode, timing::PATIENCE};
-use reshard_net::{Address, Connection, Lane};
+use reshard_base::{Error, Hash, Result, encode, timing::PATIENCE};
 use reshard_plan::Gather;
-use reshard_session::{exchange, expect, unexpected_answer};
+use reshard_session::{Callee, PeerCall, unexpected_answer};
+use reshard_transfer::fetch::{Fetch, Record, Source};
 use reshard_wire::{
     ExtentId, Located, Peer, PublishId, Seal,
     chain::State,
-    message::{
-        Ask, Form, Goal, Head, Order, ParcelName, PeerRequest, PeerResponse, Request, StoreRequest,
-        StoreResponse, Tier,
-    },
+    message::{Form, Goal, Head, Order, ParcelName, StoreRequest, StoreResponse},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{
     Info,
     writer::{holders::Parent, rank::Rank},
 };
 
-/// How long a store that couldn't be reached isn't asked again, and a slow one is raced at once.
-const SKIPPED_FOR: Duration = Duration::from_secs(10);
-/// How long a store has to itself.
-const RACED_AFTER: Duration = Duration::from_secs(3);
-/// A store is slow if it has taken this many times as long as the one that has beaten it.
-const LAG_FACTOR: u32 = 4;
-
 /// Asks stores for bytes, the host's own first.
 pub(super) struct Fetcher {
     rank: Arc<Rank>,
     model: String,
-    /// When each store last couldn't be reached.
-    unreachable: Mutex<BTreeMap<NodeId, Instant>>,
-    /// When each was last found slow.
-    slow: Mutex<BTreeMap<NodeId, Instant>>,
+    record: Record,
 }
 
 impl Fetcher {
     pub fn new(rank: Arc<Rank>, model: &str) -> Self {
-        Self { rank, model: model.to_owned(), unreachable: Mutex::default(), slow: Mutex::default() }
+        Self { rank, model: model.to_owned(), record: Record::default() }
     }
 
     /// Reads an extent of the rank's own layout, and gives its committed seal. Comparing checks the bytes against that.
@@ -78,16 +62,13 @@ impl Fetcher {
 
     /// Has the host's own store fetch the deltas that it lacks. After an outage it has the rest, even if it is no holder.
     async fn catch_up(&self, own: &[Peer], index: u32, parent: &Parent) -> Option<StoreResponse> {
-        let (store, address) = self.ways_to(index, own).pop()?;
+        let store = self.working(index, own).pop()?;
         let state =
             State { id: ExtentId { publish: parent.base.publish, index }, digest: parent.base.digest };
-        let holders = self.rank.outlook.lock().sources(&parent.holders, store);
-        let connection = self.rank.session.endpoint.connect(&address, Lane::Data, PATIENCE).await.ok()?;
-        let mut connection = connection.trusted_with(None).ok()?;
-        let response: Result<StoreResponse> =
-            connection.call(&StoreRequest::CatchUp { store, state, holders }.envelope()).await.ok()?;
-        connection.recycle();
-        response.ok()
+        let holders = self.rank.outlook.lock().sources(&parent.holders, store.id);
+        let address = self.rank.address_of(&store);
+        let call = PeerCall::open(&self.rank.session, &address, Callee::Store, PATIENCE).await.ok()?;
+        call.ask(&StoreRequest::CatchUp { store: store.id, state, holders }).await.ok()
     }
 
     /// Reads some bytes of one of a version's extents, packed and checked.
@@ -121,42 +102,21 @@ impl Fetcher {
         check: impl Fn(Head, &[u8]) -> Option<T>,
     ) -> Result<T> {
         let index = order.extent.index;
-        let [mut ways, mut rivals] = [holders, rivals].map(|stores| self.ways_to(index, stores).into_iter());
-        let ask = async |(store, address): (NodeId, Address)| (store, self.ask(&address, goal, order).await);
-        let (mut asking, mut began) = (FuturesUnordered::new(), BTreeMap::new());
-        let mut next = ways.next();
-        while next.is_some() || !asking.is_empty() {
-            began.extend(next.as_ref().map(|(store, _)| (*store, Instant::now())));
-            asking.extend(next.take().map(&ask));
-            let is_slow = |store| self.slow.lock().get(store).is_some_and(|at| at.elapsed() < SKIPPED_FOR);
-            let patience = if began.keys().all(is_slow) { Duration::ZERO } else { RACED_AFTER };
-            let (store, answer) = tokio::select! {
-                biased;
-                Some(answer) = asking.next() => answer,
-                () = sleep(patience), if ways.len() + rivals.len() > 0 => {
-                    next = ways.next().or_else(|| rivals.next());
-                    continue;
-                }
-            };
-            let took = began.remove(&store).expect("it was asked").elapsed();
-            let read = async {
-                let (head, mut connection) = answer?;
-                if !matches!(head, Head::Lacking) {
-                    let beaten = began.iter().filter(|(_, at)| at.elapsed() > took * LAG_FACTOR);
-                    self.slow.lock().extend(beaten.map(|(store, _)| (*store, Instant::now())));
-                    connection.read_payload(out).await?;
-                }
-                connection.recycle();
-                Result::<_>::Ok(check(head, out))
-            };
-            match read.await {
-                Ok(Some(accepted)) => return Ok(accepted),
-                Err(error) if error.is_transient() => {
-                    _ = self.unreachable.lock().insert(store, Instant::now())
-                }
-                _ => {}
+        let [holders, rivals] = [holders, rivals].map(|stores| self.working(index, stores));
+        let [holders, rivals] =
+            [&holders, &rivals].map(|stores| Vec::from_iter(stores.iter().map(|store| self.source(store))));
+        let mut fetch =
+            Fetch::parcel(&self.rank.session, goal, order, holders).with_record(&self.record).racing(rivals);
+        while let Some((source, answer)) = fetch.next().await {
+            let Ok((head, mut answers)) = answer else { continue };
+            if let Err(error) = answers.call.read_payload(out).await {
+                fetch.note_miss(source, &error);
+                continue;
             }
-            next = ways.next();
+            answers.finish(out.len() as u64);
+            if let Some(accepted) = check(head, out) {
+                return Ok(accepted);
+            }
         }
         Err(Error::not_found(format!("no store gives extent {index} of the newest version")))
     }
@@ -166,35 +126,22 @@ impl Fetcher {
     }
 
     /// The holders that seem to work, best first.
-    fn ways_to(&self, index: u32, holders: &[Peer]) -> Vec<(NodeId, Address)> {
-        let (stores, unreachable) = (self.rank.outlook.lock().stores.clone(), self.unreachable.lock());
-        let way = |holder: &Peer| {
+    fn working(&self, index: u32, holders: &[Peer]) -> Vec<Peer> {
+        let (stores, record) = (self.rank.outlook.lock().stores.clone(), self.record.lock());
+        let working = |holder: &Peer| {
             // A draining store isn't listed, but serves.
-            let entry = stores.0.iter().find(|store| store.peer.id == holder.id);
-            let is_skipped = unreachable.get(&holder.id).is_some_and(|since| since.elapsed() < SKIPPED_FOR);
-            let address = self.rank.address_of(entry.map_or(holder, |store| &store.peer));
-            (!is_skipped && entry.is_none_or(|store| store.alive)).then_some((holder.id, address))
+            let (store, is_alive) = stores.get(holder.id).map_or((holder, true), |it| (&it.peer, it.alive));
+            (is_alive && !record.has_failed(Instant::now(), &store.address)).then(|| store.clone())
         };
-        let mut ways = Vec::from_iter(holders.iter().filter_map(way));
-        let first = (index as usize).checked_rem(ways.len()).unwrap_or(0);
-        ways.rotate_left(first);
-        ways.sort_by_key(|(_, address)| matches!(address, Address::Tcp(_)));
-        ways
+        let mut working = Vec::from_iter(holders.iter().filter_map(working));
+        let first = (index as usize).checked_rem(working.len()).unwrap_or(0);
+        working.rotate_left(first);
+        working.sort_by_key(|store| self.rank.socket_of(store).is_none());
+        working
     }
 
-    /// Gives a parcel's head, and the connection on which its bytes follow.
-    async fn ask(&self, address: &Address, goal: &Goal, order: &Order) -> Result<(Head, Connection)> {
-        let endpoint = &self.rank.session.endpoint;
-        let mut connection = endpoint.connect(address, Lane::Data, PATIENCE).await?.trusted_with(None)?;
-        let ask = Ask {
-            tier: Tier::Store,
-            is_optional: false,
-            crossing: None,
-            goal: goal.clone(),
-            orders: vec![order.clone()],
-        };
-        let response = exchange(&mut connection, &PeerRequest::Ask(ask)).await?;
-        Ok((expect!(response, PeerResponse::Parcel { head, .. } => head)?, connection))
+    fn source<'a>(&'a self, store: &'a Peer) -> Source<'a> {
+        Source { socket: self.rank.socket_of(store), ..Source::store(&store.address) }
     }
 }
 

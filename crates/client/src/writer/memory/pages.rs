@@ -7,7 +7,7 @@ use std::sync::{
 
 use reshard_base::Result;
 use reshard_memory::Memory;
-use reshard_net::Connection;
+use reshard_session::PeerCall;
 use reshard_wire::message::Body;
 
 /// One extent's bytes on the host. They never change while an upload has them.
@@ -34,9 +34,9 @@ impl Pages {
     }
 
     /// Sends the whole extent.
-    pub(crate) async fn send(&self, connection: &mut Connection) -> Result<()> {
+    pub(crate) async fn send(&self, call: &mut PeerCall) -> Result<()> {
         self.loans.fetch_add(1, Relaxed);
-        connection.lend(&Body::Full, &self.memory).await?;
+        call.lend(&Body::Full, &self.memory).await?;
         self.loans.fetch_sub(1, Relaxed);
         Ok(())
     }

@@ -10,16 +10,21 @@ use std::{
 
 use reshard_base::{Context, Error, Result, timing::FAR_PATIENCE};
 use reshard_net::{Address, Lane};
-use reshard_session::{Effort, expect};
-use reshard_transfer::pull::{Ending, RequestId};
+use reshard_session::Effort;
 use reshard_wire::{
     Located,
-    message::{Ask, Head, Order, PeerRequest, PeerResponse, Request as _, Tier},
+    message::{Head, Order, Tier},
 };
 use tokio::{sync::mpsc, time::Instant};
 
-use super::{Sink, Transfer};
-use crate::{quiet::UnlessQuiet, witness};
+use super::{
+    transfer::{Sink, Transfer},
+    witness,
+};
+use crate::{
+    fetch::{Answer, Answers, Asker, Source},
+    schedule::{Ending, RequestId},
+};
 
 /// A parcel that is in the sink.
 pub(super) struct Arrival {
@@ -38,12 +43,11 @@ pub(super) struct Request<S> {
     pub tier: Tier,
     pub is_optional: bool,
     pub address: String,
-    /// Whether the source is at another site.
-    pub is_far: bool,
-    /// The store there for which it is left if it falls silent.
+    /// The store at another site for which it is left if it falls silent.
     pub rival: Option<String>,
     pub parcels: Vec<(u32, Arc<Located>)>,
-    pub patience: Duration,
+    /// How often the whole route of one of them has failed.
+    pub round: u32,
     pub arrivals: mpsc::UnboundedSender<Arrival>,
 }
 
@@ -106,45 +110,23 @@ impl<S: Sink> Request<S> {
 
     /// This host `is_witness` if the source is a keeper that must fetch from another site, which this host has reached so far.
     async fn exchange(&self, span: &mut Span<'_, S>, is_witness: &AtomicBool) -> Result<Ending> {
-        let Transfer { session, goal, tally, weights, .. } = &*self.transfer;
+        let Transfer { session, goal, tally, .. } = &*self.transfer;
         tally.iter().for_each(|tally| tally.asked(&self.address));
-        let unless_quiet = UnlessQuiet { session, rival: self.rival.as_deref() };
-        let connect = session.connect_for(&goal.model, &self.address, self.patience);
-        let Some(mut connection) = unless_quiet.sign(connect).await? else { return Ok(Ending::Quiet) };
-        let order = |(parcel, extent): &(u32, Arc<Located>)| Order {
-            extent: extent.clone(),
-            form: self.sink.form(*parcel, extent.digest, self.tier),
-        };
-        let crossing = self.is_far.then(|| session.crossing(&connection));
-        if self.is_far {
-            // The next version may name another holder first.
-            let holders = self.parcels.iter().flat_map(|(_, extent)| &extent.sources);
-            holders.for_each(|holder| session.keep_spares(&Address::Tcp(holder.address.clone()), Lane::Data));
-        }
-        let far_round_trip = self.is_far.then(|| connection.round_trip().least);
-        let ask = Ask {
-            tier: self.tier,
-            is_optional: self.is_optional,
-            goal: goal.clone(),
-            orders: self.parcels.iter().map(order).collect(),
-            crossing,
-        };
-        connection.send(&PeerRequest::Ask(ask).envelope()).await?;
-        let (mut unanswered, mut lacks_some) = (Vec::from_iter(self.parcels.iter().map(Some)), false);
-        let (has_crossed_link, mut ending) = (!connection.is_local(), Ending::Answered);
+        let Some(mut answers) = self.ask().await? else { return Ok(Ending::Quiet) };
+        let (mut lacks_some, mut ending) = (false, Ending::Answered);
+        let far_round_trip = answers.is_far.then(|| answers.call.round_trip().least);
         for _ in 0..self.parcels.len() {
-            let Some(response) = unless_quiet.response(&mut connection).await? else {
-                return Ok(Ending::Quiet);
+            let ((parcel, extent), head) = match answers.next().await? {
+                Answer::Parcel(order, head) => (&self.parcels[order], head),
+                Answer::Declined => {
+                    ending = Ending::Declined;
+                    break;
+                }
+                Answer::Quiet => {
+                    answers.call.cancel();
+                    return Ok(Ending::Quiet);
+                }
             };
-            if self.is_optional && matches!(response, PeerResponse::Declined) {
-                ending = Ending::Declined;
-                break;
-            }
-            let (order, head, is_coded) =
-                expect!(response, PeerResponse::Parcel { order, head, is_coded } => (order, head, is_coded))?;
-            let asked = unanswered.get_mut(order as usize).and_then(Option::take);
-            let (parcel, extent) =
-                asked.ok_or_else(|| Error::unavailable("a parcel came that wasn't asked for"))?;
             if matches!(head, Head::Lacking) {
                 session.note_failure(
                     Effort::Pull(goal.publish),
@@ -154,27 +136,16 @@ impl<S: Sink> Request<S> {
                     && span.began.elapsed() >= FAR_PATIENCE
                     && Box::pin(witness::reaches_a_store(session, extent)).await
                 {
+                    answers.call.cancel();
                     return Ok(Ending::CutOff);
                 }
                 lacks_some = true;
                 continue;
             }
-            let before = connection.frame_bytes().received;
-            is_coded.then(|| connection.expect_coded());
-            let mut bytes = self.sink.receive(*parcel, extent, head, &mut connection).await?;
-            if is_coded {
-                session.environment.note_coded(bytes);
-                bytes = connection.frame_bytes().received - before;
-            }
-            self.is_far.then(|| session.counters.crossed.lock().add(goal.publish, bytes));
+            let plain_bytes = self.sink.receive(*parcel, extent, head, &mut answers.call).await?;
+            let (bytes, has_crossed_link) = (answers.count(plain_bytes), !answers.call.is_local());
             (span.parcels, span.bytes) = (span.parcels + 1, span.bytes + bytes);
-            if let Some(tally) = tally {
-                let weight = u64::from(weights[*parcel as usize]);
-                // What this host cuts for itself has come from a store.
-                tally.received(&self.address, self.tier == Tier::Store || !has_crossed_link, bytes, weight);
-                session.counters.staged_bytes.fetch_add(weight, Relaxed);
-            }
-            _ = self.arrivals.send(Arrival {
+            self.report(Arrival {
                 request: self.id,
                 parcel: *parcel,
                 bytes,
@@ -182,8 +153,38 @@ impl<S: Sink> Request<S> {
                 far_round_trip,
             });
         }
-        connection.recycle();
+        answers.call.finish();
         tally.iter().filter(|_| !lacks_some).for_each(|tally| tally.answered(&self.address));
         Ok(ending)
+    }
+
+    async fn ask(&self) -> Result<Option<Answers<'_>>> {
+        let Self { tier, is_optional, round, .. } = *self;
+        let Transfer { session, goal, .. } = &*self.transfer;
+        let order = |(parcel, extent): &(u32, Arc<Located>)| Order {
+            extent: extent.clone(),
+            form: self.sink.form(*parcel, extent.digest, tier),
+        };
+        let source = Source { tier, address: &self.address, socket: None, is_optional };
+        let asker = Asker { session, goal, source, rival: self.rival.as_deref(), round };
+        let answers = asker.ask(self.parcels.iter().map(order).collect()).await?;
+        if answers.as_ref().is_some_and(|answers| answers.is_far) {
+            // The next version may name another holder first.
+            let holders = self.parcels.iter().flat_map(|(_, extent)| &extent.sources);
+            holders.for_each(|holder| session.keep_spares(&Address::Tcp(holder.address.clone()), Lane::Data));
+        }
+        Ok(answers)
+    }
+
+    fn report(&self, arrival: Arrival) {
+        let Transfer { session, tally, weights, .. } = &*self.transfer;
+        if let Some(tally) = tally {
+            let weight = u64::from(weights[arrival.parcel as usize]);
+            // What this host cuts for itself has come from a store.
+            let is_store = self.tier == Tier::Store || !arrival.has_crossed_link;
+            tally.received(&self.address, is_store, arrival.bytes, weight);
+            session.counters.staged_bytes.fetch_add(weight, Relaxed);
+        }
+        _ = self.arrivals.send(arrival);
     }
 }

@@ -9,13 +9,13 @@ use reshard_base::{
     Result,
     timing::{FAR_PATIENCE, FAR_STORE_QUIET_AFTER},
 };
-use reshard_net::{Address, Connection};
-use reshard_session::Session;
+use reshard_net::Address;
+use reshard_session::{PeerCall, Session};
 use reshard_wire::message::{PeerRequest, PeerResponse};
 
-/// One request's waits. Each gives `None` if the store is quiet and the rival answers, and the connection is then useless.
+/// One request's waits. Each gives `None` if the store is quiet and the rival answers, and the call must then be cancelled.
 #[derive(Clone, Copy)]
-pub(crate) struct UnlessQuiet<'a> {
+pub(super) struct UnlessQuiet<'a> {
     pub session: &'a Arc<Session>,
     pub rival: Option<&'a str>,
 }
@@ -31,10 +31,10 @@ impl UnlessQuiet<'_> {
     }
 
     /// Awaits the store's next message. Each keepalive is a sign of life.
-    pub async fn response(self, connection: &mut Connection) -> Result<Option<PeerResponse>> {
+    pub async fn response(self, call: &mut PeerCall) -> Result<Option<PeerResponse>> {
         loop {
-            match self.sign(connection.recv_or_keepalive::<Result<PeerResponse>>()).await? {
-                Some(Some(response)) => return response.map(Some),
+            match self.sign(call.answer_or_keepalive()).await? {
+                Some(Some(response)) => return Ok(Some(response)),
                 Some(None) => {}
                 None => return Ok(None),
             }

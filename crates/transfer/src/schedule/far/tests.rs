@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use super::*;
-use crate::pull::{Action, Circumstances, Ending, Hindsight, Routes};
+use crate::schedule::{Action, Circumstances, Ending, Hindsight, Routes};
 
 const MIB: u64 = 1 << 20;
 const ROUND_TRIP_MS: u64 = 150;

@@ -23,7 +23,7 @@ const ASK_EVERY: Duration = FAR_PATIENCE.checked_div(2).expect("two isn't zero")
 struct LastQuestion(Mutex<Option<(Instant, bool)>>);
 
 /// Whether any of the extent's stores answers now.
-pub(crate) async fn reaches_a_store(session: &Session, extent: &Located) -> bool {
+pub(super) async fn reaches_a_store(session: &Session, extent: &Located) -> bool {
     let ask = async |address: &str| {
         session.ask(&Address::Tcp(address.to_owned()), &PeerRequest::Voters, FAR_PATIENCE).await.is_ok()
     };
@@ -40,7 +40,7 @@ pub(crate) async fn reaches_a_store(session: &Session, extent: &Located) -> bool
 }
 
 /// Returns once this host has failed to reach the stores.
-pub(crate) async fn until_link_fails(session: &Arc<Session>, extent: &Located) {
+pub(super) async fn until_link_fails(session: &Arc<Session>, extent: &Located) {
     let last = session.environment.global::<LastQuestion>();
     loop {
         sleep(ASK_EVERY).await;

@@ -11,15 +11,11 @@ use std::{
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use reshard_base::{
-    Result,
-    timing::{FAR_PATIENCE, PATIENCE},
-};
+use reshard_base::Result;
 use reshard_session::Effort;
-use reshard_transfer::pull::{Action, Circumstances, Ending, FarWindow, Meter, RequestId, Routes, Scheduler};
 use reshard_wire::{
     Located,
-    message::{PullTime, Roster, Tier},
+    message::{PullTime, Roster},
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -28,15 +24,42 @@ use tokio::{
 };
 
 use super::{
-    Input, Reach, Sink, Transfer,
     request::{Arrival, Request},
+    transfer::{Reach, Sighted, Sink, Transfer, is_worth_sharing},
 };
-use crate::{depot::Due, repairs::Progress};
+use crate::schedule::{Action, Circumstances, Ending, FarWindow, Meter, RequestId, Routes, Scheduler};
 
 /// How often requests in flight are checked for falling behind.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// Until some have come, patches are taken to have this share of the bytes that they stand for.
 const GUESSED_DENSITY: f64 = 1.0 / 32.0;
+
+/// What the task that pulls is told.
+pub(super) enum Input {
+    Wake,
+    Locate(Vec<Located>),
+    /// One more, or one fewer, wants every parcel that is located.
+    Want(bool),
+    /// The sender is dropped once the parcel has come, or no source would give it.
+    Hurry(u32, Arc<Located>, oneshot::Sender<()>),
+}
+
+/// What a task that pulls reports.
+#[derive(Clone, Debug, Default)]
+pub enum Progress {
+    /// It is under way.
+    #[default]
+    Pulling,
+    /// No source would give some part.
+    Stuck {
+        /// An extent that both its holders say they lack.
+        lacking: Option<u32>,
+        /// How long ago that part was first stuck.
+        lasted: Duration,
+    },
+    /// Every parcel has come, or the sink has failed.
+    Complete,
+}
 
 /// The process's link, which all its transfers share.
 struct Link {
@@ -117,9 +140,9 @@ impl<S: Sink> Puller<S> {
 
     pub async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
         let mut roster = match &self.transfer.reach {
-            Reach::Peers { peers, .. } => {
-                self.scheduler.hindsight = peers.hindsight.lock().clone();
-                Some(peers.roster.subscribe())
+            Reach::Peers(peers) => {
+                self.scheduler.hindsight = peers.hindsight();
+                Some(peers.roster())
             }
             Reach::Stores(_) | Reach::Keepers(_) => None,
         };
@@ -159,12 +182,12 @@ impl<S: Sink> Puller<S> {
         self.transfer.session.note_success(Effort::Pull(self.transfer.goal.publish));
         if self.sink.has_failed() {
             self.requests.abort_all();
-        } else if let Reach::Peers { peers, .. } = &self.transfer.reach {
+        } else if let Reach::Peers(peers) = &self.transfer.reach {
             let (publish, busy_ms) = (self.transfer.goal.publish, self.busy.as_millis() as u64);
-            peers.note_pull(PullTime { publish, bytes: self.bytes, busy_ms });
-            if let Some(hindsight) = self.scheduler.next_hindsight() {
-                *peers.hindsight.lock() = hindsight;
-            }
+            peers.note_complete(
+                PullTime { publish, bytes: self.bytes, busy_ms },
+                self.scheduler.next_hindsight(),
+            );
         }
         // Let go of the sink first: whoever hears of the end may want to reuse its buffer at once.
         while self.requests.join_next().await.is_some() {}
@@ -175,14 +198,11 @@ impl<S: Sink> Puller<S> {
 
     /// Routes the parcels that haven't come by the newest roster.
     async fn plan(&mut self, roster: &mut Option<watch::Receiver<Arc<Roster>>>) {
-        let Transfer { session, goal, reach, layout, weights, takes_patches, .. } = &*self.transfer;
+        let Transfer { session, goal, reach, layout, takes_patches, .. } = &*self.transfer;
         let (routes, keepers) = match (reach, roster) {
-            (Reach::Peers { peers, key, has_owners }, Some(roster)) => {
+            (Reach::Peers(peers), Some(roster)) => {
                 let roster = roster.borrow_and_update().clone();
-                (
-                    peers.routes(roster, layout, *has_owners, *key, weights, *takes_patches).await,
-                    peers.keep.table(),
-                )
+                peers.routes(roster, &self.transfer).await
             }
             (Reach::Keepers(keepers), _) => (Routes::direct(*takes_patches), keepers.clone()),
             _ => return,
@@ -190,7 +210,7 @@ impl<S: Sink> Puller<S> {
         self.routes = routes.with_keepers(
             keepers,
             session.place().cloned().unwrap_or_default(),
-            goal.leads_forward() && crate::peers::Peers::share(layout),
+            goal.leads_forward() && is_worth_sharing(layout),
         );
         self.scheduler.set_ring(self.routes.ring());
         self.routes.me().inspect(|me| self.scheduler.set_own_address(me));
@@ -223,32 +243,16 @@ impl<S: Sink> Puller<S> {
         }
     }
 
-    /// Also has this host's depot and keep begin on the extents that they will be asked for.
     fn locate_all(&mut self, extents: Vec<Located>) {
         self.is_halted = false;
-        let (transfer, mut owned, mut kept) = (self.transfer.clone(), Vec::new(), Vec::new());
-        for extent in extents.into_iter().map(Arc::new) {
-            let is_news = self.locate(&extent);
-            let Reach::Peers { peers, has_owners, .. } = &transfer.reach else { continue };
-            match self.routes.cutter_of_kept(&peers.me, &extent) {
-                Some((Tier::Keeper, keeper)) if keeper == peers.me => {
-                    kept.extend((is_news && (*has_owners || !transfer.takes_patches)).then_some(extent));
-                    continue;
-                }
-                Some((Tier::Owner, owner)) => {
-                    peers.keep.note_owner(transfer.goal.layout, extent.index, owner)
-                }
-                _ => {}
-            }
-            if let Some(wanted_by_others) = self.routes.owns(&extent).filter(|_| is_news) {
-                let own =
-                    self.sink.parcels_of(extent.index).map(|it| u64::from(transfer.weights[it as usize]));
-                owned.push((Located::clone(&extent), Due::new(own.sum(), wanted_by_others)));
-            }
-        }
-        if let Reach::Peers { peers, .. } = &transfer.reach {
-            peers.depot.take_ahead(&transfer.goal, &transfer.layout, owned);
-            peers.keep.take_ahead(&transfer.goal, &transfer.layout, kept);
+        let sight = |extent: Arc<Located>| Sighted {
+            is_news: self.locate(&extent),
+            parcels: self.sink.parcels_of(extent.index),
+            extent,
+        };
+        let sighted = extents.into_iter().map(Arc::new).map(sight).collect();
+        if let Reach::Peers(peers) = &self.transfer.reach {
+            peers.note_located(&self.transfer, &self.routes, sighted);
         }
     }
 
@@ -295,9 +299,6 @@ impl<S: Sink> Puller<S> {
         let session = &self.transfer.session;
         match action {
             Action::Ask { request: id, tier, address, parcels, round, is_optional } => {
-                let mut holders = self.extent_of(parcels[0]).sources.iter();
-                let is_far =
-                    holders.any(|holder| holder.address == address && session.is_far_from(&holder.place));
                 let request = Request {
                     id,
                     transfer: self.transfer.clone(),
@@ -305,13 +306,12 @@ impl<S: Sink> Puller<S> {
                     tier,
                     is_optional,
                     address,
-                    is_far,
                     rival: self.scheduler.rival(self.now(), id).map(str::to_owned),
                     parcels: parcels
                         .into_iter()
                         .map(|parcel| (parcel, self.extent_of(parcel).clone()))
                         .collect(),
-                    patience: (round + 1) * if is_far { FAR_PATIENCE } else { PATIENCE },
+                    round,
                     arrivals: self.arrivals.0.clone(),
                 };
                 let handle = session.environment.spawn_in(&mut self.requests, request.run());
@@ -340,8 +340,8 @@ impl<S: Sink> Puller<S> {
         self.here.fetch_add(1, Relaxed);
         self.waiters.remove(&parcel);
         self.stuck_since.remove(&parcel);
-        if let Reach::Peers { peers, .. } = &self.transfer.reach {
-            peers.keep.room.traffic.note();
+        if let Reach::Peers(peers) = &self.transfer.reach {
+            peers.note_arrival();
         }
         self.scheduler.arrived(now, request, parcel, bytes);
         if has_crossed_link {

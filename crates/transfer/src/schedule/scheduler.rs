@@ -8,13 +8,15 @@ use std::{
     time::Duration,
 };
 
+use reshard_wire::{Time, message::Tier};
+
 use super::{
-    far::{FAR_REQUEST_BYTES, FarPace, FarWindow},
+    far::{FAR_REQUEST_BYTES, FarWindow},
     last_keeper::{Hindsight, KeeperPace},
     source::{Source, SourceId, Ticket},
     takeover::Pace,
 };
-use reshard_wire::{Time, message::Tier};
+use crate::lateness::Usual;
 
 /// A request takes no more parcels once it is expected to bring this many bytes.
 const REQUEST_BYTES: f64 = (256 << 10) as f64;
@@ -27,7 +29,7 @@ const DECLINED_FOR: Duration = Duration::from_millis(150);
 /// How long a parcel rests after its whole route has failed, times the rounds so far.
 const REST_PER_ROUND: Duration = Duration::from_millis(100);
 /// The most rounds that lengthen rests and patience.
-pub(super) const MAX_ROUNDS: u32 = 8;
+const MAX_ROUNDS: u32 = 8;
 const TIERS: [Tier; 4] = [Tier::Store, Tier::Keeper, Tier::Owner, Tier::Relay];
 
 /// Names a request.
@@ -140,7 +142,8 @@ pub struct Scheduler {
     pub(super) pace: Pace,
     /// Bounds the requests to other sites, in the place of the [`Windows`].
     pub far_window: FarWindow,
-    pub(super) far_pace: FarPace,
+    /// What the requests to other sites have taken, by their weights.
+    pub(super) far_pace: Usual,
     /// What the host's last transfer has shown of the keepers.
     pub hindsight: Hindsight,
     pub(super) keeper_pace: KeeperPace,
@@ -169,7 +172,7 @@ impl Scheduler {
             requests: BTreeMap::new(),
             pace: Pace::default(),
             far_window: FarWindow::default(),
-            far_pace: FarPace::default(),
+            far_pace: Usual::default(),
             hindsight: Hindsight::default(),
             keeper_pace: KeeperPace::default(),
             is_eager: false,

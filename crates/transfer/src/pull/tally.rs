@@ -6,8 +6,6 @@ use parking_lot::Mutex;
 use reshard_wire::{MAX_SOURCES, SourceKey, SourceShare, StagingReport, StagingState};
 use tokio::time::Instant;
 
-use super::Staging;
-
 #[derive(Default)]
 struct Counts {
     first_pull: Option<Instant>,
@@ -24,7 +22,7 @@ pub struct Tally(Arc<Mutex<Counts>>);
 
 impl Tally {
     /// What several transfers have counted so far.
-    pub(super) fn sum<'a>(tallies: impl Iterator<Item = &'a Self>) -> Self {
+    pub fn sum<'a>(tallies: impl Iterator<Item = &'a Self>) -> Self {
         let mut sum = Counts::default();
         for counts in tallies.map(|tally| tally.0.lock()) {
             sum.first_pull = sum.first_pull.into_iter().chain(counts.first_pull).min();
@@ -40,7 +38,7 @@ impl Tally {
     }
 
     /// Whether both count the same transfer.
-    pub(super) fn is(&self, other: &Self) -> bool {
+    pub fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
@@ -90,12 +88,5 @@ impl Tally {
             failed_pulls,
             sources,
         }
-    }
-}
-
-impl Staging {
-    /// Where its bytes have come from so far.
-    pub fn tally(&self) -> &Tally {
-        &self.tally
     }
 }

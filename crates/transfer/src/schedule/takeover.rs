@@ -8,23 +8,21 @@
 use std::{collections::VecDeque, time::Duration};
 
 use reshard_base::timing::SOURCE_LATE_AT_LEAST;
+use reshard_wire::{Time, message::Tier};
 
 use super::{
-    scheduler::{Circumstances, MAX_ROUNDS, Request, RequestId, Scheduler},
+    scheduler::{Circumstances, Request, RequestId, Scheduler},
     source::{Source, SourceId},
 };
-use reshard_wire::{Time, message::Tier};
+use crate::lateness::{Margin, doubled};
 
 /// How often the sources are compared.
 pub(super) const REVIEW_EVERY: Duration = Duration::from_millis(40);
 /// How many finished requests are remembered.
 const SAMPLES: usize = 64;
-/// While others still deliver, a source lags if it has done less than this share of what they have.
+/// While others still deliver, a source lags if it has done less than this share of what they have, once its margin is over.
 const FAR_BEHIND: f64 = 0.4;
-/// But not before it has had this many times what nine requests in ten take, and twice the least margin.
-const SLOW_REQUESTS_IN_A_MARGIN: u32 = 4;
-/// At the end, it lags if it is silent for this many times what half of the requests take, and this share of the time so far.
-const REQUESTS_IN_A_LAST_MARGIN: u32 = 2;
+/// At the end, it lags if it is silent for its margin and this share of the time so far.
 const SHARE_IN_A_LAST_MARGIN: f64 = 0.1;
 /// At the end of a long transfer of patches, a host lags if it needs more than this share of the time so far.
 const SHARE_IN_A_TAIL: f64 = 1.0 / 16.0;
@@ -161,7 +159,7 @@ impl Scheduler {
             self.pace.took.iter().copied().chain(out.map(|request| now - request.began)).collect();
         let (elapsed, silence) = (source.since_first_asked(now), source.silence(now));
 
-        let margin = (quantile(took.clone(), 0.9)? * SLOW_REQUESTS_IN_A_MARGIN).max(2 * SOURCE_LATE_AT_LEAST);
+        let margin = Margin::SOURCE.over(quantile(took.clone(), 0.9)?);
         // A full link gains nothing from another source. But other hosts may wait for what a silent one has.
         let is_far_behind = elapsed > margin && source.share_delivered() < FAR_BEHIND * usual_share;
         let is_last = circumstances.is_all_located && usual_share >= 1.0 && circumstances.has_room;
@@ -172,7 +170,7 @@ impl Scheduler {
         if is_tail && source.tier != Tier::Store && source.needs(now, 0) > Some(tail.as_secs_f64()) {
             return Some(tail);
         }
-        let last_margin = (usual * REQUESTS_IN_A_LAST_MARGIN).max(SOURCE_LATE_AT_LEAST);
+        let last_margin = Margin::LAST_SOURCE.over(usual);
         if is_last && silence > last_margin + elapsed.mul_f64(SHARE_IN_A_LAST_MARGIN) {
             return Some(last_margin);
         }
@@ -200,8 +198,7 @@ impl Scheduler {
             self.requests.iter().filter(|(_, request)| request.source == laggard && !request.is_cancelled);
         let late = own.filter(|(_, request)| {
             request.parcels.first().is_some_and(|parcel| {
-                // Each cancel doubles the next wait, so that a parcel can't be passed round for ever.
-                let limit = margin * (1 << self.parcels[parcel].cancels.min(MAX_ROUNDS));
+                let limit = doubled(margin, self.parcels[parcel].cancels);
                 now > request.began + limit && self.sooner(now, *parcel, laggard, margin).is_some()
             })
         });

@@ -8,13 +8,13 @@ mod tests;
 
 use std::time::Duration;
 
-use reshard_base::timing::FAR_PATIENCE;
+use reshard_wire::{Time, message::Tier};
 
 use super::{
-    scheduler::{MAX_ROUNDS, REQUEST_PARCELS, Request, RequestId, Scheduler, Windows},
+    scheduler::{REQUEST_PARCELS, Request, RequestId, Scheduler, Windows},
     source::Source,
 };
-use reshard_wire::{Time, message::Tier};
+use crate::lateness::{Margin, Usual, doubled};
 
 /// About what one connection carries in a round trip, with Linux's default buffers. A request takes no more parcels once it
 /// is expected to bring this much, and counts for no more in the window.
@@ -31,8 +31,6 @@ const STORE_REQUESTS: usize = 32;
 const SHORT_STORE_REQUESTS: usize = 3;
 /// A request that takes this many times as long as on an idle link shrinks the window.
 const CROWDED_OVER: f64 = 4.0;
-/// The last store is left once a request has taken this many times as long as the slowest that has ended.
-const LATE_OVER: f64 = 8.0;
 
 /// How many bytes a host may have asked for from other sites. It passes from one transfer to the next.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,13 +66,6 @@ impl FarWindow {
     }
 }
 
-/// The longest time and the largest weight among the transfer's requests to other sites that have ended well.
-#[derive(Debug, Default)]
-pub(super) struct FarPace {
-    took: Duration,
-    weight: u64,
-}
-
 impl Scheduler {
     /// Says that a store is at another site. It comes before any route that names the store.
     pub fn set_far(&mut self, store: &str) {
@@ -105,24 +96,18 @@ impl Scheduler {
         let (took, is_full) =
             (now - request.began, self.far_bytes() + request.far_bytes >= self.far_window.bytes);
         self.far_window.note(request, took, is_full);
-        self.far_pace =
-            FarPace { took: self.far_pace.took.max(took), weight: self.far_pace.weight.max(request.weight) };
+        self.far_pace = self.far_pace.and(Usual { took, size: request.weight });
     }
 
     /// A store that trickles is left only when this host waits for no other behind the link.
     pub(super) fn leave_last_far_store(&mut self, now: Time) {
         let mut busy =
             (0..self.sources.len()).filter(|id| self.sources[*id].is_far && self.sources[*id].requests > 0);
-        let (FarPace { took, weight: weight @ 1.. }, Some(last), None) =
-            (&self.far_pace, busy.next(), busy.next())
-        else {
-            return;
-        };
+        let (1.., Some(last), None) = (self.far_pace.size, busy.next(), busy.next()) else { return };
         let is_late = |request: &Request| {
-            let due =
-                took.mul_f64(LATE_OVER * (request.weight as f64 / *weight as f64).max(1.0)).max(FAR_PATIENCE);
+            let due = Margin::FAR_STORE.over(self.far_pace.for_size(request.weight));
             request.parcels.first().is_some_and(|parcel| {
-                let limit = due * (1 << self.parcels[parcel].cancels.min(MAX_ROUNDS));
+                let limit = doubled(due, self.parcels[parcel].cancels);
                 now > request.began + limit && self.alternative(now, *parcel, last).is_some()
             })
         };
