@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | [`lateness`] | When a peer is late, and which peers have been | none |
 //! | [`schedule`] | Which parcel of a transfer comes from where | none |
+//! | [`put`] | Which stores are offered a writer's extent, and when | none |
 //! | [`fetch`] | Asking a source, and getting one thing from the first of several | [calls](reshard_session::PeerCall) |
 //! | [`pull`] | Carrying out a schedule | through [`fetch`] |
 //!
@@ -15,4 +16,5 @@
 pub mod fetch;
 pub mod lateness;
 pub mod pull;
+pub mod put;
 pub mod schedule;

@@ -2,28 +2,23 @@
 
 use std::{sync::Arc, time::Duration};
 
-use reshard_base::{
-    Result,
-    timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
-};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use reshard_base::{NodeId, Result, timing::PATIENCE};
 use reshard_session::Effort;
+use reshard_transfer::put::{Action, Event, Load, Parent, Role, Round, Shortfall, Takers};
 use reshard_wire::{
-    Copies, Durability, ExtentId, Footprint, Place, Placed, PublishId,
+    Copies, Durability, ExtentId, Footprint, Placed, PublishId,
     message::{Base, CatalogRequest, CatalogResponse, Lack},
-    placement::{StoreEntry, Wish},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    holders::Parent,
     memory::WholeBytes,
+    packed::{Difference, Packed},
     put::{Link, Offer},
     rank::Rank,
-    round::Round,
     sealed::Sealed,
-    snapshot::{Difference, Packed},
-    takers::{Taker, Takers},
-    waiting::{Shortfall, Waiting},
+    waiting::Waiting,
 };
 
 /// A version with fewer extents than this commits too soon for an early report to gain anything.
@@ -32,17 +27,6 @@ const MIN_EXTENTS_TO_HURRY: u32 = 16;
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
 /// The most failed rounds that lengthen the patience.
 const MAX_PATIENT_ROUNDS: u32 = 6;
-/// One more store is tried when an extent has taken this many times as long as the slowest whole one last did, for its bytes.
-const SLOW_FACTOR: u32 = 3;
-/// How many extents a rank sends at a time. Deltas mostly wait for the stores' disks.
-pub(super) const EXTENTS_IN_FLIGHT: usize = 16;
-/// How many of those may be whole. They fill the link, and should finish one after another.
-pub(super) const WHOLES_IN_FLIGHT: usize = 4;
-const DELTAS_PER_WHOLE_IN_FLIGHT: f64 = (EXTENTS_IN_FLIGHT / WHOLES_IN_FLIGHT) as f64;
-/// A whole extent is never called slow sooner than this.
-const SLOW_AT_LEAST: Duration = Duration::from_secs(1);
-/// A whole extent with no earlier one to compare with is slow after this long.
-const SLOW_AT_FIRST: Duration = Duration::from_secs(10);
 
 /// One extent on its way.
 pub(super) struct Extent {
@@ -102,8 +86,8 @@ impl Extent {
     /// Stores an extent that no version needs, so it waits for no store to come back or to make room.
     pub async fn store_as_parent(&self) -> Result<Parent> {
         let (mut takers, durability) = (Takers::default(), self.rank().outlook.lock().durability);
-        if Round::new(self, &mut takers, durability, PATIENCE).run().await.is_err() {
-            Round::new(self, &mut takers, durability, 2 * PATIENCE).run().await.map_err(|it| it.error())?;
+        if self.round(&mut takers, durability, PATIENCE).await.is_err() {
+            self.round(&mut takers, durability, 2 * PATIENCE).await.map_err(|it| it.error())?;
         }
         Ok(self.as_parent(&takers))
     }
@@ -113,7 +97,7 @@ impl Extent {
         let (began, mut waiting) = (Instant::now(), Waiting::default());
         for round in 0.. {
             let patience = PATIENCE * (1 + round.min(MAX_PATIENT_ROUNDS));
-            let Err(shortfall) = Round::new(self, &mut takers, durability, patience).run().await else {
+            let Err(shortfall) = self.round(&mut takers, durability, patience).await else {
                 break;
             };
             let error = shortfall.error();
@@ -159,73 +143,62 @@ impl Extent {
         self.rank().session.call(&request).await == Ok(CatalogResponse::RoomMayCome(true))
     }
 
-    /// How long it should take, to judge by the last whole extents.
-    fn expected(&self) -> Option<Duration> {
-        // Deltas share the link with more others than whole extents do, and a long one takes seconds on a healthy store.
-        let share =
-            |delta: &[u8]| delta.len() as f64 / f64::from(self.offer.seal.len) * DELTAS_PER_WHOLE_IN_FLIGHT;
-        Some(self.rank().outlook.lock().slowest_whole?.mul_f64(self.offer.delta().map_or(1.0, share)))
-    }
-
-    /// How long all stores may be silent before one more is asked to be a holder.
-    pub fn slow_after(&self) -> Duration {
-        let at_least = if self.offer.link.is_some() { PUT_SLOW_ON_A_CHAIN } else { SLOW_AT_LEAST };
-        match self.expected() {
-            Some(expected) => at_least.max(expected * SLOW_FACTOR),
-            None if self.is_whole() => SLOW_AT_FIRST,
-            None => at_least,
+    /// Carries out one round.
+    async fn round(
+        &self,
+        takers: &mut Takers,
+        durability: Durability,
+        patience: Duration,
+    ) -> Result<(), Shortfall> {
+        let (offer, outlook) = (&self.offer, &self.rank().outlook);
+        let (parent, delta_len) =
+            (offer.link.as_ref().map(|link| &link.parent), offer.delta().map(<[u8]>::len));
+        let load = Load { index: self.index(), turn: offer.turn, len: offer.seal.len, parent, delta_len };
+        let mut round = Round::new(Instant::now(), &outlook.lock(), load, takers);
+        // Dropping these cancels them.
+        let (mut puts, mut event) = (FuturesUnordered::new(), Event::Begun);
+        loop {
+            let (actions, mut wake_at) =
+                (round.handle(Instant::now(), &mut outlook.lock(), event), Instant::now());
+            for action in actions {
+                match action {
+                    Action::Offer(store, role) => {
+                        let put = async move {
+                            let result = offer.put(&store, role, durability, patience).await;
+                            Event::Answered(store, role, result)
+                        };
+                        puts.push(put.boxed());
+                    }
+                    Action::OfferOnChain(store, late_after) => {
+                        let put = offer.put_on_chain(store.clone(), durability, patience, late_after);
+                        puts.push(put.map(|result| Event::Answered(store, Role::Holder, result)).boxed());
+                    }
+                    Action::NoteFirstCopy(store, is_delta) => self.report_first_copy(store, is_delta),
+                    Action::WakeAt(at) => wake_at = at,
+                    Action::Stored => return Ok(()),
+                    Action::Failed(shortfall) => return Err(shortfall),
+                }
+            }
+            let answer = timeout_at(wake_at, puts.next()).await;
+            event = answer.map_or(Event::Woken, |answer| answer.expect("a round waits only for its offers"));
         }
-    }
-
-    /// How long a holder may take over the delta before a stand-in is asked too.
-    pub fn late_after(&self) -> Duration {
-        let (bytes, expected) = (self.offer.delta().map_or(0, <[u8]>::len), self.expected());
-        self.rank().outlook.lock().pace.late_after(bytes, expected.unwrap_or(SLOW_AT_LEAST))
-    }
-
-    /// If it has a delta, the stores on which that continues the chain.
-    pub fn holders_of_chain(&self) -> Option<Vec<StoreEntry>> {
-        let link = self.offer.link.as_ref().filter(|link| link.delta.is_some())?;
-        let outlook = self.rank().outlook.lock();
-        outlook.holders_of_chain(self.index(), &link.parent, &self.rank().as_sender(&outlook.stores))
     }
 
     /// Lets readers start on each host's first extent while the second copies are still on their way. That
     /// is enough to fill their links, and a receipt for every first copy would double the leader's work.
     /// A delta's second copy comes too soon after its first for that to gain anything.
-    pub fn report_first_copy(&self, holder: &Taker) {
+    fn report_first_copy(&self, holder: NodeId, is_delta: bool) {
         let (rank, publish) = (self.rank().clone(), self.offer.seal.id.publish);
         if self.offer.turn == 0
             && !publish.is_origin()
             && self.is_whole()
             && rank.layout.extent_count() >= MIN_EXTENTS_TO_HURRY
         {
-            let (digest, holders) = (self.offer.seal.digest(), [holder.store.peer.id; 2].into());
-            let extents = vec![(
-                self.index(),
-                Placed { digest, holders, is_delta: holder.kept.is_delta, stand_in: None },
-            )];
+            let (digest, holders) = (self.offer.seal.digest(), [holder; 2].into());
+            let extents = vec![(self.index(), Placed { digest, holders, is_delta, stand_in: None })];
             self.rank().session.environment.spawn(tokio::time::timeout(PATIENCE, async move {
                 rank.send_receipt(publish, extents, None).await
             }));
         }
-    }
-
-    /// The best store for one more copy, given where the `other_copies` are and where stores have `failed`.
-    pub fn best_store(
-        &self,
-        other_copies: &[&Place],
-        failed: &[&Place],
-        allowed: impl Fn(&StoreEntry) -> bool,
-    ) -> Option<StoreEntry> {
-        let (rank, extent) = (self.rank(), self.index() + self.rank().spread);
-        let outlook = rank.outlook.lock();
-        let sender = rank.as_sender(&outlook.stores);
-        let preferred = &match &self.offer.link {
-            Some(link) => outlook.preferred_for_chain(self.index(), &link.parent, &sender),
-            None => outlook.stores.dealt(&sender, outlook.copies, extent, self.offer.turn + rank.spread),
-        };
-        let wish = Wish { near: sender.place, extent, preferred, other_copies, failed };
-        outlook.stores.choose(&wish, allowed, |id| outlook.is_shunned(id)).cloned()
     }
 }

@@ -10,9 +10,7 @@ use tokio::sync::watch;
 
 use super::{
     progress::Progress,
-    rank::Rank,
     saves::{Save, Saves},
-    steps::Given,
 };
 
 /// What became of a publish.
@@ -41,17 +39,17 @@ pub(super) struct Fate {
 
 impl Fate {
     pub fn new(
-        rank: &Rank,
-        given: Option<Given>,
+        progress: Arc<Mutex<Progress>>,
+        saves: Arc<Saves>,
         number: u64,
+        name: Unanswered,
         outcome: watch::Receiver<Option<Outcome>>,
     ) -> Arc<Self> {
-        let position = given.map_or(number as i64, |given| given.step);
         Arc::new(Self {
-            progress: rank.progress.clone(),
-            saves: rank.saves.clone(),
+            progress,
+            saves,
             number,
-            name: Unanswered { group: rank.group, world_size: rank.layout.world_size(), position },
+            name,
             outcome,
             seen: OnceLock::new(),
             is_expected: OnceLock::new(),

@@ -17,9 +17,9 @@ use tokio::{
 
 use super::{
     fate::{Fate, Outcome},
+    packed::Packed,
     rank::Rank,
     seat::Seat,
-    snapshot::Packed,
     steps::Given,
 };
 

@@ -8,6 +8,7 @@ use std::{
 use reshard_base::{Context, Error, ErrorCode, ErrorKind, NodeId, Result, timing::PATIENCE};
 use reshard_plan::{Sum, Summed};
 use reshard_session::{Callee, PeerCall, expect};
+use reshard_transfer::put::{Kept, Parent, Role};
 use reshard_wire::{
     Durability, ExtentId, Peer,
     message::{Body, Change, Descent, StoreRequest, StoreResponse, Witness},
@@ -15,24 +16,7 @@ use reshard_wire::{
 };
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{holders::Parent, memory::WholeBytes, rank::Rank, sealed::Sealed, snapshot::Difference};
-
-/// What a store is asked to be.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Role {
-    /// It answers once it has the whole chain.
-    Holder,
-    /// It keeps only the delta.
-    StandIn,
-}
-
-/// How a store has kept an extent.
-#[derive(Clone, Copy)]
-pub(super) struct Kept {
-    pub is_delta: bool,
-    pub file_bytes: u64,
-    pub took: Duration,
-}
+use super::{memory::WholeBytes, packed::Difference, rank::Rank, sealed::Sealed};
 
 /// How an extent continues the chain of the last version's.
 pub(super) struct Link {
@@ -143,7 +127,8 @@ impl Offer {
             None => Change::Unknown(self.rank.layout.lanes(self.seal.id.index)),
         };
         let (Parent { base, holders, stand_ins, .. }, outlook) = (&link.parent, self.rank.outlook.lock());
-        let [holders, stand_ins] = [holders, stand_ins].map(|peers| outlook.sources(peers, store));
+        let [holders, stand_ins] =
+            [holders, stand_ins].map(|peers| outlook.sources(Instant::now(), peers, store));
         Descent { base: *base, holders, stand_ins, is_for_stand_in: role == Role::StandIn, change }
     }
 }

@@ -11,15 +11,21 @@ use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_session::{Session, expect, unexpected_answer};
+use reshard_transfer::put::{Outlook, WriterHost};
 use reshard_wire::{
     HoldStatus, Peer, Place, Placed, PublishId,
+    launch::Unanswered,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
-    placement::{Sender, Stores},
 };
-use tokio::time::timeout;
+use tokio::{sync::watch, time::timeout};
 
 use super::{
-    fate::Fate, holders::Outlook, options::WriterOptions, progress::Progress, saves::Saves, seat::Seat,
+    fate::{Fate, Outcome},
+    options::WriterOptions,
+    progress::Progress,
+    saves::Saves,
+    seat::Seat,
+    steps::Given,
     succession::LastWriter,
 };
 use crate::Store;
@@ -35,9 +41,6 @@ const MAX_NAMED_VERSIONS: usize = 3;
 pub(super) struct Rank {
     pub session: Arc<Session>,
     pub rank: u32,
-    pub host: String,
-    /// Where the host was when the rank opened.
-    place: Place,
     /// The host's node, and its socket.
     pub local: Option<(NodeId, Address)>,
     pub layout: Arc<Layout>,
@@ -46,8 +49,8 @@ pub(super) struct Rank {
     pub turn: u32,
     /// How many hosts have extents of the group.
     pub hosts: u32,
-    /// Shifts the model round the ring of stores, so that small models don't all land on the first.
-    pub spread: u32,
+    /// How many versions in a row have equalled the one before, until that has been warned of.
+    pub unchanged_versions: Mutex<u32>,
     pub outlook: Mutex<Outlook>,
     /// By index, the least that the missing copies of each extent of the open publish take.
     pub lacking: Mutex<BTreeMap<u32, u64>>,
@@ -137,18 +140,18 @@ impl Rank {
         })?;
         let progress = Arc::new(Mutex::new(Progress::new(footing)));
         *seat.latest.lock() = Some(progress.clone());
+        let sender =
+            WriterHost { name: host, place, hosts, spread: u32::from(checksum(model.as_bytes()) as u16) };
         Ok(Self {
             session: store.session().clone(),
             rank: options.rank,
-            host,
-            place,
             local: node.map(|(stats, socket)| (stats.id, socket)),
             layout,
             in_other_layout,
             turn,
             hosts,
-            spread: u32::from(checksum(model.as_bytes()) as u16),
-            outlook: Mutex::new(Outlook::new(stores, durability, copies, predecessor)),
+            unchanged_versions: Mutex::default(),
+            outlook: Mutex::new(Outlook::new(sender, stores, durability, copies, predecessor)),
             lacking: Mutex::default(),
             group,
             seat,
@@ -161,10 +164,16 @@ impl Rank {
         })
     }
 
-    /// The rank's host, as placement sees it. A store there knows best where that is now.
-    pub fn as_sender<'a>(&'a self, stores: &'a Stores) -> Sender<'a> {
-        let place = stores.on_host(&self.host).map_or(&self.place, |own| &own.place);
-        Sender { host: &self.host, place, hosts: self.hosts }
+    /// The fate of the rank's publish with this number.
+    pub fn fate(
+        &self,
+        given: Option<Given>,
+        number: u64,
+        outcome: watch::Receiver<Option<Outcome>>,
+    ) -> Arc<Fate> {
+        let position = given.map_or(number as i64, |given| given.step);
+        let name = Unanswered { group: self.group, world_size: self.layout.world_size(), position };
+        Fate::new(self.progress.clone(), self.saves.clone(), number, name, outcome)
     }
 
     /// A store's socket, if it is the host's own.
@@ -216,9 +225,12 @@ impl Rank {
     /// Returns when the group has ended.
     pub async fn attend(&self) -> Error {
         loop {
-            let known = self.outlook.lock().stores.clone();
-            let (stores, site) = (known.epoch(), self.as_sender(&known).place.site.clone());
-            let own_store = known.on_host(&self.host).map(|own| own.peer.id);
+            let (known, host, site) = {
+                let outlook = self.outlook.lock();
+                (outlook.stores.clone(), outlook.host.name.clone(), outlook.sender().place.site.clone())
+            };
+            let stores = known.epoch();
+            let own_store = known.on_host(&host).map(|own| own.peer.id);
             let request =
                 CatalogRequest::Attend { group: self.group, rank: self.rank, stores, own_store, site };
             let response = self.session.call(&request).await;

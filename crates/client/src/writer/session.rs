@@ -187,7 +187,7 @@ async fn store_all(rank: &Rank, upload: &mut Upload) -> Result<(Vec<(u32, Placed
 
 /// Has the first rank warn, once, of a trainer whose versions stay equal.
 fn note_sameness(rank: &Rank, version: u64, is_unchanged: bool) {
-    let sameness = &mut rank.outlook.lock().unchanged_versions;
+    let sameness = &mut *rank.unchanged_versions.lock();
     if *sameness < UNCHANGED_VERSIONS_TO_WARN {
         *sameness = if is_unchanged { *sameness + 1 } else { 0 };
         if *sameness == UNCHANGED_VERSIONS_TO_WARN && rank.rank == 0 {

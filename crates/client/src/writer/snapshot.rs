@@ -10,34 +10,14 @@ use std::{
 use futures::FutureExt;
 use parking_lot::Mutex;
 use reshard_base::Result;
-use reshard_plan::{Checksums, ReplicaSums, Summed, Updated};
+use reshard_plan::{Checksums, ReplicaSums, Updated};
 use reshard_wire::Footprint;
 
 use super::{
     fill::{Fill, Filled, Sluice},
-    memory::{Compared, WholeBytes, WriterMemory},
+    memory::{Compared, WriterMemory},
+    packed::{Difference, Packed},
 };
-
-/// How an extent's bytes differ from those that the snapshot had before.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Difference {
-    /// The snapshot had none, or they were damaged.
-    Unknown,
-    /// Too much has changed for a delta, or deltas are off.
-    Whole,
-    /// `delta` has been proved to lead here from the bytes with the checksums `from`.
-    Delta { from: Checksums, delta: Summed },
-}
-
-/// One extent of a publish, ready to be sent.
-pub(super) struct Packed {
-    pub index: u32,
-    pub whole: Box<dyn WholeBytes>,
-    pub sums: Checksums,
-    pub difference: Difference,
-    /// It has no stored bytes yet.
-    pub footprint: Footprint,
-}
 
 impl Packed {
     /// `before` has the checksums that the extent was last given, if it had any.
@@ -157,6 +137,7 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
 
 #[cfg(test)]
 mod tests {
+    use reshard_plan::Summed;
     use std::{
         future::pending,
         panic::{AssertUnwindSafe, catch_unwind},

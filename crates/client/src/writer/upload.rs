@@ -8,6 +8,10 @@ use std::{
 
 use futures::{FutureExt, future::OptionFuture};
 use reshard_base::{NodeId, Result};
+use reshard_transfer::{
+    lateness::Usual,
+    put::{EXTENTS_IN_FLIGHT, Takers, WHOLES_IN_FLIGHT},
+};
 use reshard_wire::{Durability, Footprint, Placed, PublishId, placement::Racks};
 use tokio::{
     sync::mpsc,
@@ -15,13 +19,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{
-    extent::{EXTENTS_IN_FLIGHT, Extent, WHOLES_IN_FLIGHT},
-    pace::Usual,
-    rank::Rank,
-    snapshot::Packed,
-    takers::Takers,
-};
+use super::{extent::Extent, packed::Packed, rank::Rank};
 
 /// A rank's early receipts are this far apart for each rank of its group, so the leader gets 2,500 a second at most.
 const RECEIPT_GAP_PER_RANK: Duration = Duration::from_micros(400);
@@ -52,15 +50,14 @@ impl Upload {
         let parents = self.extents.iter().map(|(index, (extent, takers))| (*index, extent.as_parent(takers)));
         let mut outlook = self.rank.outlook.lock();
         outlook.note_commit(self.publish, parents.collect());
-        outlook.pace.note_commit(self.usual());
-        outlook.slowest_whole = self.slowest_whole.or(outlook.slowest_whole);
+        outlook.pace.note_commit(self.usual(), self.slowest_whole);
     }
 
     fn usual(&self) -> Option<Usual> {
         let deltas =
             || self.extents.values().filter_map(|(extent, takers)| Some((extent.offer.delta()?, takers)));
-        let slowest = deltas().flat_map(|(_, takers)| takers.all()).map(|taker| taker.kept.took).max()?;
-        Some(Usual { slowest, longest_bytes: deltas().map(|(delta, _)| delta.len()).max()? })
+        let took = deltas().flat_map(|(_, takers)| takers.all()).map(|taker| taker.kept.took).max()?;
+        Some(Usual { took, size: deltas().map(|(delta, _)| delta.len() as u64).max()? })
     }
 
     /// Forgets the copies that the leader won't accept.
@@ -77,10 +74,7 @@ impl Upload {
             racks.as_ref().inspect(|racks| takers.keep_chains(outlook.copies, racks));
         }
         outlook.needs_chains |= needs_chains;
-        for &lost in lost {
-            outlook.shun(lost);
-            outlook.pace.note_unconfirmed(lost);
-        }
+        lost.iter().for_each(|lost| outlook.pace.note_unconfirmed(Instant::now(), *lost));
     }
 
     /// What the stored extents have changed and added.

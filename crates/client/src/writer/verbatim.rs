@@ -19,12 +19,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::{
     Commit, Pages, WholeBytes, WriterOptions,
     commit::Launch,
-    fate::Fate,
     inbox::{Job, Unbegun},
+    packed::{Difference, Packed},
     rank::Rank,
     seat::{Place, Seat},
     session,
-    snapshot::{Difference, Packed},
 };
 use crate::{Error, FOREVER, Store};
 
@@ -77,14 +76,14 @@ impl Feed {
         let declared = (Declaration::of_layout(layout, place.rank), Hash::default());
         let mut rank = Rank::join(store, model, &place, true, seat.clone(), declared).await?;
         // A rank gives its own host's store a copy of each extent, which here would be the whole model.
-        rank.host.clear();
+        rank.outlook.get_mut().host.name.clear();
         let (rank, (jobs, inbox)) = (Arc::new(rank), mpsc::channel(1));
         store.session().spawn_goodbye(session::run(rank.clone(), inbox));
         let (ready, extents) = mpsc::unbounded_channel();
         let (outcome, receiver) = watch::channel(None);
         let unbegun = Unbegun { rank: rank.clone(), outcome, is_begun: false };
         let number = rank.progress.lock().begin_publish();
-        let fate = Fate::new(&rank, None, number, receiver);
+        let fate = rank.fate(None, number, receiver);
         let job = Job { extents, options, given: None, replicas, unbegun, fate: fate.clone() };
         jobs.try_send(job).map_err(|_| rank.ended())?;
         let launch = Launch { store: store.clone(), model: model.to_owned(), seat };

@@ -1,63 +1,15 @@
 //! How long an extent waits for its stores, which depends on what keeps the best from taking it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use reshard_base::{
     Error, ErrorKind,
     timing::{STORE_LOST_AFTER, STORES_UNREACHABLE_FOR},
 };
-use reshard_wire::Copies;
+use reshard_transfer::put::Shortfall;
 
 /// How long it waits for full stores to free something, once only that can help.
 const FULL_FOR: Duration = Duration::from_secs(5);
-
-/// A round in which every store was tried, and too few took the extent.
-pub(super) struct Shortfall {
-    pub copies: Copies,
-    /// The hosts that have a copy.
-    pub holders: Vec<String>,
-    /// Each failed store's host and error.
-    pub failures: Vec<(String, Error)>,
-}
-
-impl Shortfall {
-    /// Whether there would be enough copies if the stores with such errors recovered.
-    fn is_mended_by(&self, recovers: impl Fn(&Error) -> bool) -> bool {
-        let recovered = self.failures.iter().filter(|(_, error)| recovers(error)).map(|(host, _)| host);
-        recovered.chain(&self.holders).collect::<BTreeSet<_>>().len() >= self.copies.count()
-    }
-
-    /// Whether there would be enough copies if the full stores had room, and the silent ones were back.
-    fn lacks_room(&self) -> bool {
-        self.is_mended_by(|error| error.is_transient() || error.kind == ErrorKind::Full)
-    }
-
-    /// The hosts on which every store that was tried has failed for the time being.
-    pub fn silent_hosts(&self) -> Vec<String> {
-        let has_answered = |host: &String| {
-            self.holders.contains(host)
-                || self.failures.iter().any(|(it, error)| it == host && !error.is_transient())
-        };
-        self.failures.iter().map(|(host, _)| host).filter(|host| !has_answered(host)).cloned().collect()
-    }
-
-    /// One failure of each kind. A lasting one leads, since an operator can act on it.
-    pub fn error(&self) -> Error {
-        let find = |transient| {
-            self.failures.iter().map(|(_, error)| error).find(|error| error.is_transient() == transient)
-        };
-        let error = match (find(false), find(true)) {
-            (Some(lasting), Some(passing)) => {
-                Error { message: format!("{}; {}", lasting.message, passing.message), ..*lasting }
-            }
-            (Some(error), None) | (None, Some(error)) => error.clone(),
-            (None, None) => {
-                Error::unavailable(format!("the cluster needs stores on {} hosts", self.copies.word()))
-            }
-        };
-        error.context(format!("can't store {} copies on different hosts", self.copies.word()))
-    }
-}
 
 /// One extent's wait.
 #[derive(Default)]
@@ -106,6 +58,7 @@ impl Waiting {
 #[cfg(test)]
 mod tests {
     use ErrorKind::*;
+    use reshard_wire::Copies;
 
     use super::*;
 

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use reshard_base::{Error, Hash, Result, encode, timing::PATIENCE};
 use reshard_plan::Gather;
 use reshard_session::{Callee, PeerCall, unexpected_answer};
-use reshard_transfer::fetch::{Fetch, Record, Source};
+use reshard_transfer::{
+    fetch::{Fetch, Record, Source},
+    put::Parent,
+};
 use reshard_wire::{
     ExtentId, Located, Peer, PublishId, Seal,
     chain::State,
@@ -15,10 +18,7 @@ use reshard_wire::{
 };
 use tokio::time::Instant;
 
-use crate::{
-    Info,
-    writer::{holders::Parent, rank::Rank},
-};
+use crate::{Info, writer::rank::Rank};
 
 /// Asks stores for bytes, the host's own first.
 pub(super) struct Fetcher {
@@ -65,7 +65,7 @@ impl Fetcher {
         let store = self.working(index, own).pop()?;
         let state =
             State { id: ExtentId { publish: parent.base.publish, index }, digest: parent.base.digest };
-        let holders = self.rank.outlook.lock().sources(&parent.holders, store.id);
+        let holders = self.rank.outlook.lock().sources(Instant::now(), &parent.holders, store.id);
         let address = self.rank.address_of(&store);
         let call = PeerCall::open(&self.rank.session, &address, Callee::Store, PATIENCE).await.ok()?;
         call.ask(&StoreRequest::CatchUp { store: store.id, state, holders }).await.ok()

@@ -17,8 +17,8 @@ use crate::{
         commit::Launch,
         extent::Extent,
         memory::pages::Pages,
+        packed::{Difference, Packed},
         rank::Rank,
-        snapshot::{Difference, Packed},
     },
 };
 

@@ -10,7 +10,7 @@ use futures::{
 use parking_lot::Mutex;
 
 use super::StoringOrigin;
-use crate::writer::snapshot::{Difference, Packed};
+use crate::writer::packed::{Difference, Packed};
 
 /// Stands between the comparison and the upload, which it gives each extent by calling `ready`.
 pub(in crate::writer) struct Sluice<Ready> {

@@ -4,12 +4,11 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use reshard_base::NodeId;
 use reshard_wire::{
-    Copies, Durability, Holders, Peer, PublishId,
+    Copies, Durability, Holders, Peer, Place, PublishId,
     message::{Base, Predecessor},
     placement::{Fit, Sender, Shift, StoreEntry, Stores},
 };
@@ -17,15 +16,15 @@ use tokio::time::Instant;
 
 use super::pace::Pace;
 
-/// How long a store that failed is tried last.
-const SHUN_FOR: Duration = Duration::from_secs(10);
 /// How many of an extent's stand-ins a holder is told of.
 const STAND_INS_REMEMBERED: usize = 4;
 
 /// An extent of the last version, on whose chain the next one can be put.
 #[derive(Clone, Debug)]
-pub(super) struct Parent {
+pub struct Parent {
+    /// Its publish and digest.
     pub base: Base,
+    /// The stores that have its chain.
     pub holders: Vec<Peer>,
     /// The stores that have stood in since all holders last had the whole chain, the latest first.
     pub stand_ins: Vec<Peer>,
@@ -40,43 +39,56 @@ impl Parent {
     }
 }
 
-pub(super) struct Outlook {
+/// Where a rank runs.
+pub struct WriterHost {
+    /// Its failure domain.
+    pub name: String,
+    /// Where it was when the rank opened.
+    pub place: Place,
+    /// How many hosts have extents of the group.
+    pub hosts: u32,
+    /// Shifts the model round the ring of stores, so that small models don't all land on the first.
+    pub spread: u32,
+}
+
+/// What a rank knows of the stores and of its last version's holders.
+pub struct Outlook {
+    /// Where the rank runs.
+    pub host: WriterHost,
+    /// The stores that take new extents.
     pub stores: Arc<Stores>,
+    /// How safe the model's copies must be.
     pub durability: Durability,
+    /// How many it needs.
     pub copies: Copies,
-    /// How long the slowest extent took in the last publish that sent any whole.
-    pub slowest_whole: Option<Duration>,
+    /// How the rank's puts have gone.
     pub pace: Pace,
     /// Whether the leader accepts no stand-in for this publish.
     pub needs_chains: bool,
     /// Where the leader wants chains to go on, by the extent's index.
     pub shifts: BTreeMap<u32, Shift>,
-    /// How many versions in a row have equalled the one before, until that has been warned of.
-    pub unchanged_versions: u32,
-    /// When each store last failed this rank.
-    failed: BTreeMap<NodeId, Instant>,
     parents: BTreeMap<u32, Parent>,
     /// The last publish that this rank has seen commit.
     committed: Option<PublishId>,
 }
 
 impl Outlook {
+    /// What a rank knows when it opens.
     pub fn new(
+        host: WriterHost,
         stores: Stores,
         durability: Durability,
         copies: Copies,
         predecessor: Option<Predecessor>,
     ) -> Self {
         let mut outlook = Self {
+            host,
             stores: Arc::new(stores),
             durability,
             copies,
-            slowest_whole: None,
             pace: Pace::default(),
             needs_chains: false,
             shifts: BTreeMap::new(),
-            unchanged_versions: 0,
-            failed: BTreeMap::new(),
             parents: BTreeMap::new(),
             committed: None,
         };
@@ -105,6 +117,7 @@ impl Outlook {
         self.parents = parents.collect();
     }
 
+    /// Makes a publish that has committed the base of the next.
     pub fn note_commit(&mut self, publish: PublishId, parents: BTreeMap<u32, Parent>) {
         (self.committed, self.needs_chains) = (Some(publish), false);
         self.parents = parents;
@@ -115,6 +128,13 @@ impl Outlook {
         self.parents.entry(index).or_insert(origin);
     }
 
+    /// The rank's host, as placement sees it. A store there knows best where that is now.
+    pub fn sender(&self) -> Sender<'_> {
+        let place = self.stores.on_host(&self.host.name).map_or(&self.host.place, |own| &own.place);
+        Sender { host: &self.host.name, place, hosts: self.host.hosts }
+    }
+
+    /// What the extent with this index continues.
     pub fn parent(&self, index: u32) -> Option<&Parent> {
         self.parents.get(&index)
     }
@@ -124,12 +144,12 @@ impl Outlook {
     pub fn set_stores(&mut self, stores: Stores) {
         let has_returned = |store: &&StoreEntry| store.alive && !self.stores.0.contains(store);
         for store in stores.0.iter().filter(has_returned) {
-            self.failed.remove(&store.peer.id);
+            self.pace.stores.pardon(&store.peer.id);
             // A new leader gives 0 for a process that it has yet to hear from.
             let was_another =
                 |old: &StoreEntry| old.peer.id == store.peer.id && ![0, store.process].contains(&old.process);
             if store.process != 0 && self.stores.0.iter().any(was_another) {
-                self.pace.note_late(store.peer.id);
+                self.pace.stores.set_late(store.peer.id, true);
             }
         }
         self.stores = Arc::new(stores);
@@ -137,8 +157,8 @@ impl Outlook {
 
     /// The stores on which a chain goes on, whether or not they answer, if they may have a stand-in. They may be fewer
     /// than the model asks for, or share a rack: repair mends that without holding up a sync.
-    pub fn holders_of_chain(&self, index: u32, parent: &Parent, sender: &Sender) -> Option<Vec<StoreEntry>> {
-        let holders = self.next_holders(index, parent, sender);
+    pub(super) fn holders_of_chain(&self, index: u32, parent: &Parent) -> Option<Vec<StoreEntry>> {
+        let holders = self.next_holders(index, parent);
         // A holder that is being drained isn't listed. It counts as away, and repair moves its chains.
         let draining = |id| {
             let peer = parent
@@ -161,13 +181,13 @@ impl Outlook {
     }
 
     /// The stores that have the chain. One that it is leaving comes last, in case the others fail.
-    pub fn preferred_for_chain(&self, index: u32, parent: &Parent, sender: &Sender) -> Vec<NodeId> {
+    pub(super) fn preferred_for_chain(&self, index: u32, parent: &Parent) -> Vec<NodeId> {
         let former = parent.holders.iter().map(|holder| holder.id);
-        self.next_holders(index, parent, sender).into_iter().chain(former).collect()
+        self.next_holders(index, parent).into_iter().chain(former).collect()
     }
 
     /// The parent's holders after the leader's shift, and no more than the model asks for.
-    fn next_holders(&self, index: u32, parent: &Parent, sender: &Sender) -> Holders {
+    fn next_holders(&self, index: u32, parent: &Parent) -> Holders {
         let holders = Holders::from_iter(parent.holders.iter().map(|holder| holder.id));
         let holders = match self.shifts.get(&index).filter(|shift| !holders.contains(&shift.to)) {
             Some(&Shift { from, to }) if from != to => holders.replaced(from, to),
@@ -177,6 +197,7 @@ impl Outlook {
         if holders.len() <= self.copies.count() {
             return holders;
         }
+        let sender = self.sender();
         let worth = |id: &NodeId| {
             let store = self.stores.get(*id).filter(|store| store.alive)?;
             let others = holders.without(*id).into_iter().filter_map(|id| Some(&self.stores.get(id)?.place));
@@ -185,21 +206,13 @@ impl Outlook {
         holders.into_iter().min_by_key(worth).map_or(holders, |least| holders.without(least))
     }
 
-    pub fn shun(&mut self, store: NodeId) {
-        self.failed.insert(store, Instant::now());
-    }
-
-    pub fn is_shunned(&self, store: NodeId) -> bool {
-        self.failed.get(&store).is_some_and(|when| when.elapsed() < SHUN_FOR)
-    }
-
     /// The addresses of those of these stores from which `taker` can take a chain, best first.
     /// A draining store isn't listed, but serves.
-    pub fn sources(&self, stores: &[Peer], taker: NodeId) -> Vec<String> {
+    pub fn sources(&self, now: Instant, stores: &[Peer], taker: NodeId) -> Vec<String> {
         let entry = |id| self.stores.get(id);
         let mut holders: Vec<_> = stores.iter().filter(|store| store.id != taker).collect();
         holders.retain(|holder| entry(holder.id).is_none_or(|store| store.alive));
-        holders.sort_by_key(|holder| self.is_shunned(holder.id));
+        holders.sort_by_key(|holder| self.pace.stores.has_failed(now, &holder.id));
         holders
             .iter()
             .map(|&holder| entry(holder.id).map_or(holder, |store| &store.peer).address.clone())

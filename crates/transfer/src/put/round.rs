@@ -3,23 +3,63 @@
 //! A delta goes to the holders of its chain. If one of them is away or late, a *stand-in* takes the delta for it, and the
 //! holder keeps its place. A holder is replaced here only if it refuses for good, or if no stand-in can help.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+#[cfg(test)]
+mod tests;
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use std::{collections::BTreeMap, time::Duration};
+
 use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_wire::{
-    Durability,
+    Copies,
     placement::{StoreEntry, share_a_rack},
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::{
-    extent::Extent,
-    pace::LATE_FACTOR,
-    put::{Kept, Role},
-    takers::{Taker, Takers},
-    waiting::Shortfall,
+    load::Load,
+    outlook::Outlook,
+    shortfall::Shortfall,
+    takers::{Kept, Taker, Takers},
 };
+use crate::lateness::Margin;
+
+/// What a store is asked to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It answers once it has the whole chain.
+    Holder,
+    /// It keeps only the delta.
+    StandIn,
+}
+
+/// What a round is told.
+#[derive(Debug)]
+pub enum Event {
+    /// The round begins. This comes first, and once.
+    Begun,
+    /// An offer has ended.
+    Answered(StoreEntry, Role, Result<Kept>),
+    /// The time of the last [`Action::WakeAt`] has come.
+    Woken,
+}
+
+/// What the caller must do. The actions of each event end with one of the last three.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Offer the extent to a store. Cancel that if the round ends first.
+    Offer(StoreEntry, Role),
+    /// Offer the delta to a holder of its chain, and go on even after the round has ended. Then tell
+    /// [`Pace::end_put`](super::Pace::end_put) whether the holder took it within this time.
+    OfferOnChain(StoreEntry, Duration),
+    /// This store has the first copy, which is a delta or not.
+    NoteFirstCopy(NodeId, bool),
+    /// Wait for an answer, but only until then.
+    WakeAt(Instant),
+    /// The takers are enough.
+    Stored,
+    /// Every store has been tried.
+    Failed(Shortfall),
+}
 
 /// How far the search for a stand-in is.
 enum Cover {
@@ -28,12 +68,19 @@ enum Cover {
     Found(Taker),
 }
 
-pub(super) struct Round<'a> {
-    extent: &'a Extent,
+/// Adds to an extent's takers until they are enough. A slow store isn't cancelled but raced, since the delay may be ours.
+pub struct Round<'a> {
+    load: Load<'a>,
     takers: &'a mut Takers,
-    durability: Durability,
-    patience: Duration,
-    puts: FuturesUnordered<BoxFuture<'static, (StoreEntry, Role, Result<Kept>)>>,
+    copies: Copies,
+    /// The time of the event that is being handled, and its actions so far.
+    now: Instant,
+    actions: Vec<Action>,
+    /// How many offers have yet to end.
+    open: usize,
+    /// How many more stores than needed are asked, and how long all may be silent before another is.
+    racers: usize,
+    slow_after: Duration,
     /// The stores that are being offered the extent as holders.
     trying: Vec<StoreEntry>,
     failed: BTreeMap<NodeId, (StoreEntry, Error)>,
@@ -51,71 +98,73 @@ pub(super) struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    pub fn new(
-        extent: &'a Extent,
-        takers: &'a mut Takers,
-        durability: Durability,
-        patience: Duration,
-    ) -> Self {
-        let (puts, trying, failed, raced, late_at, is_late, cover_late_at) = Default::default();
-        let (chain, cover) = (extent.holders_of_chain(), Cover::Unsought);
+    /// A round that has yet to [begin](Event::Begun).
+    pub fn new(now: Instant, outlook: &Outlook, load: Load<'a>, takers: &'a mut Takers) -> Self {
         Self {
-            extent,
+            load,
             takers,
-            durability,
-            patience,
-            puts,
-            trying,
-            failed,
-            raced,
-            chain,
-            cover,
-            late_at,
-            is_late,
-            cover_late_at,
+            copies: outlook.copies,
+            now,
+            actions: Vec::new(),
+            open: 0,
+            racers: 0,
+            slow_after: load.slow_after(outlook),
+            trying: Vec::new(),
+            failed: BTreeMap::new(),
+            raced: Vec::new(),
+            chain: load.holders_of_chain(outlook),
+            cover: Cover::Unsought,
+            late_at: None,
+            is_late: false,
+            cover_late_at: None,
         }
     }
 
-    /// Adds to the takers until they are enough. A slow store isn't cancelled but raced, since the delay may be ours.
-    pub async fn run(mut self) -> Result<(), Shortfall> {
-        let (mut racers, mut slow_after) = (0, self.extent.slow_after());
-        let copies = self.extent.rank().outlook.lock().copies;
-        self.offer_to_chain();
-        loop {
-            self.seek_cover();
-            let needed = self.chain.as_ref().map_or(copies.count(), Vec::len);
-            if self.takers.of_chain().count() >= needed {
-                self.takers.are_enough = true;
-                self.leave();
-                return Ok(());
-            }
-            self.offer_to_others(needed + racers);
-            let deadline = self.late_at.into_iter().chain(self.cover_late_at).min();
-            match timeout_at(deadline.unwrap_or_else(|| Instant::now() + slow_after), self.puts.next()).await
-            {
-                Ok(Some((store, role, result))) => self.note(store, role, result),
-                Ok(None) => {
-                    let holders =
-                        self.takers.holders.iter().map(|holder| holder.store.host.clone()).collect();
-                    let failures =
-                        self.failed.into_values().map(|(store, error)| (store.host, error)).collect();
-                    return Err(Shortfall { copies, holders, failures });
-                }
-                Err(_) if deadline.is_none() => {
-                    (racers, slow_after) = (racers + 1, slow_after * 2);
-                    self.raced.extend(self.trying.iter().cloned());
-                }
-                Err(_) if deadline == self.late_at => {
-                    (self.late_at, self.is_late) = (None, true);
-                    let mut outlook = self.extent.rank().outlook.lock();
-                    self.trying.iter().for_each(|store| outlook.pace.note_late(store.peer.id));
-                }
-                Err(_) => {
-                    if let Cover::Trying(store) = self.set_cover(Cover::Unsought) {
-                        self.raced.push(store);
-                    }
-                }
-            }
+    /// Takes one event. The rounds of a rank's other extents may change the outlook between two events.
+    pub fn handle(&mut self, now: Instant, outlook: &mut Outlook, event: Event) -> Vec<Action> {
+        self.now = now;
+        match event {
+            Event::Begun => self.offer_to_chain(outlook),
+            Event::Answered(store, role, result) => self.note(outlook, store, role, result),
+            Event::Woken => self.wake(outlook),
+        }
+        let last = self.advance(outlook);
+        self.actions.push(last);
+        std::mem::take(&mut self.actions)
+    }
+
+    fn advance(&mut self, outlook: &mut Outlook) -> Action {
+        self.seek_cover(outlook);
+        let needed = self.chain.as_ref().map_or(self.copies.count(), Vec::len);
+        if self.takers.of_chain().count() >= needed {
+            self.takers.are_enough = true;
+            self.leave(outlook);
+            return Action::Stored;
+        }
+        self.offer_to_others(outlook, needed + self.racers);
+        if self.open > 0 {
+            return Action::WakeAt(self.deadline().unwrap_or(self.now + self.slow_after));
+        }
+        let holders = self.takers.holders.iter().map(|holder| holder.store.host.clone()).collect();
+        let failures =
+            self.failed.values().map(|(store, error)| (store.host.clone(), error.clone())).collect();
+        Action::Failed(Shortfall { copies: self.copies, holders, failures })
+    }
+
+    /// When a holder or a stand-in is next late.
+    fn deadline(&self) -> Option<Instant> {
+        self.late_at.into_iter().chain(self.cover_late_at).min()
+    }
+
+    fn wake(&mut self, outlook: &mut Outlook) {
+        if self.deadline().is_none() {
+            (self.racers, self.slow_after) = (self.racers + 1, self.slow_after * 2);
+            self.raced.extend(self.trying.iter().cloned());
+        } else if self.deadline() == self.late_at {
+            (self.late_at, self.is_late) = (None, true);
+            self.trying.iter().for_each(|store| outlook.pace.stores.set_late(store.peer.id, true));
+        } else if let Cover::Trying(store) = self.set_cover(Cover::Unsought) {
+            self.raced.push(store);
         }
     }
 
@@ -131,6 +180,7 @@ impl<'a> Round<'a> {
     /// The best store that hasn't been tried, for a copy beside those on `others`.
     fn best_store(
         &self,
+        outlook: &Outlook,
         others: &[&StoreEntry],
         absent: &[StoreEntry],
         allowed: impl Fn(&StoreEntry) -> bool,
@@ -141,7 +191,7 @@ impl<'a> Round<'a> {
         let expected = others.iter().filter(|other| !silent.contains_key(&other.peer.id));
         let expected = Vec::from_iter(expected.map(|other| &other.place));
         let failed = Vec::from_iter(silent.values().copied());
-        self.extent.best_store(&expected, &failed, |store| {
+        self.load.best_store((outlook, self.now), &expected, &failed, |store| {
             let is_untried =
                 !self.failed.contains_key(&store.peer.id) && !silent.contains_key(&store.peer.id);
             is_untried && others.iter().all(|other| other.host != store.host) && allowed(store)
@@ -153,49 +203,39 @@ impl<'a> Round<'a> {
             Role::Holder => self.trying.push(store.clone()),
             Role::StandIn => self.cover = Cover::Trying(store.clone()),
         }
-        let (offer, durability, patience) = (Arc::clone(&self.extent.offer), self.durability, self.patience);
-        let put = async move {
-            let result = offer.put(&store, role, durability, patience).await;
-            (store, role, result)
-        };
-        self.puts.push(put.boxed());
+        self.open += 1;
+        self.actions.push(Action::Offer(store, role));
     }
 
-    /// A holder's put has a task of its own, so that it goes on after a stand-in has won.
-    fn offer_to_chain(&mut self) {
-        let (rank, index) = (self.extent.rank(), self.extent.index());
+    fn offer_to_chain(&mut self, outlook: &mut Outlook) {
         for store in self.chain.clone().into_iter().flatten() {
-            if !self.has(&store) && store.alive && rank.outlook.lock().pace.begin_put(store.peer.id, index) {
+            if !self.has(&store) && store.alive && outlook.pace.begin_put(store.peer.id, self.load.index) {
                 self.trying.push(store.clone());
-                let put = self.extent.offer.put_on_chain(
-                    store.clone(),
-                    self.durability,
-                    self.patience,
-                    self.extent.late_after(),
-                );
-                self.puts.push(put.map(|result| (store, Role::Holder, result)).boxed());
+                self.open += 1;
+                self.actions.push(Action::OfferOnChain(store, self.load.late_after(outlook)));
             }
         }
     }
 
     /// Offers the extent to further stores, until so many have it or are being offered it.
-    fn offer_to_others(&mut self, wanted: usize) {
+    fn offer_to_others(&mut self, outlook: &Outlook, wanted: usize) {
         let is_out = |store: &&StoreEntry| !self.has(store) && !self.trying.contains(store);
         let covered = self.chain.iter().flatten().filter(is_out).count();
         while self.takers.holders.len() + self.trying.len() + covered < wanted {
             let others = self.takers.holders.iter().map(|holder| &holder.store).chain(&self.trying);
-            let Some(store) = self.best_store(&Vec::from_iter(others), &[], |_| true) else { break };
+            let Some(store) = self.best_store(outlook, &Vec::from_iter(others), &[], |_| true) else { break };
             self.offer(store, Role::Holder);
         }
     }
 
     /// The holders of the chain that are relied on, and those that need a stand-in, if any does.
-    fn absence(&mut self) -> Option<[Vec<StoreEntry>; 2]> {
+    fn absence(&mut self, outlook: &Outlook) -> Option<[Vec<StoreEntry>; 2]> {
         let mut chain = self.chain.clone()?;
-        let outlook = self.extent.rank().outlook.lock();
         let standing = |store: &StoreEntry| match self.failed.get(&store.peer.id) {
             _ if self.has(store) => Standing::Done,
-            _ if self.trying.contains(store) && (self.is_late || outlook.pace.lags(store.peer.id)) => {
+            _ if self.trying.contains(store)
+                && (self.is_late || outlook.pace.stores.is_late(&store.peer.id)) =>
+            {
                 Standing::Late
             }
             _ if self.trying.contains(store) => Standing::InTime,
@@ -205,7 +245,6 @@ impl<'a> Round<'a> {
         };
         chain.sort_by_key(standing);
         let standings = Vec::from_iter(chain.iter().map(standing));
-        drop(outlook);
         // A holder that took the extent whole had no base, and then the absent one may have none either.
         let is_on_the_chain =
             |it: &Taker| it.kept.is_delta && chain.iter().any(|store| store.peer.id == it.store.peer.id);
@@ -226,8 +265,8 @@ impl<'a> Round<'a> {
     }
 
     /// Starts a stand-in's put if one is needed, and counts the stand-in once the other holders have the delta.
-    fn seek_cover(&mut self) {
-        let Some([present, absent]) = self.absence() else { return };
+    fn seek_cover(&mut self, outlook: &Outlook) {
+        let Some([present, absent]) = self.absence(outlook) else { return };
         let are_done = present.iter().all(|store| self.has(store));
         self.late_at.take_if(|_| are_done);
         let is_covered = match &self.cover {
@@ -235,7 +274,7 @@ impl<'a> Round<'a> {
             Cover::Found(stand_in) if present.iter().all(|it| it.host != stand_in.store.host) => true,
             Cover::Found(_) | Cover::Unsought => {
                 self.set_cover(Cover::Unsought);
-                let is_hopeless = !self.offer_to_a_stand_in(&present, &absent);
+                let is_hopeless = !self.offer_to_a_stand_in(outlook, &present, &absent);
                 // Two holders of three are enough for a commit.
                 self.chain.take_if(|_| is_hopeless && present.len() < 2);
                 is_hopeless && present.len() >= 2
@@ -250,27 +289,35 @@ impl<'a> Round<'a> {
     }
 
     /// Tells whether a store is left to try.
-    fn offer_to_a_stand_in(&mut self, present: &[StoreEntry], absent: &[StoreEntry]) -> bool {
+    fn offer_to_a_stand_in(
+        &mut self,
+        outlook: &Outlook,
+        present: &[StoreEntry],
+        absent: &[StoreEntry],
+    ) -> bool {
         let others = Vec::from_iter(present);
         // Only a second copy is worth waiting for another site.
         let fits = |store: &StoreEntry| {
             store.alive && (present.len() < 2 || present.iter().any(|it| it.place.site == store.place.site))
         };
         // The absent holder's whole host may be away.
-        let elsewhere = self.best_store(&others, absent, |store| {
+        let elsewhere = self.best_store(outlook, &others, absent, |store| {
             fits(store) && absent.iter().all(|it| it.host != store.host)
         });
-        let Some(store) = elsewhere.or_else(|| self.best_store(&others, absent, fits)) else { return false };
+        let Some(store) = elsewhere.or_else(|| self.best_store(outlook, &others, absent, fits)) else {
+            return false;
+        };
         let is_beside = |others: &[StoreEntry]| others.iter().any(|it| share_a_rack(&it.place, &store.place));
         let has_rival =
-            || self.best_store(&others, absent, |it| fits(it) && it.place != store.place).is_some();
+            || self.best_store(outlook, &others, absent, |it| fits(it) && it.place != store.place).is_some();
         let is_in_doubt = is_beside(absent) && !is_beside(present) && has_rival();
-        self.cover_late_at = is_in_doubt.then(|| Instant::now() + self.extent.late_after());
+        self.cover_late_at = is_in_doubt.then(|| self.now + self.load.late_after(outlook));
         self.offer(store, Role::StandIn);
         true
     }
 
-    fn note(&mut self, store: StoreEntry, role: Role, result: Result<Kept>) {
+    fn note(&mut self, outlook: &mut Outlook, store: StoreEntry, role: Role, result: Result<Kept>) {
+        self.open -= 1;
         match (role, &self.cover) {
             (Role::Holder, _) => self.trying.retain(|other| *other != store),
             (Role::StandIn, Cover::Trying(last)) if *last == store => _ = self.set_cover(Cover::Unsought),
@@ -280,8 +327,8 @@ impl<'a> Round<'a> {
             Ok(kept) => kept,
             Err(error) => {
                 // A store with no room for one more chain still has room for the deltas of those that it has.
-                if error.kind != ErrorKind::Full || self.extent.is_whole() {
-                    self.extent.rank().outlook.lock().shun(store.peer.id);
+                if error.kind != ErrorKind::Full || self.load.delta_len.is_none() {
+                    outlook.pace.stores.note_failed(self.now, store.peer.id);
                 }
                 self.failed.insert(store.peer.id, (store, error));
                 return;
@@ -292,9 +339,9 @@ impl<'a> Round<'a> {
         if role == Role::StandIn && kept.is_delta {
             self.set_cover(Cover::Found(taker));
         } else if self.takers.holders.is_empty() {
-            self.extent.report_first_copy(&taker);
-            let late_after = self.extent.late_after().max(kept.took * LATE_FACTOR);
-            self.late_at = self.chain.is_some().then(|| Instant::now() + (late_after - kept.took));
+            self.actions.push(Action::NoteFirstCopy(taker.store.peer.id, kept.is_delta));
+            let late_after = self.load.late_after(outlook).max(Margin::HOLDER.over(kept.took));
+            self.late_at = self.chain.is_some().then(|| self.now + (late_after - kept.took));
             self.takers.holders.push(taker);
         } else if self.takers.holders.iter().all(|holder| holder.store.host != taker.store.host) {
             self.takers.holders.push(taker);
@@ -303,11 +350,11 @@ impl<'a> Round<'a> {
 
     /// A race for a whole extent is over before the loser can tell that its disk is slow, and the next publish shouldn't
     /// repeat it.
-    fn leave(&self) {
+    fn leave(&self, outlook: &mut Outlook) {
         for loser in
-            self.raced.iter().filter(|store| self.extent.offer.link.is_none() && self.trying.contains(store))
+            self.raced.iter().filter(|store| self.load.parent.is_none() && self.trying.contains(store))
         {
-            self.extent.rank().outlook.lock().shun(loser.peer.id);
+            outlook.pace.stores.note_failed(self.now, loser.peer.id);
         }
     }
 }

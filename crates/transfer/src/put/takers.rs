@@ -1,21 +1,35 @@
 //! Which stores have taken one extent of a publish.
 
+use std::time::Duration;
+
 use reshard_base::NodeId;
 use reshard_wire::{
     Copies, Holders, Peer, StandIn,
     placement::{Racks, StoreEntry},
 };
 
-use super::put::Kept;
+/// How a store has kept an extent.
+#[derive(Clone, Copy, Debug)]
+pub struct Kept {
+    /// Whether it has a delta from the base that was offered.
+    pub is_delta: bool,
+    /// What its file takes on the disk.
+    pub file_bytes: u64,
+    /// How long the put took.
+    pub took: Duration,
+}
 
 /// A store that has taken an extent.
-pub(super) struct Taker {
+pub struct Taker {
+    /// The store.
     pub store: StoreEntry,
+    /// How it has kept the extent.
     pub kept: Kept,
 }
 
+/// The stores that have taken an extent.
 #[derive(Default)]
-pub(super) struct Takers {
+pub struct Takers {
     /// Those with the whole chain, each on a host of its own.
     pub holders: Vec<Taker>,
     /// The holders that keep their places, although they lack the delta.
@@ -27,6 +41,7 @@ pub(super) struct Takers {
 }
 
 impl Takers {
+    /// Each store that has the extent or its delta.
     pub fn all(&self) -> impl Iterator<Item = &Taker> {
         self.holders.iter().chain(&self.stand_in)
     }
