@@ -58,10 +58,12 @@ impl Scheduler {
         Some(next)
     }
 
-    /// The keepers that may yet fetch a parcel from another site, best first.
+    /// The keepers that may yet fetch a parcel from another site, best first. One that is being asked for it comes first, even
+    /// if a new table has dealt the extent to another since.
     fn keepers_of(&self, parcel: u32) -> impl Iterator<Item = SourceId> {
-        let must_cross = self.must_cross(parcel);
-        self.untried(parcel).filter(move |source| must_cross && self.sources[*source].tier == Tier::Keeper)
+        let (must_cross, asked) = (self.must_cross(parcel), self.asked_for(parcel));
+        let all = asked.into_iter().chain(self.untried(parcel).filter(move |source| Some(*source) != asked));
+        all.filter(move |source| must_cross && self.sources[*source].tier == Tier::Keeper)
     }
 
     pub(super) fn credit_keeper(&mut self, now: Time, parcel: u32) {

@@ -444,6 +444,12 @@ impl Scheduler {
             .filter(move |source| !state.tried.contains(source) && may_wait_for(*source))
     }
 
+    /// The source that the parcel is on its way from, unless that request has been cancelled.
+    pub(super) fn asked_for(&self, parcel: u32) -> Option<SourceId> {
+        let State::Flying(request) = self.parcels[&parcel].state else { return None };
+        Some(&self.requests[&request]).filter(|request| !request.is_cancelled).map(|request| request.source)
+    }
+
     /// Where a parcel could go from `source`. One of a higher tier would only wait for the same store. No gain in time is
     /// worth another crossing between sites, which a second keeper would make too.
     pub(super) fn alternative(&self, now: Time, parcel: u32, source: SourceId) -> Option<SourceId> {

@@ -180,6 +180,29 @@ fn the_last_keeper_is_not_left_again_if_its_second_was_no_quicker() {
 }
 
 #[test]
+fn the_last_keeper_is_left_also_after_a_new_table_has_taken_its_extent() {
+    let (mut scheduler, ms) = (Scheduler::new(1.0, 0), Duration::from_millis);
+    let route = |keepers: [&'static str; 2]| {
+        keepers.map(|it| (Tier::Keeper, it)).into_iter().chain([(Tier::Store, "far0")])
+    };
+    scheduler.set_far("far0");
+    scheduler.set_eager(true);
+    let windows = Routes::direct(false).windows(1, 1);
+    let circumstances = Circumstances { windows, has_room: true, is_all_located: true, takes_patches: true };
+    let ask = |request, address: &str| {
+        let (tier, address) = (Tier::Keeper, address.into());
+        Action::Ask { request, tier, address, parcels: vec![0], round: 0, is_optional: false }
+    };
+    scheduler.route(ms(0), 0, MIB, route(["sick", "second"]));
+    assert_eq!(scheduler.poll(ms(0), circumstances), [ask(0, "sick")]);
+    scheduler.route(ms(100), 0, MIB, route(["new", "second"]));
+    assert_eq!(scheduler.poll(ms(100), circumstances), []);
+    assert_eq!(scheduler.poll(ms(700), circumstances), [Action::Cancel(0)]);
+    scheduler.ended(ms(700), 0, Ending::Cancelled);
+    assert_eq!(scheduler.poll(ms(700), circumstances), [ask(1, "new")]);
+}
+
+#[test]
 fn idle_stores_are_borrowed_beside_owners_but_not_beside_keepers() {
     let from_stores = |hosts: [&'static str; 2]| {
         let route = |parcel| vec![hosts[parcel as usize % 2], "near0"];
