@@ -59,6 +59,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [coding-on-thin-links](coding-on-thin-links.md) | Whole bytes cross between sites as four Huffman-coded planes. | |
 | [catching-up](catching-up.md) | A store merges deltas for a far site, and subtracts two states that no deltas join. | |
 | [takeover](takeover.md) | A host leaves a source only if that is far behind its peers. | |
+| [one-transfer-layer](one-transfer-layer.md) | One type carries each call, one search asks several sources, and one rule says who is late. The writer's round has no I/O. | |
 | [fixed-waits](fixed-waits.md) | A caller asks another voter whether a quiet leader has a successor, and a second courier backs the first. | |
 | [scale](scale.md) | Large rosters are split, and couriers carry the leader's long answers. | Its figures are for the data path of 0.2. |
 | [many-writers](many-writers.md) | A receipt or a log entry makes the leader look only at its own model. | |
