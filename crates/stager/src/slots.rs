@@ -94,7 +94,7 @@ impl Slots {
     /// Reads a filled parcel back from the spill file, and blocks meanwhile.
     pub fn read_back(&self, name: ParcelName) -> Result<Vec<u8>> {
         let Space::File(file) = &self.space else { unreachable!("a parcel in memory isn't read back") };
-        Record::new(&self.plan, &file.seams, name).read_back(file)
+        file.read_parcel(&Record::new(&self.plan, &file.seams, name))
     }
 
     fn name(&self, index: u32, digest: Hash) -> ParcelName {
@@ -130,9 +130,8 @@ impl Slots {
         let mut bytes = file.spares.take();
         read_checked(call, &mut bytes[..len], name.begin_checksum(), sum).await?;
         let write = move |file: &SpillFile| {
-            Record::new(&plan, &file.seams, name)
-                .write(file, &bytes[..len])
-                .map(|()| file.spares.give_back(bytes))
+            let written = file.write_parcel(&Record::new(&plan, &file.seams, name), &bytes[..len]);
+            written.map(|()| file.spares.give_back(bytes))
         };
         self.on_disk(write).await
     }

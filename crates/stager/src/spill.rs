@@ -29,7 +29,7 @@ use rustix::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::spilled::{Spares, file_len};
+use crate::spilled::{Record, Spares, file_len};
 
 /// The most that a spill file leaves free on its disk, for the catalog's log and the store's next deltas.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
@@ -209,8 +209,14 @@ impl SpillFile {
         written.context(|| "cannot write the spill file")
     }
 
-    pub fn read(&self, offset: u64, bytes: &mut [u8]) -> Result<()> {
-        self.files()?.1.read_exact_at(bytes, offset).context(|| "cannot read the spill file")
+    pub fn write_parcel(&self, record: &Record, parcel: &[u8]) -> Result<()> {
+        record.write(&self.spares, parcel, |offset, bytes| self.write(offset, bytes))
+    }
+
+    pub fn read_parcel(&self, record: &Record) -> Result<Vec<u8>> {
+        record.read_back(&self.spares, |offset, bytes| {
+            self.files()?.1.read_exact_at(bytes, offset).context(|| "cannot read the spill file")
+        })
     }
 
     /// A descriptor that can only read.

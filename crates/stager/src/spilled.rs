@@ -13,8 +13,6 @@ use reshard_base::{Error, Hash, Result, checksum};
 use reshard_plan::{MAX_PARCEL_BYTES, Plan, Seams, Sorting};
 use reshard_wire::message::ParcelName;
 
-use crate::spill::SpillFile;
-
 /// This many bytes of a sorted parcel have one checksum.
 const PAGE_BYTES: usize = 8 << 10;
 /// A reader checksums each this many bytes while they are in its core's cache.
@@ -83,26 +81,36 @@ impl<'a> Record<'a> {
         (checksum(bytes) ^ self.key.wrapping_add(page as u64)).to_le_bytes()
     }
 
-    pub fn write(&self, file: &SpillFile, parcel: &[u8]) -> Result<()> {
+    /// Writes the parcel with `write_at`, which takes an offset in the file.
+    pub fn write(
+        &self,
+        spares: &Spares,
+        parcel: &[u8],
+        write_at: impl Fn(u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
         let write = |sorted: &[u8]| {
             let sums = sorted.chunks(PAGE_BYTES).enumerate().flat_map(|(page, bytes)| self.sum(page, bytes));
-            file.write(self.start, &Vec::from_iter(sums))?;
-            file.write(self.start + self.sums_len as u64, sorted)
+            write_at(self.start, &Vec::from_iter(sums))?;
+            write_at(self.start + self.sums_len as u64, sorted)
         };
         if self.sorting.is_in_order() {
             return write(parcel);
         }
-        file.spares.with(|sorted| {
+        spares.with(|sorted| {
             self.sorting.sort(parcel, sorted);
             write(&sorted[..self.parcel_len])
         })
     }
 
     /// The parcel as it came. Whoever gets it next checks it, by the checksum that it was cut with.
-    pub fn read_back(&self, file: &SpillFile) -> Result<Vec<u8>> {
+    pub fn read_back(
+        &self,
+        spares: &Spares,
+        read_at: impl Fn(u64, &mut [u8]) -> Result<()>,
+    ) -> Result<Vec<u8>> {
         let mut parcel = vec![0; self.parcel_len];
-        file.spares.with(|sorted| {
-            let read = file.read(self.start + self.sums_len as u64, &mut sorted[..self.parcel_len]);
+        spares.with(|sorted| {
+            let read = read_at(self.start + self.sums_len as u64, &mut sorted[..self.parcel_len]);
             read.map(|()| self.sorting.unsort(sorted, &mut parcel))
         })?;
         Ok(parcel)
@@ -227,8 +235,8 @@ mod tests {
             ParcelName { digest: Hash::of(b"one"), demand: demand.hash(), order: plan.order(), index: 0 };
         let (record, parcel) =
             (Record::new(&plan, &seams, name), Vec::from_iter((0..251).cycle().take(64 << 10)));
-        record.write(&file, &parcel).unwrap();
-        assert!(record.read_back(&file).unwrap() == parcel);
+        file.write_parcel(&record, &parcel).unwrap();
+        assert!(file.read_parcel(&record).unwrap() == parcel);
 
         let are_sound = |digest| {
             let fd = file.fd().try_clone_to_owned().unwrap();

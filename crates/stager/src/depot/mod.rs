@@ -11,22 +11,21 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
+use reshard_base::{Error, Result, timing::CUTS_LAST};
 use reshard_memory::{Budget, Pool};
 use reshard_plan::{Layout, MAX_OWNED_BYTES};
-use reshard_session::{PeerCall, Session, unexpected_answer};
+use reshard_session::Session;
 use reshard_source::{Deltas, Parcel, Resident, Workshop, check_stencils};
-use reshard_transfer::pull::{Pull, Sink, Transfer};
 use reshard_wire::{
-    Located, Seal,
-    message::{Form, Goal, Head, Hop, Order, Tier},
+    Located,
+    message::{Form, Goal, Order},
 };
 pub(crate) use shelves::Due;
-use shelves::{Shelves, Uncut};
+use shelves::{Shelves, Stocked};
 
 use crate::{
     keep::Keep,
-    uncut::{read_deltas, read_whole},
+    uncut::{self, Cache, Uncut, cut_whole},
 };
 
 /// A delta and its cuts are counted as this many times the delta.
@@ -36,11 +35,10 @@ const INTAKES_KEPT: usize = 4;
 /// How often an asker that waits for room in the depot looks again.
 const ROOM_POLL: Duration = Duration::from_millis(10);
 
-/// The sink of one intake.
-struct Stock {
+/// What one intake has brought.
+pub(crate) struct Stock {
     session: Arc<Session>,
     workshop: Arc<Workshop>,
-    pool: Arc<Pool>,
     keep: Arc<Keep>,
     goal: Goal,
     layout: Arc<Layout>,
@@ -48,10 +46,7 @@ struct Stock {
 }
 
 /// The uncut extents of one publish, from one base.
-pub(crate) struct Intake {
-    stock: Arc<Stock>,
-    pull: Pull,
-}
+pub(crate) type Intake = uncut::Intake<Stock>;
 
 /// One model's intakes.
 pub(crate) struct Depot {
@@ -72,21 +67,21 @@ impl Depot {
     }
 
     pub fn find(&self, goal: &Goal) -> Option<Arc<Intake>> {
-        self.intakes.lock().iter().find(|intake| intake.stock.goal == *goal).cloned()
+        self.intakes.lock().iter().find(|intake| intake.cache.goal == *goal).cloned()
     }
 
     /// The intake for `goal`, begun if need be.
     pub fn open(&self, goal: &Goal, layout: &Arc<Layout>) -> Arc<Intake> {
         let mut intakes = self.intakes.lock();
-        if let Some(intake) = intakes.iter().find(|intake| intake.stock.goal == *goal) {
+        if let Some(intake) = intakes.iter().find(|intake| intake.cache.goal == *goal) {
             return intake.clone();
         }
         if intakes.len() == INTAKES_KEPT {
             intakes.remove(0);
         }
         // Hosts that still want an earlier version are few, and its memory may be needed for this one.
-        let earlier = intakes.iter().filter(|intake| intake.stock.goal.publish < goal.publish);
-        earlier.for_each(|intake| intake.stock.shelves.lock().drop_all());
+        let earlier = intakes.iter().filter(|intake| intake.cache.goal.publish < goal.publish);
+        earlier.for_each(|intake| intake.cache.shelves.lock().drop_all());
         intakes.push_mut(Arc::new(self.begin(goal.clone(), layout.clone()))).clone()
     }
 
@@ -94,18 +89,17 @@ impl Depot {
         // It takes at most half of what the host can spare.
         let mut rooms = std::iter::successors(Some(MAX_OWNED_BYTES), |room| (*room > 0).then_some(room / 2));
         let room = rooms.find(|room| self.budget.could_hold(2 * room)).unwrap_or(0);
-        let stock = Arc::new(Stock {
+        let stock = Stock {
             session: self.session.clone(),
             workshop: self.workshop.clone(),
-            pool: self.pool.clone(),
             keep: self.keep.clone(),
             goal: goal.clone(),
             layout: layout.clone(),
             shelves: Mutex::new(Shelves::new(room)),
-        });
-        let pull = Pull::start(Transfer::uncut(&self.session, &goal, &layout), stock.clone());
-        pull.want(true);
-        Intake { stock, pull }
+        };
+        let intake = Intake::start(&self.session, (&goal, &layout), Form::Uncut, &self.pool, stock);
+        intake.pull.want(true);
+        intake
     }
 
     /// Begins to take extents that others will ask this host for.
@@ -115,7 +109,7 @@ impl Depot {
         }
         let intake = self.open(goal, layout);
         for (extent, due) in &owned {
-            intake.stock.shelves.lock().expect(extent.index, layout.extent(extent.index).len, *due);
+            intake.cache.shelves.lock().expect(extent.index, layout.extent(extent.index).len, *due);
         }
         intake.pull.locate_each(owned.into_iter().map(|(extent, _)| extent).collect());
     }
@@ -123,8 +117,8 @@ impl Depot {
     /// Frees what no host has asked for in a while.
     pub fn trim(&self) {
         let intakes = self.intakes.lock();
-        let is_idle = |intake: &&Arc<Intake>| intake.stock.shelves.lock().idle_for() > CUTS_LAST;
-        if intakes.iter().filter(is_idle).inspect(|intake| intake.stock.shelves.lock().drop_all()).count()
+        let is_idle = |intake: &&Arc<Intake>| intake.cache.shelves.lock().idle_for() > CUTS_LAST;
+        if intakes.iter().filter(is_idle).inspect(|intake| intake.cache.shelves.lock().drop_all()).count()
             == intakes.len()
         {
             self.pool.keep_spares(|_| false);
@@ -135,7 +129,7 @@ impl Depot {
 impl Intake {
     /// Cuts a parcel for this host or another, once its extent has come.
     pub async fn parcel(&self, Order { extent, form }: Order, is_for_own_host: bool) -> Result<Parcel> {
-        let Stock { session, workshop, goal, layout, shelves, .. } = &*self.stock;
+        let Stock { session, workshop, goal, layout, shelves, .. } = &*self.cache;
         if extent.index >= layout.extent_count() {
             return Err(Error::invalid(format!("the layout has no extent {}", extent.index)));
         }
@@ -156,18 +150,13 @@ impl Intake {
         // That may have made room for the next extent.
         self.pull.wake();
         match (uncut, form) {
-            (Uncut::Whole(bytes), Form::Packed(name, gather)) => {
-                let parcel = workshop.pack(&bytes, name, &gather).await?;
-                self.stock.verify(&bytes, gather.span()).await.map(|()| parcel)
+            (Stocked::Whole(bytes), form) => {
+                let (parcel, span) =
+                    cut_whole((&session.environment, workshop), &bytes, goal.base, &form).await?;
+                self.cache.verify(&bytes, span).await.map(|()| parcel)
             }
-            (Uncut::Whole(bytes), Form::Patches(name, stencils)) => {
-                let (permit, base, packed) = (workshop.reading_turn().await, goal.base, bytes.clone());
-                let pack = move || Parcel::of_pieces(name, base, &packed, &stencils);
-                let parcel = session.environment.blocking(pack).await?.counted_by(permit);
-                self.stock.verify(&bytes, 0..bytes.len()).await.map(|()| parcel)
-            }
-            (Uncut::Deltas(deltas, seals), Form::Deltas) => Ok(deltas.uncut(seals.to_vec())),
-            (Uncut::Deltas(deltas, _), Form::Patches(name, stencils)) => Ok(Parcel::of_patches(
+            (Stocked::Deltas(deltas, seals), Form::Deltas) => Ok(deltas.uncut(seals.to_vec())),
+            (Stocked::Deltas(deltas, _), Form::Patches(name, stencils)) => Ok(Parcel::of_patches(
                 name,
                 goal.base,
                 &workshop.cut(goal, extent.index, &deltas, &stencils).await?,
@@ -186,59 +175,32 @@ impl Stock {
             }
         })
     }
-
-    async fn receive_deltas(
-        &self,
-        extent: &Located,
-        (hops, seals): (Vec<Hop>, Vec<Seal>),
-        call: &mut PeerCall,
-    ) -> Result<u64> {
-        let deltas = Arc::new(Deltas::new(read_deltas(call, (&self.layout, extent), hops).await?));
-        let bytes = deltas.bytes();
-        self.shelves.lock().keep(
-            extent,
-            Uncut::Deltas(deltas.clone(), seals.into()),
-            DELTA_WITH_CUTS * bytes,
-        );
-        let (workshop, goal, index) = (self.workshop.clone(), self.goal.clone(), extent.index);
-        // Whoever asks is told what fails.
-        self.session
-            .environment
-            .spawn(async move { workshop.cut(&goal, index, &deltas, &Arc::default()).await });
-        Ok(bytes)
-    }
-
-    async fn receive_whole(&self, extent: &Located, seal: Seal, call: &mut PeerCall) -> Result<u64> {
-        let bytes = read_whole(call, (&self.layout, extent), &seal, &self.pool).await?;
-        self.keep.offer((&self.goal, &self.layout), extent, &bytes);
-        self.shelves.lock().keep(extent, Uncut::Whole(bytes), seal.len.into());
-        Ok(seal.len.into())
-    }
 }
 
-impl Sink for Stock {
-    fn parcels_of(&self, extent: u32) -> Range<u32> {
-        extent..self.layout.extent_count().min(extent.saturating_add(1))
-    }
-
-    fn form(&self, _: u32, _: Hash, _: Tier) -> Form {
-        Form::Uncut
-    }
-
-    async fn receive(
-        self: &Arc<Self>,
-        _: u32,
-        extent: &Located,
-        head: Head,
-        call: &mut PeerCall,
-    ) -> Result<u64> {
-        let bytes = match head {
-            Head::Hops(hops, seals) => self.receive_deltas(extent, (hops, seals), call).await,
-            Head::Extent(seal) => self.receive_whole(extent, seal, call).await,
-            _ => Err(unexpected_answer()),
-        }?;
+impl Cache for Stock {
+    fn put(&self, extent: &Located, uncut: Uncut) -> Result<()> {
+        let bytes = uncut.bytes();
+        match uncut {
+            Uncut::Deltas(deltas, seals) => {
+                let deltas = Arc::new(Deltas::new(deltas));
+                self.shelves.lock().keep(
+                    extent,
+                    Stocked::Deltas(deltas.clone(), seals.into()),
+                    DELTA_WITH_CUTS * bytes,
+                );
+                let (workshop, goal, index) = (self.workshop.clone(), self.goal.clone(), extent.index);
+                // Whoever asks is told what fails.
+                self.session
+                    .environment
+                    .spawn(async move { workshop.cut(&goal, index, &deltas, &Arc::default()).await });
+            }
+            Uncut::Whole(whole) => {
+                self.keep.offer((&self.goal, &self.layout), extent, &whole);
+                self.shelves.lock().keep(extent, Stocked::Whole(whole), bytes);
+            }
+        }
         self.session.counters.owned.fetch_add(bytes, Relaxed);
-        Ok(bytes)
+        Ok(())
     }
 
     fn is_sated(&self) -> bool {

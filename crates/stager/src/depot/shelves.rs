@@ -21,7 +21,7 @@ const WAIT_FOR_ASKERS: Duration = Duration::from_secs(1);
 
 /// One extent as it came.
 #[derive(Clone)]
-pub(super) enum Uncut {
+pub(super) enum Stocked {
     /// With the seals that they lead to, for their keeper.
     Deltas(Arc<Deltas>, Arc<[Seal]>),
     Whole(Resident),
@@ -43,7 +43,7 @@ impl Due {
 
 struct Kept {
     digest: Hash,
-    uncut: Uncut,
+    uncut: Stocked,
     bytes: u64,
 }
 
@@ -85,14 +85,14 @@ impl Shelves {
         self.used.elapsed()
     }
 
-    pub fn keep(&mut self, extent: &Located, uncut: Uncut, bytes: u64) {
+    pub fn keep(&mut self, extent: &Located, uncut: Stocked, bytes: u64) {
         self.extents.insert(extent.index, Some(Kept { digest: extent.digest, uncut, bytes }));
         self.here.push_back(extent.index);
         (self.bytes, self.used) = (self.bytes + bytes, Instant::now());
     }
 
     /// An extent for an asker that takes `bytes` of it, unless it hasn't come, has gone, or is another state.
-    pub fn take(&mut self, extent: &Located, bytes: u64, is_for_own_host: bool) -> Option<Uncut> {
+    pub fn take(&mut self, extent: &Located, bytes: u64, is_for_own_host: bool) -> Option<Stocked> {
         let kept = self.extents.get(&extent.index)?.as_ref().filter(|kept| kept.digest == extent.digest)?;
         self.accounts.entry(extent.index).or_default().taken[usize::from(!is_for_own_host)] += bytes;
         self.used = Instant::now();
@@ -170,7 +170,7 @@ mod tests {
             shelves.expect(extent, 100, Due::new(100, 2.0));
             shelves.keep(
                 &located(extent),
-                Uncut::Deltas(Arc::new(Deltas::new(Vec::new())), Arc::default()),
+                Stocked::Deltas(Arc::new(Deltas::new(Vec::new())), Arc::default()),
                 100,
             );
         }
@@ -200,7 +200,7 @@ mod tests {
         assert!(!shelves.make_room());
         tokio::time::advance(WAIT_FOR_ASKERS).await;
         assert!(shelves.make_room());
-        shelves.keep(&located(3), Uncut::Deltas(Arc::new(Deltas::new(Vec::new())), Arc::default()), 100);
+        shelves.keep(&located(3), Stocked::Deltas(Arc::new(Deltas::new(Vec::new())), Arc::default()), 100);
         assert!(shelves.make_room());
     }
 }

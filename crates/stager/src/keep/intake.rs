@@ -2,23 +2,19 @@
 
 use std::{
     collections::BTreeSet,
-    ops::Range,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
+use reshard_base::{Error, Result, timing::CUTS_LAST};
 use reshard_plan::Layout;
-use reshard_session::{PeerCall, unexpected_answer};
-use reshard_transfer::{
-    fetch::Answers,
-    pull::{Pull, Sink, Transfer},
-};
+use reshard_session::unexpected_answer;
+use reshard_transfer::fetch::Answers;
 use reshard_wire::{
     ExtentId, Located, Seal,
     chain::State,
-    message::{Form, Goal, Head, Hop, Order, Tier},
+    message::{Form, Goal, Head, Hop, Order},
 };
 use tokio::time::Instant;
 
@@ -28,7 +24,7 @@ use super::{
 };
 use crate::{
     outage::Outage,
-    uncut::{read_deltas, read_whole},
+    uncut::{self, Cache, Uncut},
 };
 
 /// How many earlier bases of an extent stay beside a new one, so that the laggards of a dense model needn't cross either.
@@ -40,13 +36,11 @@ const FAILURE_STANDS: std::time::Duration = std::time::Duration::from_secs(1);
 /// The fetches of one extent that have lately failed: each with its base, its state and whether it could have come whole.
 pub(super) type Failures = Vec<((Option<reshard_wire::PublishId>, State, bool), Instant)>;
 
-/// The pull of one publish from one base. It asks the stores only for what it is told to.
-pub(super) struct Intake {
-    inlet: Arc<Inlet>,
-    pull: Pull,
-}
+/// It asks the stores only for what it is told to.
+pub(super) type Intake = uncut::Intake<Inlet>;
 
-struct Inlet {
+/// The way from one intake into the keep.
+pub(super) struct Inlet {
     keep: Weak<Keep>,
     goal: Goal,
     layout: Arc<Layout>,
@@ -88,16 +82,16 @@ impl Keep {
             () = outage.until_it_hides(&job.extent) => {}
             () = intake.pull.hurry(job.extent.index, job.extent.clone()) => {}
         }
-        if intake.inlet.ended.lock().insert(job.extent.index) {
+        if intake.cache.ended.lock().insert(job.extent.index) {
             failures.lock().push((fetch, Instant::now()));
         }
     }
 
     /// Keeps what one source has begun to send for [`Job::order`].
     pub(super) async fn take(&self, job: &Job, (head, mut answers): (Head, Answers<'_>)) -> Result<()> {
-        let bytes = self.receive(job, head, &mut answers.call).await?;
-        answers.finish(bytes);
-        Ok(())
+        let uncut = Uncut::read(&mut answers.call, (&job.layout, &job.extent), head, &self.room.pool).await?;
+        answers.finish(uncut.bytes());
+        self.put(job, uncut)
     }
 
     fn intake(self: &Arc<Self>, Job { goal, layout, extent, .. }: &Job, may_be_whole: bool) -> Arc<Intake> {
@@ -105,56 +99,48 @@ impl Keep {
         let fits = |it: &Inlet| {
             (&it.goal, it.may_be_whole) == (goal, may_be_whole) && !it.ended.lock().contains(&extent.index)
         };
-        let intake = intakes.iter().find(|intake| fits(&intake.inlet)).cloned().unwrap_or_else(|| {
-            let inlet = Arc::new(Inlet {
+        let intake = intakes.iter().find(|intake| fits(&intake.cache)).cloned().unwrap_or_else(|| {
+            let inlet = Inlet {
                 keep: Arc::downgrade(self),
                 goal: goal.clone(),
                 layout: layout.clone(),
                 may_be_whole,
                 ended: Mutex::default(),
                 used: Instant::now().into(),
-            });
-            let pull = Pull::start(Transfer::uncut(&self.session, goal, layout), inlet.clone());
-            intakes.push_mut(Arc::new(Intake { inlet, pull })).clone()
+            };
+            let intake =
+                Intake::start(&self.session, (goal, layout), form(may_be_whole), &self.room.pool, inlet);
+            intakes.push_mut(Arc::new(intake)).clone()
         });
-        *intake.inlet.used.lock() = Instant::now();
+        *intake.cache.used.lock() = Instant::now();
         intake
     }
 
     pub(super) fn end_idle_intakes(&self) {
         let is_in_use =
-            |it: &Arc<Intake>| Arc::strong_count(it) > 1 || it.inlet.used.lock().elapsed() < CUTS_LAST;
+            |it: &Arc<Intake>| Arc::strong_count(it) > 1 || it.cache.used.lock().elapsed() < CUTS_LAST;
         self.intakes.lock().retain(is_in_use);
     }
 
     /// What doesn't fit is dropped. Whoever asks for an extent without a base has made room for it.
-    async fn receive(&self, job: &Job, head: Head, call: &mut PeerCall) -> Result<u64> {
-        let (Job { goal, layout, extent, kept }, room) = (job, &self.room);
-        let bytes = match head {
-            Head::Hops(hops, seals) => {
-                let bytes = hops.iter().map(|hop| u64::from(hop.len)).sum();
-                let deltas = read_deltas(call, (layout, extent), hops).await?;
-                if room.fits_deltas(bytes) {
-                    self.link_up(job, deltas, seals)?
-                        .into_iter()
-                        .for_each(|link| kept.chain.lock().add_link(link));
-                }
-                bytes
+    fn put(&self, job: &Job, uncut: Uncut) -> Result<()> {
+        let (Job { goal, extent, kept, .. }, room, bytes) = (job, &self.room, uncut.bytes());
+        match uncut {
+            Uncut::Deltas(deltas, seals) if room.fits_deltas(bytes) => {
+                self.link_up(job, deltas, seals)?
+                    .into_iter()
+                    .for_each(|link| kept.chain.lock().add_link(link));
             }
-            Head::Extent(seal) if State::of(&seal) == job.state() => {
-                let (bytes, buffer) =
-                    (seal.len.into(), read_whole(call, (layout, extent), &seal, &room.pool).await?);
-                if goal.base.is_none() || room.fits_deltas(bytes) {
-                    let others = if self.is_far(extent) { EARLIER_BASES } else { 0 };
-                    kept.chain.lock().add_base(Base::new(room, buffer), others);
-                }
-                bytes
+            Uncut::Whole(whole) if State::of(whole.seal()) != job.state() => return Err(unexpected_answer()),
+            Uncut::Whole(whole) if goal.base.is_none() || room.fits_deltas(bytes) => {
+                let others = if self.is_far(extent) { EARLIER_BASES } else { 0 };
+                kept.chain.lock().add_base(Base::new(room, whole), others);
             }
-            _ => return Err(unexpected_answer()),
-        };
+            Uncut::Deltas(..) | Uncut::Whole(_) => {}
+        }
         room.fetched_bytes.fetch_add(bytes, Relaxed);
         kept.arrivals.fetch_add(1, Relaxed);
-        Ok(bytes)
+        Ok(())
     }
 
     /// Checks that deltas lead, one after the other, from the job's base to its state.
@@ -175,26 +161,11 @@ impl Keep {
     }
 }
 
-impl Sink for Inlet {
-    fn parcels_of(&self, extent: u32) -> Range<u32> {
-        extent..self.layout.extent_count().min(extent.saturating_add(1))
-    }
-
-    fn form(&self, _: u32, _: Hash, _: Tier) -> Form {
-        form(self.may_be_whole)
-    }
-
-    async fn receive(
-        self: &Arc<Self>,
-        _: u32,
-        extent: &Located,
-        head: Head,
-        call: &mut PeerCall,
-    ) -> Result<u64> {
+impl Cache for Inlet {
+    fn put(&self, extent: &Located, uncut: Uncut) -> Result<()> {
         let keep = self.keep.upgrade().ok_or_else(|| Error::unavailable("the model is no longer kept"))?;
-        let job = keep.job(&self.goal, &self.layout, Arc::new(extent.clone()));
-        let bytes = keep.receive(&job, head, call).await?;
+        keep.put(&keep.job(&self.goal, &self.layout, Arc::new(extent.clone())), uncut)?;
         self.ended.lock().insert(extent.index);
-        Ok(bytes)
+        Ok(())
     }
 }

@@ -16,6 +16,7 @@ use reshard_wire::{
 };
 
 use super::{Job, Keep, chain::Base, intake::EARLIER_BASES};
+use crate::uncut::cut_whole;
 
 /// How many deltas of one batch are being taken ahead at a time.
 const DELTAS_AHEAD: usize = 256;
@@ -132,12 +133,10 @@ impl Keep {
                 self.check(job, &whole, all).await?;
                 Ok(Parcel::pooled(Head::Extent(whole.bytes.seal().clone()), whole.bytes.clone()))
             }
-            Form::Packed(name, gather) => {
+            Form::Packed(_, gather) => {
                 gather.check(job.len())?;
                 self.note_whole_read(job.goal.layout);
-                let whole = self.whole(job, is_far).await?;
-                let parcel = workshop.pack(&whole.bytes, *name, gather).await?;
-                self.check(job, &whole, gather.span()).await?;
+                let parcel = self.cut_from(job, &self.whole(job, is_far).await?, form).await?;
                 // A far site takes a dense version from its keepers, and that is a sync itself.
                 Ok(parcel.yielding(job.extent.is_delta || !is_far))
             }
@@ -158,18 +157,18 @@ impl Keep {
                     return Ok(Parcel::of_patches(*name, Some(base), &patches));
                 }
                 // A reader that lacks a few pieces isn't worth a whole extent's crossing.
-                let (whole, name, stencils) = (self.whole(job, false).await?, *name, stencils.clone());
-                let (permit, bytes) = (workshop.reading_turn().await, whole.bytes.clone());
-                let pack = move || Parcel::of_pieces(name, base, &bytes, &stencils);
-                let parcel = self.session.environment.blocking(pack).await?;
-                self.check(job, &whole, all).await?;
-                Ok(parcel.counted_by(permit))
+                self.cut_from(job, &self.whole(job, false).await?, form).await
             }
         }
     }
 
-    /// Checks the bytes that a parcel was made of, once the parcel has its checksum. Earlier damage fails here, and later
-    /// damage at the asker.
+    async fn cut_from(&self, job: &Job, whole: &Arc<Base>, form: &Form) -> Result<Parcel, Miss> {
+        let tools = (&self.session.environment, &*self.workshop);
+        let (parcel, span) = cut_whole(tools, &whole.bytes, job.goal.base, form).await?;
+        self.check(job, whole, span).await.map(|()| parcel)
+    }
+
+    /// Checks the bytes that a parcel was made of, once the parcel has its checksum.
     async fn check(&self, job: &Job, whole: &Arc<Base>, span: Range<usize>) -> Result<(), Miss> {
         // A short check costs about what the parcel's checksum did, so it waits for no thread, and behind no rebuild.
         let (is_short, check) =

@@ -1,4 +1,4 @@
-//! Receiving an extent or its deltas uncut, as owners and keepers do.
+//! Receiving an extent or its deltas uncut.
 
 use std::sync::Arc;
 
@@ -6,9 +6,42 @@ use bytes::Bytes;
 use reshard_base::{Error, Result};
 use reshard_memory::Pool;
 use reshard_plan::{CHUNK_BYTES, Layout};
-use reshard_session::PeerCall;
+use reshard_session::{PeerCall, unexpected_answer};
 use reshard_source::Resident;
-use reshard_wire::{Located, Seal, message::Hop};
+use reshard_wire::{
+    Located, Seal,
+    message::{Head, Hop},
+};
+
+/// An extent or its deltas, as they came and checked.
+pub(crate) enum Uncut {
+    /// Oldest first, with the seals that they lead to.
+    Deltas(Vec<(Hop, Bytes)>, Vec<Seal>),
+    Whole(Resident),
+}
+
+impl Uncut {
+    /// Reads the bytes that follow `head`. A whole extent goes into a buffer of `pool`.
+    pub async fn read(
+        call: &mut PeerCall,
+        of: (&Layout, &Located),
+        head: Head,
+        pool: &Arc<Pool>,
+    ) -> Result<Self> {
+        match head {
+            Head::Hops(hops, seals) => Ok(Self::Deltas(read_deltas(call, of, hops).await?, seals)),
+            Head::Extent(seal) => read_whole(call, of, &seal, pool).await.map(Self::Whole),
+            _ => Err(unexpected_answer()),
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Deltas(deltas, _) => deltas.iter().map(|(_, delta)| delta.len() as u64).sum(),
+            Self::Whole(whole) => whole.seal().len.into(),
+        }
+    }
+}
 
 /// The bytes that follow these hops, unless they are too many for their extent.
 pub(crate) fn bytes_of_deltas(hops: &[Hop], extent_len: u64) -> Result<u64> {
@@ -20,7 +53,7 @@ pub(crate) fn bytes_of_deltas(hops: &[Hop], extent_len: u64) -> Result<u64> {
 }
 
 /// Reads deltas, and checks each against its writer's checksum.
-pub(crate) async fn read_deltas(
+async fn read_deltas(
     call: &mut PeerCall,
     (layout, extent): (&Layout, &Located),
     hops: Vec<Hop>,
