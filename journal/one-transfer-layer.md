@@ -54,9 +54,19 @@ One rule did change. A fill used to forget a slow store after 10 s, and then wai
 
 These are the sums over all stories of `cargo test -p reshard-sim --lib fleet -- --nocapture --test-threads=1`, which prints each figure. Times are virtual seconds, and a sync's read includes the 3 s in which its readers wait.
 
-TABLE
+| Stories | Commits | Before | After | Reads | Before | After | Bytes before | After |
+|---|---|---|---|---|---|---|---|---|
+| `keepers`, without the sick keeper's | 224 | 48.10 | 47.96 | 334 | 810.9 | 809.2 | | |
+| `links` | 29 | 6.57 | 6.56 | 30 | 145.2 | 143.5 | 13,799,204 | 13,790,096 |
+| `pauses` | 101 | 27.57 | 26.21 | 90 | 322.9 | 319.8 | | |
+| `tests` | 17 | 4.11 | 4.11 | 19 | 88.5 | 87.1 | 14,006,209 | 14,004,468 |
+| `crowds` | 12 | 5.69 | 6.01 | 11 | 51.6 | 53.0 | | |
+| `restless` | 120 | 21.29 | 21.54 | 619, then 707 | 1,001.6 | 995.1 | | |
 
-The round's rewrite by itself left 39 of the 43 stories equal to the millisecond. Three of the others have thin links, and messages changed their lengths at the same time.
+"Before" already has the split messages. Other changes to the tree lie between the two, such as the new feature level, and each deals the delays anew. `crowds` is the one row that got worse. Its six stories share one deal,
+and 1.0 s of the difference is in the one with a killed leader. I didn't separate that from the other changes. Nothing was timed on real processes.
+
+The round's rewrite by itself left 39 of the 43 stories equal to the millisecond. Four differ, but other commits changed the lengths of messages at the same time.
 
 ## What the guard found
 
