@@ -49,7 +49,7 @@ I had expected the force to undo that removal. It stands, as it does after a bac
 It failed again at seed 544 of a longer run. The lost voters had set a pin on an old version and then moved it on. A job that resumes an older version looks back for such pins, and only a change under the same name could end one.
 Now any later series that had all pins, and lacks that name, ends it.
 
-At seed 1,052 the survivor removed a version that only the lost voters had archived, and so wrote no mark. Now every removal between a force and the next series gets one. CI runs 60 seeds and those two.
+At seed 1,052 the survivor removed a version that only the lost voters had archived, and so wrote no mark. Now every removal between a force and the next series gets one. CI runs 60 seeds and those two. Seeds 1,040 to 2,000 then passed.
 
 ## What it costs
 
