@@ -85,7 +85,7 @@ pub struct Among {
     pub pattern: Option<String>,
     /// Only readers count that have these names. A name that is given twice stands for two readers.
     pub names: Option<Vec<String>>,
-    /// Only replicas count that a follower drives. It has no effect before the second feature level.
+    /// Only replicas count that a follower drives.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_followed: bool,
 }
