@@ -135,6 +135,17 @@ def test_an_export_has_a_stacks_values_unless_it_is_as_stored(store, model, tmp_
     assert torch.equal(plain[name], (stored[name].float() * scales).bfloat16())
 
 
+@pytest.mark.parametrize(("family", "tower"), [("qwen3_vl", "visual"), ("pi0", "vision_tower")])
+def test_a_preset_leaves_a_tower_plain_and_lists_it_by_one_word(store, model, tmp_path, family, tower):
+    trainer = every_family.tiny(family)
+    Publisher(store, model, trainer, names="checkpoint", quantize="fp8-block").publish().wait()
+    subprocess.run([*COMMAND, "export", model, tmp_path], check=True)
+    assert 0 < max(every_family.errors(trainer, tmp_path).values()) < every_family.MAX_ERROR
+    assert {it.dtype for name, it in store.info(model).tensors.items() if tower in name} == {"bf16"}
+    config = json.loads((tmp_path / "config.json").read_text())["quantization_config"]
+    assert tower in config["modules_to_not_convert"]
+
+
 def test_plain_experts_are_listed_as_engines_call_them(store, model, tmp_path):
     trainer = every_family.tiny("granitemoe")
     Publisher(store, model, trainer, names="checkpoint", quantize="fp8-block").publish().wait()
