@@ -17,7 +17,7 @@ from reshard import Shard
 #: What the median link of docs/reference/performance.md, at 127 MB/s, carries in 10 s.
 LINK_BYTES = 127_000_000 * 10
 SHAPE = (2048, 2048)
-MISSES = known_bug("sync-misses-ten-seconds", certain=True)
+MISSES = known_bug("sync-misses-ten-seconds", AssertionError, "the link is too slow")
 
 
 @pytest.fixture(scope="module")
@@ -64,14 +64,14 @@ class Job:
 
 @MISSES
 def test_the_link_carries_the_first_version_in_ten_seconds(store, model, demand):
-    assert Job(store, model).sync() * demand <= LINK_BYTES
+    assert Job(store, model).sync() * demand <= LINK_BYTES, "the link is too slow"
 
 
 @MISSES
 def test_the_link_carries_weights_that_are_drawn_anew_in_ten_seconds(store, model, demand):
     job = Job(store, model)
     job.sync()
-    assert job.redraw() * demand <= LINK_BYTES
+    assert job.redraw() * demand <= LINK_BYTES, "the link is too slow"
 
 
 @pytest.mark.parametrize("share", [0.02, 0.1, 0.3, pytest.param(0.6, marks=MISSES)])
@@ -80,4 +80,5 @@ def test_the_link_carries_a_step_in_ten_seconds(store, model, demand, share):
     job.sync()
     # The least of three, in case a busy machine makes one step come whole.
     received = min(job.step(share) for _ in range(3))
-    assert 0 < received * demand <= LINK_BYTES
+    assert received > 0
+    assert received * demand <= LINK_BYTES, "the link is too slow"

@@ -209,10 +209,11 @@ def test_a_poll_whose_last_step_gets_no_answer_gives_up_its_hold(own_cluster, mo
         assert reader.stage(1, timeout=PATIENCE).version == 1
 
 
-@known_bug("short-stage-poll-holds-for-good", certain=True)
+@known_bug("short-stage-poll-holds-for-good", AssertionError, "a lasting hold stays")
 def test_work_that_is_set_aside_has_only_a_lease(cluster, store, model):
     publish(store, model, 1)
     with store.reader(model, [reshard.Shard("w", np.zeros(1024, np.int32))]) as reader:
         with reader.stage(after=0) as staged:
             staged._native.set_aside()
-        assert all(it["holds"] == it["leases"] for it in cluster.status()["holds"] if it["model"] == model)
+        holds = [it for it in cluster.status()["holds"] if it["model"] == model]
+        assert all(it["holds"] == it["leases"] for it in holds), "a lasting hold stays"

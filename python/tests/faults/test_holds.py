@@ -134,7 +134,7 @@ def test_400_holds_fit_in_1024_descriptors(make_cluster):
     assert int(holder("len(os.listdir('/proc/self/fd'))")) < 900
 
 
-@known_bug("stagers-upgrade-strands-a-dead-workers-hold")
+@known_bug("stagers-upgrade-strands-a-dead-workers-hold", AssertionError, r"\['dead', 'lives'\] ==")
 def test_a_hold_ends_if_its_reader_dies_while_its_node_gets_a_new_id(make_cluster):
     cluster = make_cluster(["voter", "store", "stager"]).up()
     holders, host = Holders(cluster), cluster.hosts[2]
@@ -151,7 +151,7 @@ def test_a_hold_ends_if_its_reader_dies_while_its_node_gets_a_new_id(make_cluste
     assert list(holders.silent()) == ["lives"]
 
 
-@known_bug("hold-without-a-claim-outlives-its-close", certain=True)
+@known_bug("hold-without-a-claim-outlives-its-close", AssertionError, r"these stay: \['closed'\]")
 def test_a_hold_that_was_taken_beside_a_full_disk_ends_when_it_is_closed(make_cluster):
     cluster = make_cluster(["voter", "store", "stager"])
     holders, host = Holders(cluster.up(cluster.hosts[:2])), cluster.hosts[2]
@@ -164,4 +164,4 @@ def test_a_hold_that_was_taken_beside_a_full_disk_ends_when_it_is_closed(make_cl
     shell(f"cd {host.socket.parent}; rm [0-9]*")
     cluster.up([host])
     assert holder("held.close()") == "None"
-    assert within(10, lambda: not holders.silent())
+    assert within(10, lambda: not holders.silent()), f"these stay: {list(holders.silent())}"

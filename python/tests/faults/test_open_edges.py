@@ -122,7 +122,7 @@ def test_a_reader_with_no_network_finishes_from_a_file_that_has_failed_in_mid_wr
     assert worker(f"checked.write({PATIENCE})\nbool((out == 1).all())") == "True"
 
 
-@known_bug("read-gets-full-while-its-node-has-no-files")
+@known_bug("read-gets-full-while-its-node-has-no-files", reshard.Full, "Too many open files")
 def test_a_read_does_without_a_node_that_can_open_neither_a_buffer_nor_a_spill_file(make_cluster):
     cluster = make_cluster(["voter"] * 2 + ["stager"]).up()
     host, out = cluster.hosts[2], np.zeros(1 << 18, np.int32)

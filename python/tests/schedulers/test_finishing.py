@@ -318,7 +318,7 @@ def test_only_a_job_that_has_named_an_archive_gets_one_and_keeps_its_folders_if_
         assert len(list(Path().glob("reshard-job-*"))) == (2 if named else 0)
 
 
-@known_bug("killed-exports-and-jobs-leave-files", certain=True)
+@known_bug("killed-exports-and-jobs-leave-files", AssertionError, "folders stay")
 @needs()
 @isolated
 def test_the_next_job_removes_a_killed_ones_empty_folders():

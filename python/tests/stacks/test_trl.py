@@ -343,7 +343,9 @@ def export_like(trainer, model, folder):
     return exported
 
 
-STILL_REFUSED = known_bug("trl-under-fsdp-neither-merges-nor-dequantises", certain=True)
+STILL_REFUSED = known_bug(
+    "trl-under-fsdp-neither-merges-nor-dequantises", reshard.InvalidArgument, "use_orig_params"
+)
 
 
 @pytest.mark.filterwarnings("ignore")
