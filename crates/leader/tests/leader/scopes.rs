@@ -135,6 +135,20 @@ fn a_model_takes_only_so_many_holds_and_those_that_it_has_go_on() {
     rig.ask(resolve(MODEL, further)).unwrap();
 }
 
+#[test]
+fn a_node_lacks_a_revocation_until_it_has_confirmed_that_or_is_itself_revoked() {
+    let mut rig = Rig::with_version();
+    rig.catalog.revoked.insert(7);
+    let beat = |(store, own, revoked)| {
+        let CatalogRequest::Heartbeat(mut beat) = heartbeat(store, store, None) else { unreachable!() };
+        beat.condition.credentials = Some(Box::new(reshard_wire::Credentials { own, revoked }));
+        CatalogRequest::Heartbeat(beat)
+    };
+    rig.pass(1, &[(1, 1, 7), (2, 1, 0), (3, 7, 0)].map(beat));
+    let lacking = rig.status().nodes.into_iter().filter(|it| it.lacks_revocations);
+    assert_eq!(Vec::from_iter(lacking.map(|it| it.id.0)), [2]);
+}
+
 /// A limit of the fault model: see `journal/bugs/node-can-forge-weights.md`.
 #[test]
 fn a_seal_catches_damage_but_not_bytes_that_were_made_to_match_it() {
