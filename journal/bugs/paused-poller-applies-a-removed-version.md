@@ -9,9 +9,11 @@
 for any time. If it was read during a later call, that call even took it for its own, and asked nothing. The find was with `after=` and a node. The test shows it by number too, and without a node.
 
 **Fix.** An answer proves something only about the time since its question was sent. So a hold, and a failure that is kept for the next poll, are dated by their request, as the questions already were.
+The [rules of a read](../a-reader-that-one-can-hold.md) now date all work by the start of its job, so no stamp is taken where an answer is read.
+They also drop work for which nothing has vouched in 15 s: a removal waits only for versions that are held, and a silent hold may have ended. That case was found by reading, and has only an exact test.
 Pins and `latest` were never wrong, since each of their calls takes a hold of its own.
 
 **Test.** `test_a_hold_that_was_granted_during_a_pause_proves_nothing_after_it`, in `python/tests/test_polls_and_removals.py`. It pauses 24 readers between their requests and the answers:
 four selectors, three timeouts, with a node and without. Three of them took the removed version before the fix.
 
-**Cost.** One read of the catalog, when a version comes to a watch that began in an earlier call.
+**Cost.** One read of the catalog, when a version comes to a watch that began in an earlier call. It runs beside the staging. A poller stages again after an outage of 15 s.

@@ -225,6 +225,13 @@ class Staged(Closing):
         left = self._wait_and_leave(timeout)
         return self._native.check(self._reader._arrays, left)
 
+    def _changed(self) -> list[int] | None:
+        """The places of the reader's shards whose arrays the last `apply` has changed, or None for all.
+
+        Before an `apply` it gives what one is expected to change, which saves the time in the pause.
+        """
+        return self._native.changed()
+
     def _preload(self, timeout: float | None) -> None:
         """Bring the patches to the arrays' device, and touch none of their elements."""
         self._native.preload(self._reader._arrays, self._wait_and_leave(timeout))

@@ -53,6 +53,13 @@ macro_rules! constructors {
 }
 
 impl Error {
+    /// What a caller is told of a panic.
+    pub fn of_panic(panic: &(dyn std::any::Any + Send)) -> Self {
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Self::unavailable(format!("reshard has a bug, please report it: {}", message.unwrap_or("a panic")))
+    }
+
     constructors!(invalid => InvalidArgument, not_found => NotFound, conflict => Conflict,
         unavailable => Unavailable, timeout => Timeout, denied => Denied, full => Full, lost => Lost);
 

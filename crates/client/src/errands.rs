@@ -2,7 +2,6 @@
 //! `journal/short-calls.md`.
 
 use std::{
-    convert::identity,
     panic::resume_unwind,
     pin::Pin,
     sync::{Arc, Weak},
@@ -44,8 +43,8 @@ struct Kept<K, T> {
 }
 
 enum Work<T> {
-    /// It runs in the call that began it. The function makes its outcome fit to be kept, if that call ends first.
-    InCall(BoxFuture<'static, T>, fn(T) -> T),
+    /// It runs in the call that began it.
+    InCall(BoxFuture<'static, T>),
     InTask(AbortOnDropHandle<T>),
 }
 
@@ -64,15 +63,13 @@ impl<K, T> Default for Errands<K, T> {
 }
 
 impl<K: PartialEq + Send + 'static, T: Send + 'static> Errands<K, T> {
-    /// If the work ends after this call has, its outcome goes through `to_keep`.
     pub fn begin(
         &self,
         environment: &Environment,
         key: K,
         work: impl Future<Output = T> + Send + 'static,
-        to_keep: fn(T) -> T,
     ) -> Errand<K, T> {
-        self.errand(environment, key, Work::InCall(work.boxed(), to_keep), Instant::now())
+        self.errand(environment, key, Work::InCall(work.boxed()), Instant::now())
     }
 
     /// What an earlier call left under this key. A cancelled call may leave its work only after the next has begun
@@ -94,18 +91,6 @@ impl<K: PartialEq + Send + 'static, T: Send + 'static> Errands<K, T> {
         shelf.kept.retain(|kept| kept.key != *key);
     }
 
-    /// Drops the outcomes that wait for a call, and tells whether there were any. Work that still runs goes on.
-    pub fn drop_finished(&self) -> bool {
-        let is_finished =
-            |kept: &mut Kept<K, T>| matches!(&kept.work, Work::InTask(task) if task.is_finished());
-        self.0.lock().kept.extract_if(.., is_finished).count() > 0
-    }
-
-    /// Stops all but the `spared` ones, and returns what they were for.
-    pub fn stop_all_but(&self, spared: &[K]) -> Vec<K> {
-        self.0.lock().kept.extract_if(.., |kept| !spared.contains(&kept.key)).map(|kept| kept.key).collect()
-    }
-
     fn errand(&self, environment: &Environment, key: K, work: Work<T>, began: Instant) -> Errand<K, T> {
         Errand {
             shelf: Arc::downgrade(&self.0),
@@ -113,13 +98,6 @@ impl<K: PartialEq + Send + 'static, T: Send + 'static> Errands<K, T> {
             began,
             unfinished: Some((key, work)),
         }
-    }
-}
-
-impl<K: Send + 'static, T: Send + 'static> Errand<K, T> {
-    /// Drops the work instead of keeping it.
-    pub fn stop(mut self) {
-        self.unfinished = None;
     }
 }
 
@@ -140,13 +118,13 @@ impl<K: Send + Unpin + 'static, T: Send + 'static> Future for Errand<K, T> {
 impl<T> Work<T> {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<T> {
         match self {
-            Self::InCall(work, _) => work.poll_unpin(context),
+            Self::InCall(work) => work.poll_unpin(context),
             Self::InTask(task) => match ready!(task.poll_unpin(context)) {
                 Ok(outcome) => Poll::Ready(outcome),
                 Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
                 // Its runtime has shut down. A task that has ended must not be polled again.
                 Err(_) => {
-                    *self = Self::InCall(Box::pin(futures::future::poll_fn(|_| Poll::Pending)), identity);
+                    *self = Self::InCall(Box::pin(futures::future::poll_fn(|_| Poll::Pending)));
                     Poll::Pending
                 }
             },
@@ -163,9 +141,7 @@ impl<K: Send + 'static, T: Send + 'static> Drop for Errand<K, T> {
             return;
         }
         let work = match work {
-            Work::InCall(work, to_keep) => {
-                Work::InTask(AbortOnDropHandle::new(self.environment.spawn(work.map(to_keep))))
-            }
+            Work::InCall(work) => Work::InTask(AbortOnDropHandle::new(self.environment.spawn(work))),
             in_task => in_task,
         };
         let (weak, mut shelf) = (self.shelf.clone(), shelf.lock());
@@ -202,9 +178,8 @@ mod tests {
         let (errands, environment) = (Errands::default(), Environment::real());
         for calls in 1..1000 {
             let work = async { sleep(Duration::from_secs(100)).await };
-            let errand = errands
-                .resume(&environment, &())
-                .unwrap_or_else(|| errands.begin(&environment, (), work, identity));
+            let errand =
+                errands.resume(&environment, &()).unwrap_or_else(|| errands.begin(&environment, (), work));
             if timeout(Duration::ZERO, errand).await.is_ok() {
                 return calls;
             }
@@ -225,7 +200,7 @@ mod tests {
         let mut lengths = [Duration::from_secs(1 << 30)].into_iter().chain(std::iter::repeat(3 * MAX_AGE));
         let calls = async {
             loop {
-                let begin = || errands.begin(&environment, (), sleep(lengths.next().unwrap()), identity);
+                let begin = || errands.begin(&environment, (), sleep(lengths.next().unwrap()));
                 let errand = errands.resume(&environment, &()).unwrap_or_else(begin);
                 if timeout(Duration::from_secs(5), errand).await.is_ok() {
                     return;
@@ -236,18 +211,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_work_that_has_finished_is_dropped_for_room() {
-        let (errands, environment) = (Errands::default(), Environment::real());
-        drop(errands.begin(&environment, (), sleep(KEPT_FOR / 3), identity));
-        assert!(!errands.drop_finished() && !errands.is_empty());
-        sleep(KEPT_FOR / 2).await;
-        assert!(errands.drop_finished() && errands.is_empty());
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn work_that_no_call_resumes_lets_go_of_what_it_has() {
         let (errands, environment, held) = (Errands::default(), Environment::real(), Arc::new(()));
-        drop(errands.begin(&environment, (), std::future::ready(held.clone()), identity));
+        drop(errands.begin(&environment, (), std::future::ready(held.clone())));
         sleep(KEPT_FOR / 2).await;
         assert_eq!(Arc::strong_count(&held), 2);
         sleep(KEPT_FOR).await;

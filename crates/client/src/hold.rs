@@ -1,7 +1,6 @@
 //! Holding a version, and one-off reads from it.
 
 use std::{
-    convert::identity,
     ops::Range,
     sync::{
         Arc,
@@ -175,7 +174,7 @@ impl Held {
             Some(earlier) => earlier.await.and_then(|staging| Ok((plan_for(&staging)?, staging)))?,
             None => {
                 let staging = stages.open(self.version.publish, &self.layout, &demand, Need::Reader)?;
-                (plan_for(&staging)?, self.pulls.begin(environment, key, self.fill(staging), identity).await?)
+                (plan_for(&staging)?, self.pulls.begin(environment, key, self.fill(staging)).await?)
             }
         };
         if destinations.may_be_mapped_twice() {

@@ -50,7 +50,7 @@ pub use claim::Succession;
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
 pub use memory::{Device, DeviceMemory, PatchSet, Patched, Pieces, Prior, ViewMemory, Window, WriteError};
-pub use reader::{Checked, LastRead, Reader, Staged, Writing};
+pub use reader::{Changed, Checked, LastRead, Reader, Staged, Writing};
 pub use reshard_base::{Error, ErrorCode, ErrorKind, NodeId, Result};
 pub use reshard_memory::Sharing;
 pub use reshard_net::{Address, Traffic, Url};

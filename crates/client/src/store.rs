@@ -211,10 +211,27 @@ impl Store {
         timeout: Duration,
     ) -> Result<Reader> {
         let listing = OptionFuture::from(options.map(|options| self.listing(model, options, timeout)));
-        let open =
-            self.session.within(timeout, || "opening a reader".into(), Reader::open(self, model, shards));
+        let open = self.open_reader(&self.session.environment, model, shards, timeout);
         let (reader, listing) = try_join(open, listing.map(Option::transpose)).await?;
         Ok(reader.listed_by(listing))
+    }
+
+    /// A reader that isn't listed, and that stages on the caller's runtime, which must outlast it.
+    #[doc(hidden)]
+    pub async fn reader_here(&self, model: &str, shards: Vec<Shard>, timeout: Duration) -> Result<Reader> {
+        self.open_reader(&Environment::real(), model, shards, timeout).await
+    }
+
+    async fn open_reader(
+        &self,
+        on: &Environment,
+        model: &str,
+        shards: Vec<Shard>,
+        timeout: Duration,
+    ) -> Result<Reader> {
+        self.session
+            .within(timeout, || "opening a reader".into(), Reader::open(self, on, model, shards))
+            .await
     }
 
     /// Keeps a version from being deleted, however long this process is paused or cut off. If its host is lost, the

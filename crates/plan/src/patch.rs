@@ -1,5 +1,6 @@
 //! The reader's side of deltas: checking its arrays, and patching them in place.
 
+mod changed;
 mod flat;
 mod keys;
 mod parts;

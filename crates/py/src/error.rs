@@ -38,9 +38,5 @@ pub fn invalid(message: impl Into<String>) -> PyErr {
 /// Makes an error of a panic in `work`. PyO3's own exception for one isn't even an `Exception`, so a caller's recovery
 /// loop would miss it.
 pub async fn without_panics<T>(work: impl Future<Output = T>) -> Result<T, Error> {
-    AssertUnwindSafe(work).catch_unwind().await.map_err(|panic| {
-        let message =
-            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Error::unavailable(format!("reshard has a bug, please report it: {}", message.unwrap_or("a panic")))
-    })
+    AssertUnwindSafe(work).catch_unwind().await.map_err(|panic| Error::of_panic(&*panic))
 }

@@ -66,9 +66,10 @@ impl Reader {
         };
         let task = AbortOnDropHandle::new(self.handle.process.runtime_for(py, self.bytes)?.spawn(stage));
         let listing = self.listing()?.as_ref().map(Arc::downgrade).unwrap_or_default();
-        Ok(Staged(
-            self.handle.child("staged version or its reader", Staging { outcome, listing, _task: task }),
-        ))
+        Ok(Staged(self.handle.child(
+            "staged version or its reader",
+            Staging { outcome, changed: parking_lot::Mutex::default(), listing, _task: task },
+        )))
     }
 
     /// Lists the reader with the version of the arrays that it was given in place of its last.
@@ -133,6 +134,8 @@ impl Reader {
 
 struct Staging {
     outcome: Arc<SetOnce<Result<client::Staged>>>,
+    /// By the last write of the reader's own arrays.
+    changed: parking_lot::Mutex<Option<client::Changed>>,
     listing: Weak<client::Listing>,
     _task: AbortOnDropHandle<()>,
 }
@@ -184,8 +187,11 @@ impl Staged {
                 let (staged, (mut destinations, left)) =
                     (staging.staged().await?, locked.destinations(timeout).await?);
                 let writing = part.map_or(Writing::View, |part| Writing::Part(&part.shards));
-                staged.write(writing, &mut *destinations, left, || note(None)).await?;
+                let changed = staged.write(writing, &mut *destinations, left, || note(None)).await?;
                 note(Some(staged.version().number));
+                if part.is_none() {
+                    *staging.changed.lock() = Some(changed);
+                }
                 Ok(())
             })?;
             written.check_unmoved(&owners).inspect_err(|_| note(None))
@@ -215,6 +221,14 @@ impl Staged {
     /// Has `own` take the patches ahead, if they are on a device. It touches none of their elements.
     fn preload(&self, py: Python<'_>, own: &Arrays, timeout: f64) -> PyResult<()> {
         self.0.call(py, async |staging| own.preload(staging.staged().await?, timeout).await)
+    }
+
+    /// The places of the shards that the last write has changed, or `None` for all. Before one, those that it is expected to.
+    fn changed(&self, py: Python<'_>) -> PyResult<Option<Vec<u32>>> {
+        self.0.call(py, async |staging| {
+            let (staged, written) = (staging.staged().await?, staging.changed.lock().clone());
+            Ok(written.unwrap_or_else(|| staged.changes()).shards().map(<[u32]>::to_vec))
+        })
     }
 
     /// Whether `own` hold this version, or `None` if no sum can tell.
@@ -284,7 +298,9 @@ impl Checked {
                     self.wrote.store(true, Relaxed);
                     own.note_filled(version);
                 };
-                staged.write(Writing::Checked(checked), &mut *destinations, left, || note(None)).await?;
+                let changed =
+                    staged.write(Writing::Checked(checked), &mut *destinations, left, || note(None)).await?;
+                *staging.changed.lock() = Some(changed);
                 note(Some(staged.version().number));
                 Ok(())
             })?;

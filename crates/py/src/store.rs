@@ -148,7 +148,7 @@ impl Store {
         timeout: f64,
     ) -> PyResult<Reader> {
         let (shards, timeout) = (arrays.shards.clone(), seconds(timeout));
-        let (reader, listing) = self.handle.call(py, async |store| {
+        let (reader, listing) = self.handle.call_moving(py, arrays.bytes, async |store| {
             let options = ListingOptions { name, ..ListingOptions::default() };
             let list = async {
                 match options.name {
@@ -156,7 +156,7 @@ impl Store {
                     None => Ok(None),
                 }
             };
-            tokio::try_join!(store.reader_listed_as(model, shards, None, timeout), list)
+            tokio::try_join!(store.reader_here(model, shards, timeout), list)
         })?;
         Ok(Reader::new(self.handle.child("reader", reader), arrays.bytes, listing))
     }

@@ -231,7 +231,7 @@ impl Worker {
         timeout: Duration,
         delay: impl AsyncFnOnce(&Self, &VersionInfo),
     ) -> Option<u64> {
-        let mut question = self.begin();
+        let mut question = self.begin(vec![selector.clone()]);
         let is_watch = matches!(selector, Selector::After(_) | Selector::Number(_));
         if is_watch {
             self.watch.called(&selector, question);
@@ -240,10 +240,12 @@ impl Worker {
             Tenure::Lease => self.reader.stage_leased(selector.clone(), timeout).await,
             _ => self.reader.stage(selector.clone(), timeout).await,
         };
-        if let (true, Ok(staged)) = (is_watch, &staged) {
+        if let Ok(staged) = &staged {
             // An earlier call may have taken the hold.
             self.process.tap.hold.set(Some(staged.hold_id()));
-            question = self.watch.question_for(&selector, staged.version().number);
+            if is_watch {
+                question = self.watch.question_for(&selector, staged.version().number);
+            }
         }
         let holding = self.held(question, &selector, staged.as_ref().map(|staged| staged.version()))?;
         let staged = staged.ok()?;
@@ -267,7 +269,7 @@ impl Worker {
         selector: Selector,
         delay: impl AsyncFnOnce(&Self, &VersionInfo),
     ) -> Option<u64> {
-        let question = self.begin();
+        let question = self.begin(Vec::new());
         let held = self.store.hold_for(self.model, selector.clone(), self.tenure, DEADLINE).await;
         let holding = self.held(question, &selector, held.as_ref().map(|held| held.version()))?;
         let held = held.ok()?;
@@ -277,8 +279,8 @@ impl Worker {
         self.judge(holding, held.version(), before, read)
     }
 
-    fn begin(&self) -> Question {
-        self.process.tap.watch_call();
+    fn begin(&self, read: Vec<Selector>) -> Question {
+        self.process.tap.watch_call(read);
         Question::new(self.model)
     }
 

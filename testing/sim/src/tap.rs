@@ -1,11 +1,11 @@
 //! The names that a client's calls have on the wire, which its interface doesn't show and the judges need.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use reshard_base::{Result, wire::decode};
 use reshard_session::{CatalogCall, Errand};
 use reshard_wire::{
-    HoldId, PublishId,
+    HoldId, PublishId, Selector,
     message::{Ask, CatalogRequest, DataRequest, LocalRequest, LocalResponse, PeerRequest, Tier},
 };
 use tokio::task;
@@ -16,12 +16,19 @@ use crate::{
     world::{note, world},
 };
 
+/// How the requests of one call are known.
+enum Caller {
+    Task(task::Id),
+    /// A reader's jobs make them, and it has one read for each selector.
+    Read(Vec<Selector>),
+}
+
 #[derive(Default)]
 pub struct Tap {
     /// The hold that the watched call last asked the catalog for, or was given by its node.
     pub hold: Cell<Option<HoldId>>,
-    /// That call's task. What an earlier call has left running asks for holds too, from other tasks.
-    caller: Cell<Option<task::Id>>,
+    /// What an earlier call has left running asks for holds too.
+    caller: RefCell<Option<Caller>>,
     /// The link on which that call last asked its node for a hold.
     link: Cell<Option<usize>>,
     /// The newest publish for which it has sent a receipt.
@@ -29,15 +36,23 @@ pub struct Tap {
 }
 
 impl Tap {
-    /// Watches the call that the current task is about to make.
-    pub fn watch_call(&self) {
+    /// Watches the call that the current task is about to make. A reader's is known by its selectors.
+    pub fn watch_call(&self, read: Vec<Selector>) {
         self.hold.set(None);
         self.link.set(None);
-        self.caller.set(Some(task::id()));
+        self.caller.replace(Some(if read.is_empty() {
+            Caller::Task(task::id())
+        } else {
+            Caller::Read(read)
+        }));
     }
 
-    fn is_in_call(&self) -> bool {
-        self.caller.get().is_some() && self.caller.get() == task::try_id()
+    fn is_in_call(&self, asked: &Selector) -> bool {
+        match &*self.caller.borrow() {
+            Some(Caller::Task(id)) => Some(*id) == task::try_id(),
+            Some(Caller::Read(selectors)) => selectors.contains(asked),
+            None => false,
+        }
     }
 
     pub fn calls_catalog(&self, message: &[u8]) {
@@ -55,15 +70,16 @@ impl Tap {
     fn asks(&self, request: &CatalogRequest) {
         match request {
             CatalogRequest::ByHash(request) => self.asks_encoded(request),
-            CatalogRequest::Resolve { hold, .. } if self.is_in_call() => self.hold.set(Some(*hold)),
+            CatalogRequest::Resolve { hold, selector, .. } if self.is_in_call(selector) => {
+                self.hold.set(Some(*hold))
+            }
             CatalogRequest::Receipt(receipt) => self.publish.update(|last| last.max(Some(receipt.publish))),
             _ => {}
         }
     }
 
     pub fn asks_node(&self, link: usize, message: &[u8]) {
-        if self.is_in_call()
-            && matches!(request_in(message), Some(DataRequest::Local(LocalRequest::Hold { .. })))
+        if matches!(request_in(message), Some(DataRequest::Local(LocalRequest::Hold { selector, .. })) if self.is_in_call(&selector))
         {
             self.hold.set(None);
             self.link.set(Some(link));

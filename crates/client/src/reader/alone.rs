@@ -28,16 +28,13 @@ impl Alone<'_> {
     pub async fn arrive(&self, request: &Request<'_>) -> Result<(Arc<Hold>, Arrival)> {
         let Request { held_as, selector, base, .. } = *request;
         let audience = LoneReader(&self.wanted.demand, || base().map(|base| base.contents.basis));
-        let mut asked_at = Instant::now();
-        let (lease, _pulling_ahead) =
-            self.stages.resolve(held_as, &audience, || asked_at = Instant::now()).await?;
+        let (lease, _pulling_ahead) = self.stages.resolve(held_as, &audience, || {}).await?;
         let (id, version, since) = (lease.id(), lease.resolved.version.clone(), Instant::now());
-        *request.held.lock() = Some(version.number);
+        request.held.send_replace(Some(version.number));
         let bound = self.wanted.bind_version(self.store, &version).await?;
         let arrival = self.pull((id, selector), &lease.resolved, &bound, base()).await?;
         self.stages.give_notice(&bound.layout, &lease.resolved.manifest, vec![self.wanted.demand.clone()]);
-        let keeper = Keeper::Own(Box::new(lease));
-        Ok((Arc::new(Hold { id, version, bound, keeper, asked_at, since }), arrival))
+        Ok((Arc::new(Hold { id, version, bound, keeper: Keeper::Own(Box::new(lease)), since }), arrival))
     }
 
     /// Pulls a version that is held already.

@@ -1,6 +1,6 @@
 //! Taking arrays that the caller has filled in some other way as the base. See `journal/assuming.md`.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use reshard_base::{Error, Result};
 use reshard_session::Lease;
@@ -25,13 +25,12 @@ pub(super) async fn assume(
     arrays: &dyn ViewMemory,
 ) -> Result<()> {
     let (session, model) = (source.session(), &source.wanted.model);
-    let asked_at = Instant::now();
     let take = Lease::take(session, model, selector.clone());
     let lease = session.within(PIECES_PATIENCE, || "asking the catalog".into(), take).await?;
     let (id, resolved) = (lease.id(), lease.resolved.clone());
     let (version, keeper) = (resolved.version.clone(), Keeper::Own(Box::new(lease)));
     let bound = source.wanted.bind_version(&source.store, &version).await?;
-    let hold = Arc::new(Hold { id, version, bound: bound.clone(), keeper, asked_at, since: Instant::now() });
+    let hold = Arc::new(Hold { id, version, bound: bound.clone(), keeper, since: Instant::now() });
     let pieces = bound.array_pieces().ok_or_else(|| Error::invalid("its shards cast, or overlap"))?;
     arrays.fits(&bound.view)?;
 
@@ -52,7 +51,7 @@ pub(super) async fn assume(
     let contents =
         Contents::new(&hold.version, resolved.manifest.extents.iter().map(|it| it.digest).collect());
     let state = Arc::new(State { contents, sums: stored.iter().map(|it| it.sum).collect() });
-    let base = if standing.wants_mirror.load(Relaxed) {
+    let base = if standing.notes().wants_mirror {
         let pulled = source.pull_pieces((&hold, selector), &differing).await?.unwrap_or_default();
         // The arrays are read again, and may have changed.
         let is_right = |piece, bytes: &[u8]| Fingerprint::of(plan.stencil(piece), bytes) == stored[piece];
@@ -63,7 +62,7 @@ pub(super) async fn assume(
         Base::Mirror(Arc::new(Mirror::of_pieces(&bound, state, bytes)?))
     } else {
         let found = || differing.iter().map(|&piece| (piece, own[piece].sum)).collect();
-        *standing.misassumed.lock() = (!differing.is_empty()).then(|| (hold.version.layout, found()));
+        standing.notes().misassumed = (!differing.is_empty()).then(|| (hold.version.layout, found()));
         Base::Arrays(state)
     };
     standing.note_taken(&hold.version);

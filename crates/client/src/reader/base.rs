@@ -2,13 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use reshard_base::Hash;
 use reshard_memory::Sharing;
 use reshard_plan::Sum;
@@ -16,6 +13,7 @@ use reshard_session::Session;
 use reshard_wire::{PublishId, Relapse, VersionInfo, VersionState};
 
 use super::{
+    decide::Habits,
     last_read::Meter,
     mirror::Mirror,
     patches::Patches,
@@ -72,71 +70,79 @@ pub(super) enum Left {
     Checksum(u64),
 }
 
-/// What a reader and its staged versions share.
+/// What a reader and its staged versions share. Writes run on their callers' threads, so the reader's task can't own it.
 pub(super) struct Standing {
     has_deltas: bool,
-    /// How many of the last versions were dense, with no other between them, and the last of them.
-    dense_in_a_row: Mutex<(u32, Option<PublishId>)>,
-    /// The number of the version that was applied last, or 0.
-    pub version: AtomicU64,
-    pub listing: Mutex<Weak<Listing>>,
-    /// Whether the caller has said that it gives other arrays each time.
-    pub wants_mirror: AtomicBool,
-    /// Whether the caller has said that nothing else reaches its arrays, however they are mapped.
-    pub has_private_arrays: AtomicBool,
     pub turns: Arc<Turns>,
-    /// That of the staged version which was written last.
-    pub last_read: Mutex<Option<Arc<Meter>>>,
     /// It is locked while a mirror is changed.
     pub base: Mutex<Base>,
+    notes: Mutex<Notes>,
+}
+
+/// What a reader knows besides its base. Nothing else is locked, and nothing slow is done, while this is.
+#[derive(Default)]
+pub(super) struct Notes {
+    /// The version that was applied last.
+    pub version: Option<u64>,
+    pub listing: Weak<Listing>,
+    /// Whether the caller has said that it gives other arrays each time.
+    pub wants_mirror: bool,
+    /// Whether the caller has said that nothing else reaches its arrays, however they are mapped.
+    pub has_private_arrays: bool,
+    /// That of the staged version which was written last.
+    pub last_read: Option<Arc<Meter>>,
     /// If the arrays differ from a base that was only assumed: its layout, and those pieces with the sums that they had.
-    pub misassumed: Mutex<Option<(Hash, BTreeMap<usize, Sum>)>>,
+    pub misassumed: Option<(Hash, BTreeMap<usize, Sum>)>,
     /// The sums that the last write gave the arrays, if other processes can reach them.
-    pub left_in_shared: Mutex<Option<(Arc<Bound>, Left)>>,
+    pub left_in_shared: Option<(Arc<Bound>, Left)>,
+    /// How many of the last versions were dense, with no other between them, and the last of them.
+    dense_in_a_row: (u32, Option<PublishId>),
     /// For how many more versions the last overwrite of the arrays counts.
-    overwrite_counts_for: Mutex<u32>,
+    overwrite_counts_for: u32,
     /// How many versions the model had lost when this reader first took one that wasn't saved yet.
-    losses_known: Mutex<Option<u64>>,
+    losses_known: Option<u64>,
 }
 
 impl Standing {
     pub fn new(session: &Session) -> Self {
-        Self {
-            has_deltas: session.delta,
-            has_private_arrays: AtomicBool::new(false),
-            turns: Turns::of(&session.environment),
-            dense_in_a_row: Mutex::default(),
-            version: AtomicU64::new(0),
-            listing: Mutex::default(),
-            wants_mirror: AtomicBool::new(false),
-            last_read: Mutex::default(),
-            base: Mutex::default(),
-            misassumed: Mutex::default(),
-            left_in_shared: Mutex::default(),
-            overwrite_counts_for: Mutex::default(),
-            losses_known: Mutex::default(),
+        let (base, notes) = Default::default();
+        Self { has_deltas: session.delta, turns: Turns::of(&session.environment), base, notes }
+    }
+
+    pub fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.notes.lock()
+    }
+
+    pub fn habits(&self) -> Habits {
+        let (has_mirror, notes) = (self.has_mirror(), self.notes());
+        Habits {
+            has_mirror,
+            wants_mirror: notes.wants_mirror,
+            was_overwritten_lately: notes.overwrite_counts_for > 0,
+            has_misassumed: notes.misassumed.is_some(),
         }
     }
 
     /// Has the reader listed with no version until the result is dropped.
     pub fn begin_write(&self) -> Option<BeingWritten> {
-        self.listing.lock().upgrade().map(|listing| listing.begin_write())
+        let listing = self.notes().listing.upgrade()?;
+        Some(listing.begin_write())
     }
 
     /// Records which version the arrays hold, if any.
     pub fn set_version(&self, version: Option<u64>) {
-        self.version.store(version.unwrap_or(0), Relaxed);
+        self.notes().version = version;
         self.begin_write().inspect(|write| write.leaves(version));
     }
 
     pub fn sharing_of(&self, memory: &dyn ViewMemory) -> Sharing {
-        if self.has_private_arrays.load(Relaxed) { Sharing::Private } else { memory.sharing() }
+        if self.notes().has_private_arrays { Sharing::Private } else { memory.sharing() }
     }
 
     pub fn finds_overwritten(&self, memory: &dyn ViewMemory) -> bool {
         // A write in another thread changes the arrays and their sums in one turn.
         let _turn = self.turns.to_read(memory);
-        let Some((bound, left)) = self.left_in_shared.lock().clone() else { return false };
+        let Some((bound, left)) = self.notes().left_in_shared.clone() else { return false };
         match left {
             Left::Sums(left) => bound.array_pieces().is_some_and(|pieces| {
                 !memory
@@ -150,11 +156,11 @@ impl Standing {
 
     /// Whether a whole version becomes the base.
     pub fn keeps_base(&self) -> bool {
-        self.has_deltas && self.dense_in_a_row.lock().0 < DENSE_VERSIONS_TO_GIVE_UP
+        self.has_deltas && self.notes().dense_in_a_row.0 < DENSE_VERSIONS_TO_GIVE_UP
     }
 
     pub fn note_staged(&self, publish: PublishId, is_dense: bool) {
-        let (count, last) = &mut *self.dense_in_a_row.lock();
+        let (count, last) = &mut self.notes().dense_in_a_row;
         let is_another = last.replace(publish) != Some(publish);
         *count = if is_dense { count.saturating_add(is_another.into()) } else { 0 };
     }
@@ -162,7 +168,7 @@ impl Standing {
     /// Notes a version that the base may come from.
     pub fn note_taken(&self, version: &VersionInfo) {
         if version.state != VersionState::Saved {
-            let mut known = self.losses_known.lock();
+            let known = &mut self.notes().losses_known;
             let before = version.lost_count.saturating_sub((version.state == VersionState::Lost).into());
             *known = Some(known.map_or(before, |known| known.min(before)));
         }
@@ -171,7 +177,7 @@ impl Standing {
     /// Forgets the base if it may have come from a version that was lost, and tells whether it has. No store has ever
     /// checked the bytes of such a version against their seals.
     pub fn distrusts_base(&self, next: &VersionInfo) -> bool {
-        let has_lost = self.losses_known.lock().take_if(|known| *known < next.lost_count).is_some();
+        let has_lost = self.notes().losses_known.take_if(|known| *known < next.lost_count).is_some();
         if has_lost {
             *self.base.lock() = Base::Nowhere;
         }
@@ -196,7 +202,7 @@ impl Standing {
 
     /// Whether a piece that is known to be wrong might pass the check of these patches. It may have been made to.
     fn could_be_fooled(&self, patches: &Patches) -> bool {
-        self.misassumed.lock().as_ref().is_some_and(|(layout, pieces)| {
+        self.notes().misassumed.as_ref().is_some_and(|(layout, pieces)| {
             let passes = |(&piece, sum): (&usize, _)| {
                 [patches.set.base[piece], patches.set.target[piece]].contains(sum)
             };
@@ -206,9 +212,11 @@ impl Standing {
 
     /// Records what was written to the arrays. A mirror stays the base.
     pub fn note_written(&self, state: Arc<State>, was_overwritten: bool) {
-        *self.misassumed.lock() = None;
-        let mut counts_for = self.overwrite_counts_for.lock();
-        *counts_for = if was_overwritten { OVERWRITES_REMEMBERED_FOR } else { counts_for.saturating_sub(1) };
+        {
+            let Notes { misassumed, overwrite_counts_for: left, .. } = &mut *self.notes();
+            *misassumed = None;
+            *left = if was_overwritten { OVERWRITES_REMEMBERED_FOR } else { left.saturating_sub(1) };
+        }
         let mut base = self.base.lock();
         if !matches!(*base, Base::Mirror(_)) {
             *base = Base::Arrays(state);
@@ -265,9 +273,5 @@ impl Standing {
 
     pub fn has_mirror(&self) -> bool {
         matches!(*self.base.lock(), Base::Mirror(_))
-    }
-
-    pub fn was_overwritten_lately(&self) -> bool {
-        *self.overwrite_counts_for.lock() > 0
     }
 }

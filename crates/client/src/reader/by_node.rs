@@ -45,7 +45,6 @@ impl ByNode<'_> {
         let first_base = base();
         let basis = first_base.as_ref().map(|base| base.contents.basis);
         let waiter = Waiter { view: self.wanted.demand.hash(), basis };
-        let asked_at = Instant::now();
         let (mut asked, mut response) =
             self.node.ask_for_hold(model, held_as, (Some(waiter), *is_own), self.under).await?;
         let mut ahead = None;
@@ -58,12 +57,12 @@ impl ByNode<'_> {
         }
         let mut held = asked.into_hold(response).await?;
         let since = Instant::now();
-        *self.request.held.lock() = Some(held.version.number);
+        self.request.held.send_replace(Some(held.version.number));
         let bound = self.wanted.bind_version(self.store, &held.version).await?;
         let arrival = self.stage(&mut held, &bound, base(), ahead).await?;
         let (id, version) = (held.id, held.version.clone());
         let keeper = Keeper::Node(held.keep(self.store.session(), model));
-        Ok((Arc::new(Hold { id, version, bound, keeper, asked_at, since }), arrival))
+        Ok((Arc::new(Hold { id, version, bound, keeper, since }), arrival))
     }
 
     /// Verifies patches for as long as they come, from this `response` on, and gives the answer that follows them.

@@ -14,8 +14,6 @@ pub(super) struct Hold {
     pub version: VersionInfo,
     pub bound: Arc<Bound>,
     pub keeper: Keeper,
-    /// A moment before it was asked for. The answer may have lain unread for any time, so only this dates it.
-    pub asked_at: Instant,
     /// When the wait for the version ended, and staging began.
     pub since: Instant,
 }

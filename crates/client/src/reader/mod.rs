@@ -1,26 +1,33 @@
 //! Reading a view of one version after another.
 //!
 //! The first version comes whole. From then on the reader has a *base*: its own arrays, or a private mirror where
-//! those can't be patched. Staging brings the patches from that base and verifies them. Applying checks the arrays
-//! and pulls what they lack, and leaves them as they were if it can't. See `journal/patching-in-place.md`.
+//! those can't be patched. See `journal/patching-in-place.md`. A read has three steps:
+//!
+//! 1. *Stage.* One [`task`] owns the reader's [`reads`], and runs their [`jobs`], which hold a version, bring it to this
+//!    host and verify it. A call only waits for that task.
+//! 2. [*Prepare*](prepare) finds out how the arrays stand, and pulls what [`decide`] says that they lack.
+//! 3. [*Write*](mod@write) uses no network, and tells which arrays have [`changed`]. If it finds something lacking after
+//!    all, [`apply`] goes back to preparing.
 //!
 //! Its modules reach arrays only through [`ViewMemory`].
 
 mod alone;
+mod apply;
 mod aside;
 mod assume;
-mod attempts;
 mod base;
 mod buffer;
 mod by_node;
-mod check;
-mod checked;
+mod changed;
+mod decide;
 mod hold;
+mod jobs;
 mod last_read;
 mod mirror;
 mod patches;
 mod plans;
-mod presence;
+mod prepare;
+mod reads;
 mod registration;
 mod rest;
 mod source;
@@ -28,34 +35,52 @@ mod stage;
 mod staged;
 mod state;
 mod supply;
+mod task;
 mod whole;
+mod write;
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_plan::{Layout, Shard};
+use reshard_session::Environment;
 use reshard_wire::{Selector, Tenure, VersionInfo, limits::check_name};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
-use self::{attempts::Attempts, base::Standing, plans::Wanted, source::Source};
+use self::{
+    base::Standing,
+    jobs::Jobs,
+    plans::Wanted,
+    reads::{Answer, Setback, Wish},
+    source::Source,
+    task::Mailbox,
+};
 pub use self::{
-    checked::Checked,
+    changed::Changed,
     last_read::LastRead,
     staged::{Staged, Writing},
+    write::Checked,
 };
 use crate::{Listing, Store, local::NodeError, memory::ViewMemory};
 
 /// One worker's view of a model. Dropping it takes the view out of its host's demand.
 pub struct Reader {
-    attempts: Arc<Attempts>,
+    jobs: Arc<Jobs>,
+    mailbox: Mailbox,
+    _task: AbortOnDropHandle<()>,
     /// Staged versions may outlive the reader, and don't keep it listed.
     listing: Option<Arc<Listing>>,
 }
 
 impl Reader {
-    pub(crate) async fn open(store: &Store, model: &str, shards: Vec<Shard>) -> Result<Self> {
+    /// Its task and its jobs run in `environment`.
+    pub(crate) async fn open(
+        store: &Store,
+        environment: &Environment,
+        model: &str,
+        shards: Vec<Shard>,
+    ) -> Result<Self> {
         check_name("model", model)?;
         store.session().environment.check_running()?;
         let wanted = Wanted::new(model, shards, store.session().environment.threads())?;
@@ -66,12 +91,14 @@ impl Reader {
         {
             return Err(error);
         }
-        Ok(Self { attempts: Arc::new(Attempts::new(source, standing)), listing: None })
+        let jobs = Arc::new(Jobs::new(source, standing));
+        let (mailbox, _task) = task::start(environment, jobs.clone());
+        Ok(Self { jobs, mailbox, _task, listing: None })
     }
 
     pub(crate) fn listed_by(self, listing: Option<Listing>) -> Self {
         let listing = listing.map(Arc::new);
-        *self.attempts.standing.listing.lock() = listing.as_ref().map(Arc::downgrade).unwrap_or_default();
+        self.jobs.standing.notes().listing = listing.as_ref().map(Arc::downgrade).unwrap_or_default();
         Self { listing, ..self }
     }
 
@@ -83,29 +110,30 @@ impl Reader {
     /// The version that [`Self::fetch`] or [`Staged::apply`] wrote last. A call that fails or is dropped before it
     /// has returned leaves this as it was, like the destinations.
     pub fn version(&self) -> Option<u64> {
-        Some(self.attempts.standing.version.load(Relaxed)).filter(|number| *number > 0)
+        self.jobs.standing.notes().version
     }
 
     /// Whether these arrays are shared memory that no longer holds what this reader left there, as after another process
     /// has written them, or has died while it did. That takes a pass over them.
     pub fn finds_overwritten(&self, arrays: &dyn ViewMemory) -> bool {
-        self.attempts.standing.finds_overwritten(arrays)
+        self.jobs.standing.finds_overwritten(arrays)
     }
 
     /// Whether [`Self::finds_overwritten`] has anything to compare.
     pub fn shares_arrays(&self) -> bool {
-        self.attempts.standing.left_in_shared.lock().is_some()
+        self.jobs.standing.notes().left_in_shared.is_some()
     }
 
     /// What the last read that wrote anything has cost.
     pub fn last_read(&self) -> Option<LastRead> {
-        self.attempts.standing.last_read.lock().as_ref().map(|meter| meter.read())
+        let meter = self.jobs.standing.notes().last_read.clone();
+        meter.map(|meter| meter.read())
     }
 
     /// Keeps a mirror of the view from the next whole version on, for a caller whose arrays are freed or overwritten
     /// between reads. Otherwise the reader pulls two more whole versions before it has learnt that.
     pub fn keep_mirror(&self) {
-        self.attempts.standing.wants_mirror.store(true, Relaxed);
+        self.jobs.standing.notes().wants_mirror = true;
     }
 
     /// Says that the arrays probably hold a version already, as after loading a checkpoint, and tells whether that is of
@@ -114,7 +142,7 @@ impl Reader {
     /// It hashes the arrays on the calling thread, and compares them with the stores' hashes. If too much differs, or
     /// anything fails, it logs why, and the next read is whole. [`Self::version`] stays `None`.
     pub async fn assume(&self, selector: Selector, arrays: &dyn ViewMemory, timeout: Duration) -> bool {
-        let Attempts { source, standing, .. } = &*self.attempts;
+        let Jobs { source, standing, .. } = &*self.jobs;
         let assume = Box::pin(assume::assume(source, standing, &selector, arrays));
         let assumed =
             source.session().within(timeout, || "comparing the arrays with it".into(), assume).await;
@@ -129,13 +157,13 @@ impl Reader {
 
     /// Whether it patches a private copy of the view, and not the arrays themselves.
     pub fn has_mirror(&self) -> bool {
-        self.attempts.standing.has_mirror()
+        self.jobs.standing.has_mirror()
     }
 
     /// Says whether nothing but this process reaches the arrays, and only by their addresses. The reader otherwise asks
     /// the kernel, and patches more slowly where they are mapped as shared, as a GPU's pinned host memory is.
     pub fn set_arrays_private(&self, are_private: bool) {
-        self.attempts.standing.has_private_arrays.store(are_private, Relaxed);
+        self.jobs.standing.notes().has_private_arrays = are_private;
     }
 
     /// Brings the view of a version to this host and verifies it, without touching the caller's arrays.
@@ -167,17 +195,30 @@ impl Reader {
         tenure: Tenure,
         timeout: Duration,
     ) -> Result<Staged> {
-        let (session, model) = (self.attempts.source.session(), &self.attempts.source.wanted.model);
+        let (session, model) = (self.jobs.source.session(), &self.jobs.source.wanted.model);
         session.environment.check_running()?;
-        let stage = self.attempts.stage(&selector, (preferred, tenure), timeout, || self.describe(&selector));
-        let staged = Staged::new(&self.attempts, stage.await?, timeout);
-        session.marks.lock().note_returned(model, staged.version().number);
-        Ok(staged)
+        let (told, deadline) = (session.marks.lock().of(model).told(), Instant::now().checked_add(timeout));
+        match self.mailbox.call(Wish { selector: selector.clone(), preferred, tenure, told, deadline }).await
+        {
+            Some(Answer::Staged(work)) => {
+                session.marks.lock().note_returned(model, work.version.number);
+                Ok(Staged::new(self.jobs.clone(), self.mailbox.clone(), work, timeout))
+            }
+            Some(Answer::Failed(error)) => Err(error),
+            Some(Answer::Removed(number)) => {
+                Err(Error::not_found(format!("version {number} of model {model:?} no longer exists")))
+            }
+            Some(Answer::Late(setback)) => Err(session
+                .timed_out(timeout, &(self.describe(&selector) + setback.map_or("", Setback::explanation)))),
+            None => {
+                Err(Error::invalid("the Tokio runtime that this reader works on has ended; connect again"))
+            }
+        }
     }
 
     /// The version whose tensors the view didn't fit, if that is how the last staging failed.
     pub fn misfit(&self) -> Option<(VersionInfo, Arc<Layout>)> {
-        self.attempts.source.wanted.misfit.lock().clone()
+        self.jobs.source.wanted.misfit.lock().clone()
     }
 
     /// Stages and applies, and returns the version's number. It fails like [`Self::stage`] and [`Staged::write`].
@@ -187,21 +228,21 @@ impl Reader {
         destinations: &mut dyn ViewMemory,
         timeout: Duration,
     ) -> Result<u64> {
-        let began = tokio::time::Instant::now();
+        let began = Instant::now();
         let left = || timeout.saturating_sub(began.elapsed());
         let mut staged = self.stage_leased(selector.clone(), timeout).await?;
         loop {
             staged.give_way(true);
             match staged.write(Writing::View, destinations, left(), || {}).await {
                 Err(error) if staged.moves_on(&error) => drop(staged),
-                written => return written.map(|()| staged.version().number),
+                written => return written.map(|_| staged.version().number),
             }
             staged = self.stage_leased(selector.clone(), left()).await?;
         }
     }
 
     fn describe(&self, selector: &Selector) -> String {
-        let model = &self.attempts.source.wanted.model;
+        let model = &self.jobs.source.wanted.model;
         match selector {
             Selector::After(after) => format!("waiting for a version of model {model:?} after {after}"),
             Selector::Changed(pin, from) => {

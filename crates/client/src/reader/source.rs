@@ -118,14 +118,14 @@ impl Source {
             is_own: false,
             base: &|| base.clone(),
             relapse: Some(why),
-            held: &Mutex::default(),
+            held: &Default::default(),
         };
         let resolved = loop {
             if let Some(node) = store.node() {
                 let arrive = async |under| self.by_node(node, mappings, request, under).await;
                 let arrived = match Box::pin(arrive(None)).await {
                     // A version that a user has removed takes no new hold, and can still be read under the old one.
-                    Err(error) if error.kind == ErrorKind::NotFound && request.held.lock().is_none() => {
+                    Err(error) if error.kind == ErrorKind::NotFound && request.held.borrow().is_none() => {
                         Box::pin(arrive(Some(hold.id))).await
                     }
                     arrived => arrived,
@@ -291,7 +291,7 @@ impl Source {
             // A wait goes back to its node, so that the host takes the version once. A pull that has begun goes on.
             let may_go_back = async {
                 store.node_answers(stays_away).await;
-                request.held.lock().is_none()
+                request.held.borrow().is_none()
             };
             tokio::select! {
                 biased;

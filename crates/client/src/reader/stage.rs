@@ -1,24 +1,18 @@
 //! What this process has of one staged version. It outlasts the calls that time out.
 
-use std::{
-    convert::identity,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::{sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use reshard_base::Result;
 use reshard_wire::{Relapse, Selector};
 
 use super::{
     buffer::Place,
+    decide::Findings,
     hold::Hold,
     last_read::Meter,
     mirror::Mirror,
     patches::Patches,
-    presence::Presence,
     source::{Read, Source},
     state::State,
     supply::Supply,
@@ -51,8 +45,7 @@ impl Lack {
 #[derive(Clone)]
 pub(super) struct Progress {
     pub supply: Supply,
-    pub was_overwritten: bool,
-    pub has_rebased: bool,
+    pub findings: Findings,
 }
 
 /// Which runtime a pull runs on. A call that blocks must not wait for the runtime that it may be blocking.
@@ -62,49 +55,46 @@ pub(super) enum Runner {
     Aside,
 }
 
+/// The way that a pull takes.
+#[derive(Clone, Copy)]
+pub(super) struct Route<'a> {
+    pub source: &'a Arc<Source>,
+    pub runner: Runner,
+}
+
 pub(super) struct Stage {
     pub hold: Arc<Hold>,
     /// What the caller asked for.
     pub selector: Selector,
-    pub presence: Arc<Presence>,
-    /// Whether a pull fails once the version can't be read and the selector means another. Otherwise it goes on waiting.
-    pub gives_way: AtomicBool,
-    /// Whether a pull has come to that, or has found the version lost.
-    pub is_unreadable: AtomicBool,
     /// The version as it was staged.
     pub supply: Supply,
     pub meter: Arc<Meter>,
     /// Shared with the reader's other staged versions, so that they can be counted.
     siblings: Arc<()>,
-    /// The mirror that parts of this version are copied from, even after the reader's own has moved on.
-    pub mirror: Mutex<Option<Arc<Mirror>>>,
-    progress: Mutex<Option<Progress>>,
     pulls: Errands<Runner, Result<Progress>>,
-    pulled_for: Mutex<Option<Relapse>>,
+    notes: Mutex<StageNotes>,
+}
+
+/// What preparing and writing a staged version have left for the next time.
+#[derive(Default)]
+pub(super) struct StageNotes {
+    progress: Option<Progress>,
+    /// The mirror that parts of this version are copied from, even after the reader's own has moved on.
+    pub mirror: Option<Arc<Mirror>>,
+    /// Why the last pull was needed.
+    pub pulled_for: Option<Relapse>,
+    /// Whether a pull has found the version lost, or unreadable while the selector means another.
+    pub is_unreadable: bool,
 }
 
 impl Stage {
-    pub fn new(
-        hold: Arc<Hold>,
-        supply: Supply,
-        selector: Selector,
-        presence: Arc<Presence>,
-        siblings: Arc<()>,
-    ) -> Self {
-        Self {
-            meter: Meter::of_staging(&hold, &supply),
-            hold,
-            selector,
-            presence,
-            gives_way: AtomicBool::new(false),
-            is_unreadable: AtomicBool::new(false),
-            supply,
-            siblings,
-            mirror: Mutex::default(),
-            progress: Mutex::default(),
-            pulls: Errands::default(),
-            pulled_for: Mutex::default(),
-        }
+    pub fn new(hold: Arc<Hold>, supply: Supply, selector: Selector, siblings: Arc<()>) -> Self {
+        let (meter, (pulls, notes)) = (Meter::of_staging(&hold, &supply), Default::default());
+        Self { hold, selector, supply, meter, siblings, pulls, notes }
+    }
+
+    pub fn notes(&self) -> MutexGuard<'_, StageNotes> {
+        self.notes.lock()
     }
 
     /// Whether the reader has no other version staged.
@@ -113,9 +103,8 @@ impl Stage {
     }
 
     pub fn progress(&self) -> Progress {
-        let as_staged =
-            || Progress { supply: self.supply.clone(), was_overwritten: false, has_rebased: false };
-        self.progress.lock().clone().unwrap_or_else(as_staged)
+        let as_staged = || Progress { supply: self.supply.clone(), findings: Findings::default() };
+        self.notes().progress.clone().unwrap_or_else(as_staged)
     }
 
     /// Whether a call has left a pull unfinished.
@@ -123,55 +112,49 @@ impl Stage {
         !self.pulls.is_empty()
     }
 
-    /// Why the last pull was needed.
-    pub fn pulled_for(&self) -> Option<Relapse> {
-        *self.pulled_for.lock()
-    }
-
-    /// Whether all that it has is a buffer which the node lends, and would lend again with no pulling.
-    pub fn is_only_a_loan(&self) -> bool {
+    /// How long staging took, if all that it has is a buffer which the node lends, and would lend again with no pulling.
+    pub fn loan(&self) -> Option<Duration> {
         let is_lent =
             matches!(&self.supply, Supply::Whole(whole) if !matches!(whole.buffer.place, Place::Own(..)));
-        is_lent && !self.is_pulling() && self.progress.lock().is_none()
+        let is_only_a_loan = is_lent && !self.is_pulling() && self.notes().progress.is_none();
+        is_only_a_loan.then(|| self.meter.read().stage)
     }
 
     /// Frees what was pulled after staging.
     pub fn forget_progress(&self) {
-        *self.progress.lock() = None;
+        let _freed_unlocked = self.notes().progress.take();
         [Runner::Callers, Runner::Aside].iter().for_each(|runner| self.pulls.forget(runner));
     }
 
-    /// Finishes the pull that an earlier call left, or else pulls what is lacking.
+    /// Finishes the pull that an earlier call left, or else pulls what is lacking. If the version can't be read and the
+    /// selector means another, one that `gives_way` fails, and any other has the next pull wait for this version.
     pub async fn pull(
         &self,
-        source: &Arc<Source>,
-        runner: Runner,
+        route: Route<'_>,
         from: Progress,
         lack: Lack,
+        gives_way: bool,
     ) -> Result<Progress> {
-        let (environment, hold) = (&source.session().environment, self.hold.clone());
-        let selector = match self.is_unreadable.load(Relaxed) {
-            true => Selector::Number(hold.version.number),
-            false => self.selector.clone(),
+        let (environment, hold) = (&route.source.session().environment, self.hold.clone());
+        let selector = {
+            let mut notes = self.notes();
+            notes.pulled_for = Some(lack.reason());
+            if notes.is_unreadable { Selector::Number(hold.version.number) } else { self.selector.clone() }
         };
-        *self.pulled_for.lock() = Some(lack.reason());
-        let pull = self.pulls.resume(environment, &runner).unwrap_or_else(|| {
-            let (source, meter, selector, from) =
-                (source.clone(), self.meter.clone(), selector.clone(), from.clone());
+        let pull = self.pulls.resume(environment, &route.runner).unwrap_or_else(|| {
+            let (source, meter, selector, findings) =
+                (route.source.clone(), self.meter.clone(), selector.clone(), from.findings);
             let pull = async move {
-                Ok(Progress {
-                    supply: Box::pin(pull(&source, (&hold, &selector), lack, &meter)).await?,
-                    ..from
-                })
+                let supply = Box::pin(pull(&source, (&hold, &selector), lack, &meter)).await?;
+                Ok(Progress { supply, findings })
             };
-            self.pulls.begin(environment, runner, pull, identity)
+            self.pulls.begin(environment, route.runner, pull)
         });
         match pull.await {
-            Ok(progress) => Ok(self.progress.lock().insert(progress).clone()),
+            Ok(progress) => Ok(self.notes().progress.insert(progress).clone()),
             Err(error) if may_move_on(&selector, &error) => {
-                self.is_unreadable.store(true, Relaxed);
-                // A caller that has been given this version's number wants no other, so the next pull waits for it.
-                if self.gives_way.load(Relaxed) { Err(error) } else { Ok(from) }
+                self.notes().is_unreadable = true;
+                if gives_way { Err(error) } else { Ok(from) }
             }
             Err(error) => Err(error),
         }

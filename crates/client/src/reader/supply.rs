@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
 use reshard_session::Session;
 use reshard_wire::{Relapse, Selector, message::Patch};
+use tokio::sync::watch;
 
 use super::{
     buffer::Buffer,
@@ -40,7 +40,7 @@ pub(super) struct Request<'a> {
     /// Why the reader has no base to offer, if it has read before.
     pub relapse: Option<Relapse>,
     /// Gets the version's number once it is held.
-    pub held: &'a Mutex<Option<u64>>,
+    pub held: &'a watch::Sender<Option<u64>>,
 }
 
 /// Gives the reader's base at that moment. It may move while a version is waited for.

@@ -38,3 +38,41 @@ fn every_level_verifies_and_patches_layers() {
         }
     }
 }
+
+#[test]
+fn the_shards_that_a_cut_changes_are_exactly_those_whose_bytes_differ() {
+    let dtypes = [DType::BF16, DType::U8, DType::F32];
+    let shards = |offset: [u64; 2], size: [u64; 2]| {
+        Vec::from_iter(
+            (0..30).map(|at| Shard::part(format!("w{at}"), dtypes[at % 3], &[20, 30], &offset, &size)),
+        )
+    };
+    let layout = Layout::seal(&[Declaration::new(&shards([0, 0], [20, 30]), &[], 1).unwrap()]).unwrap();
+    let wanted = shards([3, 5], [11, 13]);
+    let staged = Plan::new(&layout, &Demand::of(&wanted).unwrap());
+    let plan = PatchPlan::in_arrays(&layout, &staged, &View::bind(&layout, &wanted).unwrap()).unwrap();
+    assert_eq!(plan.extents(), [0]);
+    let (mut random, old, mut depths) =
+        (fastrand::Rng::with_seed(1), vec![0; layout.extent(0).len as usize], Vec::new());
+    // Few changes are listed, and many come in layers.
+    for run in [1, 1, 1, 1, 300, 1500, 3000, 3000] {
+        let mut new = old.clone();
+        (0..12).for_each(|_| {
+            new[random.usize(..old.len() - run)..][..run].iter_mut().step_by(4).for_each(|it| *it = 1)
+        });
+        let (delta, mut cutter, mut cut) =
+            (changes::encode(&layout.lanes(0), &old, &new).unwrap(), Cutter::default(), Vec::new());
+        cutter.load(&Delta::parse(&delta).unwrap()).unwrap();
+        cutter.cut(plan.stencil(0), &mut cut).unwrap();
+        let mut arrays = Vec::from_iter(wanted.iter().map(|it| vec![0u8; it.bytes() as usize]));
+        plan.writers(&mut Destinations::contiguous(arrays.iter_mut().map(|it| &mut it[..]))).unwrap()[0]
+            .patch(&cut);
+        let differing =
+            Vec::from_iter((0..30).filter(|&at| arrays[at as usize].iter().any(|byte| *byte != 0)));
+        let mut changed = plan.shards_changed(0, [&cut]).unwrap();
+        changed.sort_unstable();
+        assert_eq!(changed, differing);
+        depths.push(with_scratch(|scratch| scratch.changes.layers().len()));
+    }
+    assert!(depths.contains(&0) && depths.iter().any(|depth| *depth > 0), "{depths:?}");
+}

@@ -1,4 +1,4 @@
-//! The last step of a read, which needs no network.
+//! The last step of a read. It never uses the network: what it finds lacking goes back to [`prepare`](super::prepare).
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use reshard_plan::{ApplyPlan, Destinations, Sum, View};
 
 use super::{
     base::{Base, Left, Standing},
+    changed::Changed,
     mirror::Mirror,
     patches::Patches,
     plans::Bound,
@@ -29,7 +30,7 @@ pub(super) struct Found {
 }
 
 /// How the destinations are filled.
-pub(super) enum Work {
+pub(super) enum Way {
     /// They have no element.
     Nothing(Arc<View>),
     /// They are patched in place. Private memory needs no check before that.
@@ -52,7 +53,7 @@ pub(super) enum Work {
 
 /// How a write ended.
 pub(super) enum Written {
-    All,
+    All(Changed),
     /// Something is lacking after all, which another check will pull.
     Lacking {
         is_torn: bool,
@@ -67,19 +68,20 @@ pub(super) enum Written {
 #[derive(Clone)]
 pub(super) struct Unfinished {
     pub rest: Rest,
+    standing: Arc<Standing>,
+    stage: Arc<Stage>,
     sharing: Option<Sharing>,
     was_overwritten: bool,
 }
 
 impl Unfinished {
     /// The next step, once some of the rest has been pulled.
-    pub fn resume(&self, standing: &Arc<Standing>, stage: &Arc<Stage>) -> Checked {
-        let (Self { rest, sharing, was_overwritten }, standing, stage) =
-            (self.clone(), standing.clone(), stage.clone());
+    pub fn resume(&self) -> Checked {
+        let Self { rest, standing, stage, sharing, was_overwritten } = self.clone();
         Checked {
             standing,
             stage,
-            work: Work::Rest(rest),
+            way: Way::Rest(rest),
             sharing,
             memory_may_fail: false,
             was_overwritten,
@@ -102,7 +104,7 @@ impl Written {
 
     pub fn into_result(self) -> Result<()> {
         match self {
-            Self::All => Ok(()),
+            Self::All(_) => Ok(()),
             Self::Lacking { .. } => Err(Error::unavailable(format!("{CHANGED}; apply the version again"))),
             Self::Unfinished(_) => {
                 Err(Error::unavailable(format!("{SPILL_FAILED}; apply the version again")))
@@ -117,7 +119,7 @@ impl Written {
 pub struct Checked {
     pub(super) standing: Arc<Standing>,
     pub(super) stage: Arc<Stage>,
-    pub(super) work: Work,
+    pub(super) way: Way,
     /// Who else can reach the destinations, if they are all of the view.
     pub(super) sharing: Option<Sharing>,
     pub(super) memory_may_fail: bool,
@@ -134,7 +136,7 @@ impl Checked {
         Self {
             standing: standing.clone(),
             stage: stage.clone(),
-            work: Work::Patch(patches, None),
+            way: Way::Patch(patches, None),
             sharing: Some(Sharing::Private),
             memory_may_fail: false,
             was_overwritten: false,
@@ -159,7 +161,7 @@ impl Checked {
     /// writes memory that [says so](ViewMemory::may_fail).
     pub fn may_fail(&self) -> bool {
         self.memory_may_fail
-            || matches!(&self.work, Work::FromWhole { whole, .. } if whole.is_spilled())
+            || matches!(&self.way, Way::FromWhole { whole, .. } if whole.is_spilled())
             || matches!(self.sharing, Some(Sharing::Shared | Sharing::Aliased))
     }
 
@@ -170,12 +172,12 @@ impl Checked {
 
     /// Whether bits have flipped in its mirror or its patches. A buffer is checked as it is copied.
     fn has_flips(&self) -> bool {
-        match &self.work {
-            Work::FromMirror { mirror, apply, .. } => {
+        match &self.way {
+            Way::FromMirror { mirror, apply, .. } => {
                 !mirror.is_sound(self.sharing.is_none().then_some(apply))
             }
-            Work::Patch(patches, _) => !patches.damaged(self.bound()).is_empty(),
-            Work::Nothing(_) | Work::FromWhole { .. } | Work::Rest(_) => false,
+            Way::Patch(patches, _) => !patches.damaged(self.bound()).is_empty(),
+            Way::Nothing(_) | Way::FromWhole { .. } | Way::Rest(_) => false,
         }
     }
 
@@ -189,7 +191,7 @@ impl Checked {
         }
         let turn = self.standing.turns.to_read(memory);
         let is_as_found =
-            matches!(&self.work, Work::Patch(_, Some(found)) if turn.finds_unwritten(&found.watch));
+            matches!(&self.way, Way::Patch(_, Some(found)) if turn.finds_unwritten(&found.watch));
         turn.begin_writing();
         let _write = self.sharing.and_then(|_| self.standing.begin_write());
         let written = match self.fill(memory, is_as_found) {
@@ -203,18 +205,18 @@ impl Checked {
 
     /// The memory `is_as_found` if no read of this process has written it since the check.
     fn fill(&self, memory: &mut dyn ViewMemory, is_as_found: bool) -> Result<Written, WriteError> {
-        match &self.work {
-            Work::Nothing(view) => Ok(memory.fits(view).map(|()| Written::All)?),
-            Work::Patch(patches, found) => self.patch(patches, found.as_ref(), is_as_found, memory),
-            Work::FromWhole { whole, view, pieces, apply } => {
+        match &self.way {
+            Way::Nothing(view) => Ok(memory.fits(view).map(|()| Written::All(Changed::ALL))?),
+            Way::Patch(patches, found) => self.patch(patches, found.as_ref(), is_as_found, memory),
+            Way::FromWhole { whole, view, pieces, apply } => {
                 self.copy(whole, (view, pieces.as_deref()), apply, memory)
             }
-            Work::FromMirror { mirror, view, apply } => {
+            Way::FromMirror { mirror, view, apply } => {
                 memory.copy(&self.window(mirror, view, apply))?;
                 self.note_left(&mirror.state.sums);
                 Ok(self.compare_aliases(&mirror.state.sums, memory))
             }
-            Work::Rest(rest) => Ok(self.settle(rest.write(memory)?, memory)),
+            Way::Rest(rest) => Ok(self.settle(rest.write(memory)?, memory)),
         }
     }
 
@@ -226,7 +228,7 @@ impl Checked {
     fn note_left(&self, sums: &[Sum]) {
         if let Some(sharing) = self.sharing {
             let left = || (self.stage.hold.bound.clone(), Left::Sums(sums.into()));
-            *self.standing.left_in_shared.lock() = (sharing != Sharing::Private).then(left);
+            self.standing.notes().left_in_shared = (sharing != Sharing::Private).then(left);
         }
     }
 
@@ -237,13 +239,11 @@ impl Checked {
         let mut free = &mut room[..];
         let mut arrays =
             Destinations::contiguous(bound.view.array_bytes().map_while(|len| free.split_off_mut(..len)));
-        let is_filled = match &self.work {
-            Work::FromWhole { whole, view, pieces, apply } => whole
+        let is_filled = match &self.way {
+            Way::FromWhole { whole, view, pieces, apply } => whole
                 .copy((view, pieces.as_deref()), apply, &mut arrays, None)
                 .is_ok_and(|missing| missing.is_empty()),
-            Work::FromMirror { mirror, view, apply } => {
-                arrays.copy(&self.window(mirror, view, apply)).is_ok()
-            }
+            Way::FromMirror { mirror, view, apply } => arrays.copy(&self.window(mirror, view, apply)).is_ok(),
             _ => false,
         };
         is_filled.then(|| checksum(&room))
@@ -254,24 +254,24 @@ impl Checked {
     }
 
     fn note(&self, written: &Written, memory: &dyn ViewMemory) {
-        if matches!(written, Written::All) && !self.is_empty {
-            *self.standing.last_read.lock() = Some(self.stage.meter.clone());
+        if matches!(written, Written::All(_)) && !self.is_empty {
+            self.standing.notes().last_read = Some(self.stage.meter.clone());
         }
-        match (written, self.sharing, &self.work) {
-            (Written::All, Some(sharing), _) => {
+        match (written, self.sharing, &self.way) {
+            (Written::All(_), Some(sharing), _) => {
                 if sharing == Sharing::Private {
-                    *self.standing.left_in_shared.lock() = None;
+                    self.standing.notes().left_in_shared = None;
                 } else if self.bound().array_pieces().is_none() {
                     let sum = self.staged_checksum().or_else(|| memory.checksum(&self.bound().view));
-                    *self.standing.left_in_shared.lock() =
+                    self.standing.notes().left_in_shared =
                         sum.map(|it| (self.stage.hold.bound.clone(), Left::Checksum(it)));
                 }
                 self.standing.note_taken(&self.stage.hold.version);
                 self.standing.set_version(Some(self.stage.hold.version.number));
                 self.stage.forget_progress();
             }
-            (Written::All, None, Work::FromMirror { mirror, .. }) => {
-                *self.stage.mirror.lock() = Some(mirror.clone());
+            (Written::All(_), None, Way::FromMirror { mirror, .. }) => {
+                self.stage.notes().mirror = Some(mirror.clone());
                 self.stage.forget_progress();
             }
             (_, Some(_), _) if written.is_torn() => self.standing.set_version(None),
@@ -281,7 +281,7 @@ impl Checked {
 
     fn patch(
         &self,
-        patches: &Patches,
+        patches: &Arc<Patches>,
         found: Option<&Found>,
         is_as_found: bool,
         memory: &mut dyn ViewMemory,
@@ -299,7 +299,7 @@ impl Checked {
         }
         self.note_left(&patches.target.sums);
         self.standing.note_written(patches.target.clone(), self.was_overwritten);
-        Ok(Written::All)
+        Ok(Written::All(Changed::by(&self.stage.hold.bound, patches)))
     }
 
     /// Copies a whole version, and notes its sums if the next one can be patched into the arrays.
@@ -321,7 +321,7 @@ impl Checked {
         if !missing.is_empty() {
             return Ok(self.settle(Rest::new(whole.clone(), view.clone(), missing, staged_sums), arrays));
         }
-        let Some(summed) = summed else { return Ok(Written::All) };
+        let Some(summed) = summed else { return Ok(Written::All(Changed::ALL)) };
         let sums = staged_sums.map_or_else(|| arrays.sum(summed, None), Ok).map_err(WriteError::torn)?;
         Ok(self.conclude_copy(whole, sums, arrays))
     }
@@ -330,7 +330,14 @@ impl Checked {
     fn settle(&self, rest: Rest, arrays: &dyn ViewMemory) -> Written {
         if !rest.is_empty() {
             let (sharing, was_overwritten) = (self.sharing, self.was_overwritten);
-            return Written::Unfinished(Box::new(Unfinished { rest, sharing, was_overwritten }));
+            let (standing, stage) = (self.standing.clone(), self.stage.clone());
+            return Written::Unfinished(Box::new(Unfinished {
+                rest,
+                standing,
+                stage,
+                sharing,
+                was_overwritten,
+            }));
         }
         if let Some(sums) = rest.sums {
             return self.conclude_copy(&rest.whole, sums, arrays);
@@ -340,7 +347,7 @@ impl Checked {
         if self.sharing.is_some() && matches!(*base, Base::Arrays(_)) {
             *base = Base::Nowhere;
         }
-        Written::All
+        Written::All(Changed::ALL)
     }
 
     /// Whether the next version can be patched into the arrays.
@@ -365,7 +372,7 @@ impl Checked {
         match pieces.map(|pieces| arrays.sum(pieces, None)) {
             Some(Ok(found)) if found != expected => Written::Failed(Error::invalid(CONTRADICTORY)),
             Some(Err(error)) => Written::Failed(error),
-            _ => Written::All,
+            _ => Written::All(Changed::ALL),
         }
     }
 }
