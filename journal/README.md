@@ -177,6 +177,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [ranks-in-the-same-call](ranks-in-the-same-call.md) | Subscribers were paired by their order. | Superseded by [private-votes](private-votes.md), but for its section on mismatches. |
 | [private-votes](private-votes.md) | Subscribers pair by name, and vote on a gloo group of their own. | |
 | [publishing-through-votes](publishing-through-votes.md) | A LoRA's shards and FP8's maxima are exchanged within votes. | |
+| [one-vote-for-replicas](one-vote-for-replicas.md) | One machine in Rust picks the version of a replica's ranks, over each framework's own exchange. | |
 | [votes-in-jax](votes-in-jax.md) | JAX's processes vote in its key-value store, and the first verdict counts. | |
 | [checkpoints](checkpoints.md) | The checkpoint back end saves in order, and gives what torch's files would. | |
 | [seeing-a-save-begin](seeing-a-save-begin.md) | The checkpoint writer notices a save when torch tests its truth value. | |

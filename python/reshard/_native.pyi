@@ -20,6 +20,7 @@ __all__ = [
     "Staged",
     "Store",
     "Version",
+    "Vote",
     "Writer",
     "check_cancelled",
     "check_pin",
@@ -238,6 +239,13 @@ class Staged:
     def moves_on(self, message: str) -> bool: ...
     def set_aside(self) -> None: ...
     def close(self) -> None: ...
+
+@final
+class Vote:
+    def __new__(cls, rank: int) -> Vote: ...
+    def count(self, ballots: list[tuple[int, str | None, int]]) -> tuple[bool, int | None]: ...
+    @staticmethod
+    def confirm(versions: list[int]) -> None: ...
 
 @final
 class Checked:

@@ -14,7 +14,7 @@ import jax
 import numpy as np
 from numpy.typing import NDArray
 
-from reshard import Commit, InvalidArgument, LastRead, Shard, Staged, Store, _native
+from reshard import Commit, InvalidArgument, LastRead, Shard, Staged, Store, _native, _replica
 
 from ._arguments import read_timeout, selector
 from ._closing import Closing, ClosingAfterCommits
@@ -110,7 +110,10 @@ class Subscriber(Closing):
         with self._calls.call(timeout) as call:
             # Workers may have one name, so the list tells them apart by a number.
             notes = call.agree(lambda: (model, store._reader_name(name), secrets.randbits(64)))
-            self._peers = peers = [process for process, note in enumerate(notes) if note[0] == model]
+            models = [note[0] for note in notes]
+            #: For each process, the first that reads its model.
+            self._models = [models.index(it) for it in models]
+            peers = [process for process, it in enumerate(models) if it == model]
             call.agree(lambda: prepare(peers.index(jax.process_index()), *notes[peers[0]][1:]), final=True)
 
     @property
@@ -133,34 +136,32 @@ class Subscriber(Closing):
         found: list[Staged] = []
         arrays: list[jax.Array] = []
 
-        def keep(staged: Staged) -> Staged:
+        def stage(preferred: int | None) -> int:
+            if preferred is None:
+                staged = self._reader.stage(
+                    version, after=after, changed_from=changed_from, lease=True, timeout=timeout
+                )
+            else:
+                found[-1].close()
+                # The next poll continues only work under its own selector, and a number means no other.
+                is_number = not isinstance(version, str | None)
+                which = selector(preferred if is_number else version, after, changed_from)
+                staged = self._reader._stage(which, read_timeout(timeout, which), True, preferred)
             held.push(staged._leave_vote)
-            return staged
-
-        def stage() -> int:
-            staged = self._reader.stage(
-                version, after=after, changed_from=changed_from, lease=True, timeout=timeout
-            )
-            found.append(keep(staged))
+            found.append(staged)
             return staged.version
 
+        def ballots(numbers: list[int]) -> list[_replica.Ballot]:
+            return [_replica.Ballot(it, None, model) for it, model in zip(numbers, self._models, strict=True)]
+
         def make_tree() -> None:
-            if (staged := found.pop()).version != number and after is not None:
-                # The next poll continues only work under its own selector.
-                staged.close()
-                which = selector(version, after, changed_from)
-                staged = keep(self._reader._stage(which, read_timeout(timeout, which), True, number))
-            if staged.version != number:
-                staged.close()
-                staged = keep(self._reader.stage(number, lease=True, timeout=timeout))
-            staged.apply(timeout)
+            found[-1].apply(timeout)
             # The next fetch overwrites the host's copies.
             arrays.extend(it.block_until_ready() for it in [leaf.upload() for leaf in self._leaves])
 
         with ExitStack() as held, self._calls.call(timeout) as call:
-            numbers = call.agree(stage)
-            number = max(numbers[it] for it in self._peers)
-            # Whoever found that version holds it until the others have it too.
+            rank = jax.process_index()
+            number = _replica.agree(call.agree, rank, stage, ballots)[rank]
             call.agree(make_tree, final=True)
         if self._listing is not None:
             self._listing.set(number)

@@ -21,6 +21,7 @@ mod storage_fields;
 mod storages;
 mod store;
 mod targets;
+mod vote;
 mod wait;
 mod watched;
 mod writer;
@@ -42,6 +43,7 @@ mod _native {
         reader::{Checked, Held, Reader, Staged, Version},
         store::{Store, check_pin},
         targets::{refuse_mapped_twice, refuse_overlap},
+        vote::Vote,
         wait::{Canceller, check_cancelled},
         writer::{Commit, Writer, draw_launch},
     };

@@ -5,12 +5,11 @@ from __future__ import annotations
 import secrets
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
-from functools import partial
 from typing import NamedTuple
 
 import torch.distributed as dist
 
-from reshard import InvalidArgument, LastRead, NotFound, Staged, Store, _native
+from reshard import LastRead, NotFound, Staged, Store, _native, _replica
 from reshard._arguments import (
     TRANSFER_TIMEOUT,
     Choice,
@@ -39,7 +38,7 @@ class _Vote(NamedTuple):
 
     version: int
     #: The number or the pin that the rank asked for, if any.
-    asked: int | str | None
+    asked: str | None
     #: Changes whenever the rank's missing or unexpected keys do.
     keys: int
     #: Stands for all ranks' `keys` when this subscriber last compared them.
@@ -48,6 +47,10 @@ class _Vote(NamedTuple):
     may_fail: bool
     #: The rank's part of an adapter's base, if that must be compared now.
     base: Parts | None
+
+
+def _ballots(votes: list[_Vote]) -> list[_replica.Ballot]:
+    return [_replica.Ballot(vote.version, vote.asked) for vote in votes]
 
 
 class _Attempt(NamedTuple):
@@ -211,10 +214,16 @@ class Subscriber(Closing):
         self, call: Call, choice: Choice, timeout: float | None, *, applies: bool, lease: bool
     ) -> tuple[_Attempt, bool]:
         attempts: list[_Attempt] = []
-        asked = choice["version"]
+        asked = None if choice["version"] is None else str(choice["version"])
         with ExitStack() as unless_returned:
 
-            def attempt(look: Look, preferred: int | None = None) -> _Vote:
+            def attempt(preferred: int | None) -> _Vote:
+                if attempts:
+                    # A second look could be a collective call of the module's, which the others don't make.
+                    look, earlier, _ = attempts[-1]
+                    earlier.close()
+                else:
+                    look = self._target.look() if applies else self._target.look_to_stage()
                 deadline = Deadline(read_timeout(timeout, selector(**choice)), 0)
                 while True:
                     staged = self._target.stage(look, choice, deadline, lease, preferred)
@@ -224,28 +233,7 @@ class Subscriber(Closing):
                         return self._vote(found, asked, applies=applies)
                     preferred = None
 
-            def catch_up(mine: _Vote, ahead: _Vote) -> _Vote:
-                if mine.version == (newest := ahead.version):
-                    return mine
-                if asked not in (None, ahead.asked):
-                    raise InvalidArgument(f"this rank asked for version {asked}, and another for {newest}")
-                # A second look could be a collective call of the module's, which the ranks ahead don't make.
-                look, staged, _ = attempts[-1]
-                staged.close()
-                return attempt(look, newest)
-
-            def agree() -> bool:
-                # Every rank resolves the version itself, so that none waits for another before it pulls.
-                look = self._target.look if applies else self._target.look_to_stage
-                votes = call.agree(lambda: attempt(look()))
-                tried = None
-                while len({vote.version for vote in votes}) > 1:
-                    # A rank that didn't get the version which was tried has moved on, and the others follow.
-                    ahead = max((it for it in votes if it.version != tried), key=lambda it: it.version)
-                    votes, tried = call.agree(partial(catch_up, votes[self._team.rank], ahead)), ahead.version
-                return self._check(call, votes)
-
-            may_fail = agree()
+            may_fail = self._check(call, _replica.agree(call.agree, self._team.rank, attempt, _ballots))
             unless_returned.pop_all()
         return attempts[-1], may_fail
 
@@ -264,7 +252,7 @@ class Subscriber(Closing):
         staged._native.give_way(False)
         return _Attempt(look, staged, checked)
 
-    def _vote(self, attempt: _Attempt, asked: int | str | None, *, applies: bool) -> _Vote:
+    def _vote(self, attempt: _Attempt, asked: str | None, *, applies: bool) -> _Vote:
         look, staged, checked = attempt
         keys = self._target.keys
         token = hash((tuple(keys.missing), tuple(keys.unexpected), bool(keys.read)))
@@ -273,10 +261,7 @@ class Subscriber(Closing):
         return _Vote(staged.version, asked, token, self._compared_keys, may_fail, base)
 
     def _check(self, call: Call, votes: list[_Vote]) -> bool:
-        """Raise on all ranks unless they have one version, which fits. Tell if applying it may fail."""
-        versions = [vote.version for vote in votes]
-        if len(set(versions)) > 1:
-            raise InvalidArgument(f"the ranks tried to apply different versions: {versions}")
+        """Raise on all ranks unless their version fits. Tell if applying it may fail."""
         tokens = hash(tuple(vote.keys for vote in votes))
         if any(vote.compared_keys != tokens for vote in votes):
             keys = self._target.keys
@@ -321,10 +306,11 @@ class Subscriber(Closing):
             look = self._target.check(staged, deadline.left())
             checked = self._target.check_tensors(look, staged, deadline.left(), has_waited=True)
             attempts.append(_Attempt(look, staged, checked))
-            return self._vote(attempts[0], staged.version, applies=True)
+            return self._vote(attempts[0], None, applies=True)
 
-        may_fail = self._check(call, call.agree(check))
-        return self._apply(call, attempts[0], may_fail)
+        votes = call.agree(check)
+        _replica.confirm([vote.version for vote in votes])
+        return self._apply(call, attempts[0], self._check(call, votes))
 
 
 class StagedWeights(Closing):

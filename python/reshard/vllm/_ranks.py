@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 import torch.distributed as dist
@@ -32,6 +32,19 @@ def place_in_replica() -> tuple[int, int]:
     for group in (get_tp_group(), get_pcp_group(), get_pp_group()):
         rank, ranks = rank + ranks * group.rank_in_group, ranks * group.world_size
     return rank, ranks
+
+
+def exchange(step: Callable[[], int]) -> list[int]:
+    """Run a step that changes no weight, and return each rank's number. If one fails, all do."""
+    try:
+        number = step()
+    except BaseException as error:
+        of_all_ranks(describe(error))
+        raise
+    outcomes: list[int | str] = of_all_ranks(number)
+    if failure := next((it for it in outcomes if isinstance(it, str)), None):
+        raise reshard.Unavailable(f"another rank failed, so all keep their weights: {failure}")
+    return [int(it) for it in outcomes]
 
 
 @contextlib.contextmanager

@@ -26,6 +26,7 @@ from vllm.model_executor.model_loader.reload import start_reload
 from vllm.utils import deep_gemm
 
 import reshard
+from reshard import _replica
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
 from reshard._engines.assuming import start_from
 from reshard._engines.errand import Errand, Steps, aside
@@ -35,7 +36,6 @@ from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._engines.listing import RankListing
 from reshard._engines.settings import Settings
 from reshard._torch.quantising.served import wanted
-from reshard._torch.ranks.team import describe
 from reshard.serving import Update
 
 from . import _fit, _frozen, _packing, _reload
@@ -43,7 +43,7 @@ from ._expected import forms_by_config
 from ._guard import refuse_an_unguarded_server
 from ._load import Load
 from ._log import logger
-from ._ranks import of_all_ranks, on_all_ranks
+from ._ranks import exchange, of_all_ranks, on_all_ranks
 from ._served_base import ServedBase
 from ._streamed import spooled
 from ._worker import extend_worker
@@ -145,17 +145,15 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._was_dropped = False
 
     def receive_weights(self, update_info: UpdateInfo) -> None:
-        try:
-            self._run(self.receiving(update_info))
-        except BaseException as error:
-            of_all_ranks(describe(error))
-            raise
-        outcomes: set[int | str] = set(of_all_ranks(update_info.version))
-        if len(outcomes) > 1:
-            self._release()
-            if failure := next((it for it in outcomes if isinstance(it, str)), None):
-                raise reshard.Unavailable(f"another rank failed, so all keep their weights: {failure}")
-            raise reshard.InvalidArgument(f"the ranks were given different versions: {sorted(outcomes)}")
+        with contextlib.ExitStack() as unless_agreed:
+
+            def receive() -> int:
+                self._run(self.receiving(update_info))
+                unless_agreed.callback(self._release)
+                return update_info.version
+
+            _replica.confirm(exchange(receive))
+            unless_agreed.pop_all()
 
     @torch.no_grad()
     def finish_weight_update(self) -> None:

@@ -3,12 +3,15 @@
 use std::{rc::Rc, time::Duration};
 
 use reshard_base::Hash;
-use reshard_client::{Destinations, Error, ErrorKind, FOREVER, Reader, Result, Selector, Store, VersionInfo};
+use reshard_client::{
+    Ballot, Destinations, Error, ErrorKind, FOREVER, Move, Reader, Result, Selector, Staged, Store,
+    VersionInfo, Vote,
+};
 use reshard_wire::{HoldId, Tenure};
 
 use crate::{
-    faults,
-    judge::{self, Question, Watch},
+    Promise, faults,
+    judge::{self, Question, Watch, broken},
     network::flip_a_bit,
     operator::{self, SERVED},
     process::Process,
@@ -133,7 +136,9 @@ async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part
         let recent = judge::order::newest_seen(model).saturating_sub(below(6) as u64) + 1;
         let choices = [Selector::Latest, Selector::Number(recent), Selector::Pin("best".into())];
         let selector = choices[below(choices.len())].clone();
-        if chance(0.6) {
+        if !matches!(selector, Selector::Number(_)) && chance(0.25) {
+            worker.read_as_replica(selector).await
+        } else if chance(0.6) {
             worker.read(selector, DEADLINE).await
         } else {
             worker.hold_and_read(selector, Worker::lag).await
@@ -231,25 +236,80 @@ impl Worker {
         timeout: Duration,
         delay: impl AsyncFnOnce(&Self, &VersionInfo),
     ) -> Option<u64> {
-        let mut question = self.begin(vec![selector.clone()]);
+        let (staged, holding) = self.stage(&selector, None, timeout).await?;
+        delay(self, staged.version()).await;
+        self.apply(staged, holding).await.inspect(|_| self.watch.ended(&selector))
+    }
+
+    /// Reads with a second rank, which comes to each round so late that versions come and go meanwhile.
+    async fn read_as_replica(&mut self, selector: Selector) -> Option<u64> {
+        let mut second = Self::open(self.process.clone(), self.model, self.view.clone(), chance(0.5)).await;
+        let read = Self::vote([self, &mut second], &selector).await;
+        second.store.close(DEADLINE).await;
+        read
+    }
+
+    async fn vote(mut ranks: [&mut Self; 2], selector: &Selector) -> Option<u64> {
+        let (mut votes, mut staged) = ([0, 1].map(Vote::new), [None, None]);
+        let mut moves = [None; 2];
+        while moves != [Some(Move::Write); 2] {
+            for (rank, worker) in ranks.iter_mut().enumerate() {
+                let preferred = match moves[rank] {
+                    None => None,
+                    Some(Move::CatchUp(version)) => Some(version),
+                    Some(Move::Stay) => continue,
+                    Some(Move::Write) => panic!("the ranks leave their vote apart: {moves:?}"),
+                };
+                staged[rank] = None;
+                preferred.inspect(|version| note("rank catches up", (worker.process.machine, version)));
+                sleep_ms(0..3000).await;
+                staged[rank] = Some(worker.stage(selector, preferred, DEADLINE).await?);
+            }
+            let ballot =
+                |(it, _): &(Staged, _)| Ballot { version: it.version().number, asked: None, model: 0 };
+            let ballots = Vec::from_iter(staged.iter().flatten().map(ballot));
+            moves = votes.each_mut().map(|vote| Some(vote.count(&ballots).expect("they asked for the same")));
+        }
+        let mut read = Vec::new();
+        for (worker, (staged, holding)) in ranks.into_iter().zip(staged.into_iter().flatten()) {
+            read.extend(worker.apply(staged, holding).await);
+        }
+        if read.iter().any(|version| *version != read[0]) {
+            broken(Promise::Reading, format!("one replica's ranks have read versions {read:?}"));
+        }
+        read.pop()
+    }
+
+    async fn stage(
+        &mut self,
+        selector: &Selector,
+        preferred: Option<u64>,
+        timeout: Duration,
+    ) -> Option<(Staged, Holding)> {
+        let mut question =
+            self.begin([selector.clone()].into_iter().chain(preferred.map(Selector::Number)).collect());
         let is_watch = matches!(selector, Selector::After(_) | Selector::Number(_));
         if is_watch {
-            self.watch.called(&selector, question);
+            self.watch.called(selector, question);
         }
-        let staged = match self.tenure {
-            Tenure::Lease => self.reader.stage_leased(selector.clone(), timeout).await,
-            _ => self.reader.stage(selector.clone(), timeout).await,
-        };
+        let tenure = if self.tenure == Tenure::Lease { Tenure::Lease } else { Tenure::UntilClosed };
+        let staged = self.reader.stage_preferring(selector.clone(), preferred, tenure, timeout).await;
+        let mut meant = selector.clone();
         if let Ok(staged) = &staged {
             // An earlier call may have taken the hold.
             self.process.tap.hold.set(Some(staged.hold_id()));
-            if is_watch {
-                question = self.watch.question_for(&selector, staged.version().number);
+            let number = staged.version().number;
+            if preferred == Some(number) {
+                meant = Selector::Number(number);
+            } else if is_watch {
+                question = self.watch.question_for(selector, number);
             }
         }
-        let holding = self.held(question, &selector, staged.as_ref().map(|staged| staged.version()))?;
-        let staged = staged.ok()?;
-        delay(self, staged.version()).await;
+        let holding = self.held(question, &meant, staged.as_ref().map(|staged| staged.version()))?;
+        Some((staged.ok()?, holding))
+    }
+
+    async fn apply(&mut self, staged: Staged, holding: Holding) -> Option<u64> {
         self.disturb_array();
         let before = self.array.clone();
         let mut destinations = Destinations::contiguous([&mut self.array[..]]);
@@ -260,7 +320,7 @@ impl Worker {
         if applied.is_ok() && self.layout.replace(layout) != Some(layout) && staged.is_patches() {
             note(if self.reader.has_mirror() { "mirror bridged" } else { "array bridged" }, layout);
         }
-        self.judge(holding, staged.version(), before, applied).inspect(|_| self.watch.ended(&selector))
+        self.judge(holding, staged.version(), before, applied)
     }
 
     /// Reads straight from the stores, with a `delay` after taking the hold.

@@ -48,6 +48,7 @@ const MUST_HAPPEN: &[&str] = &[
     "publish freed",
     "pull cancelled",
     "pulling ahead",
+    "rank catches up",
     "rank killed",
     "read refused",
     "read resolved again",
