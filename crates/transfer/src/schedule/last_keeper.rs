@@ -38,6 +38,8 @@ pub(super) struct KeeperPace {
     next_review: Time,
     /// The weight that has come of each keeper's extents, through relays too, and when the last did.
     came: BTreeMap<SourceId, (u64, Time)>,
+    /// When the last of each keeper's parcels came for which that keeper was this host's first choice.
+    came_directly: BTreeMap<SourceId, Time>,
     left: Vec<(SourceId, Time)>,
 }
 
@@ -70,6 +72,9 @@ impl Scheduler {
         let Some(keeper) = self.keepers_of(parcel).next() else { return };
         let came = self.keeper_pace.came.entry(keeper).or_default();
         *came = (came.0 + self.parcels[&parcel].weight, now);
+        if self.parcels[&parcel].assigned_to == Some(keeper) {
+            self.keeper_pace.came_directly.insert(keeper, now);
+        }
     }
 
     pub(super) fn leave_last_keeper(&mut self, now: Time, circumstances: Circumstances) {
@@ -100,6 +105,9 @@ impl Scheduler {
         let others =
             || self.keeper_pace.came.iter().filter(|(keeper, _)| **keeper != last).map(|(_, came)| *came);
         let alone_since = others().fold(began, |since, (_, at)| since.max(at));
+        // The sick keeper may have been the others' relay too, and what that cost says nothing of the link.
+        let direct = self.keeper_pace.came_directly.iter().filter(|(keeper, _)| **keeper != last);
+        let others_took = direct.map(|(_, at)| *at).max().unwrap_or(alone_since).saturating_sub(began);
         // Until this host has asked the keeper itself, the delay may be a relay's.
         let (keeper, alone) = (&self.sources[last], now - alone_since);
         let waited = keeper.busy_for(now).min(alone);
@@ -110,7 +118,7 @@ impl Scheduler {
         let missing: u64 = self.parcels.values().map(|parcel| parcel.weight).sum();
         let came: u64 = if takes_patches { missing } else { others().map(|(weight, _)| weight).sum() };
         waited > 2 * SOURCE_LATE_AT_LEAST + SPARE_ROUND_TRIPS * self.far_window.round_trip
-            && alone.mul_f64((came as f64 / missing as f64).min(1.0)) > alone_since - began
+            && alone.mul_f64((came as f64 / missing as f64).min(1.0)) > others_took
             && now - began > 2 * self.hindsight.in_vain[usize::from(takes_patches)]
     }
 }

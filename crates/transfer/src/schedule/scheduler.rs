@@ -110,7 +110,7 @@ pub(super) struct Parcel {
     /// The source that it was moved from only to gain time, and goes back to if the new one declines.
     pub borrowed_from: Option<SourceId>,
     /// Its first choice, whose pace it is counted towards.
-    assigned_to: Option<SourceId>,
+    pub assigned_to: Option<SourceId>,
     ticket: Ticket,
     state: State,
     /// The sources that have failed it in this round.
