@@ -29,10 +29,10 @@ We didn't replay their recorded operations, since a hook may work on tensors tha
 
 **The check** is Bridge's real export, with its gathers and broadcasts, on random finite bits that differ for each shard. A new model's norms are all ones, and would hide any swap.
 It takes one tensor for each combination of a name without its numbers, a mapping's class, a parameter's flags and a map, on any rank. That is 12 of a rank's 8,600 tasks for a Qwen3-MoE of 512 experts.
-It is there for code that treats stand-ins and real tensors differently. A hook that does so for just one unsampled layer would pass. To check all tensors would cost a whole gathered export.
+It is there for code that treats stand-ins and real tensors differently. A hook that did so for just one unsampled layer [passed](bugs/megatron-hook-for-one-layer-passes-the-check.md), so code that isn't Bridge's own now has all tensors checked, at the cost of one gathered export.
 
 **Bridge can be wrong too.** It exports the same bytes whatever `rotary_interleaved` or `layernorm_zero_centered_gamma` is, and a release that doesn't know a setting ignores it. No comparison with Bridge shows that.
-So the releases are pinned, 15 settings must equal those of the bridge's own provider, and so must any setting that isn't Megatron's. The 15 were chosen by their names among some hundreds, which is the weakest part of this. The tests have a second judge, in Megatron's own logits.
+So the releases are pinned, the settings that change what the weights compute must equal those of the bridge's own provider, and so must any setting that isn't Megatron's. We first chose 15 by their names, which [missed many](bugs/megatron-settings-publish-another-model.md). The tests have a second judge, in Megatron's own logits.
 
 **A publish** gives the `Publisher` the parameters and a plan, and not a view for each box. Views would keep offloaded memory alive, and making them anew is Python for each tensor. A test counts the lines that a publish runs, and finds the same number for four times as many experts.
 

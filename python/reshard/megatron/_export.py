@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import sys
 from collections.abc import Callable, Iterable, Iterator
+from types import FunctionType
 from typing import Any
 
 import torch
@@ -51,7 +53,25 @@ class Export:
                 self.chunks, show_progress=False, conversion_tasks=tasks(), merge_adapter_weights=False
             )
 
+    def has_others_code(self) -> bool:
+        """Whether the bridge, a mapping or a hook has a function that isn't from Bridge's release."""
+        owners = [self._bridge, self._bridge._model_bridge]
+        kinds = {type(it) for it in owners} | {type(it.mapping) for it in self.tasks}
+        holders = [*owners, *{base for it in kinds for base in it.__mro__}]
+        members = (it for holder in holders for it in vars(holder).values())
+        return any(map(_is_others, members)) or any(_is_others(it.export_hook) for it in self.tasks)
+
     def forget_tensors(self) -> None:
         """Offloading may replace the parameters, and must then free them."""
         for task in self.tasks:
             vars(task)["param_weight"] = None
+
+
+def _is_others(member: object) -> bool:
+    """It goes by a function's globals, since `functools.wraps` copies its module's name."""
+    if (scope := getattr(member, "__globals__", None)) is not None:
+        package = scope.get("__name__", "").partition(".")[0]
+        if package not in ("megatron", "torch") and package not in sys.stdlib_module_names:
+            return True
+    inner = (getattr(member, it, None) for it in ("__wrapped__", "__func__", "func"))
+    return any(_is_others(it) for it in inner if isinstance(it, FunctionType))

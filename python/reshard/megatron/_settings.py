@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import dataclasses
+import os
+import re
 import warnings
 from collections.abc import Sequence
 from typing import Any
@@ -10,6 +12,7 @@ from typing import Any
 import megatron.bridge
 import megatron.core
 import torch
+from megatron.bridge.models.model_provider import ModelProviderMixin
 from megatron.core.utils import unwrap_model
 
 from reshard import InvalidArgument
@@ -18,40 +21,55 @@ from reshard._torch.tensors.state import PLAIN_CLASSES
 
 #: A Bridge that doesn't know one of megatron-core's settings exports scrambled weights without a word.
 CHECKED_RELEASES = {"megatron-core": (megatron.core, "0.21."), "megatron-bridge": (megatron.bridge, "0.8.")}
-#: They change what a tensor's values mean, and Bridge's export doesn't make up for that.
-SETTINGS_OF_MEANING = (
-    "apply_residual_connection_post_layernorm",
-    "attention_output_gate",
-    "dsa_indexer_rope_interleaved",
-    "gated_linear_unit",
-    "glu_linear_offset",
-    "kv_channels",
-    "layernorm_zero_centered_gamma",
-    "moe_apply_probs_on_input",
-    "moe_shortcut_connection",
-    "normalization",
-    "num_attention_heads",
-    "num_query_groups",
-    "qk_l2_norm",
-    "rotary_interleaved",
-    "use_mup",
+#: With another value, the same tensors are another model. A test tries each setting that isn't here.
+SETTINGS_OF_MEANING = re.compile(
+    r"""
+    # Norms and residuals
+    normalization | layernorm_(epsilon|zero_centered_gamma) | apply_residual_connection_post_layernorm
+    | use_mup | enable_mhc_connections | share_embeddings_and_output_weights | add_(bias_linear|qkv_bias)
+    # Attention
+    | num_(attention_heads|query_groups) | kv_channels | qk_(layernorm|l2_norm) | attention_output_gate
+    | softmax_(scale|type) | attn_logit_softcapping | window_(size|attn_skip_freq)
+    | dsa_indexer_(rope_interleaved|scoring_relu|topk)
+    # Positions
+    | position_embedding_type | rotary_(base|percent|interleaved|scaling_factor) | no_rope_freq
+    | rope_(type|scaling|scaling_factor) | seq_len_interpolation_factor | mrope_section | yarn_.*
+    | mscale(_all_dim)? | beta_(fast|slow) | original_max_position_embeddings
+    # MLPs and routers
+    | gated_linear_unit | glu_linear_offset | activation_func(_.*clamp.*)?
+    | moe_(apply_probs_on_input|shortcut_connection|shared_expert_gate|num_hash_layers)
+    | moe_router_(topk|topk_scaling_factor|score_function|pre_softmax|num_groups|group_topk)
+    | moe_router_enable_expert_bias
+    """,
+    re.VERBOSE,
 )
+#: Megatron works these out if Bridge leaves them open.
+DERIVED = ("kv_channels", "num_query_groups")
+#: A model is given these as arguments, so its config may lack them.
+ARGUMENTS = (
+    "position_embedding_type",
+    "rotary_base",
+    "rotary_percent",
+    "share_embeddings_and_output_weights",
+)
+INTERLEAVING = ("moe_mlp_glu_interleave_size", "moe_shared_expert_glu_interleave_size")
 GATHER_INSTEAD = "publish `lambda: bridge.export_hf_weights(model_chunks)`, which gathers each tensor"
 
 
 def checked_chunks(model_chunks: object, bridge: Any) -> list[Any]:
     """The chunks without their wrappers."""
-    if problem := unchecked_release():
-        raise InvalidArgument(f"{problem}; install that, or {GATHER_INSTEAD}")
     if not isinstance(bridge, megatron.bridge.AutoBridge):
         raise refuse("bridge", "an AutoBridge, such as AutoBridge.from_hf_config(hf_config)", bridge)
-    if bridge.export_weight_dtype == "fp8":
-        raise InvalidArgument("the bridge exports FP8; give it bf16, and give the Publisher `quantize`")
     given = list(model_chunks) if isinstance(model_chunks, Sequence) else [model_chunks]
     chunks: list[Any] = unwrap_model(given)
     if not chunks or not all(isinstance(it, torch.nn.Module) and hasattr(it, "config") for it in chunks):
         raise refuse("model_chunks", "a model of megatron.core, or a list of them", model_chunks)
+    # Gathering is advised only for a model that passes this.
     check_settings(chunks, bridge)
+    if problem := unchecked_release():
+        raise InvalidArgument(f"{problem}; install that, or {GATHER_INSTEAD}")
+    if bridge.export_weight_dtype == "fp8":
+        raise InvalidArgument("the bridge exports FP8; give it bf16, and give the Publisher `quantize`")
     for chunk in chunks:
         for key, parameter in chunk.named_parameters():
             check_plain(key, parameter)
@@ -69,9 +87,11 @@ def unchecked_release() -> str | None:
 
 def check_settings(chunks: list[Any], bridge: Any) -> None:
     """What this refuses, Bridge's gathered export could get wrong too."""
-    expected = _settings_for(bridge)
-    for chunk in unwrap_model(chunks):
-        _check_config(chunk.config, expected)
+    chunks = unwrap_model(chunks)
+    expected = _settings_for(bridge, chunks[0].config)
+    for chunk in chunks:
+        _check_interleaving(chunk.config)
+        _check_config(chunk, expected)
 
 
 def check_plain(key: str, tensor: torch.Tensor) -> None:
@@ -82,25 +102,59 @@ def check_plain(key: str, tensor: torch.Tensor) -> None:
         )
 
 
-def _settings_for(bridge: Any) -> Any:
-    """Those with which Bridge would build the model itself."""
-    if bridge._model_bridge.USE_MODEL_CONFIG_FOR_CONVERSION:
+def _settings_for(bridge: Any, config: Any) -> Any:
+    """Those with which Bridge would build the model itself. Its earlier releases have only providers."""
+    has_builder = getattr(bridge._model_bridge, "USE_MODEL_CONFIG_FOR_CONVERSION", False)
+    if has_builder and not isinstance(config, ModelProviderMixin):
         return bridge.get_model_config()
     with warnings.catch_warnings(action="ignore", category=FutureWarning):
         return bridge.to_megatron_provider(load_weights=False)
 
 
-def _check_config(config: Any, expected: Any) -> None:
+def _check_interleaving(config: Any) -> None:
+    """Bridge must undo just the interleaving of gate and up rows that Megatron computes with."""
+    for name in INTERLEAVING:
+        if (size := getattr(config, name, None)) and (problem := unchecked_release()):
+            raise InvalidArgument(
+                f"the model has {name}={size}, which other releases export scrambled, and {problem}; "
+                "install that, or leave the setting out"
+            )
+    settings = ("dense_grouped_gemm", "use_grouped_gemm_for_dense_mlp")
+    is_fused = any(getattr(config, it, False) for it in settings) and config.use_transformer_engine_op_fuser
+    done = 32 if is_fused and config.tensor_model_parallel_size == 1 else None
+    is_undone = os.environ.get("USE_ACT_FUSION_FOR_DENSE") == "1"
+    undone = getattr(config, INTERLEAVING[0], None) if is_undone else None
+    pattern = config.moe_layer_freq
+    has_dense = not config.num_moe_experts or (pattern > 1 if isinstance(pattern, int) else not all(pattern))
+    if has_dense and done != undone:
+        raise InvalidArgument(
+            f"Megatron interleaves the dense MLPs' rows by {done}, and Bridge would export them as if by "
+            f"{undone}; unset USE_ACT_FUSION_FOR_DENSE, and turn off {' and '.join(settings)}"
+        )
+
+
+def _check_config(chunk: Any, expected: Any) -> None:
+    config = chunk.config
     own = [it for it in type(config).__mro__ if it.__module__.startswith("megatron.")]
     known = {name for it in own for name in getattr(it, "__dataclass_fields__", ())}
-    # Megatron works out those that Bridge leaves open.
-    wanted = {it: value for it in SETTINGS_OF_MEANING if (value := getattr(expected, it, None)) is not None}
+    found = {it: getattr(chunk, it) for it in ARGUMENTS if hasattr(chunk, it)} | vars(config)
+    wanted = {
+        name: getattr(expected, name, value)
+        for name, value in found.items()
+        if SETTINGS_OF_MEANING.fullmatch(name) and not (name in DERIVED and getattr(expected, name) is None)
+    }
     for field in (it for it in dataclasses.fields(config) if it.name not in known):
         default = field.default if field.default_factory is dataclasses.MISSING else field.default_factory()
         wanted[field.name] = getattr(expected, field.name, default)
     for name, value in wanted.items():
-        if (found := getattr(config, name, value)) != value:
+        if _comparable(found.get(name, value)) != _comparable(value):
             raise InvalidArgument(
-                f"the model has {name}={found!r}, and its bridge knows only {value!r}, so the exported "
-                "weights could mean something else; change the setting, or use a bridge whose provider has it"
+                f"the model has {name}={found[name]!r}, and its bridge knows only {value!r}, so the exported "
+                "weights could mean something else; change the setting, or make the bridge from a config "
+                "that has it"
             )
+
+
+def _comparable(value: object) -> object:
+    """A config that was read from YAML has lists for tuples, and a provider may make functions anew."""
+    return tuple(value) if isinstance(value, list) else getattr(value, "__qualname__", value)

@@ -11,22 +11,25 @@ import reshard
 logger = logging.getLogger(__name__)
 
 
-def shards_of(engine: Any, timeout: float | None) -> Callable[[], Any] | None:
+def shards_of(engine: Any, timeout: float | None, *, quantises: bool = False) -> Callable[[], Any] | None:
     """All ranks call it together. It is None on all if verl must gather each tensor."""
-    # verl's export merges a LoRA, and leaves out the state of quantisation-aware training.
-    if engine.engine_config.strategy != "megatron" or engine.peft_cls is not None or engine._qat_enabled:
+    if engine.engine_config.strategy != "megatron":
         return None
     from verl.utils.megatron_utils import load_megatron_model_to_gpu
 
     from reshard.megatron import source
-    from reshard.megatron._settings import check_settings, unchecked_release
+    from reshard.megatron._settings import check_settings
+
+    # verl's export is Bridge's, and would be as wrong.
+    check_settings(engine.module, engine.bridge)
+    # It also merges a LoRA, and leaves out the state of quantisation-aware training.
+    if quantises or engine.peft_cls is not None or engine._qat_enabled:
+        return None
 
     def load() -> None:
         """verl offloads the parameters again after each sync."""
         load_megatron_model_to_gpu(engine.module, load_grad=False)
 
-    if not unchecked_release():
-        check_settings(engine.module, engine.bridge)
     load()
     try:
         shards = source(engine.module, engine.bridge, timeout=timeout)

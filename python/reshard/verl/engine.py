@@ -98,7 +98,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
                 source = engine.module
                 options = {"merge_lora": hasattr(source, "peft_config"), "store_as": precision.store_as()}
                 init.publisher = {"names": "checkpoint", **options}
-            elif shards := not _quantises(engine) and _megatron.shards_of(engine, self._settings[2]):
+            elif shards := _megatron.shards_of(engine, self._settings[2], quantises=_quantises(engine)):
                 source, init.publisher = shards, {"store_as": precision.store_by_name()}
             else:
 

@@ -1,8 +1,11 @@
 """From Megatron's ranks to a store, which must then have what Bridge's own gathered export gives."""
 
+import contextlib
 import dataclasses
 import functools
 import multiprocessing
+import os
+import re
 import sys
 import weakref
 from types import SimpleNamespace
@@ -19,12 +22,18 @@ from torch_sync.ranks import Ranks, same_bits
 
 import reshard
 import reshard.megatron
+from reshard.megatron._settings import check_settings
 from reshard.torch import Publisher, Subscriber, iter_weights
 from reshard.verl._megatron import shards_of
 
 multiprocessing.set_forkserver_preload(["tiny_models", "reshard.megatron", __name__])
 
 INTERLEAVED = {"moe_mlp_glu_interleave_size": 4}
+#: Layouts, dtypes, and noise that only training has.
+NOT_TRIED = re.compile(
+    r".*(parallel|remat)_size|.*_shards|use_cpu_initialization|bf16|fp16"
+    r"|moe_router_force_.*|moe_input_jitter_eps|moe_expert_capacity_factor"
+)
 
 
 @pytest.fixture(scope="module")
@@ -117,6 +126,51 @@ def compare_logits(store, model: str) -> None:
 def test_transformers_computes_megatrons_logits_with_interleaved_experts(ranks, model):
     """This judge isn't Bridge."""
     ranks.run(compare_logits, model)
+
+
+def other_values(field: dataclasses.Field, value) -> list:
+    kind = str(field.type)
+    if field.name == "activation_func":
+        return [torch.nn.functional.gelu]
+    if "Literal" in kind:
+        return [it for it in re.findall(r"'(\w+)'", kind) if it != value]
+    if isinstance(value, bool) or (value is None and "bool" in kind):
+        return [not value]
+    if isinstance(value, float) or (value is None and "float" in kind):
+        return [0.3]
+    return [2 * (value or 1)] if isinstance(value, int) or (value is None and "int" in kind) else []
+
+
+@torch.no_grad()
+def try_settings(_) -> dict[str, bool]:
+    """Whether the logits stay, for those of this rank's share of the settings that are accepted."""
+
+    def run(**settings):
+        (chunk,) = build(bridge, **settings)
+        check_settings([chunk], bridge)
+        randomise(bridge, [chunk], 1)
+        shapes = {name: it.shape for name, it in exported(bridge, [chunk]).items()}
+        return shapes, chunk(torch.arange(1, 17)[None] * 5, torch.arange(16)[None], None)[..., :100]
+
+    stays = {}
+    # Megatron notes some settings in the environment.
+    with parallel(), mock.patch.dict(os.environ):
+        bridge = bridge_of("Glm4Moe", dtype="float32", num_hidden_layers=2, num_nextn_predict_layers=0)
+        provider, (shapes, logits) = bridge.to_megatron_provider(load_weights=False), run()
+        fields = [it for it in dataclasses.fields(provider) if not NOT_TRIED.fullmatch(it.name)]
+        for field in fields[dist.get_rank() :: dist.get_world_size()]:
+            for value in other_values(field, getattr(provider, field.name)):
+                # Megatron itself refuses many, and others need CUDA. Readers refuse other shapes.
+                with contextlib.suppress(Exception):
+                    if (found := run(**{field.name: value}))[0] == shapes:
+                        stays[f"{field.name}={value}"] = torch.allclose(found[1], logits, rtol=0, atol=2e-5)
+    return stays
+
+
+def test_no_setting_that_is_accepted_changes_what_the_weights_compute(ranks):
+    stays = {setting: it for share in ranks.run(try_settings) for setting, it in share.items()}
+    assert len(stays) > 200
+    assert [setting for setting, it in stays.items() if not it] == []
 
 
 def from_checkpoints(store, model: str, folder) -> None:
@@ -241,6 +295,7 @@ def with_hooks(store, model: str) -> None:
             (expert, lambda it, _: it * 2, r"layers\.3\.mlp\.experts\.linear_fc1\.weight[15].*aten\.mul"),
             (query, lambda it, _: torch.tensor(it.tolist()), r"layers\.0\.self_attention\.linear_qkv"),
             (query, only_for_values, "q_proj.weight' of Bridge's gathered export isn't as it was recorded"),
+            (query.replace("0", "2"), only_for_values, r"layers\.2\.self_attn\.q_proj.* as it was recorded"),
         ]
         for name, change, message in refused:
             with hooked(bridge, name, change), pytest.raises(reshard.InvalidArgument, match=message):
@@ -262,6 +317,14 @@ def refusals(_) -> None:
         for setting in ("rotary_interleaved", "layernorm_zero_centered_gamma"):
             with mock.patch.object(chunk.config, setting, True):
                 refused(f"has {setting}=True", chunk, bridge)
+        with mock.patch.multiple(chunk.config, dense_grouped_gemm=True, use_transformer_engine_op_fuser=True):
+            refused("rows by 32, and Bridge would export them as if by None", chunk, bridge)
+        with mock.patch.multiple(chunk.config, **INTERLEAVED):
+            with mock.patch.dict(os.environ, USE_ACT_FUSION_FOR_DENSE="1"):
+                refused("rows by None, and Bridge would export them as if by 4", chunk, bridge)
+            with mock.patch("megatron.bridge.__version__", "0.6.2"):
+                refused("other releases export scrambled", chunk, bridge)
+        refused("has rotary_base=10000", build_wrapped(bridge), bridge_of("Llama", rope_theta=5e5))
         refused("must be an AutoBridge", chunk, config_of("Llama"))
         refused("must be a model of megatron.core", torch.nn.Linear(2, 2), bridge)
         refused("has num_query_groups=2", chunk, bridge_of("Llama", num_key_value_heads=4))
@@ -284,6 +347,9 @@ def test_unchecked_releases_settings_and_parameters_are_refused(ranks):
 
 
 def under_verl(store, model: str) -> None:
+    def refusal(message: str):
+        return pytest.raises(reshard.InvalidArgument, match=message)
+
     def load(chunks, **_):
         for parameter in chunks[0].parameters():
             parameter.data = offloaded.pop(parameter, parameter.data)
@@ -306,9 +372,13 @@ def under_verl(store, model: str) -> None:
             assert shards_of(engine, None) is None
         with mock.patch("megatron.core.__version__", "0.99.0"):
             assert shards_of(engine, None) is None
+            # The Bridge that verl pins would scramble these.
+            with mock.patch.multiple(chunks[0].config, **INTERLEAVED), refusal("interleave_size=4"):
+                shards_of(engine, None)
         chunks[0].config.layernorm_zero_centered_gamma = True
-        with pytest.raises(reshard.InvalidArgument, match="zero_centered"):
-            shards_of(engine, None)
+        for release, engine.peft_cls, quantises in (("0.99", None, False), ("0.21.0", "LoRA", True)):
+            with mock.patch("megatron.core.__version__", release), refusal("zero_centered"):
+                shards_of(engine, None, quantises=quantises)
 
 
 def test_verl_publishes_shards_and_gathers_only_what_cant_be_recorded(ranks, model):
