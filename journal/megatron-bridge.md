@@ -50,7 +50,7 @@ These are single runs on a busy machine, with eight ranks and three nodes sharin
 
 The opening follows the tensors of a rank's pipeline stage, at about 0.1 ms each, and not the rank's own share of them, since Bridge names every other rank's experts too.
 
-Qwen3, Mistral, OLMoE, GLM-4.7-Flash and MiniMax-M2 also equalled Bridge's export in one run, with no code for them. Qwen3.5's hybrid builder doesn't run on the stand-ins for Transformer Engine.
+Qwen3, Mistral, OLMoE, GLM-4.7-Flash, MiniMax-M2, ERNIE 4.5, EXAONE-MoE, HY-V3, Qwen2.5-VL and both Qwen3-VLs also equalled Bridge's export in one run, with no code for them. So did Qwen3-Next in the buffers of Megatron's DDP, which were freed and filled again between publishes. Qwen3.5, Nemotron-H and Gemma 3 can't be built on the stand-ins for Transformer Engine.
 
 ## What failed
 
