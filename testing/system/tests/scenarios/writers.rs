@@ -168,7 +168,8 @@ async fn a_rank_whose_cluster_is_upgraded_in_mid_publish_admits_that_it_may_comm
     let upgraded = TcpListener::bind(rig.address(0)).await.unwrap();
     tokio::spawn(async move {
         while let Ok((mut peer, _)) = upgraded.accept().await {
-            _ = peer.write_all(&[&b"reshard\0"[..], &6u16.to_le_bytes()].concat()).await;
+            let only = (reshard_net::PROTOCOL_VERSIONS.highest + 1).to_le_bytes();
+            _ = peer.write_all(&[&b"reshard\0"[..], &only, &only].concat()).await;
             _ = peer.read_to_end(&mut Vec::new()).await;
         }
     });
