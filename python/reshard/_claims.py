@@ -32,6 +32,11 @@ class Claims:
         """A saving thread may be pickling it while the caller's thread adds a model."""
         return {key: it.copy() if isinstance(it, dict) else it for key, it in vars(self).items()}
 
+    def keep_only_the_made(self) -> None:
+        """One pickle can start several workers, of which at most one may be a model's first trainer."""
+        self._unmade = Token(draw_launch())
+        self._loaded_under = {model: it for model, it in self._loaded_under.items() if model in self._made}
+
     def own(self, model: str) -> Token:
         return self._made.get(model, self._unmade)
 

@@ -297,6 +297,7 @@ def test_two_kinds_of_writer_take_turns_from_the_start_of_the_saving_process(clu
 
 @pytest.mark.filterwarnings("ignore:.*fork")
 def test_writers_and_readers_work_after_a_fork_or_a_pickle(store, model):
+    store.claim(model)
     writer, reader, state = CheckpointWriter(store, model), CheckpointReader(store, model), at(0)
     child = multiprocessing.get_context("fork").Process(
         target=lambda: dcp.save(at(1), storage_writer=writer), daemon=True

@@ -48,7 +48,7 @@ def test_a_reader_never_claims(store, other, model):
     assert saves(store, model, 2)
 
 
-@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("way", ["direct", "task"])
 def test_without_a_claim_only_a_models_first_trainer_saves(store, other, model, way):
     for value in (1, 2):
         assert save(WAYS[way](CheckpointWriter(store, model)), value) is None
@@ -59,6 +59,16 @@ def test_without_a_claim_only_a_models_first_trainer_saves(store, other, model, 
     assert start(other, model) == 5
     assert not saves(store, model, 6)
     assert saves(other, model, 7)
+
+
+def test_workers_that_start_from_one_pickle_without_a_claim_are_not_one_trainer(store, model):
+    assert not CheckpointReader(store, model, "last").exists()
+    task = pickle.dumps((CheckpointReader(store, model, "last"), CheckpointWriter(store, model)))
+    (reader, woken), (_, live) = pickle.loads(task), pickle.loads(task)
+    assert resume(reader) == 0
+    assert save(live, 1000) is None
+    assert f"call `store.claim({model!r})` before" in str(save(woken, 1))
+    assert save(live, 1001) is None
 
 
 @pytest.mark.parametrize("finds_one", [False, True])

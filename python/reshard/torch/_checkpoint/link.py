@@ -28,7 +28,7 @@ class Link:
         self._timeout = timeout
         self._url_hash = _remember(self._arguments.pop("url"))
         self._stores = {os.getpid(): store}
-        #: The caller's store's. A fork or a pickle copies them, and so saves as the same trainer.
+        #: The caller's store's. A child or a pickle copies them, and so saves as the same trainer.
         self.claims = store._claims
 
     def store(self) -> Store:
@@ -65,6 +65,10 @@ class Link:
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self) | {"_stores": {}}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        self.claims.keep_only_the_made()
 
     def _for_a_child(self) -> tuple[Any, ...]:
         return _receive, (self.__getstate__(), _urls.get(self._url_hash))

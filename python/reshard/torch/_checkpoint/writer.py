@@ -228,7 +228,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
                 raise
             raise Conflict(
                 f"an earlier or a later launch has had model {name!r}, and this trainer hasn't claimed it, "
-                f"so nothing was saved; call `store.claim({name!r})` before it looks for its checkpoint",
+                f"so nothing was saved; call `store.claim({name!r})` before it looks for its checkpoint. "
+                "To keep this state, save it under a new model's name",
                 error.code,
             ) from None
         # The ranks have planned this save together, and a checkpoint knows no step.
