@@ -33,7 +33,8 @@ These were weighed by reasoning, and only the last row of each table was built.
 | An entry that always takes the model, once for each request | Stops retries, but no late first attempt. |
 | Order claims by the count of changes that each caller read first | A dead caller and its successor read the same count. |
 | Compare and swap, and try again after a loss | If all of 256 ranks claim, one wins each round, which is up to 32,896 entries. |
-| Compare and swap, and count a loss as a claim made just before the winner's | The two calls overlapped, so that order is a legal one. It takes one entry for each caller. A repetition uses the same token, so it can't lose to its own first attempt. |
+| Compare and swap, and count a loss as a claim made just before the winner's | The two calls overlapped, so that order is a legal one. It takes one entry for each caller. A repetition uses the same token, so it can't lose to its own first attempt. We built this first, and it [let a dead caller win](bugs/dead-trainers-claim-locks-its-successor-out.md). |
+| The same, but only the second loss counts | The second winner has seen the first, so it really ran during the call. It takes one more read, and at most two entries for each caller. |
 
 **How the other ranks get the token.**
 
@@ -49,12 +50,13 @@ These were weighed by reasoning, and only the last row of each table was built.
 | Allow it if the newest version is the one that the store loaded | That needs the record of loads in every process again, which pool tasks defeat. |
 | Always refuse it | A program that saves once to a new name would break for no gain. |
 | A flag on the opening, "if it has no owner" | A new field in two messages and in the log. |
-| Rank 0 first sends a claim that expects no owner | The same entry as any claim. A store draws that token when it connects, so its pickles agree on it. |
+| Rank 0 first sends a claim that expects no owner | The same entry as any claim. A store draws that token when it connects, so its children agree on it. [A plain pickle draws its own](bugs/workers-of-one-pickle-pass-for-one-trainer.md). |
 
 ## Wrong guesses
 
 - We first meant a force to forget the owners, as it had. Then a trainer without a claim would find the model new, and save over its successor. So the force leaves a token that nobody has, also for claims in doubt.
 - A new `launch=` was to take the model over in every case. But a trainer that claims, loads, is replaced and only then opens would take the model back with its old state.
+- Ending the owner's groups seemed to make its last state final. But [a pin moves only when its version is saved](bugs/claim-returns-before-the-last-pin-moves.md), so a claim waits for that.
 - The word already meant a pin's waiting move in the catalog. That is now a *bid*, under its old stored names.
 - The claim was to fence imports, as an opening does. An import belongs to no trainer, and a late claim would have ended it.
 - The known issue named only single ranks that close and reopen. A `Publisher` of several ranks did the same, since each new one drew a launch. It now continues too.
@@ -62,6 +64,7 @@ These were weighed by reasoning, and only the last row of each table was built.
 ## Cost
 
 - A program that resumes needs one more line. Without it, the resumed run is refused only at its first save, since a reader can't know that its caller will save.
+  Nor can a writer's constructor refuse: it isn't collective, and another rank may have the claim.
 - Programs that take turns must give `launch=`, and trainers must start again after a force.
 - A claim after the load is caught only if the load was in the claiming process, or in the saving one.
 - A trainer that is paused before its claim fences the live one when it wakes. It goes on from the newest state, so only the live one's unsaved steps are lost.

@@ -122,9 +122,10 @@ class Store(ClosingAfterCommits):
     def claim(self, model: str, *, timeout: float | None = None) -> None:
         """Take a model for this trainer, before it looks for its checkpoint or loads anything of the model.
 
-        Once this returns, no earlier trainer commits. This store's writers and saves carry the claim, and are
-        refused once another trainer has taken the model. Call it in rank 0, or in every rank that saves. Call
-        it again only to start over with a load, or after it has raised.
+        Once this returns, no earlier trainer commits, and their commits have moved their pins. This store's
+        writers and saves carry the claim, and are refused once another trainer has taken the model. Call it
+        in rank 0, or in all ranks if all of them save. No rank may load before every rank's call has
+        returned. Call it again only to start over with a load, or after it has raised.
         """
         self._claims.note_claim(model, self._native.claim(_model(model), seconds(timeout, TRANSFER_TIMEOUT)))
 

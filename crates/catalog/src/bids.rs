@@ -5,7 +5,7 @@
 //! version that has a later bid: it is *held back* until that one is decided.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::{Range, RangeBounds},
 };
 
@@ -236,6 +236,13 @@ impl Model {
 }
 
 impl Catalog {
+    /// The versions of a model that will get a pin once they are saved, in order.
+    pub fn bidders(&self, name: &str) -> Vec<u64> {
+        let Some(model) = self.models.get(name) else { return Vec::new() };
+        let numbers = BTreeSet::from_iter(model.saving.all_bids().map(|(number, _)| number));
+        numbers.into_iter().filter(|number| !model.is_acknowledged(*number)).collect()
+    }
+
     /// Decides a move, unless another call has since. The end of the job doesn't stop one that was logged before it.
     pub(super) fn settle_move(
         &mut self,

@@ -21,8 +21,8 @@ impl Catalog {
         self.owner(model).map_or(is_old_entry, |it| it == claim).then_some(()).ok_or_else(|| replaced(model))
     }
 
-    /// A claim that finds another owner than its caller saw counts as made just before that one's. So neither a retry nor
-    /// a dead process's late request takes the model from a later trainer.
+    /// A claim that finds another owner than its caller saw does nothing. So neither a retry nor a dead process's late
+    /// request takes the model from a later trainer.
     pub(super) fn claim(&mut self, model: String, from: Option<ClaimId>, to: ClaimId) -> Result<()> {
         check_name("model", &model)?;
         self.check_unfinished(&model)?;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::Result;
+use reshard_base::{ErrorKind, Result};
 use reshard_session::expect;
 use reshard_wire::{
     change::Change,
@@ -67,22 +67,54 @@ impl Claims {
 }
 
 impl Store {
-    /// Takes a model for this trainer, which then loads its state. Once this returns, no earlier trainer commits.
+    /// Takes a model for this trainer, which then loads its state. Once this returns, no earlier trainer commits, and
+    /// none of their commits moves a pin.
     ///
     /// The store's new launches carry the claim, and are refused once another trainer has taken the model. One rank's
     /// claim is enough for its group. Of two calls that overlap, either may count as the later.
     pub async fn claim(&self, model: &str, timeout: Duration) -> Result<ClaimId> {
         check_name("model", model)?;
         let to = self.claims().of(model, |it| *it.unheard.get_or_insert_with(|| self.launch()));
+        let bidder = Mutex::new(None);
         let claim = async {
-            let response = self.session().call(&CatalogRequest::Owner { model: model.to_owned() }).await?;
-            let from = expect!(response, CatalogResponse::Owner(owner) => owner)?;
-            self.change(Change::Claim { model: model.to_owned(), from, to }, FOREVER).await
+            // The first try may lose to a dead process's late request. The second loses only to a caller that has seen the
+            // first one's winner, and so has run during this call.
+            for _ in 0..2 {
+                let response =
+                    self.session().call(&CatalogRequest::Owner { model: model.to_owned() }).await?;
+                let from = expect!(response, CatalogResponse::Owner(owner) => owner)?;
+                if from != Some(to) {
+                    self.change(Change::Claim { model: model.to_owned(), from, to }, FOREVER).await?;
+                }
+            }
+            self.await_pins(model, &bidder).await
         };
-        let what = || format!("claiming model {model:?}, which may still happen; claim again before loading");
+        let what = || match *bidder.lock() {
+            None => format!("claiming model {model:?}, which may still happen; claim again before loading"),
+            Some(version) => format!(
+                "claiming model {model:?}, whose version {version} gets a pin once it is saved; `reshard status` \
+                 shows what that waits for; claim again before loading"
+            ),
+        };
         self.session().within(timeout, what, claim).await?;
         self.claims().of(model, |it| (it.made, it.unheard) = (Some(to), None));
         Ok(to)
+    }
+
+    /// A commit moves its pin only when it is saved, and its trainer is then told of success, even if it has been replaced.
+    async fn await_pins(&self, model: &str, awaited: &Mutex<Option<u64>>) -> Result<()> {
+        let response = self.session().call(&CatalogRequest::Bidders { model: model.to_owned() }).await?;
+        for version in expect!(response, CatalogResponse::Numbers(numbers) => numbers)? {
+            *awaited.lock() = Some(version);
+            match self.wait_saved(model, version, FOREVER).await {
+                // One that is lost or gone gets no pin.
+                Err(error) if !matches!(error.kind, ErrorKind::Lost | ErrorKind::NotFound) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Gives a model to this claim only if no trainer has ever had it. An opening that carries the claim shows which it was.

@@ -466,6 +466,7 @@ impl State {
             | Versions { .. }
             | History { .. }
             | Owner { .. }
+            | Bidders { .. }
             | NextNumber { .. }
             | ChangesMade
             | Info { .. }
@@ -551,6 +552,7 @@ impl State {
             ChangesMade => CatalogResponse::Numbers(vec![catalog.changes_made()]),
             NextNumber { model } => CatalogResponse::Numbers(vec![catalog.next_number(model)]),
             Owner { model } => CatalogResponse::Owner(catalog.owner(model)),
+            Bidders { model } => CatalogResponse::Numbers(catalog.bidders(model)),
             History { model, pin } => CatalogResponse::History(
                 catalog.models.get(model).map(|model| model.history(pin.as_deref())).unwrap_or_default(),
             ),

@@ -63,9 +63,11 @@ impl Needs {
             }
             Align { publish, .. } => needs(Writer, [Subject::Group(publish.group)]),
             Receipt(receipt) => needs(Writer, [Subject::Group(receipt.publish.group)]),
-            Awaited { model, .. } | Owner { model } | Revert { model, .. } | Verify { model, .. } => {
-                needs(Writer, [named(model)])
-            }
+            Awaited { model, .. }
+            | Owner { model }
+            | Bidders { model }
+            | Revert { model, .. }
+            | Verify { model, .. } => needs(Writer, [named(model)]),
             ReleaseSilent { model } | Promote { model, .. } => needs(Admin, [named(model)]),
             Change { change, .. } => Self::of_change(change, access),
             Heartbeat(beat) => Self::of_heartbeat(beat, from_store),

@@ -73,6 +73,7 @@ impl Manner {
                     | Versions { .. }
                     | History { .. }
                     | Owner { .. }
+                    | Bidders { .. }
                     | Info { .. }
                     | Archiving { .. }
                     | Models

@@ -2,9 +2,12 @@
 
 import signal
 
+import numpy as np
 import pytest
 
-from .rig import PATIENCE, until
+import reshard
+
+from .rig import PATIENCE, publish, until
 
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")
@@ -32,3 +35,37 @@ def test_an_election_keeps_every_claim_and_a_force_ends_it(make_cluster):
         race.advance()
         assert not race.last or store.get(race.model, "w", "last", timeout=PATIENCE)[0] == race.last
     assert any(race.last for race in races)
+
+
+def test_a_claim_waits_for_the_pin_that_the_last_trainers_commit_has_yet_to_move(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"], slow_disks=True).up()
+    old, new, weights = cluster.connect(), cluster.connect(), np.arange(1 << 19)
+    gates = [host.slow_file.with_suffix(".slow.gate") for host in cluster.of("store")]
+    writer = old.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
+    writer.publish(pin="last").wait(PATIENCE)
+    for gate in gates:
+        gate.touch()
+    weights[0] += 1
+    assert writer.publish(pin="last", move_pin=True).wait(PATIENCE, saved=False) == 2
+
+    def waits_for_the_saving():
+        with pytest.raises(reshard.Timeout) as timeout:
+            new.claim("m", timeout=1)
+        return "version 2" in str(timeout.value)
+
+    until(waits_for_the_saving, "the claim to be logged")
+    for gate in gates:
+        gate.unlink()
+    new.claim("m", timeout=PATIENCE)
+    assert new.info("m", "last", timeout=PATIENCE).version == 2
+
+
+def test_a_dead_trainers_claim_that_is_still_on_its_way_locks_no_successor_out(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"], slow_disks=True).up()
+    dead, live, voter = cluster.connect(), cluster.connect(), cluster.hosts[0]
+    voter.slow_file.write_text("3000")
+    with pytest.raises(reshard.Timeout):
+        dead.claim("m", timeout=1)
+    voter.slow_file.unlink()
+    live.claim("m", timeout=PATIENCE)
+    assert publish(live, "m", 1) == 1

@@ -115,6 +115,7 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
         | Versions { .. }
         | History { .. }
         | Owner { .. }
+        | Bidders { .. }
         | NextNumber { .. }
         | Info { .. }
         | IsLost(_) => false,

@@ -171,6 +171,8 @@ pub enum CatalogRequest {
     ArchivedModels,
     /// Answered with `Owner`: the claim of the trainer that has the model.
     Owner { model: String },
+    /// Answered with the `Numbers` of the versions that will get a pin once they are saved.
+    Bidders { model: String },
     /// Has the holders read a version back, which has this pin or a bid for it. Answered with `Done`, also if the version is
     /// gone, or with `Unconfirmed`.
     Verify { model: String, version: u64, pin: String },

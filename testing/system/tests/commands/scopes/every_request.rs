@@ -85,6 +85,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         | Latest { .. }
         | Versions { .. }
         | Owner { .. }
+        | Bidders { .. }
         | History { .. } => Gets::Refusal,
         NextNumber { .. } | Info { .. } | IsLost(_) | Heartbeat(_) | Vet { .. } => Gets::Refusal,
     }
@@ -139,6 +140,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Align { publish: next, rank: 0, first_step: 0, step: 0, beginning: Default::default() },
         Receipt(self::Receipt { publish: next, rank: 0, extents: vec![], closing: None }),
         Owner { model: model() },
+        Bidders { model: model() },
         Awaited { model: model(), launch: reshard_client::LaunchId::draw(|| 1) },
         Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false },
         Resolve { model: OWN.into(), selector: selector(), hold, by_node: false },
