@@ -19,6 +19,8 @@ A load takes about a third of a second. vLLM 0.36 and SGLang 1.0.1 can each buil
 | With towers plain, and the longer list | 5 of 91 | 9 of 90 |
 | With the names and refusals that this showed | 0 of 92 | 6, [all from one loader](bugs/sglang-drops-llamas-block-scales.md) |
 
+Those six are now written as `compressed-tensors`, or refused. We swept only them and their kin again, and each that has a preset loaded rightly in both engines.
+
 ## The rules
 
 1. **A preset quantises only the language model.** A plain tower can be loaded by code that quantises towers, since the list says so, and by code that doesn't. A quantised one suits only the first.
@@ -41,5 +43,5 @@ A load takes about a third of a second. vLLM 0.36 and SGLang 1.0.1 can each buil
 
 ## What is left
 
-Some exports fail to load with an error, which we leave: SGLang's back end for transformers takes no `compressed-tensors`, and its own code for OLMo, StableLM, Falcon-H1, LFM2-VL and Zaya takes no preset. vLLM takes no blocks for Mistral 3.
-The sweep has one rank, and skips the processing after a load. A dict or a generator has no parts with configs, so its towers are still quantised.
+Some exports fail to load with an error, which we leave: SGLang's back end for transformers takes no `compressed-tensors`, and its own code for OLMo, StableLM, Falcon-H1, LFM2-VL and Zaya takes no preset.
+The sweep has one rank, and skips the processing after a load. A dict or a generator has no parts with configs, so [one with towers is refused](bugs/fp8-quantises-the-towers-of-a-dict.md).

@@ -6,7 +6,7 @@ Our sweep of the presets through the engines' loaders.
 
 ## How it showed
 
-SGLang 1.0.1 loads the `fp8-block` export of Llama, Mistral, Ministral, Phi-3 and Llama 4's text model with its scales unset. It raises nothing.
+SGLang 1.0.1 loads the `fp8-block` export of Llama, Mistral, Ministral 3, Phi-3 and Llama 4's text model with its scales unset. It raises nothing.
 
 ## Cause
 
@@ -14,17 +14,22 @@ Its loader for Llama renames every `weight_scale_inv` to `weight_scale`, while i
 
 ## Fix
 
-The connector refuses such an engine, and names `fp8-channel`, which loads rightly. **A server that runs without the connector still misreads the export,** and that fix belongs in SGLang.
+For the families that SGLang gives to that loader, `fp8-block` writes the same codes and scales as `compressed-tensors`, whose scales are called `weight_scale`. transformers, vLLM and SGLang all read that rightly, and vLLM now also starts from Mistral 3's blocks.
+The families come from SGLang's source: each class that inherits the loader or passes tensors to it. Llama 4's text model is refused, since transformers opens none of its `compressed-tensors`.
+
+A config that the caller or a server gives keeps its method, so a fleet of vLLM that started from such a checkpoint goes on. SGLang misreads that export as it does the checkpoint that the config came from, and our connector refuses it there.
 
 | Other option | Why not |
 |---|---|
+| Only have the connector refuse | This was our first fix. A server without the connector still loaded our export as another model. |
 | Refuse the preset for these families | vLLM and transformers read it rightly, and Llama is the commonest family. |
-| Write their blocks as `compressed-tensors` | It renames the scales under running fleets, and transformers then needs another package. We didn't try it. |
+| `compressed-tensors` for every family | SGLang's back end for transformers takes none, as Ministral showed in the sweep. Every user of the preset would need a new export. |
+| A key in the config that only SGLang reads, and fails on | The export would still not serve there, even once SGLang is fixed. |
 
 ## Test
 
-`test_the_connector_refuses_dropped_scales_and_loads_packed_ones`, in `python/tests/stacks/test_sglang_presets.py`.
+`python/tests/stacks/test_sglang_presets.py`, and `test_only_a_preset_gives_llamas_scales_the_name_that_sglang_reads`. The families whose code comes with their checkpoints were read, and not run.
 
 ## Cost
 
-Those families are served in SGLang with `fp8-channel`.
+Engines that started from an older export of these families refuse the preset's versions, and name the config to give. transformers needs the package `compressed-tensors` to open the export.

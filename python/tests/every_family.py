@@ -109,8 +109,11 @@ def tiny(family: str) -> torch.nn.Module:
     return model.bfloat16().eval()
 
 
-def errors(model: torch.nn.Module, folder: Path, **options) -> dict[str, float]:
+def errors(model: torch.nn.Module, folder: Path) -> dict[str, float]:
     """The relative error of each parameter after `from_pretrained`."""
+    options = {}
+    if "compressed-tensors" in (folder / "config.json").read_text():
+        options["quantization_config"] = transformers.CompressedTensorsConfig(dequantize=True)
     loaded = type(model).from_pretrained(folder, **options).state_dict()
     return {
         key: float((loaded[key].float() - it.float()).norm() / it.float().norm().clamp(min=1e-9))
@@ -118,9 +121,8 @@ def errors(model: torch.nn.Module, folder: Path, **options) -> dict[str, float]:
     }
 
 
-def assert_exports_load(store, name: str, folder: Path, part: int, presets: list[str], **options) -> None:
-    """`options` are for `from_pretrained`."""
-    families, unbuilt, wrong = sorted(CLASSES)[part::PARTS], {}, {}
+def assert_exports_load(store, name: str, folder: Path, part: int, presets: list[str], without=()) -> None:
+    families, unbuilt, wrong = sorted(CLASSES.keys() - without)[part::PARTS], {}, {}
     for family in families:
         try:
             model = tiny(family)
@@ -136,7 +138,7 @@ def assert_exports_load(store, name: str, folder: Path, part: int, presets: list
                 wrong |= {} if family in REFUSED else {(family, preset): error}
                 continue
             subprocess.run([*COMMAND, "export", name, folder], check=True)
-            found = errors(model, folder, **copy.deepcopy(options))
+            found = errors(model, folder)
             wrong |= {(family, preset, key): it for key, it in found.items() if not it < MAX_ERROR}
             quantised = (it for it in store.info(name).tensors.values() if it.dtype == "f8_e4m3")
             wrong |= {(family, preset, it.name): "a router" for it in quantised if it.shape[0] == EXPERTS}

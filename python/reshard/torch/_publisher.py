@@ -18,10 +18,19 @@ from reshard._closing import ClosingAfterCommits
 from reshard._shard import examine
 from reshard._torch.hf.model_files import ModelFiles
 from reshard._torch.hf.naming import Names, scanner
+from reshard._torch.hf.pretrained import Family
 from reshard._torch.peft.adapters import Adapters
 from reshard._torch.peft.base_model import TrainersBase, trained_keys
 from reshard._torch.peft.digests import Digests, Parts, joined
-from reshard._torch.quantising import Quantiser, Quantize, Scheme, Totals, agree_on_totals, scheme_of
+from reshard._torch.quantising import (
+    Quantiser,
+    Quantize,
+    Scheme,
+    Totals,
+    agree_on_totals,
+    for_family,
+    scheme_of,
+)
 from reshard._torch.ranks.exchange import Exchange, sharded_sizes
 from reshard._torch.ranks.team import Call, Team
 from reshard._torch.ranks.ties import agree_on_aliases
@@ -57,8 +66,8 @@ class _Past(NamedTuple):
     relaunch: bool
     drawn: str
     scheme: Scheme | None
-    #: If the rank quantises, the `model_type` of the config among its files.
-    family: str | None
+    #: If the rank quantises, what the config among its files says.
+    family: Family | None
     #: Whether it merges a LoRA that is sharded.
     gathers: bool
     #: Whether it publishes an adapter without its base.
@@ -310,8 +319,9 @@ class Publisher(ClosingAfterCommits):
             raise InvalidArgument(_OTHER_QUANTIZE)
         if self._scheme is None or totals is None:
             return scan, entries
-        self._files.add_quantisation(totals.config(self._scheme), *totals.for_export(self._scheme))
-        self._quantiser = Quantiser(self._scheme, totals)
+        scheme = for_family(self._scheme, totals.family)
+        self._files.add_quantisation(totals.config(scheme), *totals.for_export(scheme))
+        self._quantiser = Quantiser(scheme, totals)
         return self._quantiser.bound(scan, entries, self._dtypes)
 
     def _bind_first(self, scan: Scan, entries: dict[str, Entry], world_size: int) -> None:

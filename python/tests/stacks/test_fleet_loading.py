@@ -21,6 +21,8 @@ from .test_vllm_engine import pair  # noqa: F401
 pytestmark = pytest.mark.xdist_group("fleet-loading")
 
 PRESETS = ["fp8-block", "fp8-channel", "mxfp8"]
+#: A checkpoint's config. For a Llama, `fp8-block` has another method.
+BLOCKS = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
 OPTIONS = {"names": "checkpoint", "store_as": torch.bfloat16}
 
 
@@ -79,7 +81,9 @@ def assert_follows_by_deltas(ranks, store, model, export, trainer, quantize, **e
 
 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
-@pytest.mark.parametrize(("family", "quantize"), [*((dense, it) for it in PRESETS), (experts, "fp8-block")])
+@pytest.mark.parametrize(
+    ("family", "quantize"), [*((dense, it) for it in (*PRESETS, BLOCKS)), (experts, "fp8-block")]
+)
 def test_an_fp8_engine_takes_its_own_boxes_and_deltas(
     ranks, store, model, publish, export, family, quantize, mode
 ):
@@ -100,19 +104,19 @@ def test_an_engine_that_quantises_online_does_too(ranks, store, model, publish, 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
 @pytest.mark.parametrize("has_checkpoint", [True, False])
 def test_a_version_in_another_format_is_refused(ranks, model, publish, export, mode, has_checkpoint):
-    start = export(publish(dense(0), quantize="fp8-block"))
+    start = export(publish(dense(0), quantize=BLOCKS))
     ranks.run(rank.boot, start, {"model": model}, mode=mode)
     for file in [] if has_checkpoint else start.glob("*.safetensors"):
         file.unlink()
     own = ranks.run(rank.served_format)[0]["quantize"]
     others = [own | {"weight_block_size": [64, 128]}, own | {"modules_to_not_convert": ["o_proj"]}]
-    for quantize in (None, "fp8-channel", "mxfp8", *others):
+    for quantize in (None, *PRESETS, *others):
         assert_refused(ranks, publish(dense(1), quantize=quantize), "`quantization_config` of the engine's")
     ranks.run(rank.update, version := publish(dense(1), quantize=own))
     assert ranks.run(rank.weights) == ranks.run(rank.weights_of, export(version))
 
 
-@pytest.mark.parametrize("quantize", ["fp8-channel", "mxfp8"])
+@pytest.mark.parametrize("quantize", PRESETS)
 def test_transformers_opens_an_export_for_compressed_tensors(publish, export, quantize):
     loaded = transformers.AutoModelForCausalLM.from_pretrained(export(publish(dense(0), quantize=quantize)))
     found, plain = (it(torch.tensor([[5, 17, 400]])).logits for it in (loaded, dense(0)))
@@ -166,7 +170,7 @@ def test_a_loader_that_reads_more_than_it_rehearsed_gets_whole_tensors_next(rank
 
 
 def test_replicas_must_share_a_config_but_need_not_all_have_its_checkpoint(ranks, model, publish, export):
-    ranks.run(rank.boot, start := export(publish(dense(0), quantize="fp8-block")), {"model": model})
+    ranks.run(rank.boot, start := export(publish(dense(0), quantize=BLOCKS)), {"model": model})
     bare, _ = ranks.run(rank.served_format)
     save_file({"unlisted.weight": torch.ones(2, 2)}, start / "more.safetensors")
     full, _ = ranks.run(rank.served_format)
@@ -177,8 +181,7 @@ def test_replicas_must_share_a_config_but_need_not_all_have_its_checkpoint(ranks
 
 
 def test_an_engine_takes_fp8_stacks_as_a_cold_start_does(ranks, model, publish, tmp_path):
-    config = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
-    config |= {"modules_to_not_convert": ["visual", "self_attn"]}
+    config = BLOCKS | {"modules_to_not_convert": ["visual", "self_attn"]}
     version = publish(qwen3_vl_moe(0, 512), quantize=config)
     for folder, option in (("bare", "--no-weights"), ("cold", "--as-stored")):
         subprocess.run([*COMMAND, "export", model, tmp_path / folder, option], check=True)
@@ -195,18 +198,20 @@ def test_a_server_with_deep_gemm_asks_for_scales_that_it_leaves_as_they_are(
 ):
     from vllm.model_executor.layers.quantization.utils.fp8_utils import requant_weight_ue8m0_inplace
 
-    config = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
-    ranks.run(rank.boot, export(publish(dense(0), quantize=config)), {"model": model})
+    ranks.run(rank.boot, export(publish(dense(0), quantize=BLOCKS)), {"model": model})
     ranks.run(rank.pretend_to_have_deep_gemm)
     answers = ranks.run(rank.served_format)
     answers[0]["quantize"]["modules_to_not_convert"].append("a.layer.that.only.this.replica.has.seen")
     with mock.patch.object(_questions, "_ask", return_value=answers):
         served = _questions.served_format(None, None)["quantize"]
 
-    for quantize, is_kept in ((config, False), ("fp8-block", True), (served, True)):
-        ranks.run(rank.update, publish(dense(1), quantize=quantize))
+    for quantize, is_kept in ((BLOCKS, False), (served, True), ("fp8-block", True)):
+        version = publish(dense(1), quantize=quantize)
+        if quantize == "fp8-block":
+            ranks.run(rank.boot, export(version), {"model": model})
+        ranks.run(rank.update, version)
         tensors, name = dict(iter_weights(store, model)), "model.layers.0.self_attn.o_proj.weight"
-        codes, scales = tensors[name], tensors[f"{name}_scale_inv"]
+        codes, scales = tensors[name], tensors.get(f"{name}_scale_inv", tensors.get(f"{name}_scale"))
         before = codes.float() * scales.kron(torch.ones(128, 128))
         with torch.compiler.set_stance("force_eager"):
             requant_weight_ue8m0_inplace(codes, scales)
@@ -214,16 +219,15 @@ def test_a_server_with_deep_gemm_asks_for_scales_that_it_leaves_as_they_are(
 
 
 def test_an_engine_that_drops_its_own_checkpoints_scales_is_refused(ranks, store, model, publish, export):
-    start = export(publish(dense(0), quantize="fp8-block"))
+    start = export(publish(dense(0), quantize=BLOCKS))
     ranks.run(rank.boot, start, {"model": model}, loader=rank.dropping_scales)
-    assert_refused(ranks, version := publish(dense(1), quantize="fp8-block"), "drops their scales")
+    assert_refused(ranks, version := publish(dense(1), quantize=BLOCKS), "drops their scales")
     assert_refused(ranks, without(store, model, version, ["model.layers.0"]), "in its own checkpoint for")
 
 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
 def test_so_is_one_that_rounds_its_plain_layers(ranks, model, publish, export, mode):
-    config = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
-    start = export(version := publish(dense(0), quantize=config | {"modules_to_not_convert": ["o_proj"]}))
+    start = export(version := publish(dense(0), quantize=BLOCKS | {"modules_to_not_convert": ["o_proj"]}))
     (start / "config.json").write_text((start / "config.json").read_text().replace("o_proj", "unknown"))
     ranks.run(rank.boot, start, {"model": model}, mode=mode)
     assert_refused(ranks, version, "rounds .*o_proj.* with no scales")

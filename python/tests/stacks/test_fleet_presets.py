@@ -1,8 +1,7 @@
-"""Every family in each preset, under the engines' release of transformers. Two need compressed-tensors."""
+"""Every family in each preset, under the engines' release of transformers, with compressed-tensors."""
 
 import every_family
 import pytest
-import transformers
 
 from . import sweep
 
@@ -11,11 +10,7 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 
 @pytest.mark.parametrize("part", range(every_family.PARTS))
 def test_each_familys_export_loads_or_its_publish_is_refused(store, model, tmp_path, part):
-    config = transformers.CompressedTensorsConfig(dequantize=True)
-    presets = ["fp8-channel", "mxfp8"]
-    every_family.assert_exports_load(
-        store, model, tmp_path / "export", part, presets, quantization_config=config
-    )
+    every_family.assert_exports_load(store, model, tmp_path / "export", part, ["fp8-channel", "mxfp8"])
 
 
 @pytest.mark.parametrize("part", range(every_family.PARTS))
@@ -25,5 +20,5 @@ def test_so_it_is_in_blocks(store, model, tmp_path, part):
 
 def test_vllm_loads_each_preset_as_the_trainers_model(store, model, tmp_path):
     families = ["gemma3n_text", "glm4v", "glm_ocr", "internvl", "minimax_m2", "qwen3_5_moe", "minicpm3"]
-    found = sweep.not_right("Vllm", model, tmp_path / "export", families)
+    found = sweep.not_right("Vllm", model, tmp_path / "export", [*families, "mistral3"])
     assert found == {("minicpm3", "fp8-block"): "refused"}

@@ -13,13 +13,13 @@ import reshard
 
 from . import loaders, sweep
 from .frozen import without
-from .models import qwen3
+from .models import llama, qwen3
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
 def test_sglang_loads_each_preset_as_the_trainers_model(store, model, tmp_path):
-    families = ["deepseek_v3", "glm4v", "qwen3_5_moe", "qwen3_vl", "gpt_oss"]
+    families = ["deepseek_v3", "glm4v", "qwen3_5_moe", "qwen3_vl", "gpt_oss", "llama", "mistral3"]
     found = sweep.not_right("Sglang", model, tmp_path / "export", families)
     assert found == {("gpt_oss", it): "refused" for it in sweep.PRESETS}
 
@@ -44,7 +44,7 @@ def _refuses_an_engine_that_has_dropped_scales(engine, store, name, folder):
     config |= {"modules_to_not_convert": ["merger"]}
     for family, quantize, frozen in (
         ("qwen3_vl", config, "model.visual"),
-        ("llama", "fp8-block", "model.layers"),
+        ("llama", config, "model.layers"),
     ):
         served = _served(engine, sweep.export(store, name, every_family.tiny(family), quantize, folder))
         with pytest.raises(
@@ -58,6 +58,7 @@ def _refuses_an_engine_that_has_dropped_scales(engine, store, name, folder):
 def _pretend_to_be_blackwell():
     """SGLang's own code in torch packs the scales. Only two sizes come from DeepGEMM."""
     from sglang.srt.layers.quantization import fp8, fp8_utils
+    from sglang.srt.layers.quantization.compressed_tensors.schemes import compressed_tensors_w8a8_fp8
     from sglang.srt.model_loader import utils
 
     sizes = SimpleNamespace(align=lambda length, unit: -(-length // unit) * unit)
@@ -67,21 +68,22 @@ def _pretend_to_be_blackwell():
     transform, kernel = fp8_utils.transform_scale_ue8m0, fp8.deepgemm_w8a8_block_fp8_linear_with_fallback
     fp8_utils.transform_scale_ue8m0 = lambda *it, **named: transform(*it, **named, use_torch_impl=True)
     utils.should_deepgemm_weight_requant_ue8m0 = lambda **_: True
-    mock.patch.object(fp8, "dispatch_w8a8_block_fp8_linear", return_value=kernel).start()
+    for method in (fp8, compressed_tensors_w8a8_fp8):
+        mock.patch.object(method, "dispatch_w8a8_block_fp8_linear", return_value=kernel).start()
+    mock.patch.object(compressed_tensors_w8a8_fp8, "_is_cpu", False).start()
 
 
-def _loads_where_blackwell_has_packed_the_scales(engine, store, name, folder):
+def _loads_where_blackwell_has_packed_the_scales(engine, store, name, folder, family):
     from reshard.sglang._load import Load
 
     def cold_start(seed):
-        served = _served(engine, sweep.export(store, name, qwen3(seed).bfloat16(), "fp8-block", folder))
+        served = _served(engine, sweep.export(store, name, family(seed).bfloat16(), "fp8-block", folder))
         served.runner.weight_updater.end_weight_update(run_post_load=False)
         return served
 
     def state(served):
         return {key: it.to(torch.float64, copy=True) for key, it in served.runner.model.state_dict().items()}
 
-    _pretend_to_be_blackwell()
     served = cold_start(0)
     parameters = list(served.runner.model.parameters())
     addresses = [it.data_ptr() for it in parameters]
@@ -101,7 +103,9 @@ def _connect(name, folder):
     engine = loaders.Sglang()
     with reshard.connect() as store:
         _refuses_an_engine_that_has_dropped_scales(engine, store, name, folder)
-        _loads_where_blackwell_has_packed_the_scales(engine, store, name, folder)
+        _pretend_to_be_blackwell()
+        for family in (qwen3, lambda seed: llama(seed, num_key_value_heads=2)):
+            _loads_where_blackwell_has_packed_the_scales(engine, store, name, folder, family)
 
 
 def test_the_connector_refuses_dropped_scales_and_loads_packed_ones(store, model, tmp_path):

@@ -1,4 +1,4 @@
-"""Which layers of transformers' models are quantised. The other presets' sweep needs vLLM's packages."""
+"""Which layers of transformers' models are quantised. Other sweeps need vLLM's packages."""
 
 import json
 import subprocess
@@ -11,6 +11,8 @@ import transformers
 from conftest import COMMAND
 from safetensors.torch import load_file
 
+from reshard import InvalidArgument
+from reshard._torch.quantising.loadable import LOADED_AS_LLAMA
 from reshard._torch.quantising.scheme import PRESETS
 from reshard.torch import Publisher
 
@@ -19,7 +21,7 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 
 @pytest.mark.parametrize("part", range(every_family.PARTS))
 def test_each_familys_export_loads_or_its_publish_is_refused(store, model, tmp_path, part):
-    every_family.assert_exports_load(store, model, tmp_path / "export", part, ["fp8-block"])
+    every_family.assert_exports_load(store, model, tmp_path / "export", part, ["fp8-block"], LOADED_AS_LLAMA)
 
 
 @pytest.mark.parametrize("family", ["gpt_oss", "deepseek_v4", "lara_mini"])
@@ -144,6 +146,52 @@ def test_a_preset_leaves_a_tower_plain_and_lists_it_by_one_word(store, model, tm
     assert {it.dtype for name, it in store.info(model).tensors.items() if tower in name} == {"bf16"}
     config = json.loads((tmp_path / "config.json").read_text())["quantization_config"]
     assert tower in config["modules_to_not_convert"]
+
+
+def _publish_a_llama(store, model, quantize):
+    """Only the first rank has a config, and so knows the family."""
+    source = {f"model.layers.{dist.get_rank()}.mlp.down_proj.weight": torch.ones(128, 256)}
+    files = {"config.json": '{"model_type": "llama"}'}
+    Publisher(store, model, source, quantize=quantize, files=files).publish(step=1).wait()
+
+
+@pytest.mark.parametrize(
+    ("quantize", "scales"), [("fp8-block", "weight_scale"), (PRESETS["fp8-block"], "weight_scale_inv")]
+)
+def test_only_a_preset_gives_llamas_scales_the_name_that_sglang_reads(ranks, store, model, quantize, scales):
+    ranks.run(_publish_a_llama, model, quantize)
+    found = {
+        (name.split(".")[-1], it.shape) for name, it in store.info(model).tensors.items() if "mlp" in name
+    }
+    assert found == {("weight", (128, 256)), (scales, (1, 2))}
+
+
+def test_a_dict_with_towers_needs_a_config_that_lists_them(store, model):
+    trainer = every_family.tiny("qwen3_vl")
+    source, files = dict(trainer.named_parameters()), {"config.json": trainer.config.to_json_string()}
+    with pytest.raises(InvalidArgument, match=r"model\.visual\.blocks.* lists the towers"):
+        Publisher(store, model, source, quantize="fp8-block", files=files)
+    text = {name: it for name, it in source.items() if "visual" not in name}
+    listing = PRESETS["fp8-block"] | {"modules_to_not_convert": ["visual"]}
+    for tensors, quantize in ((source, listing), (text, "fp8-block")):
+        Publisher(store, model, tensors, quantize=quantize, files=files).publish().wait()
+        quantised = [name for name, it in store.info(model).tensors.items() if it.dtype == "f8_e4m3"]
+        assert quantised and all(".language_model." in it for it in quantised)
+
+
+class _Chat(transformers.PreTrainedModel):
+    """As with InternVL's own code, its config has no `text_config`."""
+
+    def __init__(self):
+        super().__init__(type("Config", (transformers.PretrainedConfig,), {"model_type": "chat"})())
+        self.language_model = every_family.tiny("qwen3")
+        self.vision_model = every_family.tiny("qwen3_vl").model.visual
+
+
+def test_a_language_model_that_the_config_doesnt_name_is_the_part_that_generates(store, model):
+    Publisher(store, model, _Chat(), names="checkpoint", quantize="fp8-block").publish().wait()
+    quantised = {it.name.split(".")[0] for it in store.info(model).tensors.values() if it.dtype == "f8_e4m3"}
+    assert quantised == {"language_model"}
 
 
 def test_plain_experts_are_listed_as_engines_call_them(store, model, tmp_path):

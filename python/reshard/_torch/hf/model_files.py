@@ -14,7 +14,7 @@ from reshard._torch.peft.adapters import ONE_CONFIG
 from reshard._torch.peft.digests import BASE_DIGESTS, Digests, lacking, written
 from reshard._torch.tensors.state import Scan
 
-from .pretrained import CONFIG, GENERATION_CONFIG
+from .pretrained import CONFIG, GENERATION_CONFIG, Family
 
 #: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
 #: with this many spaces, into which they can grow.
@@ -79,10 +79,9 @@ class ModelFiles:
             self._has_new_base = any(lacking(base, self._named_base, by_name=by_name))
         self._write()
 
-    def family(self) -> str | None:
-        """What transformers calls the model's kind, if its config is among the files."""
-        kind = (self._config() or {}).get("model_type")
-        return kind if isinstance(kind, str) else None
+    def family(self) -> Family | None:
+        """The model's kind, if its config is among the files."""
+        return Family.of(self._config() or {})
 
     def _config(self) -> dict[str, Any] | None:
         """The model's config, if that is among the files."""

@@ -10,7 +10,7 @@ import sys
 import tempfile
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
@@ -26,6 +26,22 @@ CONFIG, GENERATION_CONFIG = "config.json", "generation_config.json"
 #: An adapter brings no code, so its base's config has the hashes of that under this key.
 CODE_HASHES = "_code_hashes"
 HASH_DIGITS = 32
+#: What a config calls its part for a tower, or for a model that has some.
+TOWERS_CONFIG = re.compile(r"vision|visual|audio|thinker")
+
+
+class Family(NamedTuple):
+    """What a `config.json` says of a model's kind."""
+
+    #: Its `model_type`.
+    name: str
+    #: Whether it has parts for images or sound.
+    has_towers: bool
+
+    @staticmethod
+    def of(config: Mapping[str, Any]) -> Family | None:
+        towers = [key for key, it in config.items() if isinstance(it, dict) and TOWERS_CONFIG.search(key)]
+        return Family(name, bool(towers)) if isinstance(name := config.get("model_type"), str) else None
 
 
 def saved_form(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:
@@ -109,6 +125,12 @@ def ties_and_head(model: Any) -> set[str]:
     return {*ties(model), *ties(model).values(), *heads}
 
 
+def has_configs(module: Any) -> bool:
+    """Whether it is a model of transformers, or has some."""
+    parts = module.modules() if module is not None else ()
+    return any(_is_instance(it, "transformers", "PreTrainedModel") for it in parts)
+
+
 def beside_the_language_model(module: Any) -> set[str]:
     """The keys of the parameters whose innermost model of transformers doesn't have a text's config."""
     modules = dict(module.named_modules(remove_duplicate=False)) if module is not None else {}
@@ -116,6 +138,9 @@ def beside_the_language_model(module: Any) -> set[str]:
     kinds = [(type(it.config), type(it.config.get_text_config(decoder=True))) for it in models.values()]
     # A config that has no part for text gives itself, which counts only for the outermost.
     texts = {text for at, (own, text) in enumerate(kinds) if at == 0 or text is not own}
+    if all(text is own for own, text in kinds):
+        # A model's own code may have another name for that part.
+        texts = {type(it.config) for it in models.values() if it.can_generate()} or texts
     is_beside: dict[str, bool] = {}
     for path in modules:
         inherited = is_beside.get(path.rpartition(".")[0], False)

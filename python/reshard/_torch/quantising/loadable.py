@@ -9,10 +9,20 @@ import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from reshard import InvalidArgument
-from reshard._torch.hf.pretrained import beside_the_language_model
+from reshard._torch.hf.pretrained import Family, beside_the_language_model
 from reshard._torch.tensors.state import Entry, Origin, Scan
 
-from .scheme import COMPRESSED, MATRIX, MX_BLOCK, NEVER, Scheme, is_matrix, layer_of
+from .scheme import (
+    COMPRESSED,
+    COMPRESSED_BLOCKS,
+    MATRIX,
+    MX_BLOCK,
+    NEVER,
+    Scheme,
+    is_matrix,
+    layer_of,
+    scheme_of,
+)
 
 #: A layer of one of a model's repeated blocks. Heads, poolers and projectors are outside those.
 IN_A_BLOCK = re.compile(r"\.\d+\.")
@@ -38,7 +48,12 @@ CLOSED_FAMILIES = {
 #: Likewise, those of which vLLM or SGLang makes another model. Each builds some layers plain, or quantised,
 #: whatever the config lists, and the other or transformers doesn't.
 _MISREAD = {"blip-2", "gpt_bigcode", "gpt_oss", "hrm_text"}
-MISREAD_FAMILIES = {"fp8": _MISREAD | {"minicpm3"}, COMPRESSED: _MISREAD}
+MISREAD_FAMILIES = {"fp8": _MISREAD | {"llama4_text", "minicpm3"}, COMPRESSED: _MISREAD}
+#: SGLang reads these with its loader for Llama, which drops every tensor that is called `weight_scale_inv`.
+LOADED_AS_LLAMA = {"llama", "ministral3", "mistral", "mistral3", "phi3", "llava", "voxtral"}
+#: Those whose code for transformers comes with their checkpoints.
+LOADED_AS_LLAMA |= {"internlm3", "iquestcoder", "llava_llama", "llava_mistral", "minicpmv", "TeleFLM"}
+LOADED_AS_LLAMA |= {"nemotron_labs_diffusion"}
 #: In any other family's FP8 checkpoint, transformers renames the tensors that are called `scale`.
 KEEPS_ITS_SCALES = "inkling2"
 #: T5Gemma 2's vision layers. transformers 5.18 gives their scales names in the text model, and drops them.
@@ -52,6 +67,13 @@ def joined(layer: str) -> str:
         return experts[1]
     parent, dot, own = layer.rpartition(".")
     return parent + dot + _FIRST_JOINED.get(own, own)
+
+
+def for_family(scheme: Scheme, family: Family | None) -> Scheme:
+    """A preset in the form that all loaders read rightly for this family. A caller's config has its own."""
+    if scheme.is_preset and family and family.name in LOADED_AS_LLAMA and scheme.suffix == "_scale_inv":
+        return scheme_of(COMPRESSED_BLOCKS)._replace(is_preset=True)
+    return scheme
 
 
 def check_family(scheme: Scheme, family: str, names: Iterable[str]) -> None:
@@ -72,6 +94,17 @@ def check_family(scheme: Scheme, family: str, names: Iterable[str]) -> None:
         raise InvalidArgument(
             f"with quant_method={method!r}, transformers takes {scale!r} for a weight's scale, and drops it; "
             "use quantize='fp8-channel'"
+        )
+
+
+def check_one_part(layers: Iterable[str]) -> None:
+    """Refuse to quantise these layers of a model with towers, if they may not all be its language model's."""
+    parts = sorted({it[: found.start()] for it in layers if (found := IN_A_BLOCK.search(it))})
+    if len(parts) > 1:
+        raise InvalidArgument(
+            f"engines misread a quantised tower for images or sound, and the source doesn't tell which of "
+            f"{parts} is the language model; publish transformers' model itself, or give as quantize a "
+            "quantization_config, as a dict, that lists the towers among its plain layers"
         )
 
 

@@ -55,6 +55,13 @@ PRESETS: dict[str, dict[str, Any]] = {
     "mxfp8": _compressed("mxfp8-quantized", _MX, _MX),
 }
 
+#: The same codes and scales as `fp8-block` has, with the scales named `weight_scale`.
+COMPRESSED_BLOCKS = IN_POWERS_OF_TWO | _compressed(
+    "float-quantized",
+    {"strategy": "block", "block_structure": [128, 128]},
+    {"strategy": "group", "group_size": 128},
+)
+
 
 class Served(dict[str, Any]):
     """An engine's config, which no caller has given. A source that is quantised already is left alone."""

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import torch
 
 from reshard import InvalidArgument
+from reshard._torch.hf.pretrained import Family, has_configs
 from reshard._torch.peft.adapters import Adapters
 from reshard._torch.ranks.team import Call
 from reshard._torch.tensors import names as _names
@@ -16,7 +17,15 @@ from reshard._torch.tensors.dtypes import CASTABLE
 from reshard._torch.tensors.state import Entry, Scan
 
 from .listing import other_names
-from .loadable import ONE_EXPERT, check_family, joined, names_of_layers, unloadable
+from .loadable import (
+    ONE_EXPERT,
+    check_family,
+    check_one_part,
+    for_family,
+    joined,
+    names_of_layers,
+    unloadable,
+)
 from .scheme import NEVER, Scheme, is_matrix, layer_of
 
 #: A checkpoint leaves out a head that is tied, but its config must still say that the head is plain.
@@ -38,6 +47,8 @@ class Totals(NamedTuple):
     quantised: list[str]
     #: The layers that stay plain because some rank has found them `unloadable`.
     held_back: frozenset[str] = frozenset()
+    #: It decides a preset's form.
+    family: Family | None = None
 
     def config(self, scheme: Scheme) -> dict[str, Any]:
         """The `quantization_config` of the published model."""
@@ -100,13 +111,14 @@ def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chos
 
 
 def agree_on_totals(
-    call: Call, scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], family: str | None
+    call: Call, scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], family: Family | None
 ) -> Totals:
-    """`family` is the `model_type` in the version's config, if it has one. Its export must then load."""
+    """`family` is from the version's config, if it has one. Its export must then load."""
+    scheme = for_family(scheme, family)
     held_back: frozenset[str] = frozenset()
     # An engine has shown what it loads.
     if family is not None and not scheme.is_served:
-        call.agree(lambda: check_family(scheme, family, entries))
+        call.agree(lambda: check_family(scheme, family.name, entries))
         held_back = held_back.union(*call.distinct(lambda: unloadable(scheme, scan, entries)))
     sent = call.distinct(lambda: weights_of(scheme, scan, entries, held_back)[1])
     if not any(it.quantises for it in sent):
@@ -128,8 +140,18 @@ def agree_on_totals(
     stacked = sorted({layer for it in sent for layer in it.stacked})
     if family is not None and scheme.is_ours_to_choose:
         quantised = {layer for it in sent for layer in it.quantised}
-        plain = sorted({*plain, *other_names(scheme, family, plain, quantised)})
-    return Totals(straddled, plain, True, stacks, stacked, [], held_back)
+        if family.has_towers:
+            unsorted = call.distinct(lambda: _unsorted(scheme, scan, entries, held_back))
+            check_one_part(layer for it in unsorted for layer in it)
+        plain = sorted({*plain, *other_names(scheme, family.name, plain, quantised)})
+    return Totals(straddled, plain, True, stacks, stacked, [], held_back, family)
+
+
+def _unsorted(
+    scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], held_back: Collection[str]
+) -> list[str]:
+    """This rank's quantised weights, unless its source has told the towers from the language model."""
+    return [] if has_configs(scan.keyed_by) else weights_of(scheme, scan, entries, held_back)[0]
 
 
 def _layers(scan: Scan, names: list[str]) -> list[str]:
