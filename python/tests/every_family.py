@@ -122,7 +122,7 @@ def errors(model: torch.nn.Module, folder: Path) -> dict[str, float]:
 
 
 def assert_exports_load(store, name: str, folder: Path, part: int, presets: list[str], without=()) -> None:
-    families, unbuilt, wrong = sorted(CLASSES.keys() - without)[part::PARTS], {}, {}
+    families, unbuilt, wrong = sorted(CLASSES)[part::PARTS], {}, {}
     for family in families:
         try:
             model = tiny(family)
@@ -130,7 +130,7 @@ def assert_exports_load(store, name: str, folder: Path, part: int, presets: list
             # Its settings depend on each other in a way of its own, or it needs another package.
             unbuilt[family] = error
             continue
-        for preset in presets:
+        for preset in [] if model.config.model_type in without else presets:
             try:
                 with Publisher(store, name, model, names="checkpoint", quantize=preset) as publisher:
                     publisher.publish()
