@@ -6,7 +6,7 @@ A reload prepares every layer for its kernel again, which would spoil one that h
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -24,12 +24,15 @@ def modules_of(model: Any, info: reshard.Info) -> list[str]:
     modules = {path: it for path, it in model.named_modules(remove_duplicate=False) if _weights(it)}
     found = {it.removesuffix(".") for it in renamed([f"{it}." for it in parts])} & modules.keys()
     frozen = {weight for path in found for weight in _weights(modules[path])}
+    names = renamed(list(info.tensors))
+    # In a pipeline, a module around frozen parts may have trained ones that only other stages hold.
+    around_both = _around(found) & _around(names)
     # A head that is tied to a frozen embedding is frozen too.
-    found |= {path for path, it in modules.items() if _weights(it) <= frozen}
+    found |= {path for path, it in modules.items() if _weights(it) <= frozen} - around_both
     paths = sorted(it for it in found if it.rpartition(".")[0] not in found)
     parameters = model.named_parameters(remove_duplicate=False)
     clashes = [name for name, it in parameters if it in frozen and not is_within(name, paths)]
-    clashes += [name for name in renamed(list(info.tensors)) if is_within(name, paths)]
+    clashes += [name for name in names if is_within(name, paths)]
     if clashes:
         raise reshard.InvalidArgument(
             f"version {info.version} declares {parts} frozen, but not {clashes[0]!r}, whose layer shares "
@@ -75,6 +78,11 @@ def hidden(model: torch.nn.Module, paths: Collection[str]) -> Iterator[None]:
         if paths and (required := own.get("_required_params")):
             swap(own, "_required_params", {it for it in required if not is_within(it, paths)})
         yield
+
+
+def _around(names: Iterable[str]) -> set[str]:
+    """The modules that have any of these in them, up to the model itself."""
+    return {".".join(parts[:end]) for parts in (it.split(".") for it in names) for end in range(len(parts))}
 
 
 def _weights(module: torch.nn.Module) -> set[torch.Tensor]:

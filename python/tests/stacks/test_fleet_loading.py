@@ -11,7 +11,7 @@ from safetensors.torch import load_file, save_file
 
 import reshard
 from reshard.torch import Publisher, iter_weights
-from reshard.vllm import _questions
+from reshard.vllm import _frozen, _questions
 
 from . import rank
 from .frozen import without
@@ -158,6 +158,13 @@ def test_quantised_layers_and_a_tied_embedding_can_be_frozen(ranks, store, model
     assert ranks.run(rank.weights) == ranks.run(
         rank.weights_of, export(publish(trainer, quantize="fp8-block"))
     )
+
+
+@pytest.mark.parametrize("frozen", [["model.layers.0"], ["model.embed_tokens", "model.layers.0"]])
+def test_a_pipelines_stage_may_have_only_frozen_layers(store, model, publish, frozen):
+    version = without(store, model, publish(stage := dense(0, tie_word_embeddings=False)), frozen)
+    stage.model.layers[1] = stage.model.norm = stage.lm_head = torch.nn.Identity()
+    assert _frozen.modules_of(stage, store.info(model, version)) == frozen
 
 
 def test_a_loader_that_reads_more_than_it_rehearsed_gets_whole_tensors_next(ranks, model, publish, export):
