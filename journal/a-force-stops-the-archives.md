@@ -19,11 +19,11 @@ A force stops every archive, so the bucket stays as the lost voters left it, and
 2. It begins a new series, which follows the old one only as far as the survivor had come. A later version there is a rival, and is never passed over in silence.
 3. It sets every pin anew, above any number that the lost voters can have used. That matters if the new version is removed, and a job goes back to an older one.
 
-The command first lists the bucket, and refuses if there is such a rival. The operator restores it, or has it marked as removed with `--overrule-lost`.
+The client first lists the bucket, and refuses if there is such a rival. The operator restores it, or has it marked as removed with `--overrule-lost`.
 
 ## The options
 
-Only the last of each question was built.
+Only the last of each question was built, unless its row says otherwise.
 
 | Question | Option | Why not, or why |
 |---|---|---|
@@ -36,7 +36,8 @@ Only the last of each question was built.
 | What overrules a lost version? | The new series follows all numbers up to the force's leap | An `rm` of the new version would bring the discarded commit back. |
 | | **A mark of removal** | The operator has been told which version it hides, and `--version` still restores that. |
 | Who looks at the bucket? | A store, at the leader's order | The archive could then go on by itself where nothing was lost. It takes a new order, entry and state, and a late upload could come after the look. |
-| | **The command** | The look is only a courtesy. Without it, as from Python, the next job finds two newest versions and asks for an id. |
+| | The command | It was built first. Python [went on unwarned](bugs/python-sets-a-forced-archive-unchecked.md), and the next job asked for an id. |
+| | **The client's `configure`** | Every interface passes through it. The client so depends on the archive's crate. |
 
 ## What the test found
 

@@ -29,4 +29,4 @@ The proxy gives the 409, since SeaweedFS doesn't. Neither has run against S3 its
 
 ## Cost
 
-A server that refuses conditions with another status than 501 takes no archive. On one without conditions, a write that stalls after the last look can still come late.
+A server that refuses conditions with another status than 501 takes no archive, unless [its code is `NotImplemented`](not-implemented-with-another-status.md). On one without conditions, a write that stalls after the last look can still come late.

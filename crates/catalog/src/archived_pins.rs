@@ -115,7 +115,8 @@ impl Model {
     /// Has the model's next series speak for all its pins, also for a job that goes back to a version up to `latest`. The
     /// lost voters' last record speaks for those too, so the series counts as having read and changed all of that.
     pub(super) fn pass_over_lost_pins(&mut self, latest: u64) {
-        let Some(Forebears { pins: ledger, .. }) = &mut self.forebears else { return };
+        let Some(Forebears { pins: ledger, forced_series, .. }) = &mut self.forebears else { return };
+        *forced_series = Some(ledger.series);
         let lineage = &mut ledger.record.lineage;
         lineage.push(ArchiveOrigin { series: ledger.series, number: latest });
         lineage.drain(..lineage.len().saturating_sub(ArchiveDescent::MAX_SERIES));
@@ -292,7 +293,7 @@ impl Catalog {
     pub fn stop_archives(&mut self) {
         for model in self.models.values_mut() {
             model.archive.iter_mut().for_each(|archive| _ = archive.stopped_at.get_or_insert(model.latest));
-            model.forebears.iter_mut().for_each(|forebears| forebears.pins.force = None);
+            model.forebears.iter_mut().for_each(|it| (it.pins.force, it.forced_series) = (None, None));
         }
     }
 

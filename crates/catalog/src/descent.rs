@@ -35,6 +35,9 @@ pub(super) struct Forebears {
     /// The highest number that an earlier job has given to a version that was resumed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_number: Option<u64>,
+    /// The series that the last force has stopped, once the model has gone on in another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forced_series: Option<u64>,
 }
 
 /// The part of an [`ArchiveDescent`] that a version hands on to the next.

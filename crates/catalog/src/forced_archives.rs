@@ -11,15 +11,15 @@ impl Model {
         self.archive.as_ref().is_some_and(|it| it.stopped_at.is_some())
     }
 
-    /// If a force has stopped the archive: its series, and the last version there that this cluster has had or passed over.
+    /// The series that the last force has stopped, and the last version there that this cluster has had or passed over.
     pub fn forced_at(&self) -> Option<ArchiveOrigin> {
-        let archive = self.archive.as_ref().filter(|_| self.latest_at_force().is_some())?;
-        let passed_over =
-            self.descent_of(self.latest).and_then(|it| it.follows.get(&archive.series).copied());
-        Some(ArchiveOrigin {
-            series: archive.series,
-            number: archive.stopped_at?.max(passed_over.unwrap_or(0)),
-        })
+        let archive = self.archive.as_ref()?;
+        let (series, stopped_at) = match self.latest_at_force() {
+            Some(_) => (archive.series, Some(archive.stopped_at?)),
+            None => (self.forebears.as_ref()?.forced_series?, None),
+        };
+        let passed_over = self.descent_of(self.latest).and_then(|it| it.follows.get(&series).copied());
+        Some(ArchiveOrigin { series, number: stopped_at.max(passed_over)? })
     }
 }
 

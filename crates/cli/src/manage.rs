@@ -158,9 +158,8 @@ pub struct ConfigureArgs {
 
 pub async fn configure(args: ConfigureArgs) -> Result<()> {
     let ConfigureArgs { model, retain, durability, copies, archive, client } = args;
-    let store = client.connect().await?;
-    archive.settle_lost_versions(&store, &model, &client).await?;
     let (wishes, archive) = ((retain, durability, copies), ArchiveOptions::from(archive));
+    let store = client.connect().await?;
     let only_looks = wishes == (None, None, None) && archive == ArchiveOptions::default();
     let (settings, archive) = match only_looks {
         // Only looking must neither need a writer's credential nor create the model.

@@ -23,15 +23,15 @@ pub struct ArchiveOptions {
     pub every: Option<u32>,
     /// Archive nothing more. What is in the bucket stays.
     pub stop: bool,
+    /// After a force, mark the versions at `url` that only the lost voters had as removed.
+    pub overrule_lost: bool,
 }
 
 impl ArchiveOptions {
     fn into_change(self, series: u64) -> Result<Option<ArchiveChange>> {
-        // A URL with a secret in it must not reach the log.
-        self.url.as_deref().map(ArchiveSettings::parse_url).transpose()?;
         match self {
-            Self { url: None, every: None, stop } => Ok(stop.then_some(ArchiveChange::Stop)),
-            Self { url, every, stop: false } => Ok(Some(ArchiveChange::Set { url, series, every })),
+            Self { url: None, every: None, stop, .. } => Ok(stop.then_some(ArchiveChange::Stop)),
+            Self { url, every, stop: false, .. } => Ok(Some(ArchiveChange::Set { url, series, every })),
             Self { stop: true, .. } => Err(Error::invalid("an archive can't be both stopped and set")),
         }
     }
@@ -48,6 +48,8 @@ fn check_running(status: &ArchiveStatus) -> Result<()> {
 impl Store {
     /// [`Self::configure`], which also changes and returns the model's archive. A change to that needs an administrator's
     /// credential for all models, since the stores write to the bucket with their own.
+    ///
+    /// After a force, it lists the bucket with this process's credentials, and gives `Conflict` if that has later versions.
     pub async fn configure_with_archive(
         &self,
         model: &str,
@@ -55,14 +57,26 @@ impl Store {
         archive: ArchiveOptions,
         timeout: Duration,
     ) -> Result<(Settings, Option<ArchiveSettings>)> {
+        // A URL with a secret in it must not reach the log.
+        let url = archive.url.as_deref().map(ArchiveSettings::parse_url).transpose()?.map(str::to_owned);
+        let overrules = archive.overrule_lost;
         let archive = archive.into_change(self.session().environment.random_u64())?;
+        let overruled = match &url {
+            Some(url) => self.check_lost_versions(model, url, overrules, timeout).await?,
+            None => None,
+        };
         let change = Change::Configure { model: model.to_owned(), retain, durability, copies, archive };
         let settings = expect!(self.change(change, timeout).await?, CatalogResponse::Settings(it) => it)?;
         let what = || "asking the catalog, which has made the change".into();
-        match self.session().within(timeout, what, self.archiving(model, 0)).await {
-            Err(error) if error.kind == ErrorKind::InvalidArgument => Ok((settings, None)),
-            answer => Ok((settings, Some(answer?.0.settings))),
+        let status = match self.session().within(timeout, what, self.archiving(model, 0)).await {
+            Err(error) if error.kind == ErrorKind::InvalidArgument => return Ok((settings, None)),
+            answer => answer?.0,
+        };
+        // Nothing takes a mark back, so the marks come last.
+        if let Some((listing, last)) = overruled.zip(status.forced_at) {
+            self.mark_lost_versions(&listing, last, timeout).await?;
         }
+        Ok((settings, Some(status.settings)))
     }
 
     /// Archives a version whether or not it is due, and returns its number once that is done. The stores read back all that
@@ -185,7 +199,11 @@ impl Store {
         Err(Error::conflict(message).with_code(ErrorCode::NotArchived))
     }
 
-    async fn archiving(&self, model: &str, version: u64) -> Result<(ArchiveStatus, Option<ArchiveState>)> {
+    pub(crate) async fn archiving(
+        &self,
+        model: &str,
+        version: u64,
+    ) -> Result<(ArchiveStatus, Option<ArchiveState>)> {
         let response =
             self.session().call(&CatalogRequest::Archiving { model: model.to_owned(), version }).await?;
         expect!(response, CatalogResponse::Archive(status, state) => (*status, state))

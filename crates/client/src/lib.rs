@@ -33,6 +33,7 @@ mod hold;
 mod job;
 mod keeper;
 mod local;
+mod lost_versions;
 mod memory;
 mod moving_on;
 mod pin;

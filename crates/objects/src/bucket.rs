@@ -228,7 +228,7 @@ impl Bucket {
     }
 
     /// Like [`Self::put`], but it is a conflict unless the key still has `old`, or has these bytes already. Only a server
-    /// that answers a condition with 501 gets a write without one, after a last look at the key.
+    /// that answers a condition with 501 or `NotImplemented` gets a write without one, after a last look at the key.
     pub async fn replace_on_any_server(
         &self,
         key: &str,
@@ -268,10 +268,11 @@ impl Bucket {
     async fn put_as(&self, key: &str, bytes: &Payload, mode: &PutMode) -> Result<Result<()>> {
         let store = &self.store_for(bytes).await?;
         let put = |path| async move {
-            set_apart(
-                StatusCode::NOT_IMPLEMENTED,
-                store.put_opts(&path, bytes.clone(), mode.clone().into()).await,
-            )
+            let answer = store.put_opts(&path, bytes.clone(), mode.clone().into()).await;
+            match mode {
+                PutMode::Overwrite => answer.map(|_| Ok(())),
+                _ => set_apart((StatusCode::NOT_IMPLEMENTED, "NotImplemented"), answer),
+            }
         };
         let written = self.request("write", key, put).await?;
         Ok(written.context(|| format!("cannot write {}", self.location.join(key))))

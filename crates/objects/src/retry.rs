@@ -89,11 +89,18 @@ pub fn failure(error: impl StdError + 'static) -> Error {
     }
 }
 
-/// Makes an answer with this status an inner error, so that it ends the attempts and can be told from all others.
-pub fn set_apart<T>(status: StatusCode, answer: object_store::Result<T>) -> object_store::Result<Result<()>> {
+/// Makes an answer with this status or this code of S3's an inner error, so that it ends the attempts and can be told from
+/// all others.
+pub fn set_apart<T>(
+    (status, code): (StatusCode, &str),
+    answer: object_store::Result<T>,
+) -> object_store::Result<Result<()>> {
     let Err(error) = answer else { return Ok(Ok(())) };
-    let answered = causes(&error).find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
-    if answered == Some(status) { Ok(Err(refusal(status, ""))) } else { Err(error) }
+    let request = causes(&error).find_map(|cause| cause.downcast_ref::<RetryError>());
+    let fits = request.is_some_and(|it| {
+        it.status() == Some(status) || Answer::read(it.body().unwrap_or_default()).code == code
+    });
+    if fits { Ok(Err(refusal(status, ""))) } else { Err(error) }
 }
 
 /// The innermost cause, which is the one that says what happened.
@@ -101,15 +108,22 @@ pub fn root_cause(error: &(dyn StdError + 'static)) -> String {
     causes(error).last().unwrap_or(error).to_string()
 }
 
-/// Takes only the code and the message from the answer. Its other fields repeat the request, with its token.
-fn refusal(status: StatusCode, body: &str) -> Error {
-    #[derive(Default, Deserialize)]
-    #[serde(default, rename_all = "PascalCase")]
-    struct Answer {
-        code: String,
-        message: String,
+/// Only the code and the message of a refusal. Its other fields repeat the request, with its token.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct Answer {
+    code: String,
+    message: String,
+}
+
+impl Answer {
+    fn read(body: &str) -> Self {
+        quick_xml::de::from_str(body).unwrap_or_default()
     }
-    let Answer { code, message } = quick_xml::de::from_str(body).unwrap_or_default();
+}
+
+fn refusal(status: StatusCode, body: &str) -> Error {
+    let Answer { code, message } = Answer::read(body);
     let kind = match &*code {
         "ExpiredToken" | "InvalidToken" => ErrorKind::Denied,
         code if PASSING_CODES.contains(&code) => ErrorKind::Unavailable,

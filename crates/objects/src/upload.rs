@@ -192,7 +192,11 @@ impl Upload {
         let complete = |path| async move {
             let answer = store.complete_multipart(&path, id, receipts.clone()).await;
             // S3 takes no second try of this upload after a conflict of conditional writes.
-            if has_condition { set_apart(StatusCode::CONFLICT, answer) } else { answer.map(|_| Ok(())) }
+            if has_condition {
+                set_apart((StatusCode::CONFLICT, "ConditionalRequestConflict"), answer)
+            } else {
+                answer.map(|_| Ok(()))
+            }
         };
         match bucket.request("finish", key, complete).await.flatten() {
             // An attempt whose answer was lost has ended the upload.

@@ -304,7 +304,7 @@ impl Store {
         let ((retain, durability, copies), (url, every, stop)) = (wishes, archive);
         let durability = durability.as_deref().map(str::parse).transpose().map_err(raise)?;
         let (settings, archive) = self.handle.call(py, async |store| {
-            let archive = client::ArchiveOptions { url, every, stop };
+            let archive = client::ArchiveOptions { url, every, stop, overrule_lost: false };
             store.configure_with_archive(model, (retain, durability, copies), archive, seconds(timeout)).await
         })?;
         let (url, every) = archive.map_or((None, 0), |it| (Some(it.url), it.every));

@@ -57,6 +57,8 @@ pub enum Fault {
     Throttle(u64),
     /// The proxy answers with this status, and the server hears nothing.
     Status(u16),
+    /// The same, with this code of S3's.
+    Code(u16, &'static str),
     /// The server carries the request out, and the client hears nothing.
     LoseAnswer,
     /// The client hears nothing, and the server gets the request only at `deliver_late_requests`.
@@ -118,9 +120,15 @@ impl Proxy {
         self.requests.lock().push(request.clone());
         let rule = self.rule.lock().clone();
         let fault = rule(&request);
-        if let Fault::Status(status) = fault {
+        let refused = match fault {
+            Fault::Status(409) => Some((409, "ConditionalRequestConflict")),
+            Fault::Status(status) => Some((status, "Injected")),
+            Fault::Code(status, code) => Some((status, code)),
+            _ => None,
+        };
+        if let Some((status, code)) = refused {
             io::copy(&mut body, &mut io::sink())?;
-            return client.write_all(refusal(status, &request).as_bytes());
+            return client.write_all(refusal(status, code, &request).as_bytes());
         }
         let head = format!("{}\r\nconnection: close\r\n\r\n", request.head.trim_end());
         if fault == Fault::Late {
@@ -154,9 +162,8 @@ impl Proxy {
 }
 
 /// Like S3's own refusals, it quotes the request's token.
-fn refusal(status: u16, request: &Request) -> String {
+fn refusal(status: u16, code: &str, request: &Request) -> String {
     let token = request.header("x-amz-security-token").unwrap_or("none");
-    let code = if status == 409 { "ConditionalRequestConflict" } else { "Injected" };
     let body = format!("<Error><Code>{code}</Code><Message>The token was {token}.</Message></Error>");
     format!("HTTP/1.1 {status} Fault\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len())
 }

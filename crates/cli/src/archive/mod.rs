@@ -1,6 +1,5 @@
 //! `reshard archive`: versions in object storage.
 
-mod lost;
 mod ls;
 mod restore;
 
@@ -84,7 +83,8 @@ pub struct ArchiveFlags {
 
 impl From<ArchiveFlags> for ArchiveOptions {
     fn from(flags: ArchiveFlags) -> Self {
-        Self { url: flags.archive, every: flags.archive_every, stop: flags.no_archive }
+        let ArchiveFlags { archive, archive_every, no_archive, overrule_lost } = flags;
+        Self { url: archive, every: archive_every, stop: no_archive, overrule_lost }
     }
 }
 

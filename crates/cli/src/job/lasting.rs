@@ -179,7 +179,7 @@ async fn set_archive(
     every: Option<u32>,
     timeout: Duration,
 ) -> Result<()> {
-    let options = ArchiveOptions { url: Some(url.to_owned()), every, stop: false };
+    let options = ArchiveOptions { url: Some(url.to_owned()), every, ..Default::default() };
     store.configure_with_archive(model, (None, None, None), options, timeout).await.map(drop)
 }
 

@@ -115,7 +115,7 @@ pub struct ArchiveStatus {
     /// The versions that get a pin, and are due, once the stores have read them back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaiting_pins: Vec<u64>,
-    /// If a force has stopped it: its series, and the last version there that the cluster has had or passed over.
+    /// The series that the last force has stopped, and the last version there that the cluster has had or passed over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forced_at: Option<crate::message::ArchiveOrigin>,
 }

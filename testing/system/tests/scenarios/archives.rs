@@ -340,9 +340,18 @@ async fn next_job() -> (Rig, String) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_without_conditional_writes_takes_versions_and_pins() {
+    archive_where_conditions_get(Fault::Status(501)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_may_say_by_its_code_that_it_lacks_conditional_writes() {
+    archive_where_conditions_get(Fault::Code(400, "NotImplemented")).await;
+}
+
+async fn archive_where_conditions_get(refusal: Fault) {
     let Some(s3) = S3Server::for_this_test() else { return };
-    s3.set_faults(|it| match it.header("if-match").or(it.header("if-none-match")) {
-        Some(_) => Fault::Status(501),
+    s3.set_faults(move |it| match it.header("if-match").or(it.header("if-none-match")) {
+        Some(_) => refusal,
         None => Fault::None,
     });
     let (rig, _) = next_job().await;

@@ -3,8 +3,12 @@
 use std::fs;
 
 use reshard_base::FeatureLevels;
-use reshard_client::{ErrorKind::Conflict, Selector, Url};
-use reshard_kit::{Cluster, S3Server};
+use reshard_client::{
+    ArchiveOptions,
+    ErrorKind::{Conflict, Denied, InvalidArgument},
+    Selector, Url,
+};
+use reshard_kit::{Cluster, Fault, Request, S3Server};
 
 use crate::{
     archives::{URL, put_fixture, run},
@@ -124,7 +128,7 @@ async fn a_cluster_of_release_0_6_is_restored() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_survivor_that_lags_its_bucket_is_refused_until_it_overrules_that() {
-    let Some(_s3) = S3Server::for_this_test() else { return };
+    let Some(s3) = S3Server::for_this_test() else { return };
     put_fixture("archive-of-0.6").await;
     let lost = started(RELEASE_0_6, Way::Opened).await;
     lost.publish(&model(7)).await.unwrap();
@@ -136,6 +140,17 @@ async fn a_survivor_that_lags_its_bucket_is_refused_until_it_overrules_that() {
     let configure = ["configure", MODEL, "--archive", URL, "--overrule-lost"];
     run(&rig, &configure[..4]).fails(Conflict, &["version 6", "archive restore", "--overrule-lost"]);
     run(&rig, &["job", "finish", "--keep-open"]).fails(Conflict, &["stopped"]);
+    let options = ArchiveOptions { url: Some(URL.into()), ..Default::default() };
+    let by_a_program = rig.store.configure_with_archive(MODEL, (None, None, None), options, WAIT).await;
+    assert!(by_a_program.is_err_and(|it| it.kind == Conflict && it.message.contains("version 6")));
+
+    // A refusal marks nothing, and marks that have failed can be repeated.
+    let is_mark = |it: &Request| it.method == "PUT" && it.target.ends_with(".removed");
+    run(&rig, &[&configure[..], &["--retain", "0"]].concat()).fails(InvalidArgument, &["retain"]);
+    assert!(!s3.requests().iter().any(is_mark));
+    s3.set_faults(move |it| if is_mark(it) { Fault::Status(403) } else { Fault::None });
+    run(&rig, &configure).fails(Denied, &["the archive is set", "repeat"]);
+    s3.set_faults(|_| Fault::None);
     run(&rig, &configure).ok();
     hand_on(&rig, URL, (4, &stepped(2)), &[("best", 4)]).await;
 }
