@@ -43,6 +43,9 @@ These are with the real release 0.6, and three voters on loopback.
 | One node is upgraded, and goes back | It runs and logs the refusals. The cluster is healthy again afterwards. |
 | One of three voters is left at 0.6 | No leader. I had expected two to be enough, but a voter that has restarted must first hear from most of the others. The upgrading page says so. |
 | 0.6 starts on a raised folder | It exits with 4, and says to run a later release. |
+| A cluster with unsaved versions, holds and a backlog for its bucket is killed while it publishes, and the first leaders of 0.7 are killed as they take over | Every acknowledged version on disk reads right, the backlog goes up, and the next job gets the pins. After a clean stop, so do the versions in memory. |
+| The Helm chart is upgraded as its page says, with stand-ins for the kubelets | The cluster is healthy at level 3, with its data. |
+| The `cluster.sbatch` of 0.6 runs with 0.7 | The job works, but waits a minute for `job watch`. |
 
 `stored_releases.rs` opens, forces and restores each stored cluster, sets a pin, and resumes a job. Release 0.6 wrote its fixture, with chains, pins, a hold and an archive.
 
