@@ -4,3 +4,58 @@
 
 At full size, which phase of a sync is furthest from the hardware's limit, and do the machines compute, send, use their disks or wait in it? Is the tail a slow machine, more work, or waiting?
 One machine can't tell: the readers' arrays alone are 560 GB, and a tail needs machines that differ. The smallest cluster that can is the job's own 96 hosts.
+
+## What ran
+
+`halvard-real` ran once at d44b4008, with no pause between versions: a first version, seven of 2%, two of 10%, two of 30%, and three more of 2%, in the second of which the leader began to limp.
+The 96 VMs had 4 cores and 16 GiB, and not all had AVX-512. Their links ran through tunnels on their own cores. The readers checked 8.4 TB, with no wrong byte and no failed read.
+
+| Probed, all machines at once | Median | Least |
+|---|---|---|
+| Link | 195 MB/s | 16 MB/s |
+| Copying memory on all cores | 16.3 GB/s | 8.5 GB/s |
+| Synced writes | 236 MB/s | 145 MB/s |
+
+`reshard bench --times` gave each rank's times, and `bench/scripts/where_time_goes.py` read each machine's counters 20 times a second. A tenth of a second counts as *computing* if the cores were 70% busy or stolen, else as *sending* if the link
+carried 70% of its probed rate, else as *on disk* if that was 70% busy. The rest is *waiting*, which includes partial use of all three.
+
+## The table
+
+Times are seconds from the first `publish`. A host has ended a phase when its last rank has. The shares are of the hosts that had ended by the 90%, each over its own phase.
+
+| Version | Phase | Half | 90% | Last | One rank: typical, slowest 1% | Computing | Sending | On disk | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **2%**, median of 7: **4.14 s**, limit 1.0 | `publish` returns | 1.28 | 1.85 | 2.68 | 1.07, 2.52 | 98% | 0 | 0 | 2% | Slower machines, whose stores also used 1.4 to 3.2 CPU-s, against 1.2 for the others |
+| | The commit | 2.98 | 2.98 | 2.98 | 1.90, 2.47 | 3% | 13% | 10% | 78% | All wait for the slowest trainer. |
+| | Staged | 3.08 | 3.12 | 3.25 | 3.05, 3.17 | 23% | 5% | 0 | 66% | All wait for the commit. |
+| | Applied | 3.68 | 3.97 | 4.14 | 0.60, 1.20 | 100% | 0 | 0 | 0 | Slower memory: 9 to 14 GB/s |
+| **10%**, mean of 2: **7.8 s**, limit 2.7 | `publish` returns | 2.49 | 3.17 | 4.01 | 1.97, 3.71 | 100% | 0 | 0 | 0 | Slower or busier machines |
+| | The commit | 5.73 | 5.74 | 5.75 | 3.74, 4.83 | 25% | 16% | 8% | 50% | All wait for a few stores. |
+| | Staged | 6.24 | 6.32 | 6.46 | 6.21, 6.41 | 43% | 6% | 0 | 51% | No tail |
+| | Applied | 7.03 | 7.43 | 7.82 | 0.78, 1.46 | 99% | 0 | 0 | 1% | Slower memory |
+| **30%**, the worse of 2: **26.2 s**, limit 5.7 | `publish` returns | 2.32 | 3.33 | 3.50 | 1.78, 3.39 | 100% | 0 | 0 | 0 | A slower machine |
+| | The commit | 21.1 | 21.1 | 21.7 | 19.3, 20.3 | 26% | 10% | 0 | 64% | Two stores, with a third of their cores stolen and their disks 70% busy. The median store received twice its deltas. |
+| | Staged | 24.1 | 24.2 | 24.6 | 24.1, 24.5 | 19% | 5% | 0 | 77% | All wait for the commit, and 3 s more. |
+| | Applied | 25.2 | 25.6 | 26.2 | 1.00, 2.01 | 100% | 0 | 0 | 0 | Slower memory |
+| **First: 77.3 s**, limit 45 | `publish` returns | 0.50 | 0.69 | 0.79 | 0.41, 0.76 | 100% | 0 | 0 | 0 | No tail |
+| | The commit | 54.4 | 54.4 | 54.4 | 54.0, 54.2 | 59% | 26% | 0 | 15% | Stores also send 294 GB to readers meanwhile: two models, where the plan has one. |
+| | Staged | 55.5 | 65.0 | 66.6 | 55.4, 66.6 | 47% | 30% | 1% | 22% | The last had over a third of its cores stolen. |
+| | Applied | 62.3 | 72.4 | 77.3 | 6.9, 12.4 | 85% | 0 | 14% | 0 | Reading the spill file back, on stolen cores |
+
+Each figure of 2% is its own median, so a row's shares needn't add up. The other version of 30% took 14.9 s, and the 2% that followed it 7.2 s. The sync in which the leader, also a store, began to limp took 8.8 s. It was replaced in that sync, and the next took 3.8 s.
+
+**The limits** are for the median machine. A reader host has 8.75 GB of arrays, and receives 133, 471 and 1,055 MB of changes, or the 8.75 GB. Its link needs 0.68, 2.4, 5.4 and 45 s for that, and all else but the pause can overlap the link.
+A sparse pause must read the arrays once, which takes 0.27 s at twice the rate of a copy. A trainer host compares 4.4 GB with its snapshot in the same 0.27 s.
+
+## What it says
+
+1. **A sync of 2% is four times its limit, and bound by cores and memory.** The slowest trainer's compare and the slowest reader's pause are 3.9 of the 4.1 s. Links and disks are nearly idle. Both passes must get cheaper.
+2. **The commit has no tail of its own, since it is the trainers' tail.** The typical trainer host waits 1.7 s for the slowest. A quarter of a trainer host's busy time in the compare is its store's, which is receiving, serving keepers and reading earlier versions back.
+3. **Saving can't keep up when versions follow each other at once.** Version 3 was saved after 173 s. Two slow stores' disks were busy for all of that time.
+4. **At 30%, two slow stores hold up all 96 machines,** which wait for two thirds of the time. The surplus bytes suggest that writers had other stores copy whole chains from those two, which loads them further. That is not traced.
+5. **A first version spends 23 s after its commit,** on a tail of staging and on the pause, which reads everything back from a spill file.
+
+## Release 0.6 on the same machines
+
+It ran next, once, for the first eight versions. Its syncs of 2% took 3.82 to 4.74 s with a median of 4.17, against 3.83 to 5.62 s and 4.14. Its first version took 89.7 s against 77.3, though its stagers used 3,020 CPU-s against 3,720.
+One run each can't tell those apart. Both are slower than the 2.7 s of [an earlier run](the-real-job.md), so that difference lies in the machines.
