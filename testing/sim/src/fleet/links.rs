@@ -44,11 +44,20 @@ fn a_long_link_adds_few_round_trips_also_after_a_training_step() {
     }
 }
 
-/// The link takes 40 s for the version, which is longer than any patience inside a site.
+/// The link takes 40 s for the version, which is longer than any patience inside a site. Two like syncs can differ by more than
+/// a tenth, so the times of several seeds are added up.
 #[test]
 fn a_thin_site_holds_up_nobody_and_repeats_nothing() {
+    let (alone, beside): (Vec<_>, Vec<_>) = (0..6).map(alone_and_beside_a_thin_site).unzip();
+    println!("{alone:?} alone, then {beside:?}");
+    assert!(beside.iter().sum::<Duration>() < alone.iter().sum::<Duration>() * 11 / 10);
+}
+
+/// What a sync takes at home, before the thin site has joined and after.
+fn alone_and_beside_a_thin_site(seed: u64) -> (Duration, Duration) {
     let plan = Plan { link_bytes_per_s: Some(500_000), ..two_sites(Some(16_000)) };
-    run_fleet(plan, 0, async |fleet| {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    run_fleet(plan, seed, async move |fleet| {
         fleet.join(HOME).await;
         fleet.sync(1.0, HOME).await;
         let alone = slowest(&fleet.sync(1.0, HOME).await);
@@ -56,15 +65,11 @@ fn a_thin_site_holds_up_nobody_and_repeats_nothing() {
         sleep(Fleet::TRAINING_STEP).await;
         fleet.take_traffic();
         let (times, traffic) = (fleet.sync(1.0, ALL).await, fleet.take_traffic());
-        println!(
-            "{alone:?} alone, then {:?} and {:?}; {:?}",
-            slowest(&times[HOME]),
-            slowest(&times[FAR]),
-            traffic.site_in
-        );
-        assert!(slowest(&times[HOME]) < alone * 11 / 10);
+        println!("{:?} for {} published, in {:?}", traffic.site_in, traffic.published, slowest(&times[FAR]));
         assert!(traffic.site_in[0].data < traffic.published * 3 / 4);
+        sender.send((alone, slowest(&times[HOME]))).unwrap();
     });
+    receiver.recv().unwrap()
 }
 
 #[test]

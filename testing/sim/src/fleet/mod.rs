@@ -9,6 +9,8 @@ mod links;
 mod outages;
 #[cfg(test)]
 mod pauses;
+#[cfg(test)]
+mod placement;
 mod plan;
 #[cfg(test)]
 mod restless;
