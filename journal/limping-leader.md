@@ -54,7 +54,36 @@ Release 0.6 and this change ran in turn, three times each, on a quiet machine wi
 | All five voters stall by themselves for 70% of 45 s, up to 1.5 s at a time | One leader throughout | One leader throughout |
 | It dies 0.6 s after a follower's cut of 1.9 s; nine times | 11.0 to 11.5 s | 1.6 to 2.1 s |
 
-The last row misses its aim of 1.5 s, which the simulation meets. The likely cause, not traced: the kernel sends the heartbeat that the cut held up again 3 s after its first try, which is half a second after the leader's death, and the follower's 0.75 s count from there.
-A refused connection would prove the death sooner, but a firewall refuses too.
+## A heartbeat from a dead leader
+
+The last row missed its aim of 1.5 s, which the simulation met. Just after the death, the leader's kernel still had a heartbeat that the cut had held up, with 0.65 s left until its next try. The follower's 0.75 s counted from its arrival.
+These times are from a busy machine, six runs each:
+
+| The leader dies 0.6 s after a follower's cut | The catalog is away for |
+|---|---|
+| As above | 1.7 to 1.9 s |
+| The same, and a firewall drops what the dead leader's host still sends | 0.8 to 1.3 s |
+| **A refused question stays unanswered,** whatever heartbeats arrive | 0.8 to 1.2 s |
+
+A firewall refuses too, so a refusal proves no death. It only keeps the wait running, as a dropped packet always has, and a quorum must still agree.
+
+## Other patterns
+
+These ran once each on a busy machine, where an undisturbed sync took 0.04 s.
+
+| Fault | What happened |
+|---|---|
+| The leader loses 40% of its packets | Replaced after 3.3 s. Two syncs wait, the worst for 1.9 s. |
+| It loses 20% | It stays, and syncs take up to 0.7 s. |
+| Its link has 1,000, 300 or 100 kbit/s | At the first no sync waits. At the others it is replaced after 2.8 and 5.8 s, and one sync waits. |
+| Its disk slows by degrees to 4 s for a sync | It stays, and no sync waits. |
+| It runs for a tenth of every 0.1 or 0.2 s | It stays, since no stall reaches 0.2 s. Syncs take 0.15 to 0.4 s. |
+| Each new leader limps in turn | They last 1.9, 3.3, 10.3 and 8.9 s. |
+| One follower limps, of three voters or of five with one down | The leader stays, and no sync waits. |
+| The leader and a follower limp, of five with one down | It stays, since the prompt voters are no quorum. Syncs take 1 s. |
+| The old leader limps on, and six successors are killed | It is never elected. |
+| `reshard bench limping-leader`, where the leader also stores, on four cores | The worst syncs of its two limps take 1.5 and 5.0 s, against 0.4 s. Saving takes up to 39 s while that store limps. |
+
+The questions aren't free: an idle leader of three voters sends 270 kbit/s, where 0.6 sent 100. With every voter's link capped at 300 kbit/s, syncs grew to 29 s, against at most 3 s in 0.6. An empty echo would be a smaller question, and wasn't tried.
 
 A link that is only thin, and doesn't delay small messages, is not noticed.

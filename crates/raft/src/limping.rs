@@ -215,11 +215,14 @@ async fn question_leaders(local: &Local, raft: &Raft, unanswered_for: &Mutex<Opt
                 let (id, stored) = (leader.node_id, local.log.membership());
                 let is_followed = id != local.peers.id && local.silence.gap().is_some();
                 let Some(listed) = stored.get_node(&id).filter(|_| is_followed) else { continue };
-                *unanswered_for.lock() = Some(Duration::ZERO);
-                // A leader that can't be called at all is for `links` to find, and a dead one sends no heartbeats.
+                unanswered_for.lock().get_or_insert_default();
                 // A question that was asked during a cut would wait for TCP long after the cut has healed.
-                _ = timeout(MAX_CHARGE, local.peers.account_at(&local.peers.locate(id, listed))).await;
-                *unanswered_for.lock() = None;
+                let asked =
+                    timeout(MAX_CHARGE, local.peers.account_at(&local.peers.locate(id, listed))).await;
+                // A refusal is no answer. Nor is a heartbeat, which a dead leader's kernel may still deliver.
+                if !matches!(asked, Ok(Err(_))) {
+                    *unanswered_for.lock() = None;
+                }
             }
         };
         let replaced = async {

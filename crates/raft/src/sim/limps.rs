@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{cluster::Cluster, ms, scenarios::each_seed};
+use crate::message::Request;
 
 const REPLACED_WITHIN: Duration = Duration::from_secs(5);
 
@@ -130,4 +131,22 @@ fn a_followers_hiccup_does_not_delay_the_next_election() {
             timeout(ms(1500), cluster.leader_among(&[back, other])).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_heartbeat_that_arrives_after_its_leaders_death_does_not_delay_the_election() {
+    each_seed(async |cluster, [leader, back, other]| {
+        // As when TCP has backed off during a cut.
+        cluster.net.lock().stall = Box::new(move |from, to, request| {
+            (from, to) == (leader, back) && matches!(request, Request::Append { .. })
+        });
+        cluster.isolate(&[back]);
+        sleep(ms(2000)).await;
+        cluster.net.lock().cut.clear();
+        sleep(ms(600)).await;
+        cluster.crash(leader);
+        sleep(ms(550)).await;
+        cluster.net.lock().stall = Box::new(|_, _, _| false);
+        timeout(ms(750), cluster.leader_among(&[back, other])).await.unwrap();
+    });
 }
