@@ -602,7 +602,9 @@ impl State {
             }
             (Pending::RemoveNode(node, call), Event::Applied(_, outcome)) => {
                 // Otherwise its last heartbeat would keep it in the status, as a stager that is down.
-                if outcome.is_ok() && (call.is_some() || !self.nodes.is_alive(step, node)) {
+                if outcome.is_ok() && call.is_some()
+                    || !self.nodes.is_alive(step, node) && !step.catalog.stores.contains_key(&node)
+                {
                     self.nodes.forget(node);
                 }
                 if let Some(call) = call {

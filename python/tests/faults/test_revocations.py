@@ -355,3 +355,15 @@ def test_revoke_fails_until_the_nodes_behind_a_cut_refuse_the_credential(make_cl
     until(lambda: all(it["alive"] for it in cluster.status()["nodes"]), "the nodes to be back")
     revoke(cluster, url)
     assert worker("int(held.get('w', timeout=5)[0])") != "7"
+
+
+def test_revoke_succeeds_once_the_dead_nodes_that_it_names_are_removed(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store", "store", "stager"]).up()
+    url, leader = issue(cluster, "reader", "team"), cluster.leader()
+    dead = [next(it for it in cluster.hosts if it is not leader), cluster.hosts[-1]]
+    for host in dead:
+        host.stop()
+    revoke(cluster, url, away=dead)
+    for host in dead:
+        assert cluster.cli("remove-node", host.address).returncode == 0
+    revoke(cluster, url)
