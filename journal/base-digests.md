@@ -33,7 +33,7 @@ We saved and loaded tiny models of 288 families, and put a LoRA on each. Every o
 | A `Publisher` | Its last digests | Each publish |
 | A `Publisher`, for the name in the export | The named checkpoint's files | Once for each process and checkpoint |
 | A strict `Subscriber` | Its own base, added up over its group | Before each apply |
-| vLLM | Its checkpoint's files, or the version of its last update | Once after each update, when an adapter comes |
+| vLLM | The checkpoint or the version that it has last loaded, and [the source of each frozen part](bugs/vllm-loses-the-source-of-its-base.md) | Once after each update, when an adapter comes |
 
 Each publish reads the whole base. torch's version counters would be free, but PEFT merges through `.data`, which they don't count. `trust_base=True` leaves that pass out.
 

@@ -31,6 +31,7 @@ When the samples change, the `Publisher` compares the base with its first ones, 
 ## Test
 
 `test_a_publisher_names_the_base_into_which_its_adapter_was_folded`, in `python/tests/torch_sync/test_base_models.py`.
+`test_a_loader_that_is_handed_a_base_uses_it_as_with_pefts_own_files`, beside it, shows what remains.
 
 ## Cost
 

@@ -1,11 +1,14 @@
 """An adapter's base model against the weights that the engine serves.
 
 vLLM fuses, pads and repacks what it loads, so the digests are those of the weights' source: its checkpoint,
-or the version of its last update. Each rank reads a share of that once, while the engine serves.
+or the version of its last update. A frozen part keeps its earlier source. Each rank reads a share of those
+once, while the engine serves.
 """
 
 from __future__ import annotations
 
+import contextlib
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import reshard
@@ -17,41 +20,94 @@ from reshard._torch.peft.base_model import listed
 from reshard._torch.peft.digests import BASE_DIGESTS, Digests, lacking, of_wholes, parsed
 from reshard._torch.peft.saved_base import Files, digests_in, files_of
 from reshard._torch.streams.weights import BATCH_BYTES, whole_tensors
+from reshard._torch.tensors.frozen import declared, is_within
 
 from ._ranks import of_all_ranks, place_in_replica
+
+UNREAD = "they have changed during this call"
+
+
+class _Checkpoint(NamedTuple):
+    name: str
+    revision: str | None
+    files: Files
+
+    def read(self, is_served: Callable[[str], bool], _: float | None) -> Digests | str:
+        share = digests_in(self.files, *place_in_replica())
+        # A later export may replace the files.
+        if not self.files or files_of(self.name, self.revision) != self.files:
+            return "its host lacks the safetensors files that it has loaded"
+        return {name: it for name, it in share.items() if is_served(name)}
 
 
 class _Version(NamedTuple):
     url: str | None
     model: str
-    number: int
-    fingerprint: str
+    info: reshard.Info
+
+    def read(self, is_served: Callable[[str], bool], timeout: float | None) -> Digests | str:
+        (rank, ranks), number = place_in_replica(), self.info.version
+        with (
+            contextlib.suppress(reshard.NotFound),
+            reshard.connect(self.url) as store,
+            store.lease(self.model, number, timeout=timeout) as held,
+        ):
+            if fingerprint_of(held.info) == fingerprint_of(self.info):
+                names = set(sorted(filter(is_served, held.info.tensors))[rank::ranks])
+                return of_wholes(whole_tensors(held, names.__contains__, BATCH_BYTES, timeout))
+        return f"version {number} of model {self.model!r}, which it serves, is gone"
+
+
+class _Source(NamedTuple):
+    loaded: _Checkpoint | _Version
+    #: The parts that each later version has left out as frozen.
+    left_out: frozenset[tuple[str, ...]] = frozenset()
+
+    def is_served(self, name: str) -> bool:
+        return all(is_within(name, it) for it in self.left_out)
+
+    def is_replaced(self) -> bool:
+        return isinstance(self.loaded, _Version) and not any(map(self.is_served, self.loaded.info.tensors))
 
 
 class ServedBase:
-    """`config` is vLLM's for the model."""
+    """`config` is vLLM's whole one."""
 
-    def __init__(self, config: Any, *, is_dummy: bool) -> None:
-        self._checkpoint = config.model, config.revision
-        self._source: Files | _Version | None = None if is_dummy else files_of(*self._checkpoint)
+    def __init__(self, config: Any) -> None:
+        self._config = config
+        self._sources: list[_Source] = []
+        #: Whether the sources have all of the weights. If not, they still have any frozen part that is left.
+        self._is_known = False
         #: This rank's digests, or why it has none.
-        self._share: Digests | str = "they haven't been read"
+        self._share: Digests | str = UNREAD
+        self.take_from_vllm(is_checkpoint=True)
+
+    def take_from_vllm(self, *, is_checkpoint: bool) -> None:
+        """vLLM itself has loaded the checkpoint that its config now names, or else a caller's tensors."""
+        self._sources, self._share = [], UNREAD
+        self._is_known = is_checkpoint and self._config.load_config.load_format != "dummy"
+        if self._is_known:
+            checkpoint = self._config.model_config.model, self._config.model_config.revision
+            self._sources.append(_Source(_Checkpoint(*checkpoint, files_of(*checkpoint))))
 
     def take(self, url: str | None, model: str, info: reshard.Info) -> None:
         """The engine has loaded this version."""
-        self.forget()
-        self._source = _Version(url, model, info.version, fingerprint_of(info))
+        frozen = tuple(declared(info))
+        older = (_Source(it.loaded, it.left_out | {frozen}) for it in self._sources if frozen)
+        self._sources = [*(it for it in older if not it.is_replaced()), _Source(_Version(url, model, info))]
+        self._is_known, self._share = True, UNREAD
 
     def forget(self) -> None:
-        self._source, self._share = None, "they have changed during this call"
+        self._sources, self._is_known, self._share = list(self._sources), False, UNREAD
 
     def must_read_for(self, adapter: AdapterFiles) -> bool:
         return isinstance(self._share, str) and bool(adapter.base_digests) and not is_allowed(_word(adapter))
 
     def read(self, timeout: float | None) -> None:
-        source = self._source
-        share = self._read(timeout)
-        if source is self._source:
+        sources = self._sources
+        share = self._read(sources, timeout)
+        # Each change of the weights makes a new list.
+        if sources is self._sources:
             self._share = share
 
     def check(self, adapter: AdapterFiles) -> None:
@@ -77,27 +133,15 @@ class ServedBase:
             advice = "train it on the engine's base model, or update that first"
         refuse_unless_allowed({word: detail}, f"adapter {adapter.path} {problem}", advice)
 
-    def _read(self, timeout: float | None) -> Digests | str:
-        source, (rank, ranks) = self._source, place_in_replica()
-        if source is None:
+    def _read(self, sources: list[_Source], timeout: float | None) -> Digests | str:
+        if not self._is_known:
             return "they are neither its checkpoint's nor a version's"
-        if not isinstance(source, _Version):
-            share = digests_in(source, rank, ranks)
-            # A later export may replace the files.
-            is_there = source and files_of(*self._checkpoint) == source
-            return share if is_there else "its host lacks the safetensors files that it started from"
-        gone = f"version {source.number} of model {source.model!r}, which it serves, is gone"
-        try:
-            with (
-                reshard.connect(source.url) as store,
-                store.lease(source.model, source.number, timeout=timeout) as held,
-            ):
-                if fingerprint_of(held.info) != source.fingerprint:
-                    return gone
-                names = set(sorted(held.info.tensors)[rank::ranks])
-                return of_wholes(whole_tensors(held, names.__contains__, BATCH_BYTES, timeout))
-        except reshard.NotFound:
-            return gone
+        share: Digests = {}
+        for source in sources:
+            if isinstance(found := source.loaded.read(source.is_served, timeout), str):
+                return found
+            share |= found
+        return share
 
 
 def _word(adapter: AdapterFiles) -> str:

@@ -89,9 +89,10 @@ def _overwriting(worker: Worker, call: Callable[[], T]) -> T:
     return call()
 
 
-def _reloading(worker: Worker, call: Callable[[], T]) -> T:
-    result = _overwriting(worker, call)
-    worker.weight_transfer_engine.void.clear()
+def _reloading(worker: Worker, call: functools.partial[T]) -> T:
+    result, engine = _overwriting(worker, call), worker.weight_transfer_engine
+    engine.void.clear()
+    engine.base.take_from_vllm(is_checkpoint=arguments_of(call)["weights_iterator"] is None)
     return result
 
 

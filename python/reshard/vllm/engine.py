@@ -135,7 +135,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         super().__init__(*arguments, **keywords)
         config = self.model_config
         self._settings = Settings(config.hf_config, config.model, config.revision)
-        self.base = ServedBase(config, is_dummy=self.vllm_config.load_config.load_format == "dummy")
+        self.base = ServedBase(self.vllm_config)
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         self._run(self.initialising(init_info))

@@ -135,7 +135,9 @@ def cold_start(config: VllmConfig) -> torch.nn.Module:
         return get_model(vllm_config=config)
 
 
-def stream_in_batches(rank: int, has_disk: bool) -> None:
+def stream_in_batches(rank: int, *have_disks: bool) -> None:
+    """Give one value for both ranks, or one for each."""
+    has_disk = have_disks[rank % len(have_disks)]
     mock.patch("reshard.vllm._streamed.BATCH_BYTES", 1 << 19).start()
     mock.patch("reshard._torch.streams.spool._is_on_disk", return_value=has_disk).start()
 

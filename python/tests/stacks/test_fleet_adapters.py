@@ -228,6 +228,16 @@ def flipped(base):
     return base
 
 
+def update_without_the_last_layer(server, store, model):
+    tensors = {name: it for name, it in dense(0).named_parameters() if "layers.1." not in name}
+    with Publisher(store, model, tensors, frozen=["model.layers.1"]) as publisher:
+        version = publisher.publish().wait()
+    server.post("init_weight_transfer_engine", init_info={"model": model})
+    server.post("start_weight_update")
+    server.post("update_weights", update_info={"version": version})
+    server.post("finish_weight_update")
+
+
 def test_an_adapters_base_must_be_the_checkpoint_and_then_the_last_update(
     store, model, tmp_path, monkeypatch
 ):
@@ -246,6 +256,20 @@ def test_an_adapters_base_must_be_the_checkpoint_and_then_the_last_update(
         assert "another base model" in load(server, "other", old)
         assert load(server, "other", new) is None
         assert cached_answer(server, "tutor") == cached_answer(server, "other") != cached_answer(server)
+
+        def check_takes_only(sound, wrong):
+            assert "another base model" in load(server, "other", wrong)
+            assert load(server, "other", sound) is None
+
+        # A frozen part stays that of the last version which had it, or of the checkpoint.
+        update_without_the_last_layer(server, store, f"{model}-part")
+        check_takes_only(new, old)
+        server.post("collective_rpc", method="reload_weights")
+        check_takes_only(old, new)
+        update_without_the_last_layer(server, store, f"{model}-part")
+        update_without_the_last_layer(server, store, f"{model}-part")
+        store.remove(f"{model}-part", 2)
+        check_takes_only(old, new)
 
 
 def test_a_request_brings_its_adapter_and_a_wrong_one_fails_that_request_alone(

@@ -174,9 +174,14 @@ def test_a_streamed_version_is_loaded_without_the_cluster(pair, own_cluster, mod
 def test_a_version_that_cannot_be_spooled_is_refused_and_changes_nothing(pair, model, publish, start):
     pair.run(rank.boot, start, {"model": model}, **WAYS["no room"][0])
     pair.run(rank.stream_in_batches, False)
-    old, (version, _) = pair.run(rank.weights), publish(llama(1))
+    old, (version, folder) = pair.run(rank.weights), publish(llama(1))
     assert errors(pair, version) == [reshard.Full] * 2
+    pair.run(rank.stream_in_batches, True, False)
+    assert errors(pair, version) == [reshard.Unavailable, reshard.Full]
     assert pair.run(rank.weights) == old
+    pair.run(rank.stream_in_batches, True)
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
 def test_no_worker_starts_behind_the_front_end_that_has_no_guard(pair, start):

@@ -63,6 +63,19 @@ def test_a_worker_refuses_a_base_that_changed_before_the_publisher_was_made(stor
     assert fetch(store, model, worker) == 1
 
 
+def test_a_loader_that_is_handed_a_base_uses_it_as_with_pefts_own_files(store, model, tmp_path):
+    publish(store, model, trainer := move_norm(normed()))
+    subprocess.run([*COMMAND, "export", model, tmp_path / "export"], check=True)
+    trainer.save_pretrained(tmp_path / "saved")
+
+    def output(base, folder):
+        return peft.PeftModel.from_pretrained(base.unload(), tmp_path / folder)(torch.ones(1, 4)).tolist()
+
+    expected = trainer(torch.ones(1, 4)).tolist()
+    assert output(normed(), "export") == output(normed(), "saved") != expected
+    assert output(deepcopy(trainer), "export") == expected
+
+
 def test_a_new_publisher_refuses_what_the_last_did_unless_it_relaunches(store, model):
     publisher = Publisher(store, model, trainer := normed(), names="checkpoint")
     move_norm(trainer)
