@@ -73,7 +73,7 @@ The round's rewrite by itself left 39 of the 43 stories equal to the millisecond
 The simulated fleets were meant to show that nothing changed. I expected equal figures, and that was wrong: one random stream serves a whole run, so any change to a message's length or to the log deals all delays anew.
 
 - The test of a sick far keeper failed before this work began, with 29.7 s against 5 s, and passed after its first step. That was luck both times. Running its story on 445 seeds showed [an old bug](bugs/sick-keeper-is-kept-after-a-new-table.md) in 11 of them.
-- `a_thin_site_holds_up_nobody_and_repeats_nothing` failed on two of this work's intermediate commits, with 815 ms against 719 ms and 813 ms against 699 ms. It compares two single syncs, and allows a tenth. I ran its story on 24 seeds. A sync at home takes 738 ms on average, from 695 to 782 ms, and 757 ms beside the thin site. So the site costs 2.6%, and the test failed on one of those seeds by noise. It is unchanged, and passes on today's deal.
+- `a_thin_site_holds_up_nobody_and_repeats_nothing` failed on two of this work's intermediate commits, with 815 ms against 719 ms and 813 ms against 699 ms. It compares two single syncs, and allows a tenth. I ran its story on 24 seeds. A sync at home takes 738 ms on average, from 695 to 782 ms, and 757 ms beside the thin site. So the site costs 2.6%, and the test failed on one of those seeds by noise. It has since been [replaced](check-of-the-transfer-layer.md#the-thin-sites-test).
 - The simulation doesn't cover a rescue's placement. That clears its rank's host, so that one store doesn't get the whole model, and my first outlook had its own copy of the host. I saw it only while resolving a conflict. The host now has one place.
 
 ## What is left for streams

@@ -11,7 +11,7 @@
 | 2 | 396 kB | 288 kB | 41 s |
 | 1 | 494 kB | 326 kB | 50 s |
 
-The test allows 393 kB, so three seeds break its limit.
+The test allows 393 kB, so three seeds break its limit. The fault is older than the one transfer layer: just before that, 3 of 19 seeds did, with up to 439 kB.
 
 **Cause.** It wasn't traced. The repeats come with more traffic to the catalog, which takes two fifths of this link even in a good run. So the guess is that the link's queue outlasts some patience, and requests that were given up are sent again.
 
