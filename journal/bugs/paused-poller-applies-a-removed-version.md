@@ -16,4 +16,8 @@ Pins and `latest` were never wrong, since each of their calls takes a hold of it
 **Test.** `test_a_hold_that_was_granted_during_a_pause_proves_nothing_after_it`, in `python/tests/test_polls_and_removals.py`. It pauses 24 readers between their requests and the answers:
 four selectors, three timeouts, with a node and without. Three of them took the removed version before the fix.
 
+**What may be left.** An independent tester (a model) paused 21 pollers for 38 s, 7 of them inside a call, ended their silent holds with `reshard release`, woke them, and removed the version 0 to 300 ms later.
+None took it. Those that were inside a call had their holds again within about 3 ms, so all removals but the quickest waited. By reading, a gap remains: the question asks whether the version exists, and not whether the hold does.
+If it is answered before a released hold is taken again, a removal between the two returns at once, and a short poll trusts the answer for up to 2 s. No run has shown that.
+
 **Cost.** One read of the catalog, when a version comes to a watch that began in an earlier call. It runs beside the staging. A poller stages again after an outage of 15 s.
