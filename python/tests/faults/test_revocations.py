@@ -44,8 +44,8 @@ def test_a_store_that_has_become_a_stager_learns_of_revocations(make_cluster):
     reader = reshard.connect(url.read_text(), socket=node.socket).reader("m", [reshard.Shard("w", array)])
     assert reader.fetch(timeout=PATIENCE) == 1
 
-    # It can't confirm under a store's id, until the leader has forgotten that store.
-    assert "revoked" in (ran := cluster.cli("credential", "revoke", url)).stdout.lower() + ran.stderr
+    # The catalog still lists it as a store, and refuses its heartbeats, so it can't confirm.
+    revoke(cluster, url, away=[node])
     until(lambda: saved(node), "the node to hear")
     publish(admin, "m", 2)
     with pytest.raises(reshard.Denied):

@@ -312,6 +312,38 @@ def test_writers_and_readers_work_after_a_fork_or_a_pickle(store, model):
     assert state["w"].eq(2).all() and history(store, model) == [(1, ()), (2, ())]
 
 
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_forked_child_without_a_claim_saves_as_its_parent_until_another_trainer_claims(
+    cluster, store, model
+):
+    writer, context = CheckpointWriter(store, model), multiprocessing.get_context("fork")
+
+    def in_a_child(work, *arguments) -> None:
+        child = context.Process(target=work, args=arguments, daemon=True)
+        child.start()
+        child.join(PATIENCE.total_seconds())
+        assert child.exitcode == 0
+
+    def save(step: int) -> None:
+        dcp.save(at(step), storage_writer=writer)
+
+    def be_refused() -> None:
+        with pytest.raises(dcp.CheckpointException) as raised:
+            save(4)
+        error = raised.value.failures[0][0]
+        assert isinstance(error, reshard.Conflict) and error.code == "launch_replaced"
+
+    in_a_child(save, 1)
+    save(2)
+    in_a_child(save, 3)
+    with reshard.connect(cluster.url) as successor:
+        successor.claim(model)
+    in_a_child(be_refused)
+    state = at(0)
+    dcp.load(state, storage_reader=CheckpointReader(store, model))
+    assert state["w"].eq(3).all() and history(store, model) == [(1, ()), (2, ()), (3, ())]
+
+
 def test_a_resume_never_misses_a_checkpoint_while_nodes_restart(own_cluster, model):
     """One thread saves under one id and another loads it, with only the pin keeping it."""
     store, stop, saved, loaded = reshard.connect(own_cluster.url), threading.Event(), [1], []
