@@ -6,15 +6,20 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use reshard_base::timing::{RAFT_HEARTBEAT, RAFT_MAX_SILENCE, RAFT_MIN_SILENCE};
+use reshard_base::{
+    Result,
+    timing::{RAFT_HEARTBEAT, RAFT_MAX_SILENCE, RAFT_MIN_SILENCE},
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     instance::Raft,
     local::Local,
+    message::Request,
     quorum::{Doubt, Witnesses, suffices},
     silence::TICK,
     types::{Id, LeaderId, Membership},
@@ -176,7 +181,7 @@ impl<'a> Watch<'a> {
         self.local.silence.set_leader_limps(blames);
     }
 
-    /// Asks the voters beside the leader for their status again and again, until the gap ends.
+    /// Asks the voters beside the leader again and again, until the gap ends.
     async fn time_the_others(&mut self, length: Duration) {
         let (local, stored, leader) = (self.local, self.local.log.membership(), self.leader);
         let others = || stored.nodes().filter(|(id, _)| ![local.peers.id, leader.node_id].contains(id));
@@ -217,8 +222,7 @@ async fn question_leaders(local: &Local, raft: &Raft, unanswered_for: &Mutex<Opt
                 let Some(listed) = stored.get_node(&id).filter(|_| is_followed) else { continue };
                 unanswered_for.lock().get_or_insert_default();
                 // A question that was asked during a cut would wait for TCP long after the cut has healed.
-                let asked =
-                    timeout(MAX_CHARGE, local.peers.account_at(&local.peers.locate(id, listed))).await;
+                let asked = timeout(MAX_CHARGE, ask(local, id, listed)).await;
                 // A refusal is no answer. Nor is a heartbeat, which a dead leader's kernel may still deliver.
                 if !matches!(asked, Ok(Err(_))) {
                     *unanswered_for.lock() = None;
@@ -238,11 +242,16 @@ async fn question_leaders(local: &Local, raft: &Raft, unanswered_for: &Mutex<Opt
     }
 }
 
+/// The smallest exchange that voters have, since it must not fill a link that is thin already.
+async fn ask(local: &Local, id: Id, listed: &str) -> Result<Bytes> {
+    local.peers.call(Some(id), &local.peers.locate(id, listed), Request::Echo(Bytes::new())).await
+}
+
 async fn probe(local: &Local, id: Id, listed: &str, probes: &Mutex<BTreeMap<Id, Probe>>) {
     let edit = |change: &dyn Fn(&mut Probe)| probes.lock().get_mut(&id).map(change);
     loop {
         edit(&|probe| _ = probe.asked.get_or_insert_with(Instant::now));
-        if local.peers.status_at(&local.peers.locate(id, listed)).await.is_ok_and(|status| status.id == id) {
+        if ask(local, id, listed).await.is_ok() {
             edit(&|probe| probe.slowest = probe.slowest.max(probe.asked.take().map(|at| at.elapsed())));
         }
         sleep(RAFT_HEARTBEAT).await;
