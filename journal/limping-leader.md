@@ -21,7 +21,7 @@ Nothing here is bound by hardware. The floor is how long one must wait to be sur
 
 ## The rule
 
-Each follower asks its leader for its status ten times a second. Once an answer or a heartbeat is 0.2 s late, it asks the other voters too, until the leader is heard again.
+Each follower sends its leader an empty echo ten times a second. Once an answer or a heartbeat is 0.2 s late, it asks the other voters too, until the leader is heard again.
 The leader is charged for that wait, less four times what a quorum without it took. A negative charge pays debt off. The follower wants an election at 0.75 s for one wait, or 1.25 s for several, and debt fades at a tenth of the time that passes.
 The usual pre-vote then needs a quorum with the same wish, so one follower's bad link deposes nobody.
 
@@ -84,6 +84,7 @@ These ran once each on a busy machine, where an undisturbed sync took 0.04 s.
 | The old leader limps on, and six successors are killed | It is never elected. |
 | `reshard bench limping-leader`, where the leader also stores, on four cores | The worst syncs of its two limps take 1.5 and 5.0 s, against 0.4 s. Saving takes up to 39 s while that store limps. |
 
-The questions aren't free: an idle leader of three voters sends 270 kbit/s, where 0.6 sent 100. With every voter's link capped at 300 kbit/s, syncs grew to 29 s, against at most 3 s in 0.6. An empty echo would be a smaller question, and wasn't tried.
+The first questions asked for a voter's status, which I had taken for small. An idle leader of three voters then sent 270 kbit/s, where 0.6 sent 100, and with every voter's link capped at 300 kbit/s, syncs grew to 29 s against at most 3 s.
+They are now empty echoes. In three turns on a quiet machine, an idle leader sent 139 to 141 kbit/s against 0.6's 120, and a leader's death after a follower's cut cost 0.9 to 1.2 s in nine tries. The links of 300 kbit/s weren't tried again.
 
 A link that is only thin, and doesn't delay small messages, is not noticed.

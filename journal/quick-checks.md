@@ -48,3 +48,28 @@ tests have deadlines of a few seconds, and compilers would starve them.
 
 On a quiet machine the run took 726 s, of which 236 s were builds. With 16 workers each, the Rust and Python tests ended after 266 and 313 s, while 300 threads
 waited for a core. vLLM's then ran alone until 480 s. So those two runners now have 10 workers each, which lowers the load and shouldn't lengthen the run.
+
+## Twenty minutes again
+
+The tests then doubled, and the engines' were put after Python's, since they starved each other. A run of release 0.6 took 2,077 s. Its times by lane were not kept.
+
+| Change | What it removes |
+|---|---|
+| Each lane of tests has cores of its own: 9, 11 and 12 of 32 | The engines' wait for Python's tests |
+| Older releases of vLLM run ten of the adapter's tests | Two of three runs of the others |
+| The system's tests are three programs | 22 links of the whole product |
+| `proto` is five crates | An edit to the leader no longer rebuilds the reader and the store. This helps an edit, and not a fresh build. |
+
+They were not timed one by one. With Megatron's tests added, a run took 1,190 s, of which 387 s were builds, while one more small build and test ran beside it:
+
+| Step | s | CPU-s |
+|---|---|---|
+| Clippy | 232 | 1,188 |
+| Installing the engines | 305 | 1,738 |
+| Building the wheel | 350 | 2,891 |
+| Building the Rust tests | 353 | 4,536 |
+| Rust tests, and then Megatron's | 728 and 72 | 4,027 and 21 |
+| Python tests | 581 | 3,213 |
+| vLLM, SGLang, TRL and verl tests | 702 | 3,701 |
+
+The builds use every core. The tests use under half of theirs, and mostly wait for the product's timeouts, so that is where the next minutes are. The count for Megatron seems to miss its ranks.

@@ -59,3 +59,16 @@ A sparse pause must read the arrays once, which takes 0.27 s at twice the rate o
 
 It ran next, once, for the first eight versions. Its syncs of 2% took 3.82 to 4.74 s with a median of 4.17, against 3.83 to 5.62 s and 4.14. Its first version took 89.7 s against 77.3, though its stagers used 3,020 CPU-s against 3,720.
 One run each can't tell those apart. Both are slower than the 2.7 s of [an earlier run](the-real-job.md), so that difference lies in the machines.
+
+## The rebuilt reader and transfer layer, on one machine
+
+Release 0.6 and f530bdfb ran in turn, three times each, on 32 cores with the stores in memory and every byte checked. The figures are the ranges of the runs' median syncs.
+
+| Workload | 0.6, s | Rebuilt, s |
+|---|---|---|
+| `real-slice` | 0.40 to 0.55 | 0.41 to 0.45 |
+| `small-version` | 0.0057 to 0.0071 | 0.0061 to 0.0067 |
+| `bulk --tls` | 1.18 to 1.26 | 1.25 to 1.52 |
+| `columns` | 1.85 to 2.08 | 2.13 to 2.62 |
+
+The machine's host took twice as much time from the rebuilt runs, so `bulk` ran again on a quieter one: 1.20 to 1.95 s against 1.18 to 1.24 s, with equal processor time. `columns` didn't run again, so a loss there isn't ruled out.
