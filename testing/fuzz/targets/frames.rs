@@ -25,7 +25,7 @@ fn frames() -> Vec<u8> {
 
 /// Each request chooses the next way to read, until the bytes run out.
 async fn read(mut connection: Connection) -> reshard_base::Result<()> {
-    while let Some(request) = connection.next_request().await? {
+    while let Some(request) = connection.next_request::<DataRequest>().await? {
         match request {
             DataRequest::Peer(PeerRequest::Stats) => drop(connection.recv::<DataRequest>().await?),
             DataRequest::Local(LocalRequest::Release) => drop(connection.recv_fd().await?),
