@@ -60,7 +60,7 @@ pub struct ExportArgs {
     /// Replace a checkpoint that has another config; nothing may be loading the folder meanwhile
     #[arg(long)]
     replace_config: bool,
-    /// Leave stacked experts in FP8, for an engine that will take the model's versions. transformers may misread those
+    /// Leave all weights in FP8, for an engine that will take the model's versions. Other loaders may misread those
     #[arg(long)]
     as_stored: bool,
     #[command(flatten)]

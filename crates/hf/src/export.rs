@@ -33,7 +33,7 @@ pub struct ExportOptions {
     pub no_weights: bool,
     /// It may replace a checkpoint that has another config.
     pub replace_config: bool,
-    /// Stacked experts stay in FP8.
+    /// Weights stay in FP8 even if a loader would drop their scales.
     pub as_stored: bool,
 }
 

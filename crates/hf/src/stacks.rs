@@ -1,7 +1,8 @@
-//! Stacked experts in FP8, which an exported folder has in bf16.
+//! Weights in FP8 whose scales a loader would drop, and which an exported folder therefore has in bf16.
 //!
-//! transformers pairs scales only with a tensor named `weight`. Where it dequantises a checkpoint, as on CPUs, it would take a
-//! stack's codes for its values.
+//! transformers pairs scales only with a tensor named `weight`. Where it dequantises a checkpoint, as on CPUs, it would take the
+//! codes of stacked experts for their values. SGLang does that with a Llama's matrices if their scales are called
+//! `weight_scale_inv`. A matrix is treated as a stack of one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ use super::{
 /// The small file in which a `Publisher` names the stacks that it has quantised. An export has it only with the
 /// stacks in FP8, so that an import brings it back.
 pub const FILE: &str = "reshard_fp8_stacks.json";
+const QUANTISATION: &str = "quantization_config";
 
 /// A version's stacks in FP8, by their names.
 #[derive(Default, Deserialize)]
@@ -34,8 +36,8 @@ pub struct Stack {
 #[derive(Deserialize)]
 struct Note {
     stacks: Stacks,
-    /// The version's own, with the stacks among its plain layers.
-    quantization_config: Box<RawValue>,
+    /// The version's own, with the stacks among its plain layers. There is none if no layer stays quantised.
+    quantization_config: Option<Box<RawValue>>,
 }
 
 type Fields = BTreeMap<String, Box<RawValue>>;
@@ -52,12 +54,14 @@ impl Stacks {
                 "the version's {FILE} doesn't fit its tensors and config; add --as-stored"
             ))
         })?;
-        config.insert("quantization_config".into(), quantization_config);
+        config.remove(QUANTISATION);
+        config.extend(quantization_config.map(|it| (QUANTISATION.into(), it)));
         extras.insert(CONFIG_FILE, serde_json::to_vec_pretty(&config).expect("its keys are text").into());
         extras.remove(FILE);
         tracing::warn!(
-            "the stacked experts are written in bf16, since transformers drops their scales; for an engine that is to \
-             take this model's versions, add --as-stored"
+            "{} of the FP8 weights are written in bf16, since a loader would drop their scales; for an engine that is \
+             to take this model's versions, add --as-stored",
+            stacks.0.len()
         );
         Ok(stacks)
     }
@@ -66,7 +70,7 @@ impl Stacks {
     pub fn check_one_file(layout: &Layout) -> Result<()> {
         if layout.tensors().any(|tensor| file_in(tensor.name) == Some(FILE)) {
             return Err(Error::invalid(
-                "the version has stacked experts in FP8, whose scales transformers may drop, and one file has no \
+                "the version has weights in FP8 whose scales a loader may drop, and one file has no \
                  config to list them as bf16; export to a folder, or add --as-stored for an engine",
             ));
         }
@@ -110,20 +114,22 @@ impl Stack {
         let (Some(codes), Some(scales)) = (layout.tensor(name), layout.tensor(&self.scales)) else {
             return false;
         };
-        let grid = codes.shape.iter().zip(self.block).map(|(length, step)| length.div_ceil(step));
-        (codes.dtype, codes.shape.len()) == (DType::F8E4M3, 3)
+        let steps = self.block.iter().rev();
+        let grid = codes.shape.iter().rev().zip(steps).map(|(length, &step)| length.div_ceil(step));
+        matches!((codes.dtype, codes.shape.len()), (DType::F8E4M3, 2 | 3))
             && matches!(scales.dtype, DType::F32 | DType::U8)
             && !self.block.contains(&0)
-            && grid.eq(scales.shape.iter().copied())
+            && grid.eq(scales.shape.iter().rev().copied())
     }
 
     /// The scales of a box of the stack.
     pub fn scales_of(&self, part: &Shard, layout: &Layout) -> Shard {
         let (tensor, start) = (layout.tensor(&self.scales).expect("the stack fits"), start_of(part));
         let first = [0, 1, 2].map(|axis| start[axis] / self.block[axis]);
-        let size =
-            [0, 1, 2].map(|axis| (start[axis] + part.size[axis]).div_ceil(self.block[axis]) - first[axis]);
-        Shard::part(&self.scales, tensor.dtype, tensor.shape, &first, &size)
+        let end = |axis: usize| start[axis] + lengths_of(part)[axis];
+        let size = [0, 1, 2].map(|axis| end(axis).div_ceil(self.block[axis]) - first[axis]);
+        let lacking = 3 - part.size.len();
+        Shard::part(&self.scales, tensor.dtype, tensor.shape, &first[lacking..], &size[lacking..])
     }
 
     /// Fills `values` with a box in bf16. `grid` is what [`Self::scales_of`] gave.
@@ -137,14 +143,15 @@ impl Stack {
             DType::U8 => scales.iter().map(|&exponent| 2f64.powi(i32::from(exponent) - 127) as f32).collect(),
             _ => scales.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect(),
         };
-        let (start, first, width) = (start_of(part), start_of(grid), part.size[2] as usize);
+        let (size, bands) = (lengths_of(part), lengths_of(grid));
+        let (start, first, width) = (start_of(part), start_of(grid), size[2] as usize);
         let block_at = |axis: usize, index: u64| (start[axis] + index) / self.block[axis] - first[axis];
-        let columns = Vec::from_iter((0..part.size[2]).map(|column| block_at(2, column) as usize));
+        let columns = Vec::from_iter((0..size[2]).map(|column| block_at(2, column) as usize));
         let decoded: [f32; 256] = std::array::from_fn(|code| decode(code as u8));
         let rows = codes.chunks(width).zip(values.as_chunks_mut::<2>().0.chunks_mut(width));
         for (row, (codes, values)) in (0..).zip(rows) {
-            let band = block_at(0, row / part.size[1]) * grid.size[1] + block_at(1, row % part.size[1]);
-            let scales = &scales[(band * grid.size[2]) as usize..];
+            let band = block_at(0, row / size[1]) * bands[1] + block_at(1, row % size[1]);
+            let scales = &scales[(band * bands[2]) as usize..];
             for ((&code, value), &column) in codes.iter().zip(values).zip(&columns) {
                 *value = bf16::from_f32(decoded[usize::from(code)] * scales[column]).to_le_bytes();
             }
@@ -157,7 +164,17 @@ fn module_of(name: &str) -> &str {
 }
 
 fn start_of(part: &Shard) -> [u64; 3] {
-    [0, 1, 2].map(|axis| part.offset.as_ref().map_or(0, |offset| offset[axis]))
+    part.offset.as_ref().map_or([0; 3], |offset| on_three_axes(offset, 0))
+}
+
+fn lengths_of(part: &Shard) -> [u64; 3] {
+    on_three_axes(&part.size, 1)
+}
+
+fn on_three_axes(numbers: &[u64], for_a_matrix: u64) -> [u64; 3] {
+    let mut all = [for_a_matrix; 3];
+    all[3 - numbers.len()..].copy_from_slice(numbers);
+    all
 }
 
 /// An e4m3 is an f16 with fewer bits and a bias that is lower by 8. Only its largest code is no number.

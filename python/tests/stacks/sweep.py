@@ -49,13 +49,13 @@ LACKING = {
 TOO_LARGE = {"gemma4_unified", "qwen3_asr", "qwen3_omni_moe_thinker", "voxtral"}
 
 
-def export(store, name: str, trainer: torch.nn.Module, quantize, folder: Path) -> Path:
+def export(store, name: str, trainer: torch.nn.Module, quantize, folder: Path, *options: str) -> Path:
     """It replaces the last export in `folder`, under a new name, since engines cache a path's config."""
     with Publisher(store, name, trainer, names="checkpoint", quantize=quantize) as publisher:
         version = publisher.publish().wait(saved=False)
     shutil.rmtree(folder, ignore_errors=True)
     folder /= str(version)
-    subprocess.run([*COMMAND, "export", name, folder], check=True, capture_output=True)
+    subprocess.run([*COMMAND, "export", name, folder, *options], check=True, capture_output=True)
     path = folder / "config.json"
     config = json.loads(path.read_text(), object_hook=lambda it: it | LACKING.get(it.get("model_type"), {}))
     path.write_text(json.dumps(config))

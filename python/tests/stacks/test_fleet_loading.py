@@ -44,7 +44,7 @@ def ranks(pair):  # noqa: F811
 @pytest.fixture
 def export(model, tmp_path):
     def export(version):
-        subprocess.run([*COMMAND, "export", model, tmp_path / str(version)], check=True)
+        subprocess.run([*COMMAND, "export", model, tmp_path / str(version), "--as-stored"], check=True)
         return tmp_path / str(version)
 
     return export

@@ -16,6 +16,7 @@ from .frozen import without
 from .models import llama, qwen3
 
 pytestmark = pytest.mark.filterwarnings("ignore")
+BLOCKS = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
 
 
 def test_sglang_loads_each_preset_as_the_trainers_model(store, model, tmp_path):
@@ -40,19 +41,32 @@ def _served(engine, folder):
 
 
 def _refuses_an_engine_that_has_dropped_scales(engine, store, name, folder):
-    config = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [128, 128]}
-    config |= {"modules_to_not_convert": ["merger"]}
+    config = BLOCKS | {"modules_to_not_convert": ["merger"]}
     for family, quantize, frozen in (
         ("qwen3_vl", config, "model.visual"),
         ("llama", config, "model.layers"),
     ):
-        served = _served(engine, sweep.export(store, name, every_family.tiny(family), quantize, folder))
+        options = ["--as-stored"] if family == "llama" else []
+        served = _served(
+            engine, sweep.export(store, name, every_family.tiny(family), quantize, folder, *options)
+        )
         with pytest.raises(
             reshard.InvalidArgument, match=r"in version \d+ for weights, and drops their scales"
         ):
             served.rehearse(info := store.info(name))
         with pytest.raises(reshard.InvalidArgument, match="in its own checkpoint for weights"):
             served.rehearse(store.info(name, without(store, name, info.version, [frozen])))
+
+
+def _loads_the_export_of_a_llama_in_a_callers_config(engine, store, name, folder):
+    for family, config in (("llama", BLOCKS), ("phi3", BLOCKS | {"ignored_layers": ["lm_head"]})):
+        trainer = every_family.tiny(family)
+        plain = sweep.values(engine.load(sweep.export(store, name, trainer, None, folder)))
+        found = sweep.values(engine.load(sweep.export(store, name, trainer, config, folder)))
+        assert found.keys() == plain.keys()
+        assert all(
+            (found[key] - it).norm() <= every_family.MAX_ERROR * it.norm() for key, it in plain.items()
+        )
 
 
 def _pretend_to_be_blackwell():
@@ -103,6 +117,7 @@ def _connect(name, folder):
     engine = loaders.Sglang()
     with reshard.connect() as store:
         _refuses_an_engine_that_has_dropped_scales(engine, store, name, folder)
+        _loads_the_export_of_a_llama_in_a_callers_config(engine, store, name, folder)
         _pretend_to_be_blackwell()
         for family in (qwen3, lambda seed: llama(seed, num_key_value_heads=2)):
             _loads_where_blackwell_has_packed_the_scales(engine, store, name, folder, family)

@@ -166,6 +166,22 @@ def test_only_a_preset_gives_llamas_scales_the_name_that_sglang_reads(ranks, sto
     assert found == {("weight", (128, 256)), (scales, (1, 2))}
 
 
+def test_a_llama_whose_scales_sglang_would_drop_is_exported_plain(store, model, tmp_path):
+    name, files = "model.layers.0.mlp.down_proj.weight", {"config.json": '{"model_type": "llama"}'}
+    # An export reads it in pieces that begin inside blocks.
+    source = {name: torch.randn(6000, 3000) * torch.rand(6000, 3000) ** 8}
+    Publisher(store, model, source, quantize=PRESETS["fp8-block"], files=files).publish().wait()
+    for folder, options in (("plain", []), ("stored", ["--as-stored"])):
+        subprocess.run([*COMMAND, "export", model, tmp_path / folder, *options], check=True)
+        config = json.loads((tmp_path / folder / "config.json").read_text())
+        assert ("quantization_config" in config) == bool(options)
+
+    plain, stored = (load_file(tmp_path / it / "model.safetensors") for it in ("plain", "stored"))
+    scales = stored[name + "_scale_inv"].repeat_interleave(128, 0).repeat_interleave(128, 1)[:6000, :3000]
+    assert list(plain) == [name]
+    assert torch.equal(plain[name], (stored[name].float() * scales).bfloat16())
+
+
 def test_a_dict_with_towers_needs_a_config_that_lists_them(store, model):
     trainer = every_family.tiny("qwen3_vl")
     source, files = dict(trainer.named_parameters()), {"config.json": trainer.config.to_json_string()}

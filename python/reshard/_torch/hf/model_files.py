@@ -19,7 +19,7 @@ from .pretrained import CONFIG, GENERATION_CONFIG, Family
 #: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
 #: with this many spaces, into which they can grow.
 ROOM_BYTES = 512
-#: Tells `reshard export` of stacked experts in FP8, whose scales transformers would drop.
+#: Tells `reshard export` of weights in FP8 whose scales a loader would drop.
 STACKS = "reshard_fp8_stacks.json"
 #: No hub allows this name, so a loader fails and quotes it. It fits in the room of a config's indentation.
 CHANGED_BASE = "<changed in training>"
@@ -51,7 +51,7 @@ class ModelFiles:
         self._write()
 
     def add_quantisation(
-        self, config: Mapping[str, Any], stacks: Mapping[str, Any], without_stacks: Mapping[str, Any]
+        self, config: Mapping[str, Any], stacks: Mapping[str, Any], without_stacks: Mapping[str, Any] | None
     ) -> None:
         """Give the model's config, if that is among the files, this `quantization_config`."""
         self._quantisation = config

@@ -69,9 +69,14 @@ def joined(layer: str) -> str:
     return parent + dot + _FIRST_JOINED.get(own, own)
 
 
+def loses_all_scales(scheme: Scheme, family: Family | None) -> bool:
+    """Whether SGLang would read none of the scales of such a checkpoint."""
+    return family is not None and family.name in LOADED_AS_LLAMA and scheme.suffix == "_scale_inv"
+
+
 def for_family(scheme: Scheme, family: Family | None) -> Scheme:
     """A preset in the form that all loaders read rightly for this family. A caller's config has its own."""
-    if scheme.is_preset and family and family.name in LOADED_AS_LLAMA and scheme.suffix == "_scale_inv":
+    if scheme.is_preset and loses_all_scales(scheme, family):
         return scheme_of(COMPRESSED_BLOCKS)._replace(is_preset=True)
     return scheme
 

@@ -23,6 +23,7 @@ from .loadable import (
     check_one_part,
     for_family,
     joined,
+    loses_all_scales,
     names_of_layers,
     unloadable,
 )
@@ -40,7 +41,7 @@ class Totals(NamedTuple):
     #: The layers whose matrices stay plain.
     plain: list[str]
     quantises: bool
-    #: The shapes of the stacks of experts that are quantised, and their layers.
+    #: The shapes of the quantised weights whose scales a loader would drop, and their layers.
     stacks: dict[str, tuple[int, ...]]
     stacked: list[str]
     #: One rank's layers that are quantised, as the checkpoint and the model call them. Experts count as one.
@@ -54,17 +55,23 @@ class Totals(NamedTuple):
         """The `quantization_config` of the published model."""
         return scheme.without({HEAD, *self.plain})
 
-    def for_export(self, scheme: Scheme) -> tuple[dict[str, Any], dict[str, Any]]:
-        """How an export dequantises each stack, and its `quantization_config` if it does."""
+    def for_export(self, scheme: Scheme) -> tuple[dict[str, Any], dict[str, Any] | None]:
+        """How an export dequantises each of those weights, and its `quantization_config` if it does."""
         stacks = {
-            name: {"scales": name + scheme.suffix, "block": scheme.block_of(shape)}
+            name: {"scales": name + scheme.suffix, "block": (1, *scheme.block_of(shape)[-2:])}
             for name, shape in sorted(self.stacks.items())
         }
+        if loses_all_scales(scheme, self.family):
+            return stacks, None
         return stacks, scheme.without({HEAD, *self.plain, *self.stacked})
 
 
 def weights_of(
-    scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], held_back: Collection[str]
+    scheme: Scheme,
+    scan: Scan,
+    entries: Mapping[str, Entry],
+    held_back: Collection[str],
+    family: Family | None = None,
 ) -> tuple[list[str], Totals]:
     """The names that this rank quantises, and its share of the totals."""
     if Adapters(scan.live):
@@ -91,7 +98,8 @@ def weights_of(
         if not all(_covers_its_blocks(it, shape, scheme.block_of(shape)) for it in boxes):
             straddled[name] = shape
     plain = _plain_layers(scheme, scan, entries, chosen)
-    stacks = {name: matrices[name] for name in names if len(matrices[name]) == 3}
+    loses_all = loses_all_scales(scheme, family)
+    stacks = {name: matrices[name] for name in names if loses_all or len(matrices[name]) == 3}
     stacked = sorted(set(names_of_layers(scheme, scan, stacks))) if stacks else []
     return names, Totals(
         straddled, plain, bool(names) or scheme.is_served, stacks, stacked, _layers(scan, names)
@@ -120,7 +128,7 @@ def agree_on_totals(
     if family is not None and not scheme.is_served:
         call.agree(lambda: check_family(scheme, family.name, entries))
         held_back = held_back.union(*call.distinct(lambda: unloadable(scheme, scan, entries)))
-    sent = call.distinct(lambda: weights_of(scheme, scan, entries, held_back)[1])
+    sent = call.distinct(lambda: weights_of(scheme, scan, entries, held_back, family)[1])
     if not any(it.quantises for it in sent):
         if misfit := min((it for it in held_back if not NEVER.search(it)), default=None):
             raise InvalidArgument(
