@@ -156,6 +156,13 @@ class Reader(Closing):
             raise
         return staged
 
+    def _set_live(self) -> None:
+        """Say, before the first read, that the arrays are weights which an engine computes with.
+
+        The reader then never makes a mirror, and `Staged._write` sums what it patches once more.
+        """
+        self._native.set_live()
+
     def _misfit(self) -> Info | None:
         """The version whose tensors the shards didn't fit, if that is how the last staging failed."""
         found = self._native.misfit()
@@ -224,6 +231,14 @@ class Staged(Closing):
         """The first step of `apply`, which does all that needs the network and leaves the arrays alone."""
         left = self._wait_and_leave(timeout)
         return self._native.check(self._reader._arrays, left)
+
+    def _write(self, checked: _native.Checked) -> list[int] | None:
+        """The second step of `apply`, with no network. It returns what `_changed` then gives.
+
+        If it raises, the arrays hold what `Reader.version` says, which is None after a wrong sum.
+        """
+        checked.write(TRANSFER_TIMEOUT, may_pull=False)
+        return self._changed()
 
     def _changed(self) -> list[int] | None:
         """The places of the reader's shards whose arrays the last `apply` has changed, or None for all.

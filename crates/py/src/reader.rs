@@ -111,6 +111,10 @@ impl Reader {
         self.handle.get().map(|reader| reader.keep_mirror())
     }
 
+    fn set_live(&self) -> PyResult<()> {
+        self.handle.get().map(|reader| reader.set_live())
+    }
+
     /// The version, the bytes, the seconds of staging and of the pause, and the reason.
     fn last_read(&self) -> PyResult<Option<LastRead>> {
         let tuple = |it: client::LastRead| {
@@ -283,8 +287,9 @@ pub struct Checked {
 
 #[pymethods]
 impl Checked {
-    /// `timeout` is for pulling what the arrays turn out to lack after all.
-    fn write(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+    /// `timeout` is for another thread's call on the arrays and, if it `may_pull`, for what they turn out to lack after all.
+    #[pyo3(signature = (timeout, may_pull=true))]
+    fn write(&self, py: Python<'_>, timeout: f64, may_pull: bool) -> PyResult<()> {
         let (staging, own) = (self.handle.get()?.0.clone(), self.own.get());
         let (locked, owners) = own.lock(py)?;
         let write = || {
@@ -298,8 +303,11 @@ impl Checked {
                     self.wrote.store(true, Relaxed);
                     own.note_filled(version);
                 };
-                let changed =
-                    staged.write(Writing::Checked(checked), &mut *destinations, left, || note(None)).await?;
+                let (destinations, on_torn) = (&mut *destinations, || note(None));
+                let changed = match may_pull {
+                    true => staged.write(Writing::Checked(checked), destinations, left, on_torn).await?,
+                    false => checked.write_and_tell(destinations, on_torn)?,
+                };
                 *staging.changed.lock() = Some(changed);
                 note(Some(staged.version().number));
                 Ok(())

@@ -50,7 +50,8 @@ impl ViewMemory for Destinations<'_> {
         let writers = pieces.plan.writers(self)?;
         Ok(match prior {
             Prior::Summed(found) => private::patch(pieces, patches, found, writers),
-            Prior::Unknown => private::sum_and_patch(pieces, patches, writers),
+            Prior::Dated(found) => private::sum_and_patch(pieces, patches, Some(found), writers),
+            Prior::Unknown => private::sum_and_patch(pieces, patches, None, writers),
             Prior::Shared => shared::patch(pieces, patches, writers),
         })
     }

@@ -54,6 +54,9 @@ impl PatchSet {
 pub enum Prior<'a> {
     /// Its pieces have these sums, and none is [lacking](PatchSet::lacking).
     Summed(&'a [Sum]),
+    /// They had these sums, but code that may write them has run since. What is patched must be summed again, and if that
+    /// is lacking, all must be left as they were.
+    Dated(&'a [Sum]),
     /// Nothing. If a piece turns out to be lacking, all must be left as they were.
     Unknown,
     /// Other processes may be patching it at the same time, so steps may be added only to a private copy of a piece.

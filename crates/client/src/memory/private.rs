@@ -23,16 +23,18 @@ pub(super) fn patch(
 }
 
 /// One pass, which patches each piece while its sum has it in cache. If a piece is lacking, it undoes what it has done.
+/// It doesn't read the pieces that were `found` at the target.
 pub(super) fn sum_and_patch(
     pieces: Pieces<'_>,
     patches: &PatchSet,
+    found: Option<&[Sum]>,
     writers: Vec<PieceWriter<'_>>,
 ) -> Patched {
     let mut writers: Vec<_> = writers.into_iter().map(|writer| (writer, false)).collect();
     let is_lacking = AtomicBool::new(false);
     pieces.threads.for_each_piece(pieces.plan, &mut writers, |piece, (writer, is_patched)| {
         let Patch::Cuts(cuts) = &patches.pieces[piece] else { return };
-        if is_lacking.load(Relaxed) {
+        if is_lacking.load(Relaxed) || found.is_some_and(|found| found[piece] == patches.target[piece]) {
             return;
         }
         match writer.sum() {

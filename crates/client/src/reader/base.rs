@@ -87,6 +87,8 @@ pub(super) struct Notes {
     pub listing: Weak<Listing>,
     /// Whether the caller has said that it gives other arrays each time.
     pub wants_mirror: bool,
+    /// Whether the caller has said that its arrays are weights which an engine computes with.
+    pub is_live: bool,
     /// Whether the caller has said that nothing else reaches its arrays, however they are mapped.
     pub has_private_arrays: bool,
     /// That of the staged version which was written last.
@@ -118,6 +120,7 @@ impl Standing {
         Habits {
             has_mirror,
             wants_mirror: notes.wants_mirror,
+            is_live: notes.is_live,
             was_overwritten_lately: notes.overwrite_counts_for > 0,
             has_misassumed: notes.misassumed.is_some(),
         }
@@ -133,6 +136,12 @@ impl Standing {
     pub fn set_version(&self, version: Option<u64>) {
         self.notes().version = version;
         self.begin_write().inspect(|write| write.leaves(version));
+    }
+
+    /// Whether the arrays are live weights without a version, so that nothing computed from them can be trusted.
+    pub fn is_live_and_void(&self) -> bool {
+        let notes = self.notes();
+        notes.is_live && notes.version.is_none()
     }
 
     pub fn sharing_of(&self, memory: &dyn ViewMemory) -> Sharing {

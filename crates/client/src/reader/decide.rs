@@ -28,6 +28,8 @@ pub(super) enum Target {
 pub(super) struct Habits {
     pub has_mirror: bool,
     pub wants_mirror: bool,
+    /// Whether its host has no room for a mirror.
+    pub is_live: bool,
     pub was_overwritten_lately: bool,
     /// Whether its base was only assumed, and the arrays differed from it.
     pub has_misassumed: bool,
@@ -68,6 +70,7 @@ impl Habits {
     /// Whether a whole version fills the mirror.
     pub fn fills_mirror(self, target: Target, findings: Findings) -> bool {
         match target {
+            _ if self.is_live => false,
             Target::Nothing => false,
             Target::Part | Target::Unpatchable => true,
             Target::Patchable => self.has_mirror || self.wants_mirror || self.is_overwritten_again(findings),
@@ -75,7 +78,7 @@ impl Habits {
     }
 
     fn is_overwritten_again(self, findings: Findings) -> bool {
-        findings.was_overwritten && self.was_overwritten_lately
+        findings.was_overwritten && self.was_overwritten_lately && !self.is_live
     }
 
     /// For arrays whose pieces have the `found` sums, and which the reader left as `base`.
@@ -147,6 +150,7 @@ mod tests {
     const PLAIN: Habits = Habits {
         has_mirror: false,
         wants_mirror: false,
+        is_live: false,
         was_overwritten_lately: false,
         has_misassumed: false,
     };
@@ -255,6 +259,7 @@ mod tests {
         let (nothing, mirror) = ((false, false), (false, true));
         assert_eq!(routes(PLAIN), [nothing, mirror, (true, false), mirror]);
         assert_eq!(routes(Habits { wants_mirror: true, ..PLAIN }), [nothing, mirror, (true, true), mirror]);
+        assert_eq!(routes(Habits { is_live: true, ..PLAIN }), [nothing, nothing, (true, false), nothing]);
         assert_eq!(routes(Habits { has_mirror: true, ..PLAIN }), [nothing, mirror, mirror, mirror]);
     }
 }

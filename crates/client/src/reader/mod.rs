@@ -133,7 +133,18 @@ impl Reader {
     /// Keeps a mirror of the view from the next whole version on, for a caller whose arrays are freed or overwritten
     /// between reads. Otherwise the reader pulls two more whole versions before it has learnt that.
     pub fn keep_mirror(&self) {
-        self.jobs.standing.notes().wants_mirror = true;
+        let mut notes = self.jobs.standing.notes();
+        notes.wants_mirror = !notes.is_live;
+    }
+
+    /// Says, before the first read, that the arrays are weights which an engine computes with. The reader then never
+    /// makes a mirror, so shards that cast or overlap get every version whole.
+    ///
+    /// The engine [checks](Staged::check) them while it serves, and [writes](Checked::write_and_tell) in its pause. Since it
+    /// has run in between, the write sums what it patches once more. A wrong sum there leaves the reader with no version.
+    pub fn set_live(&self) {
+        let mut notes = self.jobs.standing.notes();
+        (notes.is_live, notes.wants_mirror) = (true, false);
     }
 
     /// Says that the arrays probably hold a version already, as after loading a checkpoint, and tells whether that is of

@@ -69,12 +69,13 @@ impl<'a> Preparation<'a> {
             self.forget(mirror);
             return Ok(Err(Lack::Everything(Relapse::SpillFailed)));
         }
+        let is_live = self.standing.notes().is_live;
         Ok(way.map(|way| Checked {
             standing: self.standing.clone(),
             stage: self.stage.clone(),
             way,
             sharing: if let Goal::Arrays(_, sharing) = self.goal { Some(sharing) } else { None },
-            memory_may_fail: matches!(self.goal, Goal::Arrays(memory, _) if memory.may_fail()),
+            memory_may_fail: is_live || matches!(self.goal, Goal::Arrays(memory, _) if memory.may_fail()),
             was_overwritten: self.progress.findings.was_overwritten,
             is_empty: self.goal.is_empty_part(),
             has_waited: false,

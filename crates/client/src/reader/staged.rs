@@ -160,7 +160,8 @@ impl Staged {
 
     /// What [`Self::write`] will change, unless it finds the arrays lacking. Asking this before a pause saves the time there.
     pub fn changes(&self) -> Changed {
-        self.in_place().map_or(Changed::ALL, |(patches, _)| Changed::by(&self.stage().hold.bound, &patches))
+        let in_place = self.in_place().filter(|_| !self.standing().is_live_and_void());
+        in_place.map_or(Changed::ALL, |(patches, _)| Changed::by(&self.stage().hold.bound, &patches))
     }
 
     /// Whether the destinations hold this version, which takes a pass over them. It is `None` if the reader doesn't know
@@ -199,7 +200,11 @@ impl Staged {
     /// The first step of [`Self::apply`], after which the ranks of a replica can vote. It reads the arrays, on the
     /// calling thread, and leaves them as they are. If they aren't as the reader left them, it pulls what they lack.
     pub async fn check(&self, destinations: &dyn ViewMemory, timeout: Duration) -> Result<Checked> {
-        self.check_for(|| self.goal(None, destinations), timeout).await
+        let checked = self.check_for(|| self.goal(None, destinations), timeout).await?;
+        if self.standing().habits().is_live {
+            self.changes().shards();
+        }
+        Ok(checked)
     }
 
     /// The first step of [`Self::copy`].

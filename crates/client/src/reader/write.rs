@@ -102,9 +102,9 @@ impl Written {
         matches!(self, Self::Lacking { is_torn: true } | Self::Unfinished(_) | Self::Failed(_))
     }
 
-    pub fn into_result(self) -> Result<()> {
+    fn into_result(self) -> Result<Changed> {
         match self {
-            Self::All(_) => Ok(()),
+            Self::All(changed) => Ok(changed),
             Self::Lacking { .. } => Err(Error::unavailable(format!("{CHANGED}; apply the version again"))),
             Self::Unfinished(_) => {
                 Err(Error::unavailable(format!("{SPILL_FAILED}; apply the version again")))
@@ -153,12 +153,25 @@ impl Checked {
     /// [`Reader::version`](crate::Reader::version) is `None`. [`Staged::write`](crate::Staged::write) instead pulls
     /// what is lacking, and finishes.
     pub fn write(self, destinations: &mut dyn ViewMemory) -> Result<()> {
-        let _pause = self.stage.meter.pause();
-        self.try_write(destinations)?.into_result()
+        self.write_and_tell(destinations, || {}).map(drop)
     }
 
-    /// Whether [`Self::write`] may fail in mid-write, because it reads a spill file, writes shared memory, or
-    /// writes memory that [says so](ViewMemory::may_fail).
+    /// [`Self::write`], which tells which arrays it has changed. It calls `on_torn` if it leaves them with no version.
+    pub fn write_and_tell(
+        self,
+        destinations: &mut dyn ViewMemory,
+        on_torn: impl FnOnce(),
+    ) -> Result<Changed> {
+        let _pause = self.stage.meter.pause();
+        let written = self.try_write(destinations)?;
+        if written.is_torn() {
+            on_torn();
+        }
+        written.into_result()
+    }
+
+    /// Whether [`Self::write`] may fail in mid-write, because it reads a spill file, writes shared memory or live
+    /// weights, or writes memory that [says so](ViewMemory::may_fail).
     pub fn may_fail(&self) -> bool {
         self.memory_may_fail
             || matches!(&self.way, Way::FromWhole { whole, .. } if whole.is_spilled())
@@ -289,17 +302,20 @@ impl Checked {
         let pieces = self.bound().array_pieces().expect("the arrays were checked by this plan");
         // Other arrays than those that were checked may be mapped in another way.
         let sharing = self.sharing.filter(|_| is_as_found || found.is_none());
+        let (is_live, is_void) = (self.standing.habits().is_live, self.standing.is_live_and_void());
         let prior = match (sharing.unwrap_or_else(|| self.standing.sharing_of(memory)), found) {
+            (Sharing::Private, Some(found)) if is_as_found && is_live => Prior::Dated(&found.sums),
             (Sharing::Private, Some(found)) if is_as_found => Prior::Summed(&found.sums),
             (Sharing::Private, _) => Prior::Unknown,
             _ => Prior::Shared,
         };
         if let Patched::Lacking { is_torn } = memory.patch(pieces, &patches.set, prior)? {
-            return Ok(Written::Lacking { is_torn });
+            // Live weights that have passed a check, and then fail one, are not those of the version that they are served as.
+            return Ok(Written::Lacking { is_torn: is_torn || is_live && found.is_some() });
         }
         self.note_left(&patches.target.sums);
         self.standing.note_written(patches.target.clone(), self.was_overwritten);
-        Ok(Written::All(Changed::by(&self.stage.hold.bound, patches)))
+        Ok(Written::All(if is_void { Changed::ALL } else { Changed::by(&self.stage.hold.bound, patches) }))
     }
 
     /// Copies a whole version, and notes its sums if the next one can be patched into the arrays.

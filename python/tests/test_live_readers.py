@@ -1,0 +1,81 @@
+"""A reader of live weights checks them while they are served, and writes them in one pass."""
+
+import numpy as np
+import pytest
+
+import reshard
+from reshard import Shard
+
+#: Each tensor is large enough to lie in extents of its own.
+COUNT, SHAPE = 3, (4096, 4096)
+
+
+class Engine:
+    """It holds the right half of each tensor."""
+
+    def __init__(self, url, model, node):
+        random = np.random.default_rng(0)
+        self.trained = [random.integers(1 << 14, size=SHAPE, dtype=np.uint16) for _ in range(COUNT)]
+        self.weights = [np.zeros_like(it[:, 2048:]) for it in self.trained]
+        shards = [Shard(f"w{at}", it) for at, it in enumerate(self.trained)]
+        self.writer = reshard.connect(url).writer(model, shards)
+        self.store = reshard.connect(url, node=node)
+        shards = [Shard(f"w{at}", it, (0, 2048)) for at, it in enumerate(self.weights)]
+        self.reader = self.store.reader(model, shards)
+        self.reader._set_live()
+        assert self.sync() is None
+
+    def step(self, changed=(1,)):
+        for at in changed:
+            self.trained[at][::3, ::17] ^= 1
+        return self.writer.publish().wait()
+
+    def sync(self, changed=(1,), meanwhile=lambda: None):
+        with self.reader.stage(self.step(changed)) as staged:
+            before = [it.copy() for it in self.weights]
+            checked = staged._check(None)
+            assert checked.may_fail and all(map(np.array_equal, before, self.weights))
+            expected = staged._changed()
+            meanwhile()
+            assert staged._write(checked) == expected
+            assert self.reader.version == staged.version
+        return expected
+
+    def is_exact(self):
+        return all(map(np.array_equal, self.weights, (it[:, 2048:] for it in self.trained)))
+
+
+@pytest.fixture(params=[True, False], ids=["node", "alone"])
+def engine(cluster, model, request):
+    return Engine(cluster.url, model, request.param)
+
+
+def test_a_write_after_the_check_voids_the_version_until_the_next_sync(engine):
+    assert engine.sync() == [1] and engine.sync(()) == [] and engine.is_exact()
+
+    def spoil():
+        engine.weights[1][2000, 5] ^= 4
+
+    with pytest.raises(reshard.Unavailable, match="since they were checked"):
+        engine.sync(meanwhile=spoil)
+    assert engine.reader.version is None
+    assert engine.sync() is None and engine.is_exact()
+    assert engine.sync((0, 2)) == [0, 2] and engine.is_exact()
+
+
+def test_the_pause_reads_no_unchanged_tensor_and_the_next_check_does(engine):
+    def spoil():
+        engine.weights[0][0, 0] ^= 4
+
+    assert engine.sync((2,), spoil) == [2] and not engine.is_exact()
+    assert 0 in engine.sync((2,)) and engine.is_exact()
+
+
+def test_overwritten_weights_never_bring_a_mirror(engine):
+    for _ in range(3):
+        for weight in engine.weights:
+            weight[:] = 0
+        engine.sync()
+        assert engine.is_exact()
+    # A mirror would be copied out whole.
+    assert engine.sync() == [1] and engine.is_exact()
