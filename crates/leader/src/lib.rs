@@ -53,7 +53,9 @@ use reshard_catalog::{Catalog, Command, NewGroup, Outcome};
 use reshard_wire::{
     Durability, ExtentId, HoldId, Holders, Peer, PublishId, Time,
     limits::{check_name, check_pin},
-    message::{ArchiveOrder, CatalogRequest, CatalogResponse, Deletions, Occasion, UnsavedPart, Uploaded},
+    message::{
+        ArchiveOrder, CatalogRequest, CatalogResponse, Deletions, Occasion, Pass, UnsavedPart, Uploaded,
+    },
     placement::Racks,
     salvage::RepairOrder,
 };
@@ -124,7 +126,7 @@ pub enum Action {
         occasion: Occasion,
     },
     /// Have exactly this store read its parts of unsaved versions back, then send [`Event::ReadBack`].
-    ReadBack { ticket: Ticket, store: Peer, parts: Vec<UnsavedPart> },
+    ReadBack { ticket: Ticket, store: Peer, parts: Vec<UnsavedPart>, pass: Pass },
     /// Ask exactly this store what room the deletions would leave it, then send [`Event::Forecast`].
     Forecast { ticket: Ticket, store: Peer, deletions: Deletions },
     /// Have exactly this store upload a part of a version, then send [`Event::Uploaded`].

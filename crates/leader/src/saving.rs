@@ -29,7 +29,7 @@ use reshard_base::metered::{Metered, note_scan};
 use reshard_catalog::{Catalog, Command, Model, Version};
 use reshard_wire::{
     ExtentId, Peer, Placed, PublishId, Time, UnsavedStatus, VersionState,
-    message::{CatalogResponse, SaveQuery, UnsavedPart},
+    message::{CatalogResponse, Pass, SaveQuery, UnsavedPart},
 };
 
 /// The pause between two rounds, unless a version has been committed since the first began.
@@ -137,7 +137,8 @@ impl Saver {
         passes.retain(|id, _| !self.laggards.contains_key(id) && nodes.silence(step, *id) <= NODE_DEAD_AFTER);
         for (id, parts) in passes {
             let store = Peer { id, address: step.catalog.address(id) };
-            let read_back = |ticket| Action::ReadBack { ticket, store, parts };
+            let pass = Pass { is_awaited: true, retain: step.catalog.models[name].settings.retain };
+            let read_back = |ticket| Action::ReadBack { ticket, store, parts, pass };
             round.awaited.insert(step.start(Pending::ReadBack(name.to_owned(), id), read_back), id);
         }
         round
@@ -333,6 +334,8 @@ impl Saves {
                 model: model.into(),
                 version: version.info.number,
                 waited_ms: waited.as_millis() as u64,
+                is_put_off: false,
+                paced_ms: None,
                 waits_for_room: cramped.contains(&publish)
                     && saver.is_some_and(|it| it.answered.contains(&publish)),
             }

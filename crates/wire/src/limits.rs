@@ -18,6 +18,8 @@ pub const MAX_HOLDS_PER_MODEL: u64 = 1 << 17;
 pub const MAX_VERSION: u64 = i64::MAX as u64;
 /// The most versions of a model that wait to be saved. It outlasts two passes of reading and a repair.
 pub const MAX_UNSAVED_VERSIONS: usize = 16;
+/// So many of a model's publishes are saved at once, after a caller has waited for a version that was committed already.
+pub const SAVED_AT_ONCE_AFTER_A_WAIT: u8 = 16;
 /// The most versions of a model that stay only because they wait to be archived.
 pub const MAX_KEPT_FOR_ARCHIVE: usize = 8;
 

@@ -107,6 +107,7 @@ impl Commit {
     /// saved gives `Lost`. Both leave the writer open.
     pub async fn wait(&self, timeout: Duration) -> Result<u64> {
         let (began, session) = (Instant::now(), self.launch.store.session());
+        self.fate.saves.note_wait(self.fate.is_committed());
         let save = self.committed(timeout).await?;
         self.tell(true);
         self.fate.progress.lock().begin_wait(self.fate.number);

@@ -1,12 +1,16 @@
 //! A rank's versions, from their commit until its caller knows whether they were saved.
 
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{
+    Arc, Once, OnceLock,
+    atomic::{AtomicU8, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use reshard_base::{ErrorKind, Result};
 use reshard_session::Session;
 use reshard_wire::{
     PublishId,
+    limits::SAVED_AT_ONCE_AFTER_A_WAIT,
     message::{CatalogRequest, SaveQuery, Trail},
 };
 use tokio::sync::watch;
@@ -63,11 +67,29 @@ pub(super) struct Saves {
     /// The first rank warns of each loss, since its caller may wait only for commits.
     warns: bool,
     open: Mutex<Vec<Arc<Save>>>,
+    /// What the next receipt asks for: so many publishes are saved at once.
+    awaited_publishes: AtomicU8,
 }
 
 impl Saves {
     pub fn new(model: &str, rank: u32) -> Arc<Self> {
-        Arc::new(Self { model: model.to_owned(), warns: rank == 0, open: Mutex::default() })
+        Arc::new(Self {
+            model: model.to_owned(),
+            warns: rank == 0,
+            open: Mutex::default(),
+            awaited_publishes: 0.into(),
+        })
+    }
+
+    /// Notes that the caller begins to wait for a version's saving. One that comes only after the commit may well do so
+    /// again, and shouldn't find that no pass has begun.
+    pub fn note_wait(&self, is_committed: bool) {
+        self.awaited_publishes.fetch_max(if is_committed { SAVED_AT_ONCE_AFTER_A_WAIT } else { 1 }, Relaxed);
+    }
+
+    /// How many publishes the waits since the last call ask to have saved at once.
+    pub fn take_awaited(&self) -> u8 {
+        self.awaited_publishes.swap(0, Relaxed)
     }
 
     /// Follows a new version, and takes the news that came with its commit.

@@ -137,6 +137,7 @@ async fn commit(
     let replicas = first_round.await.inspect_err(|error| rank.fail(error))?;
     // A rank without replicas has nothing to be asked for later.
     let mut replica_sums = replicas.boxes.is_empty().then(Vec::new);
+    let awaited_publishes = rank.saves.take_awaited();
     let failure = 'storing: {
         for redos in 0..MAX_REDOS {
             let (extents, durability) = match store_all(rank, upload).await {
@@ -150,6 +151,7 @@ async fn commit(
                 replica_sums: replica_sums.clone(),
                 footprint: upload.footprint(),
                 stand_ins_rest_on: upload.stand_ins_rest_on(),
+                awaited_publishes,
             };
             let response = rank.send_receipt(upload.publish(), extents, Some(closing)).await?;
             if let CatalogResponse::Committed { version, durability, is_unchanged, trail } = response {

@@ -190,7 +190,7 @@ impl Rig {
                 Action::Propose(ticket, command) => self.proposals.push_back((Some(ticket), command)),
                 Action::Barrier(ticket) => self.barriers.push(ticket),
                 Action::Seal(ticket, job) => self.handle(Event::Sealed(ticket, job.run())),
-                Action::ReadBack { ticket, store, parts } => {
+                Action::ReadBack { ticket, store, parts, .. } => {
                     self.passes.push((store.id.0, ticket, parts.len()))
                 }
                 Action::Forecast { ticket, store, deletions } => {

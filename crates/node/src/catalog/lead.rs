@@ -126,8 +126,8 @@ impl<'a> Term<'a> {
                     answer => Event::Answered(ticket, answer.map(drop)),
                 })
             }
-            Action::ReadBack { ticket, store, parts } => {
-                let request = StoreRequest::ReadBack { store: store.id, parts };
+            Action::ReadBack { ticket, store, parts, pass } => {
+                let request = StoreRequest::ReadBack { store: store.id, parts, pass };
                 let failed = |response| expect!(response, StoreResponse::Unsound(extents) => extents);
                 self.ask(store, request, CONFIRM_DEADLINE, move |it| {
                     Event::ReadBack(ticket, it.and_then(failed))

@@ -378,6 +378,9 @@ pub struct Closing {
     /// The publishes on which the deltas of its stand-ins rest.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub stand_ins_rest_on: BTreeSet<PublishId>,
+    /// So many publishes, from this one on, are saved at once, since the rank's caller waits for that.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub awaited_publishes: u8,
 }
 
 /// An extent that a rank has found no room for.

@@ -18,12 +18,15 @@ pub struct SaveQuery {
     /// Whether it is enough that the version has been read back, whichever racks its copies are in.
     #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
     pub ignores_racks: bool,
+    /// Whether it only has the saving begin, and is answered at once.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub only_starts: bool,
 }
 
 impl SaveQuery {
     /// Asks for a version's acknowledgement.
     pub fn new(model: impl Into<String>, version: u64, publish: Option<PublishId>) -> Self {
-        Self { model: model.into(), version, publish, ignores_racks: false }
+        Self { model: model.into(), version, publish, ignores_racks: false, only_starts: false }
     }
 }
 
@@ -50,6 +53,15 @@ impl Trail {
             None => (covered.contains(&publish) && !self.unsaved.contains(&version)).then_some(Ok(())),
         }
     }
+}
+
+/// How a store goes about reading versions back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    /// Whether anything waits for it. It then leaves compaction for later, unless that is overdue.
+    pub is_awaited: bool,
+    /// How many versions the model retains. A new base serves them all.
+    pub retain: u32,
 }
 
 /// One store's part of a version that has yet to be saved.

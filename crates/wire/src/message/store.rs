@@ -34,7 +34,7 @@ pub enum StoreRequest {
         occasion: Occasion,
     },
     /// Has this store read back what the extents of committed versions rest on. Answered with `Unsound`: those that failed.
-    ReadBack { store: NodeId, parts: Vec<super::UnsavedPart> },
+    ReadBack { store: NodeId, parts: Vec<super::UnsavedPart>, pass: super::Pass },
     /// Answered with `Done` once the node has called the leader, and so has seen its present state.
     Witness,
     /// Has this store read its copy back, or make one. Answered with `Done`. `NotFound` means that every source

@@ -42,8 +42,14 @@ pub struct UnsavedStatus {
     pub model: String,
     /// Its number.
     pub version: u64,
-    /// How long it has waited under this leader.
+    /// How long it has waited under this leader, since its saving came due.
     pub waited_ms: u64,
+    /// Whether nothing needs it saved yet, so that it waits for later versions to share a pass with.
+    #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
+    pub is_put_off: bool,
+    /// The time that the leader keeps between the model's publishes, if the stores can't save them as fast as they come.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paced_ms: Option<u64>,
     /// Whether its copies have been read back, and no store has room for a third that it lacks.
     #[serde(default, skip_serializing_if = "reshard_base::wire::is_default")]
     pub waits_for_room: bool,

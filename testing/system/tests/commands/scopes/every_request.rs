@@ -312,7 +312,7 @@ fn store_requests(known: &Known) -> Vec<StoreRequest> {
         put(seal(), None),
         put(Seal::of(ExtentId { publish: own, index: 0 }, b"x"), Some(descent)),
         CatchUp { store, state, holders: vec![] },
-        ReadBack { store, parts: vec![] },
+        ReadBack { store, parts: vec![], pass: Default::default() },
         Forecast { store, deletions: Default::default() },
         Confirm { store, publish, extents: vec![], durability, occasion: message::Occasion::Revert },
         Witness,
