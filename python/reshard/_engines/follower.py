@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Literal
 
 import reshard
@@ -32,11 +32,15 @@ class Follower:
         look: Callable[[reshard.Info], None] = lambda _: None,
     ) -> None:
         """The thread calls `look` with each version that it has pulled."""
-        self._look = look
         # Pinned buffers are the process's own, though the kernel lists them as shared.
         reader._native.set_arrays_private(True)
-        self.ahead = ahead
-        self._reader, self._log = reader, log
+        self._reader = reader
+        self._start(frozen_at, ahead, log, look)
+
+    def _start(
+        self, frozen_at: int, ahead: Ahead, log: logging.Logger, look: Callable[[reshard.Info], None]
+    ) -> None:
+        self.ahead, self._log, self._look = ahead, log, look
         self._changed = threading.Condition()
         #: What the thread is pulling or waiting for, which is a version above the buffers'.
         self._staging: reshard.Staged | None = None
@@ -47,12 +51,14 @@ class Follower:
         #: Why the thread's last pull failed, if it did.
         self._failure: str | None = None
         self._closed = False
+        #: The places of the buffers that have changed since the last `write`, or None for all.
+        self._unwritten: set[int] | None = None
         self._thread = threading.Thread(target=self._run, name="reshard-follower", daemon=True)
         self._thread.start()
 
     def is_pulling(self, version: int) -> bool:
         """Whether the buffers are on their way to a committed version. It never waits."""
-        return self._failure is None and self._frozen_at is None and (self._reader.version or 0) < version
+        return self._failure is None and self._frozen_at is None and self._newest() < version
 
     def received_bytes(self) -> int:
         """What the version in the buffers has cost."""
@@ -62,7 +68,7 @@ class Follower:
         """Let no other version into the buffers until `thaw`. Describe this one, if they have it."""
         with self._changed:
             self._frozen_at = version
-            return self._info if self._reader.version == version else None
+            return self._info if self._version() == version else None
 
     def fetch(self, info: reshard.Info, deadline: Deadline, pin: str | None = None) -> None:
         """Freeze the buffers at a version that the caller holds, and bring them to it.
@@ -73,15 +79,21 @@ class Follower:
             self._frozen_at = info.version
             self._changed.notify_all()
             # A thread that waits for something newer than the buffers is most likely pulling this one.
-            if info.version > (self._reader.version or 0):
+            if info.version > self._newest():
                 self._changed.wait_for(lambda: self._staging is None, deadline.left())
             if self._staging is not None:
                 self._staging.close()
                 self._is_cancelled = True
                 self._changed.notify_all()
                 self._changed.wait_for(lambda: self._staging is None)
-            if self._reader.version != info.version:
+            if self._version() != info.version:
                 self._fill(info.version, deadline, pin)
+
+    def write(self) -> Collection[int] | None:
+        """For a pause. Return the places of the shards that have changed since the last, or None for all."""
+        with self._changed:
+            changed, self._unwritten = self._unwritten, set()
+            return changed
 
     def thaw(self) -> None:
         """Follow the newest version again."""
@@ -102,11 +114,30 @@ class Follower:
         else:
             or_else = selector(None, version - 1) if pin is None else selector(pin)
             staged = self._reader._stage(or_else, deadline.left(), True, preferred=version)
-        with staged:
-            staged.apply(timeout=deadline.left())
+        try:
+            self._take(staged, deadline.left())
             self._info, self._failure = staged.info, None
+        finally:
+            self._drop(staged)
         if self._info.version != version:
             raise reshard.NotFound(f"no store gives it, and version {self._info.version} has replaced it")
+
+    def _version(self) -> int | None:
+        """What a pause would load."""
+        return self._reader.version
+
+    def _newest(self) -> int:
+        return self._version() or 0
+
+    def _take(self, staged: reshard.Staged, timeout: float | None) -> None:
+        before, self._unwritten = self._unwritten, None
+        staged.apply(timeout)
+        if before is not None and (changed := staged._changed()) is not None:
+            before.update(changed)
+            self._unwritten = before
+
+    def _drop(self, staged: reshard.Staged) -> None:
+        staged.close()
 
     def _run(self) -> None:
         while not self._closed:
@@ -125,7 +156,7 @@ class Follower:
 
     def _is_decided(self) -> bool:
         """Whether a version that was pulled can now be put in the buffers, or dropped."""
-        is_asked = self._frozen_at not in (None, self._reader.version)
+        is_asked = self._frozen_at not in (None, self._newest())
         return self.ahead == "fill" or is_asked or self._is_cancelled or self._closed
 
     def _take_next(self) -> None:
@@ -134,19 +165,17 @@ class Follower:
                 lambda: (self._frozen_at is None and self.ahead != "nothing") or self._closed
             )
             self._is_cancelled = False
-            self._staging = staging = self._reader.stage(
-                after=self._reader.version or 0, wait=False, lease=True
-            )
+            self._staging = staging = self._reader.stage(after=self._newest(), wait=False, lease=True)
         try:
             self._look(info := staging.info)
             with self._changed:
                 if not self._changed.wait_for(self._is_decided, UNASKED_S):
-                    self._frozen_at = self._reader.version or 0
+                    self._frozen_at = self._newest()
                 if self._frozen_at in (None, info.version):
-                    staging.apply()
+                    self._take(staging, None)
                     self._info = info
         finally:
-            staging.close()
+            self._drop(staging)
             with self._changed:
                 self._staging = None
                 self._changed.notify_all()

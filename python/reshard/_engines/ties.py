@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import re
+from collections.abc import Callable, Sequence
+from dataclasses import replace
 from typing import Any
 
 import torch
@@ -26,7 +28,10 @@ class TiedHead:
     def __init__(self, head: reshard.TensorInfo, embedding: reshard.TensorInfo, group: Any) -> None:
         rows = head.shape[0]
         start, stop = (rows * it // group.world_size for it in (group.rank_in_group, group.rank_in_group + 1))
-        self.name = head.name
+        self.name, self._embedding = head.name, embedding.alias_of or embedding.name
+        self._dtype = dtype_of(head)
+        #: Once the embedding is patched in place, its shards and then the head's.
+        self._live: list[reshard.Shard] | None = None
         self.shards = [
             reshard.Shard(
                 it.name, torch.empty(stop - start, it.shape[1], dtype=dtype_of(it), device="cpu"), (start, 0)
@@ -49,15 +54,27 @@ class TiedHead:
             return None
         return TiedHead(head, embedding, group)
 
-    def check(self, version: int) -> None:
-        """A trainer may have cast only one of the two."""
-        narrow, wide = sorted((it.array for it in self.shards), key=lambda it: it.itemsize)
-        if not torch.equal(narrow, wide.to(narrow.dtype)):
-            head, embedding = (it.name for it in self.shards)
-            raise reshard.InvalidArgument(
-                f"tensors {head!r} and {embedding!r} are tied in the engine, but differ in version "
-                f"{version}; start the engine with tie_word_embeddings=false, or tie them in the trainer"
-            )
+    def go_beside(self, live: Sequence[reshard.Shard]) -> None:
+        """Have `shards` be only the head's, for the rows of the embedding that are among these."""
+        own = [it for it in live if it.name == self._embedding]
+        self.shards = [replace(it, name=self.name, array=it.array.to(self._dtype, copy=True)) for it in own]
+        self._live = [*own, *self.shards]
+
+    def check(self, version: int, copy: Callable[[Sequence[reshard.Shard]], None] | None = None) -> None:
+        """After `go_beside` it needs `copy`, which fills other arrays from the staged version."""
+        shards = self.shards
+        if self._live is not None and copy is not None:
+            shards = [replace(it, array=torch.empty_like(it.array)) for it in self._live]
+            copy(shards)
+        for pair in zip(shards, shards[len(shards) // 2 :], strict=False):
+            # A trainer may have cast only one of the two.
+            narrow, wide = sorted((it.array for it in pair), key=lambda it: it.itemsize)
+            if not torch.equal(narrow, wide.to(narrow.dtype)):
+                raise reshard.InvalidArgument(
+                    f"tensors {self.name!r} and {self._embedding!r} are tied in the engine, but differ in "
+                    f"version {version}; start the engine with tie_word_embeddings=false, or tie them in the "
+                    "trainer"
+                )
 
 
 def says_tied(config: Any) -> bool:

@@ -1,0 +1,8 @@
+"""Patching an engine's weights where it computes. See `journal/live-weights.md`."""
+
+from .follower import LiveFollower
+from .learning import learn
+from .map import Diverged, Map
+from .reachable import paths
+
+__all__ = ["Diverged", "LiveFollower", "Map", "learn", "paths"]

@@ -1,0 +1,108 @@
+"""Keeps a model's newest version ready for weights that an engine is computing with."""
+
+from __future__ import annotations
+
+import ctypes
+import logging
+import sys
+import threading
+from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple
+
+import reshard
+from reshard import _native
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+
+from ..follower import Ahead, Follower
+
+
+class _Ready(NamedTuple):
+    staged: reshard.Staged
+    checked: _native.Checked
+
+
+class LiveFollower(Follower):
+    """It stages a version and sums the weights while they serve. Only `write` changes them."""
+
+    def __init__(
+        self,
+        open_reader: Callable[[], reshard.Reader],
+        info: reshard.Info,
+        ahead: Ahead,
+        log: logging.Logger,
+        look: Callable[[reshard.Info], None] = lambda _: None,
+    ) -> None:
+        """The weights have the version `info`. It waits for nothing, and starts frozen at that."""
+        self._open_reader, self._written = open_reader, info.version
+        self._ready: _Ready | None = None
+        self._opening, self._is_open = threading.Lock(), False
+        self._start(info.version, ahead, log, look)
+
+    def received_bytes(self) -> int:
+        return super().received_bytes() if self._is_open else 0
+
+    def fetch(self, info: reshard.Info, deadline: Deadline, pin: str | None = None) -> None:
+        self._open()
+        super().fetch(info, deadline, pin)
+
+    def copy(self, shards: Sequence[reshard.Shard]) -> None:
+        """Copy parts of the version that `write` would write to other arrays."""
+        with self._changed:
+            self._staged().staged.copy(shards)
+
+    def write(self) -> Collection[int] | None:
+        """If it raises, the weights may be of no version."""
+        with self._changed:
+            (staged, checked), self._ready = self._staged(), None
+            with staged:
+                self._written = staged.version
+                return staged._write(checked)
+
+    def close(self) -> None:
+        with self._changed:
+            self._closed = True
+            self._changed.notify_all()
+            if self._is_open:
+                self._reader.close()
+        self._thread.join()
+        self._ready = None
+
+    def _staged(self) -> _Ready:
+        if self._ready is None:
+            raise reshard.Conflict("no version is staged")
+        return self._ready
+
+    def _open(self) -> None:
+        with self._opening:
+            if self._is_open:
+                return
+            reader = self._open_reader()
+            reader._set_live()
+            with self._changed:
+                self._reader, self._is_open = reader, True
+                if self._closed:
+                    return reader.close()
+            reader._native.assume(self._written, reader._arrays, TRANSFER_TIMEOUT)
+            if sys.platform == "linux":
+                # The first version's buffers are gone by now, but the allocator would keep the small ones.
+                ctypes.CDLL(None).malloc_trim(0)
+
+    def _take_next(self) -> None:
+        self._open()
+        super()._take_next()
+
+    def _version(self) -> int | None:
+        return ready.staged.version if (ready := self._ready) else None
+
+    def _newest(self) -> int:
+        return self._version() or self._written
+
+    def _take(self, staged: reshard.Staged, timeout: float | None) -> None:
+        old, self._ready = self._ready, None
+        if old is not None:
+            old.staged.close()
+        self._ready = _Ready(staged, staged._check(timeout))
+
+    def _drop(self, staged: reshard.Staged) -> None:
+        if (ready := self._ready) is None or ready.staged is not staged:
+            staged.close()

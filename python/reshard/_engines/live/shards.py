@@ -1,0 +1,73 @@
+"""Shards of one tensor, as places to read its bytes from."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import torch
+
+import reshard
+from reshard import Shard
+
+from .strided import Copy, between, composed, strides_of
+from .tape import Unfollowable
+
+
+def by_tensor(info: reshard.Info, shards: Iterable[Shard]) -> dict[str, list[Shard]]:
+    """The shards that have elements, by the names under which their tensors are stored."""
+    found = defaultdict(list)
+    for it in shards:
+        if it.array.numel():
+            found[info.tensors[it.name].alias_of or it.name].append(it)
+    return found
+
+
+def apart(shards: Sequence[Shard]) -> list[Shard]:
+    """Those of a tensor's shards that are not within another."""
+    kept: list[Shard] = []
+    for it in sorted(shards, key=lambda it: -it.array.numel()):
+        if not any(_shared(it, other) == _box(it) for other in kept):
+            kept.append(it)
+    if any(all(_shared(it, other)) for at, it in enumerate(kept) for other in kept[:at]):
+        raise Unfollowable(f"it reads parts of {kept[0].name!r} that overlap")
+    return kept
+
+
+def fill(shards: Iterable[Shard], given: Sequence[Shard]) -> None:
+    """Copy to some shards of a tensor whatever others have of them."""
+    for to in shards:
+        for read in given:
+            if read is not to and all(both := _shared(to, read)):
+                _part(to, both).copy_(_part(read, both))
+
+
+def reads_of(
+    copy: Copy, shards: Sequence[Shard], shape: Sequence[int]
+) -> list[tuple[torch.UntypedStorage, Copy]]:
+    """A copy out of the whole tensor, as copies out of the shards' storages."""
+    strides, found = strides_of(shape), []
+    for it in shards:
+        array, start = it.array, sum(a * b for a, b in zip(it.offset or (), strides, strict=False))
+        held = between(
+            array.itemsize, array.shape, (array.storage_offset(), array.stride()), (start, strides)
+        )
+        found += [(array.untyped_storage(), part) for part in composed(held, copy)]
+    if sum(it.nbytes for _, it in found) != copy.nbytes:
+        raise Unfollowable("it reads more of a tensor than the buffers have")
+    return found
+
+
+def _box(it: Shard) -> list[range]:
+    starts = it.offset or [0] * it.array.ndim
+    return [range(start, start + count) for start, count in zip(starts, it.array.shape, strict=True)]
+
+
+def _shared(a: Shard, b: Shard) -> list[range]:
+    return [range(max(x.start, y.start), min(x.stop, y.stop)) for x, y in zip(_box(a), _box(b), strict=True)]
+
+
+def _part(it: Shard, box: list[range]) -> torch.Tensor:
+    index = (slice(x.start - own.start, x.stop - own.start) for x, own in zip(box, _box(it), strict=True))
+    part: torch.Tensor = it.array[tuple(index)]
+    return part

@@ -1,0 +1,264 @@
+"""A map that is learned from a loader must write what that loader would, or not be trusted."""
+
+import logging
+import random
+import threading
+from types import SimpleNamespace
+
+import pytest
+import torch
+
+from reshard import Shard
+from reshard._engines import live
+
+BF16 = torch.bfloat16
+both_ways = pytest.mark.parametrize("in_place", [True, False], ids=["in place", "from buffers"])
+
+
+class Engine(torch.nn.Module):
+    """`loader(engine, tensor)` sets or fills its attributes. Its versions have tensors of these shapes."""
+
+    def __init__(self, loader, dtype=BF16, **shapes):
+        super().__init__()
+        self.loader, self.dtype, self.shapes = loader, dtype, shapes
+
+    def version(self, seed):
+        random = torch.Generator().manual_seed(seed)
+        return {name: torch.randn(it, generator=random).to(self.dtype) for name, it in self.shapes.items()}
+
+    def load(self, version):
+        self.loader(self, lambda name: version[name].clone())
+        return self
+
+    def learn(self, in_place, had=()):
+        first, dtype = self.version(0), {BF16: "bf16", torch.float32: "f32"}[self.dtype]
+        tensors = {
+            name: SimpleNamespace(name=name, shape=it, dtype=dtype, alias_of=None)
+            for name, it in self.shapes.items()
+        }
+        self.load(first)
+        made = live.learn(
+            self,
+            SimpleNamespace(tensors=tensors),
+            [Shard(name, it.clone(), [0] * it.ndim) for name, it in first.items()],
+            lambda tensor: self.loader(self, tensor),
+            lambda: self.load(first),
+            logging.getLogger("reshard"),
+            of_all_ranks=lambda it: [it],
+            had=had,
+            in_place=in_place,
+        )
+        assert self.holds(first)
+        return made
+
+    def holds(self, version):
+        cold = Engine(self.loader, self.dtype, **self.shapes).load(version)
+        own = {name: it for name, it in vars(cold).items() if isinstance(it, torch.Tensor)}
+        assert own
+        return all(torch.equal(getattr(self, name), it) for name, it in own.items())
+
+
+def patch(made, version, names):
+    """Do what a reader does, and return the places of the shards that it has changed."""
+    changed = [at for at, it in enumerate(made.shards) if it.name in names]
+    for it in map(made.shards.__getitem__, changed):
+        box = tuple(slice(start, start + n) for start, n in zip(it.offset, it.array.shape, strict=True))
+        it.array.copy_(version[it.name][box])
+    return changed
+
+
+def follows(engine, made):
+    """Each tensor changes alone, and then all do."""
+    version = engine.version(0)
+    for seed, names in enumerate([*([it] for it in engine.shapes), list(engine.shapes)], 1):
+        version |= {name: it for name, it in engine.version(seed).items() if name in names}
+        made.write(patch(made, version, names))
+        assert engine.holds(version), names
+
+
+def fused(it, tensor):
+    it.w = torch.zeros(40, 16, dtype=BF16)
+    it.w[:8].copy_(tensor("a")[8:16, 16:])
+    it.w[8:32, :12].copy_(tensor("b").t()[4:28, :12])
+
+
+def shuffled(it, tensor):
+    joined = torch.cat([tensor("a"), tensor("b")]).view(2, 4, 8, 32)
+    it.w = torch.nn.functional.pad(joined.permute(1, 0, 3, 2).contiguous(), (0, 8))
+
+
+def picked(it, tensor):
+    it.w = torch.stack([tensor("a").index_select(0, torch.tensor([4, 5, 0, 1])), tensor("b")[:4]], 1)
+
+
+def absorbed(it, tensor):
+    it.w, it.v = tensor("a").clone(), tensor("b").clone()
+    it.turned, it.product = it.w[:16].t().contiguous(), it.w.float() @ it.v.float()
+    it.rows = it.v[0].expand(3, 32).contiguous()
+
+
+def requantised(it, tensor):
+    it.v, it.w = tensor("b").clone(), torch.full([40, 32], 3.0, dtype=BF16)
+    it.w[:32].copy_(tensor("a"))
+    it.scale = it.w.abs().amax(1, keepdim=True)
+    it.w.div_(it.scale)
+
+
+def reversed_in_place(it, tensor):
+    it.w, it.v = tensor("a").clone(), tensor("b").clone()
+    it.w.copy_(it.w.flip(-1))
+    it.v[3:5, 7:].zero_()
+    assert not it.v.isnan().any()
+
+
+def packed(it, tensor):
+    it.w = tensor("a").view(torch.int32).t().contiguous()
+    it.high = tensor("b").view(torch.uint8)[:, 1::2].clone()
+
+
+LOADERS = {fused: [], shuffled: [], picked: [], absorbed: [], requantised: ["a"]}
+LOADERS |= {reversed_in_place: ["a"], packed: ["b"]}
+
+
+@both_ways
+@pytest.mark.parametrize(("loader", "buffered"), LOADERS.items())
+def test_a_map_writes_what_the_loader_would(loader, buffered, in_place):
+    made = (engine := Engine(loader, a=(32, 32), b=(32, 32))).learn(in_place)
+    assert sorted(made.buffered) == (buffered if in_place else ["a", "b"])
+    follows(engine, made)
+
+
+@both_ways
+def test_a_version_that_is_cast_keeps_its_buffers(in_place):
+    made = (engine := Engine(fused, torch.float32, a=(32, 32), b=(32, 32))).learn(in_place)
+    assert made.buffered == ["a", "b"]
+    follows(engine, made)
+
+
+def random_loader(seed):
+    def loader(it, tensor):
+        choose = random.Random(seed)
+
+        def cut(whole, shape):
+            for axis, count in enumerate(shape):
+                step = choose.choice([1, 1, 2]) if 2 * count <= whole.shape[axis] else 1
+                start = choose.randint(0, whole.shape[axis] - count * step)
+                whole = whole[(slice(None),) * axis + (slice(start, start + count * step, step),)]
+            return whole
+
+        def turned(whole):
+            parts = choose.choice([(12, 24), (3, 4, 24), (12, 4, 6), (2, 6, 2, 12), (288,)])
+            order = choose.sample(range(len(parts)), len(parts))
+            return whole.view(parts).permute(order).contiguous().view(12, 24)
+
+        it.w, it.v = torch.zeros(12, 24, dtype=BF16), torch.zeros(12, 24, dtype=BF16)
+        for _ in range(choose.randint(1, 5)):
+            read = choose.choice([tensor("a"), tensor("b"), it.w.clone(), it.v * 2])
+            shape = choose.choice([(12, 24), (choose.randint(1, 12), choose.randint(1, 24))])
+            read = turned(read) if choose.random() < 0.4 else read
+            cut(choose.choice([it.w, it.v]), shape).copy_(cut(read, shape))
+
+    return loader
+
+
+def test_maps_of_random_loaders_are_exact_and_nearly_all_trusted(monkeypatch):
+    monkeypatch.setattr("gc.collect", lambda: 0)
+    trusted = 0
+    for seed in range(200):
+        print("seed", seed)
+        engine = Engine(random_loader(seed), a=(12, 24), b=(12, 24))
+        if (made := engine.learn(seed % 3 > 0)) is not None:
+            trusted += 1
+            follows(engine, made)
+    assert trusted >= 190
+
+
+def test_only_what_reads_a_changed_tensor_is_made_again():
+    made = (engine := Engine(absorbed, a=(32, 32), b=(32, 32))).learn(True)
+    engine.turned.zero_()
+    made.write(patch(made, engine.version(1), ["b"]))
+    assert not engine.turned.any()
+
+
+def on_a_thread(it, tensor):
+    it.w = tensor("a").clone()
+    thread = threading.Thread(target=lambda: setattr(it, "twice", it.w * 2))
+    thread.start()
+    thread.join()
+
+
+def by_address(it, tensor):
+    import ctypes
+
+    it.w, it.twice = tensor("a").clone(), torch.empty(4, 4, dtype=BF16)
+    ctypes.memmove(it.twice.data_ptr(), it.w.data_ptr(), it.w.nbytes)
+
+
+def by_numpy(it, tensor):
+    it.w = tensor("a").clone()
+    it.largest = it.w.float().numpy().max()
+
+
+def keeping(it, tensor):
+    it.w = tensor("a")
+
+
+def refusing(it, tensor):
+    it.w = tensor("a").clone()
+    assert it.w.min() < 0, "these are no weights"
+
+
+@both_ways
+@pytest.mark.parametrize(
+    ("loader", "reason"),
+    [
+        (on_a_thread, "other values in 'twice'"),
+        (by_address, "other values in 'twice'"),
+        (by_numpy, "out of torch, by numpy"),
+        (keeping, "keeps 'a'"),
+        (refusing, "these are no weights"),
+    ],
+)
+def test_a_loader_that_cannot_be_followed_gets_no_map(loader, reason, in_place, caplog):
+    assert Engine(loader, a=(4, 4)).learn(in_place) is None
+    assert reason in caplog.text
+
+
+def test_a_loader_that_drops_a_cache_gets_no_map(caplog):
+    (engine := Engine(fused, a=(32, 32), b=(32, 32))).cache = torch.ones(2)
+    had, engine.cache = live.paths(engine), None
+    assert engine.learn(True, had) is None and "drops 'cache'" in caplog.text
+
+
+@both_ways
+@pytest.mark.parametrize("read", [torch.Tensor.item, torch.Tensor.tolist])
+def test_a_value_that_reached_python_may_not_change(read, in_place):
+    def loader(it, tensor):
+        it.w, it.scale = tensor("a").clone(), read(tensor("scale"))
+
+    made = (engine := Engine(loader, a=(4, 4), scale=(1,))).learn(in_place)
+    assert engine.scale == read(engine.version(0)["scale"])
+    patch(made, version := engine.version(1), ["a"])
+    made.write(None)
+    assert engine.holds(version)
+    with pytest.raises(live.Diverged, match="'scale'"):
+        made.write(patch(made, version, ["scale"]))
+    made.copy_to(buffers := [Shard(name, torch.empty_like(it)) for name, it in version.items()])
+    assert all(torch.equal(it.array, version[it.name]) for it in buffers)
+
+
+def test_a_guard_that_held_for_noise_is_tried_again_for_each_version():
+    made = (engine := Engine(reversed_in_place, a=(32, 32), b=(32, 32))).learn(True)
+    (version := engine.version(1))["b"][0, 0] = torch.nan
+    with pytest.raises(live.Diverged, match="'b'"):
+        made.write(patch(made, version, ["b"]))
+
+
+@pytest.mark.parametrize(
+    "move", [lambda it: setattr(it.w, "data", it.w.clone()), lambda it: setattr(it, "turned", None)]
+)
+def test_memory_that_the_engine_has_replaced_is_noticed(move):
+    made = (engine := Engine(absorbed, a=(32, 32), b=(32, 32))).learn(True)
+    assert not made.has_moved()
+    move(engine)
+    assert made.has_moved()
