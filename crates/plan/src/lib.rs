@@ -106,7 +106,7 @@ pub use plan::{Parcel, Plan};
 pub use replicas::ReplicaSums;
 pub use shard::Shard;
 pub use snapshot::{Load, SnapshotPlan, Updated};
-pub use sorting::{Seams, Sorting};
+pub use sorting::{CellSums, Seams, Sorting};
 pub use stencil::Stencil;
 pub use sums::Sum;
 pub use translation::{Excerpt, Translation};

@@ -255,6 +255,11 @@ impl Plan {
         staged
     }
 
+    /// Where the extent of a parcel starts in its rank's snapshot.
+    pub(crate) fn extent_offset(&self, parcel: u32) -> u64 {
+        self.share_of(parcel).extent_offset
+    }
+
     fn share_of(&self, parcel: u32) -> &Share {
         assert!(parcel < self.parcel_count, "parcel {parcel} is out of range");
         &self.shares[self.shares.partition_point(|share| share.first_parcel <= parcel) - 1]

@@ -1,14 +1,17 @@
-//! The order of a parcel's bytes in a spill file, in which each reader's bytes lie together.
-//! See `journal/sorted-spills.md`.
+//! A parcel's cells, each of which a reader takes or leaves. A spill file is sorted by them, and in memory each has a sum.
+//! See `journal/sorted-spills.md` and `journal/sums-of-cells.md`.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use reshard_base::{checksum, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Demand, Layout, Plan,
-    kernel::Buffer,
+    Demand, Layout, Plan, Sum,
+    kernel::{Buffer, Summer},
     region::{Region, Span},
     selection,
     slab::{Slab, copy_common},
@@ -27,7 +30,21 @@ const MAX_COMPARED: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seams(BTreeSet<(u32, u8, u64)>);
 
+/// The sums by which a host's readers each check their own bytes of a staging buffer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellSums {
+    /// What makes the cells.
+    pub seams: Seams,
+    /// For each parcel that the seams cut, one for each of its cells.
+    pub parcels: BTreeMap<u32, Vec<Sum>>,
+}
+
 impl Seams {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Those of these views.
     pub fn of(layout: &Layout, views: &[Demand]) -> Self {
         let mut seams = BTreeSet::new();
@@ -71,6 +88,7 @@ pub struct Sorting<'a> {
     is_in_order: bool,
     order: u64,
     extent: u32,
+    extent_offset: u64,
 }
 
 impl<'a> Sorting<'a> {
@@ -95,7 +113,8 @@ impl<'a> Sorting<'a> {
         };
         let cells: Vec<_> = regions.into_iter().map(place).collect();
         assert_eq!(end, u64::from(parcel.len), "the cells make up the parcel");
-        Self { is_in_order: cells.len() == slabs.len(), slabs, cells, order, extent: parcel.extent }
+        let (extent, extent_offset) = (parcel.extent, plan.extent_offset(index));
+        Self { is_in_order: cells.len() == slabs.len(), slabs, cells, order, extent, extent_offset }
     }
 
     /// Names the sorted order, so that a build that sorts otherwise can tell.
@@ -108,19 +127,51 @@ impl<'a> Sorting<'a> {
         self.is_in_order
     }
 
-    /// Leaves out the cells, and the tensors in them, of which a view with this plan takes nothing.
-    pub fn narrow_to(&mut self, view: &Plan) {
+    /// The number of cells.
+    pub fn cell_count(&self) -> usize {
+        self.cells.len()
+    }
+
+    /// What the cells with these numbers each add to the extent's sum, as they lie in the unsorted parcel.
+    pub fn sums(&self, parcel: &[u8], cells: impl IntoIterator<Item = usize>) -> Vec<Sum> {
+        let mut summer = Summer::default();
+        let sum = |cell: usize| {
+            let (number, cell) = &self.cells[cell];
+            self.slabs[*number].sum(&cell.region, parcel, self.extent_offset, &mut summer)
+        };
+        cells.into_iter().map(sum).collect()
+    }
+
+    /// The numbers of the cells of which a view with this plan takes anything.
+    pub fn cells_of(&self, view: &Plan) -> Vec<usize> {
+        let wanted = self.slabs_of(view);
+        let is_taken = |&number: &usize| {
+            let cell = &self.cells[number].1;
+            let takes = |slab: &Slab<'_>| {
+                slab.region.overlaps(&cell.region)
+                    && cell.members.iter().any(|member| slab.members.binary_search(member).is_ok())
+            };
+            let wanted = in_block_of(cell, &wanted);
+            wanted.len() > MAX_COMPARED || wanted.iter().any(takes)
+        };
+        (0..self.cells.len()).filter(is_taken).collect()
+    }
+
+    /// Those that a view with this plan has in the parcel's extent.
+    fn slabs_of<'v>(&self, view: &'v Plan) -> Vec<Slab<'v>> {
         let parcels = view.parcels_of(self.extent);
         if parcels.is_empty() {
-            return self.cells.clear();
+            return Vec::new();
         }
         let (first, last) = (view.parcel(parcels.start), view.parcel(parcels.end - 1));
-        // An extent's slabs are in the order of their blocks.
-        let wanted = view.slabs(first.offset..last.offset + u64::from(last.len));
+        view.slabs(first.offset..last.offset + u64::from(last.len))
+    }
+
+    /// Leaves out the cells, and the tensors in them, of which a view with this plan takes nothing.
+    pub fn narrow_to(&mut self, view: &Plan) {
+        let wanted = self.slabs_of(view);
         for (number, cell) in std::mem::take(&mut self.cells) {
-            let block = cell.take.block_offset;
-            let wanted = &wanted[wanted.partition_point(|slab| slab.take.block_offset < block)..];
-            let wanted = &wanted[..wanted.partition_point(|slab| slab.take.block_offset == block)];
+            let wanted = in_block_of(&cell, &wanted);
             let is_wanted = |member| {
                 let takes = |slab: &Slab<'_>| {
                     slab.region.overlaps(&cell.region) && slab.members.binary_search(member).is_ok()
@@ -157,4 +208,11 @@ impl<'a> Sorting<'a> {
             copy_common(cell, &self.slabs[*number], source, target);
         }
     }
+}
+
+/// An extent's slabs are in the order of their blocks.
+fn in_block_of<'s, 'v>(cell: &Slab<'_>, slabs: &'s [Slab<'v>]) -> &'s [Slab<'v>] {
+    let block = cell.take.block_offset;
+    let slabs = &slabs[slabs.partition_point(|slab| slab.take.block_offset < block)..];
+    &slabs[..slabs.partition_point(|slab| slab.take.block_offset == block)]
 }

@@ -25,7 +25,7 @@ mod staging;
 mod uncut;
 
 pub use ahead::{Audience, LoneReader};
-pub use guard::Guard;
+pub use guard::{Guard, Taken};
 pub use host::Stager;
 pub use keep::{Room, Survivors};
 pub use patches::{ViewPatches, pull_fingerprints, pull_pieces};

@@ -1,14 +1,16 @@
 //! Where one staging's parcels are kept: in memory, or in a spill file.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     os::fd::BorrowedFd,
     sync::{Arc, OnceLock},
 };
 
+use parking_lot::Mutex;
 use reshard_base::{Checksum, Error, Hash, Result};
 use reshard_memory::Buffer;
-use reshard_plan::{Gather, Parcel, Plan, copy_past_cache};
+use reshard_plan::{Gather, Parcel, Plan, Seams, Sum, copy_past_cache};
 use reshard_session::{Environment, PeerCall, expect};
 use reshard_transfer::pull::Sink;
 use reshard_wire::{
@@ -16,7 +18,7 @@ use reshard_wire::{
     message::{Form, Head, ParcelName, Tier},
 };
 
-use crate::{spill::SpillFile, spilled::Record};
+use crate::{guard::sum_cells, spill::SpillFile, spilled::Record};
 
 /// A parcel that is in its slot, verified.
 #[derive(Clone, Copy)]
@@ -66,6 +68,9 @@ pub(crate) struct Slots {
     pub plan: Arc<Plan>,
     pub space: Space,
     pub filled: Box<[OnceLock<Filled>]>,
+    /// Where the host's views begin and end, and the sums of the cells of the parcels in memory that are cut there.
+    pub seams: Seams,
+    pub cells: Mutex<BTreeMap<u32, Vec<Sum>>>,
     /// Set if the spill file couldn't be written.
     pub failure: OnceLock<Error>,
     pub environment: Environment,
@@ -115,7 +120,11 @@ impl Slots {
         // SAFETY: the slot is inside the buffer, which `self` keeps alive. The scheduler gives an unfilled parcel to
         // one request at a time, and nothing reads a slot before it is filled.
         let slot = unsafe { &mut *self.slot(buffer, name.index) };
-        read_checked(call, slot, name.begin_checksum(), sum).await
+        read_checked(call, slot, name.begin_checksum(), sum).await?;
+        if let Some(sums) = sum_cells(&self.plan, &self.seams, name, slot) {
+            self.cells.lock().insert(name.index, sums);
+        }
+        Ok(())
     }
 
     /// A write goes on if the request is cancelled. That does no harm, since only a checked parcel is written.

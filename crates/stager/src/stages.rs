@@ -239,7 +239,7 @@ impl Stagings {
         self.open_for(publish, layout, (demand, &[]), need)
     }
 
-    /// [`Self::open`] for the demand of several views, by which a spill file is sorted.
+    /// [`Self::open`] for the demand of several views, by which its parcels are cut into cells.
     pub(crate) fn open_for(
         &self,
         publish: PublishId,
@@ -270,12 +270,15 @@ impl Stagings {
             return Ok(staging);
         }
         evict(&mut stagings, |staging| staging.publish() != publish);
+        let seams = if views.len() > 1 { Seams::of(layout, views) } else { Seams::default() };
         let slots = Arc::new(Slots {
             model: self.model.clone(),
             publish,
             layout: layout.hash(),
             demand: demand.hash(),
-            space: mended.map_or_else(|| self.space(&plan, || Seams::of(layout, views), need), Ok)?,
+            space: mended.map_or_else(|| self.space(&plan, &seams, need), Ok)?,
+            seams,
+            cells: Mutex::default(),
             filled: (0..plan.parcel_count()).map(|_| OnceLock::new()).collect(),
             failure: OnceLock::new(),
             environment: self.session.environment.clone(),
@@ -285,7 +288,7 @@ impl Stagings {
     }
 
     /// Memory if there is some. Otherwise a file, unless memory may still come back in time.
-    fn space(&self, plan: &Plan, seams: impl FnOnce() -> Seams, need: Need) -> Result<Space> {
+    fn space(&self, plan: &Plan, seams: &Seams, need: Need) -> Result<Space> {
         let len = plan.bytes();
         // A reader keeps the buffers that it has mapped, also after its credential is revoked.
         self.pool.retire_before(self.session.endpoint.revoked().borrow().len() as u64);
@@ -304,7 +307,7 @@ impl Stagings {
             Err(full) => full,
         };
         let Some(spill) = spill else { return Err(full) };
-        let file = spill.claim(plan, seams(), self.session.environment.random_u64(), full.clone())?;
+        let file = spill.claim(plan, seams.clone(), self.session.environment.random_u64(), full.clone())?;
         tracing::info!("model {:?} is staged in a file, since {}", self.model, full.message);
         Ok(Space::File(file))
     }

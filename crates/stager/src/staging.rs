@@ -10,7 +10,7 @@ use std::{
 
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Buffer;
-use reshard_plan::{Demand, Plan, Seams};
+use reshard_plan::{CellSums, Demand, Plan, Seams};
 use reshard_session::Session;
 use reshard_source::Parcel;
 use reshard_transfer::pull::{Pull, Tally};
@@ -79,6 +79,14 @@ impl Staging {
     pub fn sums(&self) -> Vec<u64> {
         let count = self.slots.space.buffer().map_or(0, |_| self.slots.plan.parcel_count());
         (0..count).map(|parcel| self.slots.get(parcel).expect("it is complete").sum).collect()
+    }
+
+    pub(crate) fn cell_sums(&self) -> CellSums {
+        let parcels = self.slots.cells.lock().clone();
+        CellSums {
+            seams: if parcels.is_empty() { Seams::default() } else { self.slots.seams.clone() },
+            parcels,
+        }
     }
 
     /// What the parcels are sorted by, if they are in a spill file.

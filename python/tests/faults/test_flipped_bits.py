@@ -157,6 +157,24 @@ def test_a_flip_in_a_nodes_staging_buffer_reaches_no_reader(make_cluster):
                 assert neighbour.fetch(timeout=PATIENCE) == seed and (other == job.weights).all()
 
 
+@pytest.mark.parametrize("has_voted", [False, True])
+def test_a_flip_among_columns_costs_only_the_reader_whose_bytes_they_are(make_cluster, has_voted):
+    job, boxes = Job(make_cluster), [np.s_[0:, 0:1024], np.s_[0:, 1024:]]
+    readers = [job.reader(job.hosts[0], box) for box in boxes]
+    # From the fifth dense version on, the readers no longer sum their arrays.
+    for seed in range(2, 8):
+        job.weights[:] = eval(WEIGHTS.format(seed))
+        version = job.publish()
+        staged = [reader.stage(version, timeout=PATIENCE) for reader, _ in readers]
+        checks = [it._check(PATIENCE) for it in staged if has_voted]
+        job.flip(job.hosts[0].node)
+        for at, (reader, out) in enumerate(readers):
+            checks[at].write(PATIENCE) if has_voted else staged[at].apply(PATIENCE)
+            assert (out == job.weights[boxes[at]]).all()
+            assert (reader.last_read.received_bytes > out.nbytes) == (at == 0)
+            staged[at].close()
+
+
 def test_a_read_of_a_flipped_buffer_with_no_store_leaves_the_arrays_alone(make_cluster):
     job = Job(make_cluster)
     worker = job.worker(job.hosts[2])

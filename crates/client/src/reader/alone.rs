@@ -67,7 +67,13 @@ impl Alone<'_> {
         staging.fill(read, resolved).await?;
         let is_dense = !resolved.manifest.extents.iter().any(|entry| entry.is_delta);
         let (id, demand) = (staging.buffer().id(), staging.demand().hash());
-        let guard = Guard::new(staging.plan().clone(), demand, contents.digests.clone(), staging.sums());
+        let guard = Guard::new(
+            staging.plan().clone(),
+            demand,
+            contents.digests.clone(),
+            staging.sums(),
+            Default::default(),
+        );
         Ok(Arrival::Whole {
             contents,
             planned,

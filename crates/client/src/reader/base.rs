@@ -168,6 +168,11 @@ impl Standing {
         self.has_deltas && self.notes().dense_in_a_row.0 < DENSE_VERSIONS_TO_GIVE_UP
     }
 
+    /// Whether the next version can be patched into arrays that get a whole one.
+    pub fn patches_arrays_next(&self) -> bool {
+        self.keeps_base() && !self.has_mirror()
+    }
+
     pub fn note_staged(&self, publish: PublishId, is_dense: bool) {
         let (count, last) = &mut self.notes().dense_in_a_row;
         let is_another = last.replace(publish) != Some(publish);

@@ -111,8 +111,18 @@ impl ByNode<'_> {
             }
             response = last;
         }
-        let LocalResponse::Staged { demand, order, buffer, live, digests, spilled, sums, is_dense, reason } =
-            response
+        let LocalResponse::Staged {
+            demand,
+            order,
+            buffer,
+            live,
+            digests,
+            spilled,
+            sums,
+            cells,
+            is_dense,
+            reason,
+        } = response
         else {
             return Err(unexpected_answer());
         };
@@ -128,7 +138,8 @@ impl ByNode<'_> {
                 buffer,
             ),
             None => {
-                let guard = Guard::new(planned.plan.clone(), demand.hash(), contents.digests.clone(), sums);
+                let guard =
+                    Guard::new(planned.plan.clone(), demand.hash(), contents.digests.clone(), sums, cells);
                 Buffer::new(Place::Shared(self.mappings.open(buffer, descriptor, &live)?, guard), buffer)
             }
         };

@@ -139,7 +139,11 @@ impl<'a> Preparation<'a> {
                 return self.copy_from(mirror).map(Ok);
             }
         }
-        let pieces = (whole.is_spilled() || whole.has_flips(&apply)?).then(|| self.pieces()).transpose()?;
+        let will_be_summed = matches!(self.goal, Goal::Arrays(_, Sharing::Private))
+            && self.target() == Target::Patchable
+            && self.standing.patches_arrays_next();
+        let is_suspect = whole.is_spilled() || whole.has_flips(&apply, will_be_summed)?;
+        let pieces = is_suspect.then(|| self.pieces()).transpose()?;
         let missing = whole.missing(pieces.as_deref().unwrap_or_default())?;
         if !missing.is_empty() {
             return Ok(Err(Lack::Damaged(whole, missing)));

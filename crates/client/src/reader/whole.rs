@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use reshard_base::{Error, Result};
 use reshard_plan::{ApplyPlan, Sum, View};
-use reshard_stager::Spilled;
+use reshard_stager::{Guard, Spilled, Taken};
 
 use super::{
     buffer::{Buffer, Place},
@@ -17,7 +17,7 @@ use super::{
     plans::Planned,
     state::Contents,
 };
-use crate::memory::{ViewMemory, Window, WriteError};
+use crate::memory::{Pieces, ViewMemory, Window, WriteError};
 
 /// A window takes extents of the buffer until it has this many bytes.
 pub(super) const WINDOW_BYTES: u64 = 32 << 20;
@@ -56,28 +56,61 @@ impl Whole {
         Ok(pieces.iter().copied().filter(|piece| damaged.get(piece).is_some_and(Option::is_none)).collect())
     }
 
-    /// Whether `apply` would read damaged memory.
-    pub fn has_flips(&self, apply: &ApplyPlan) -> Result<bool> {
-        Ok(!self.flipped(apply)?.is_empty())
+    /// Whether `apply` would read damaged memory. If the arrays `will_be_summed`, it prepares for [`Self::copy_and_sum`].
+    pub fn has_flips(&self, apply: &ApplyPlan, will_be_summed: bool) -> Result<bool> {
+        Ok(!self.flipped(apply, will_be_summed, None)?.is_empty())
     }
 
     /// Checks the memory that `apply` reads. It notes the pieces that are damaged there, and gives them in order.
-    fn flipped(&self, apply: &ApplyPlan) -> Result<Vec<usize>> {
+    /// It passes over those that were `copied` with the sums that an earlier check has found.
+    fn flipped(&self, apply: &ApplyPlan, will_be_summed: bool, copied: Option<&[Sum]>) -> Result<Vec<usize>> {
         let (Some((bytes, guard)), bound) = (self.buffer.in_memory(), &self.hold.bound) else {
             return Ok(Vec::new());
         };
-        let (pages, reach) = (guard.pages(apply.reach()), apply.reach().iter());
-        let threads = bound.threads.for_reading(reach.map(|range| (range.end - range.start) as usize).sum());
-        let are_sound = threads.map(pages.len(), |at| guard.is_sound(bytes, pages[at].0, &pages[at].1));
+        let taken = match (std::ptr::eq(apply, &*self.planned.apply), will_be_summed) {
+            (true, true) => Taken::SummedView(bound.own_plan()),
+            (true, false) => Taken::View(bound.own_plan()),
+            (false, _) => Taken::Part,
+        };
+        let piece_of = |parcel: u32| {
+            let piece = bound.pieces().extents().binary_search(&self.planned.plan.parcel(parcel).extent);
+            piece.map_err(|_| Error::invalid("the part is not all in the reader's view"))
+        };
+        let mut pages = guard.pages(apply.reach());
+        if let Some(copied) = copied {
+            let mut checked = vec![Some(Sum::default()); copied.len()];
+            for (parcel, _) in &pages {
+                let sum = &mut checked[piece_of(*parcel)?];
+                *sum = sum.zip(guard.sum_checked(*parcel)).map(|(sum, more)| sum + more);
+            }
+            pages.retain(|(parcel, _)| !piece_of(*parcel).is_ok_and(|it| checked[it] == Some(copied[it])));
+        }
+        let read = pages.iter().flat_map(|(_, runs)| runs).map(|run| run.len() * Guard::PAGE_BYTES);
+        let threads = bound.threads.for_reading(read.sum());
+        let are_sound =
+            threads.map(pages.len(), |at| guard.is_sound(bytes, pages[at].0, &pages[at].1, taken));
         let mut flipped = Vec::new();
         for ((parcel, _), _) in pages.iter().zip(are_sound).filter(|(_, is_sound)| !is_sound) {
-            let piece = bound.pieces().extents().binary_search(&self.planned.plan.parcel(*parcel).extent);
-            let piece = piece.map_err(|_| Error::invalid("the part is not all in the reader's view"))?;
+            let piece = piece_of(*parcel)?;
             self.note_damage(piece, "bits have flipped in this host's memory");
             flipped.push(piece);
         }
         flipped.dedup();
         Ok(flipped)
+    }
+
+    /// [`Self::copy`] for all of the view, from memory with no known damage into private arrays. It gives their sums, which
+    /// as a rule also show that the memory was sound, so that it isn't read again.
+    pub fn copy_and_sum(
+        &self,
+        pieces: Pieces<'_>,
+        memory: &mut dyn ViewMemory,
+    ) -> Result<(Vec<Sum>, Missing), WriteError> {
+        let apply = &*self.planned.apply;
+        self.copy_at_once(&self.hold.bound.view, apply, memory, None)?;
+        let sums = memory.sum(pieces, None).map_err(WriteError::torn)?;
+        let missing = self.flipped(apply, false, Some(&sums)).map_err(WriteError::torn)?;
+        Ok((sums, missing))
     }
 
     /// Fills the memory of `view`, for which `apply` was planned. If `pieces` are given it reads only those, each once, and
@@ -97,8 +130,8 @@ impl Whole {
             Some(pieces) => self.copy_windows((view, pieces), memory, sums)?,
             None => self.copy_at_once(view, apply, memory, sums)?,
         };
-        missing
-            .extend(self.flipped(apply).map_err(WriteError::torn)?.iter().filter(|it| !unread.contains(it)));
+        let flipped = self.flipped(apply, false, None).map_err(WriteError::torn)?;
+        missing.extend(flipped.iter().filter(|it| !unread.contains(it)));
         missing.sort_unstable();
         missing.dedup();
         if !missing.is_empty() {

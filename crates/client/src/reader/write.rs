@@ -326,19 +326,27 @@ impl Checked {
         apply: &ApplyPlan,
         arrays: &mut dyn ViewMemory,
     ) -> Result<Written, WriteError> {
-        let is_summed = self.sharing.is_some_and(|sharing| self.is_base() || sharing != Sharing::Private);
+        let is_summed = self
+            .sharing
+            .is_some_and(|sharing| self.standing.patches_arrays_next() || sharing != Sharing::Private);
         let summed = is_summed.then(|| self.bound().array_pieces()).flatten();
+        let is_private = self.sharing == Some(Sharing::Private);
         // Another process may write the next version to shared memory at any time, and its sums would pass for this
         // one's. So those are taken from the staged bytes.
-        let mut staged_sums = summed
-            .filter(|_| self.sharing != Some(Sharing::Private))
-            .map(|pieces| vec![Sum::default(); pieces.plan.extents().len()]);
-        let missing = whole.copy((view, pieces), apply, arrays, staged_sums.as_deref_mut())?;
+        let mut staged_sums =
+            summed.filter(|_| !is_private).map(|pieces| vec![Sum::default(); pieces.plan.extents().len()]);
+        let (sums, missing) = match summed.filter(|_| is_private && pieces.is_none()) {
+            Some(summed) => {
+                whole.copy_and_sum(summed, arrays).map(|(sums, missing)| (Some(sums), missing))?
+            }
+            None => (None, whole.copy((view, pieces), apply, arrays, staged_sums.as_deref_mut())?),
+        };
         if !missing.is_empty() {
             return Ok(self.settle(Rest::new(whole.clone(), view.clone(), missing, staged_sums), arrays));
         }
         let Some(summed) = summed else { return Ok(Written::All(Changed::ALL)) };
-        let sums = staged_sums.map_or_else(|| arrays.sum(summed, None), Ok).map_err(WriteError::torn)?;
+        let sums =
+            sums.or(staged_sums).map_or_else(|| arrays.sum(summed, None), Ok).map_err(WriteError::torn)?;
         Ok(self.conclude_copy(whole, sums, arrays))
     }
 
@@ -366,15 +374,10 @@ impl Checked {
         Written::All(Changed::ALL)
     }
 
-    /// Whether the next version can be patched into the arrays.
-    fn is_base(&self) -> bool {
-        self.standing.keeps_base() && !self.standing.has_mirror()
-    }
-
     fn conclude_copy(&self, whole: &Whole, sums: Vec<Sum>, arrays: &dyn ViewMemory) -> Written {
         self.note_left(&sums);
         let written = self.compare_aliases(&sums, arrays);
-        if self.is_base() {
+        if self.standing.patches_arrays_next() {
             let state = State { contents: whole.contents.clone(), sums: sums.into() };
             self.standing.note_written(Arc::new(state), self.was_overwritten);
         }

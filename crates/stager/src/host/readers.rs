@@ -87,6 +87,7 @@ async fn lend(
         digests: extents.iter().map(|entry| entry.digest).collect(),
         spilled: staging.seams(),
         sums: staging.sums(),
+        cells: staging.cell_sums(),
         is_dense: !extents.iter().any(|entry| entry.is_delta),
         reason: reason.to_owned(),
     };

@@ -75,6 +75,9 @@ pub enum LocalResponse {
         /// The checksum of each parcel, if they are in memory.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         sums: Vec<u64>,
+        /// Those of the parts of parcels that several views share, if they are in memory.
+        #[serde(default)]
+        cells: reshard_plan::CellSums,
         /// Whether no extent of the version is stored as a delta.
         is_dense: bool,
         /// Why it doesn't come as patches.

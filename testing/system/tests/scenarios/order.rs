@@ -40,6 +40,7 @@ async fn stage_in_another_order(mut connection: Connection, version: VersionInfo
                     digests: Vec::new(),
                     spilled: None,
                     sums: Vec::new(),
+                    cells: Default::default(),
                     is_dense: true,
                     reason: String::new(),
                 }
