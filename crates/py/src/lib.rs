@@ -57,6 +57,12 @@ mod _native {
         reshard_client::Error::invalid(text.to_string_lossy()).message
     }
 
+    /// Gives the heap's free pages back to the kernel.
+    #[pyfunction]
+    fn trim_heap(py: Python<'_>) {
+        py.detach(reshard_memory::trim_heap);
+    }
+
     /// Runs the `reshard` command, and returns its exit code.
     #[pyfunction]
     fn main(py: Python<'_>, args: Vec<OsString>, program: Vec<OsString>) -> u8 {

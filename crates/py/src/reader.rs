@@ -235,6 +235,11 @@ impl Staged {
         })
     }
 
+    /// The bytes that have come for it so far.
+    fn received_bytes(&self, py: Python<'_>) -> PyResult<u64> {
+        self.0.call(py, async |staging| Ok(staging.staged().await?.received_bytes()))
+    }
+
     /// Whether `own` hold this version, or `None` if no sum can tell.
     fn is_in(&self, py: Python<'_>, own: &Arrays) -> PyResult<Option<bool>> {
         let (locked, _owners) = own.lock(py)?;

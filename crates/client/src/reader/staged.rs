@@ -92,6 +92,11 @@ impl Staged {
         matches!(self.stage().supply, Supply::Patches(_))
     }
 
+    /// The bytes that have come for this version so far, by staging and by checks.
+    pub fn received_bytes(&self) -> u64 {
+        self.stage().meter.read().received_bytes
+    }
+
     /// Whether it was staged whole in a file, because the host had no memory for it.
     pub fn is_spilled(&self) -> bool {
         matches!(&self.stage().supply, Supply::Whole(whole) if whole.is_spilled())
