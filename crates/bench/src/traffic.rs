@@ -117,7 +117,7 @@ fn ask(
         let extent = Located {
             index: plan.parcel(parcel).extent,
             digest: Hash::default(),
-            sources: vec![Default::default(); 2],
+            sources: vec![Default::default(); 2].into(),
             is_delta: false,
         };
         let (tier, address) = routes.of(parcel, &extent).next().expect("a route ends at the stores");

@@ -25,6 +25,18 @@ pub(crate) fn write(codec: &mut SectionCodec, changes: &Decoded, value: Sum, out
         changes.layers().iter().for_each(|layer| layer.write(&mut codec.ladders, out));
     }
     codec.lists.encode(&changes.list.indices, &changes.list.steps, out);
+    write_value(value, out);
+}
+
+/// A cut with no changes.
+pub(crate) fn empty(value: Sum) -> Vec<u8> {
+    let mut cut = Vec::new();
+    write_number(0, &mut cut);
+    write_value(value, &mut cut);
+    cut
+}
+
+fn write_value(value: Sum, out: &mut Vec<u8>) {
     if value != Sum::default() {
         out.extend(u64::from(value).to_le_bytes());
     }

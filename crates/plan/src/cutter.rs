@@ -67,7 +67,7 @@ impl Cutter {
         self.lanes = Lanes::default();
         self.unmerged.clear();
         let Some((first, ..)) = path.first() else { return Err(Error::invalid("a path has no deltas")) };
-        if !path.windows(2).all(|pair| pair[0].2 == pair[1].1 && pair[0].0.lanes() == pair[1].0.lanes()) {
+        if !is_unbroken(path) {
             return Err(Error::invalid("the deltas of a path don't follow one another"));
         }
         if path.len() == 1 {
@@ -86,8 +86,14 @@ impl Cutter {
             )?;
         }
         self.lanes = first.lanes().clone();
-        self.hop = path.iter().map(|&(_, from, to)| Sum::of_digest(to) - Sum::of_digest(from)).sum();
+        self.hop = value_of_hops(path);
         Ok(())
+    }
+
+    /// If no delta of an unbroken path changes anything, the cut that every stencil would get.
+    pub fn cut_of_unchanged(path: &[(Delta<'_>, Hash, Hash)]) -> Option<Vec<u8>> {
+        let is_unchanged = is_unbroken(path) && path.iter().all(|(delta, ..)| delta.changes() == 0);
+        is_unchanged.then(|| cut::empty(value_of_hops(path)))
     }
 
     /// [`Cutter::cut_all`] for one stencil.
@@ -161,6 +167,14 @@ impl Cutter {
         }
         Ok(())
     }
+}
+
+fn is_unbroken(path: &[(Delta<'_>, Hash, Hash)]) -> bool {
+    path.windows(2).all(|pair| pair[0].2 == pair[1].1 && pair[0].0.lanes() == pair[1].0.lanes())
+}
+
+fn value_of_hops(path: &[(Delta<'_>, Hash, Hash)]) -> Sum {
+    path.iter().map(|&(_, from, to)| Sum::of_digest(to) - Sum::of_digest(from)).sum()
 }
 
 /// Whether these deltas together have enough changes to be cut as layers, whatever their sections' forms.

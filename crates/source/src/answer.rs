@@ -1,17 +1,46 @@
-//! Answering a request's orders, each as soon as its parcel is ready.
+//! Answering a request's orders as their parcels become ready. Short ones share a message: see `journal/many-extents.md`.
 
-use std::{collections::VecDeque, pin::pin};
+use std::{collections::VecDeque, pin::pin, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::{ErrorKind, Result};
 use reshard_net::Connection;
 use reshard_session::serve::{Served, working};
-use reshard_wire::message::{Head, Order};
+use reshard_wire::message::{Head, Order, Orders};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Outlet, Parcel};
 
-/// How many of a request's parcels are being prepared, or wait to be sent, at a time.
+/// How many of a request's parcels are being prepared, or wait to be sent, at a time. Those in a [`Bundle`] don't count.
 const ORDERS_AT_ONCE: usize = 8;
+/// A bundle takes no more parcels once it has this many bytes.
+const BUNDLE_BYTES: u64 = 256 << 10;
+/// The longest that a parcel waits for others. A request's last one waits for none.
+const BUNDLE_WAITS: Duration = Duration::from_millis(2);
+
+/// The parcels of the next message, each with the place of its order.
+#[derive(Default)]
+struct Bundle {
+    parcels: Vec<(u32, Parcel)>,
+    bytes: u64,
+    due: Option<Instant>,
+}
+
+impl Bundle {
+    fn add(&mut self, place: u32, parcel: Parcel) {
+        // The next parcel may need the permit.
+        let parcel = if parcel.may_share_a_message() { parcel.counted_by(None) } else { parcel };
+        self.due.get_or_insert_with(|| Instant::now() + BUNDLE_WAITS);
+        self.bytes += parcel.bytes();
+        self.parcels.push((place, parcel));
+    }
+
+    fn has_room(&self) -> bool {
+        self.bytes < BUNDLE_BYTES
+            && self.parcels.last().is_none_or(|(_, parcel)| parcel.may_share_a_message())
+            && self.due.is_none_or(|due| Instant::now() < due)
+    }
+}
 
 impl Outlet {
     /// Sends what `prepare` makes of each order. `NotFound` from it means that this source lacks that parcel, and any
@@ -19,9 +48,10 @@ impl Outlet {
     pub async fn answer<F: Future<Output = Result<Parcel>>>(
         &self,
         connection: &mut Connection,
-        orders: Vec<Order>,
+        orders: Orders,
         prepare: impl Fn(Order) -> F,
     ) -> Served {
+        let orders = orders.unpack()?;
         // The kernel's pages are only back once the asker writes again, which it does after the last parcel.
         let may_lend = orders.len() == 1;
         let mut orders = (0..).zip(orders).map(|(place, order)| {
@@ -30,18 +60,34 @@ impl Outlet {
         });
         let (mut preparing, mut ready) = (FuturesUnordered::new(), VecDeque::new());
         loop {
-            preparing.extend(orders.by_ref().take(ORDERS_AT_ONCE - preparing.len() - ready.len()));
-            if ready.is_empty() {
-                ready.extend(working(connection, async { Ok(preparing.next().await) }).await?);
+            let mut bundle = Bundle::default();
+            while bundle.has_room() {
+                preparing.extend(orders.by_ref().take(ORDERS_AT_ONCE - preparing.len() - ready.len()));
+                let next = match (ready.pop_front(), bundle.due) {
+                    (Some(next), _) => Some(next),
+                    (None, Some(due)) => timeout_at(due, preparing.next()).await.ok().flatten(),
+                    (None, None) => working(connection, async { Ok(preparing.next().await) }).await?,
+                };
+                let Some((place, parcel)) = next else { break };
+                let parcel = match parcel {
+                    Err(error) if error.kind == ErrorKind::NotFound => {
+                        Ok(Parcel::new(Head::Lacking, Vec::new()))
+                    }
+                    parcel => parcel,
+                };
+                if !bundle.parcels.is_empty() && !parcel.as_ref().is_ok_and(Parcel::may_share_a_message) {
+                    ready.push_front((place, parcel.map(|parcel| parcel.counted_by(None))));
+                    break;
+                }
+                let mut parcel = parcel?;
+                parcel.is_pooled &= may_lend;
+                bundle.add(place, parcel);
             }
-            let Some((place, parcel)) = ready.pop_front() else { return Ok(()) };
-            let mut parcel = match parcel {
-                Err(error) if error.kind == ErrorKind::NotFound => Parcel::new(Head::Lacking, Vec::new()),
-                parcel => parcel?,
-            };
-            parcel.is_pooled &= may_lend;
+            if bundle.parcels.is_empty() {
+                return Ok(());
+            }
             // The others go on meanwhile, or one that had been granted a lock would keep it while this asker is paused.
-            let mut sending = pin!(self.send(connection, place, parcel));
+            let mut sending = pin!(self.send(connection, bundle.parcels));
             loop {
                 tokio::select! {
                     biased;

@@ -76,7 +76,10 @@ impl FarSite {
         if may_code {
             environment.note_coded(parcel.bytes());
         }
-        let (blocks, is_coded) = environment.blocking(move || blocks_of(&parcel, may_code)).await?;
+        let (blocks, is_coded) = match parcel.may_share_a_message() {
+            true => blocks_of(&parcel, false)?,
+            false => environment.blocking(move || blocks_of(&parcel, may_code)).await?,
+        };
         let bytes = blocks.iter().map(Vec::len).sum::<usize>().min(SITE_BYTES);
         let mut room = self.room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed");
         let count =

@@ -1,7 +1,10 @@
 //! One extent's deltas, and the cuts that have been made of them.
 #![expect(clippy::disallowed_types, reason = "the cuts are only looked up, and dropping them wakes nobody")]
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -19,6 +22,7 @@ use crate::Parcel;
 pub struct Deltas {
     /// Oldest first.
     hops: Vec<(Hop, Bytes)>,
+    outline: OnceLock<Result<Option<Outline>>>,
     cuts: Mutex<HashMap<Stencil, Bytes>>,
     /// The stencils that hosts wait for. Whoever cuts next cuts them all.
     asked: Mutex<Vec<Arc<[Stencil]>>>,
@@ -26,10 +30,23 @@ pub struct Deltas {
     pub(crate) cutting: Arc<tokio::sync::Mutex<bool>>,
 }
 
+/// What deltas tell without being decoded.
+pub(crate) struct Outline {
+    pub extent_len: u64,
+    /// If they change nothing, the cut of every stencil.
+    pub only_cut: Option<Bytes>,
+}
+
 impl Deltas {
     /// Takes the deltas, oldest first.
     pub fn new(hops: Vec<(Hop, Bytes)>) -> Self {
-        Self { hops, cuts: Mutex::default(), asked: Mutex::default(), cutting: Arc::default() }
+        Self {
+            hops,
+            outline: OnceLock::new(),
+            cuts: Mutex::default(),
+            asked: Mutex::default(),
+            cutting: Arc::default(),
+        }
     }
 
     /// The bytes of the deltas.
@@ -56,9 +73,22 @@ impl Deltas {
         }
     }
 
-    /// The length of their extent, unless there are none.
-    pub(crate) fn extent_len(&self) -> Result<Option<u64>> {
-        self.hops.first().map(|(_, delta)| Ok(Delta::parse(delta)?.extent_len() as u64)).transpose()
+    fn path(&self) -> Result<Vec<(Delta<'_>, Hash, Hash)>> {
+        self.hops.iter().map(|(hop, delta)| Ok((Delta::parse(delta)?, hop.from, hop.to))).collect()
+    }
+
+    /// It is `None` if there are no deltas.
+    pub(crate) fn outline(&self) -> Result<Option<&Outline>> {
+        let read = || {
+            let path = self.path()?;
+            let Some((first, ..)) = path.first() else { return Ok(None) };
+            let only_cut = Cutter::cut_of_unchanged(&path).map(Bytes::from);
+            if only_cut.is_some() {
+                self.check()?;
+            }
+            Ok(Some(Outline { extent_len: first.extent_len() as u64, only_cut }))
+        };
+        self.outline.get_or_init(read).as_ref().map(Option::as_ref).map_err(Error::clone)
     }
 
     /// The patches of these stencils, if all have been cut.
@@ -69,6 +99,11 @@ impl Deltas {
 
     pub(crate) fn ask(&self, stencils: Arc<[Stencil]>) {
         self.asked.lock().push(stencils);
+    }
+
+    /// The packed bytes of the stencils that hosts wait for.
+    pub(crate) fn asked_bytes(&self) -> u64 {
+        self.asked.lock().iter().flat_map(|list| list.iter()).map(Stencil::bytes).sum()
     }
 
     pub(crate) fn take_asked(&self) -> Vec<Arc<[Stencil]>> {
@@ -91,8 +126,7 @@ impl Deltas {
         if new.is_empty() {
             return Ok(());
         }
-        let path = self.hops.iter().map(|(hop, delta)| Ok((Delta::parse(delta)?, hop.from, hop.to)));
-        cutter.load_path(&path.collect::<Result<Vec<_>>>()?)?;
+        cutter.load_path(&self.path()?)?;
         let mut all = Vec::with_capacity(2 * self.hops[0].1.len());
         let ranges = cutter.cut_all(&new, &mut all)?;
         self.check()?;

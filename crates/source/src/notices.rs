@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 /// The stencils that are cut on notice take at most this many times their extent, which bounds the work that hosts
 /// which have left can cause.
-const MAX_COVERAGE: u64 = 16;
+pub(crate) const MAX_COVERAGE: u64 = 16;
 /// The most stencils that are kept, of about 200 bytes each. The oldest notices make room.
 const MAX_STENCILS: usize = 1 << 20;
 

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::Error;
 use reshard_net::Connection;
-use reshard_session::serve::{Failure, Served, working};
+use reshard_session::serve::{Failure, Served, reply, working};
 use reshard_wire::message::{Head, PeerResponse};
 use tokio::time::{Instant, timeout};
 
@@ -66,8 +66,28 @@ impl Outlet {
         self.sent_bytes.load(Relaxed)
     }
 
-    /// Sends the parcel for the order at `place` when its turn comes.
-    pub(crate) async fn send(&self, connection: &mut Connection, place: u32, parcel: Parcel) -> Served {
+    /// Sends parcels in one message, each for the order at its place. There are several only if they
+    /// [may share](Parcel::may_share_a_message) it.
+    pub(crate) async fn send(&self, connection: &mut Connection, parcels: Vec<(u32, Parcel)>) -> Served {
+        let parcels = match <[_; 1]>::try_from(parcels) {
+            Ok([(place, parcel)]) => return self.send_one(connection, place, parcel).await,
+            Err(parcels) => parcels,
+        };
+        let (heads, bodies): (_, Vec<_>) =
+            parcels.into_iter().map(|(place, it)| ((place, it.head), it.body)).unzip();
+        let body = Vec::from_iter(bodies.iter().flatten().map(|part| &part[..])).concat();
+        reply(connection, PeerResponse::Parcels { heads, is_coded: false }, &body).await?;
+        self.sent_bytes.fetch_add(self.counted(connection, body.len() as u64), Relaxed);
+        Ok(())
+    }
+
+    /// What an owner hands to its own host has been counted by the store that sent it.
+    fn counted(&self, connection: &Connection, bytes: u64) -> u64 {
+        if self.counts_own_host || !connection.is_local() { bytes } else { 0 }
+    }
+
+    /// Sends a parcel when its turn comes.
+    async fn send_one(&self, connection: &mut Connection, place: u32, parcel: Parcel) -> Served {
         // Loopback has no queue, and patches are too short to fill one. Bytes for another site queue at that site's link.
         if connection.is_loopback()
             || parcel.is_far
@@ -89,10 +109,9 @@ impl Outlet {
     }
 
     async fn write(&self, connection: &mut Connection, order: u32, parcel: Parcel) -> Served {
-        // What an owner hands to its own host has been counted by the store that sent it.
-        let bytes = if self.counts_own_host || !connection.is_local() { parcel.bytes() } else { 0 };
+        let bytes = self.counted(connection, parcel.bytes());
         let Parcel { head, body, is_pooled, is_coded, is_bulk, permit, .. } = parcel;
-        let response = Ok::<_, Error>(PeerResponse::Parcel { order, head, is_coded });
+        let response = Ok::<_, Error>(PeerResponse::Parcels { heads: vec![(order, head)], is_coded });
         let mut write = pin!(async {
             let mut rest = body.into_iter();
             let first = &rest.next().unwrap_or_default();

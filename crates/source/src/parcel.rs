@@ -9,6 +9,9 @@ use reshard_wire::{
 };
 use tokio::sync::OwnedSemaphorePermit;
 
+/// Copying a longer parcel costs more than a message of its own.
+const MAX_SHARING_BYTES: u64 = 64 << 10;
+
 /// A head and the bytes that follow it.
 pub struct Parcel {
     pub(crate) head: Head,
@@ -65,6 +68,13 @@ impl Parcel {
     /// Says whether it is for a joiner, and so yields the link to a sync.
     pub fn yielding(self, is_bulk: bool) -> Self {
         Self { is_bulk, ..self }
+    }
+
+    /// Whole bytes go alone, since they take turns on the link, and may be coded.
+    pub(crate) fn may_share_a_message(&self) -> bool {
+        matches!(self.head, Head::Lacking | Head::Patches(_) | Head::Hops(..))
+            && !self.is_bulk
+            && self.bytes() <= MAX_SHARING_BYTES
     }
 
     pub(crate) fn bytes(&self) -> u64 {

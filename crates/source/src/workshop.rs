@@ -15,11 +15,14 @@ use tokio::{
 
 use crate::{
     Deltas, Parcel, Resident,
-    notices::{Notices, worth_cutting},
+    cuts::Outline,
+    notices::{MAX_COVERAGE, Notices, worth_cutting},
 };
 
 /// The most deltas that are being cut at a time. Each has a cutter of some megabytes.
 const MAX_CUTTERS: usize = 16;
+/// Cutting an extent of up to this many bytes takes about as long as passing the work to another thread and back.
+const MAX_SHORT_BYTES: u64 = 64 << 10;
 /// How many packed parcels wait for the link at a time, which bounds their memory.
 const PACKED_AT_ONCE: usize = 32;
 /// How long the buffers for packing outlast the last request.
@@ -112,10 +115,13 @@ impl Workshop {
         deltas: &Arc<Deltas>,
         stencils: &Arc<[Stencil]>,
     ) -> Result<Vec<Patch>> {
-        let Some(extent_len) = deltas.extent_len()? else {
+        let Some(&Outline { extent_len, ref only_cut }) = deltas.outline()? else {
             return Ok(vec![Patch::Cuts(Vec::new()); stencils.len()]);
         };
         check_stencils(stencils, extent_len)?;
+        if let Some(cut) = only_cut {
+            return Ok(vec![Patch::Cuts(vec![cut.clone()]); stencils.len()]);
+        }
         if let Some(patches) = deltas.patches(stencils).filter(|_| !stencils.is_empty()) {
             return Ok(patches);
         }
@@ -124,7 +130,9 @@ impl Workshop {
         if let Some(patches) = deltas.patches(stencils).filter(|_| *has_cut_on_notice) {
             return Ok(patches);
         }
-        let turn = self.cutting_turns.clone().acquire_owned().await;
+        let is_short = extent_len.max(deltas.bytes()) <= MAX_SHORT_BYTES
+            && deltas.asked_bytes() <= MAX_COVERAGE * MAX_SHORT_BYTES;
+        let turn = if is_short { None } else { self.cutting_turns.clone().acquire_owned().await.ok() };
         let on_notice = if *has_cut_on_notice { Vec::new() } else { self.notices.lock().of(goal, extent) };
         let (workshop, deltas, own) = (self.clone(), deltas.clone(), stencils.clone());
         let cut = move || {
@@ -142,7 +150,7 @@ impl Workshop {
             *workshop.used.lock() = Instant::now();
             Ok(deltas.patches(&own).expect("each was just cut"))
         };
-        self.environment.blocking(cut).await
+        if is_short { cut() } else { self.environment.blocking(cut).await }
     }
 }
 

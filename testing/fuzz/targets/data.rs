@@ -34,16 +34,16 @@ fn requests() -> [DataRequest; 5] {
             is_optional: false,
             crossing: None,
             goal: Goal { model: "m".into(), layout: hash, publish: id.publish, base: None },
-            orders: vec![Order {
+            orders: FromIterator::from_iter([Order {
                 extent: Located {
                     index: 0,
                     digest: hash,
-                    sources: vec![Default::default(); 2],
+                    sources: vec![Default::default(); 2].into(),
                     is_delta: false,
                 }
                 .into(),
                 form: Form::Packed(name, Plan::new(&LAYOUT, &demand()).gather(0)),
-            }],
+            }]),
         })
         .into(),
         PeerRequest::Answer(hash).into(),
@@ -59,11 +59,16 @@ fn requests() -> [DataRequest; 5] {
 }
 
 libfuzzer_sys::fuzz_target!(init: seed(requests().iter().map(encode)), |data: &[u8]| {
-    if let Ok(Ok(PeerResponse::Parcel { head: Head::Patches(head), .. })) =
+    if let Ok(Ok(PeerResponse::Parcels { heads, .. })) =
         decode::<reshard_base::Result<PeerResponse>>(data, "an answer")
     {
         let hash = Hash::default();
-        _ = head.split(ParcelName { digest: hash, demand: hash, order: hash, index: 0 }, None, &data.to_vec().into());
+        let name = ParcelName { digest: hash, demand: hash, order: hash, index: 0 };
+        for (_, head) in heads {
+            if let Head::Patches(head) = head {
+                _ = head.split(name, None, &data.to_vec().into());
+            }
+        }
     }
     _ = Profile::decode(data, &LAYOUT);
     let Ok(request) = decode::<DataRequest>(data, "a request") else { return };
@@ -71,7 +76,7 @@ libfuzzer_sys::fuzz_target!(init: seed(requests().iter().map(encode)), |data: &[
     assert_eq!(encode(&again), encode(&request));
     match request {
         DataRequest::Store(StoreRequest::Put { seal, .. }) => _ = (seal.digest(), seal.matches(0, data)),
-        DataRequest::Peer(PeerRequest::Ask(ask)) => ask.orders.iter().for_each(|order| match &order.form {
+        DataRequest::Peer(PeerRequest::Ask(ask)) => ask.orders.unpack().into_iter().flatten().for_each(|order| match &order.form {
             Form::Uncut | Form::Deltas => {}
             Form::Packed(_, gather) => _ = gather.check(1 << 20),
             Form::Patches(_, stencils) | Form::Fingerprints(_, stencils) => {

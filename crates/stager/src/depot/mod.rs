@@ -148,7 +148,9 @@ impl Intake {
         let uncut = shelves.lock().take(&extent, bytes, is_for_own_host);
         let uncut = uncut.ok_or_else(|| Error::not_found("this owner doesn't have the extent"))?;
         // That may have made room for the next extent.
-        self.pull.wake();
+        if !shelves.lock().is_roomy() {
+            self.pull.wake();
+        }
         match (uncut, form) {
             (Stocked::Whole(bytes), form) => {
                 let (parcel, span) =

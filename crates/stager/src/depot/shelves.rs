@@ -99,9 +99,17 @@ impl Shelves {
         Some(kept.uncut.clone())
     }
 
+    /// Whether there is room for any extent, whoever has asked for the others.
+    pub fn is_roomy(&self) -> bool {
+        self.bytes <= self.room / 2
+    }
+
     /// Makes room for an extent that nobody waits for yet, and tells whether there is some. Those get half of the
     /// room, or they could keep out the very extents that are waited for.
     pub fn make_room_ahead(&mut self) -> bool {
+        if self.is_roomy() {
+            return true;
+        }
         let waits = |extent: &&u32| {
             self.accounts.get(extent).is_none_or(|account| account.taken[1] < account.due[1].min(1))
         };
@@ -160,7 +168,12 @@ mod tests {
     use super::*;
 
     fn located(index: u32) -> Located {
-        Located { index, digest: Hash::default(), sources: vec![Default::default(); 2], is_delta: false }
+        Located {
+            index,
+            digest: Hash::default(),
+            sources: vec![Default::default(); 2].into(),
+            is_delta: false,
+        }
     }
 
     /// Three extents of 100 bytes, in room for two. This host wants all of each, and other hosts twice that.

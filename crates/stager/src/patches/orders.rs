@@ -1,6 +1,6 @@
 //! What a set of views takes of each extent. It stays the same from version to version.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use reshard_base::{Error, Hash, encode};
 use reshard_plan::{Demand, Layout, Plan, Stencil};
@@ -41,6 +41,8 @@ pub(crate) struct Orders {
     pub views: Vec<OrderedView>,
     /// In the order of their extents.
     pub parcels: Vec<Wanted>,
+    /// For each extent up to the last that has a parcel, and one more, how many parcels come before it.
+    pub(super) firsts: Vec<u32>,
     /// The packed bytes of all parcels.
     pub bytes: u64,
     /// Whether only the pieces' fingerprints are wanted.
@@ -72,8 +74,18 @@ impl Orders {
 
     fn new(key: Hash, views: Vec<OrderedView>, mut pieces: Vec<(u32, usize, Stencil)>) -> Self {
         pieces.sort_by_key(|(extent, view, _)| (*extent, *view));
-        let parcels: Vec<_> =
+        let mut parcels: Vec<_> =
             pieces.chunk_by(|one, next| one.0 == next.0).flat_map(parcels_of_extent).collect();
+        let (mut distinct, mut firsts) = (BTreeMap::new(), Vec::new());
+        for (wanted, place) in parcels.iter_mut().zip(0..) {
+            // A request names shared stencils once.
+            let alike = distinct
+                .entry(Hash::of(&encode(&wanted.stencils)))
+                .or_insert_with(|| wanted.stencils.clone());
+            wanted.stencils = alike.clone();
+            firsts.resize(wanted.extent as usize + 1, place);
+        }
+        firsts.push(parcels.len() as u32);
         let hashes = parcels.iter().map(|wanted| Hash::of(&encode(&(wanted.extent, &wanted.stencils))));
         let order = Hash::of(&encode(&Vec::from_iter(hashes)));
         Self {
@@ -82,6 +94,7 @@ impl Orders {
             views,
             bytes: parcels.iter().map(|wanted| wanted.bytes).sum(),
             parcels,
+            firsts,
             are_fingerprints: false,
         }
     }
@@ -95,8 +108,10 @@ impl Orders {
     }
 
     pub fn parcels_of(&self, extent: u32) -> Range<u32> {
-        let first = self.parcels.partition_point(|wanted| wanted.extent < extent);
-        first as u32..self.parcels.partition_point(|wanted| wanted.extent <= extent) as u32
+        self.firsts
+            .get(extent as usize..)
+            .and_then(<[_]>::first_chunk)
+            .map_or(0..0, |[first, end]| *first..*end)
     }
 
     /// The packed bytes that the views take of an extent.
@@ -106,13 +121,11 @@ impl Orders {
 
     /// The share of what the views take of these extents that was stored whole.
     pub fn whole_share(&self, manifests: &[&Manifest]) -> f64 {
-        let (mut listed, mut whole) = (0, 0);
-        for entry in manifests.iter().flat_map(|manifest| &manifest.extents) {
-            let bytes = self.bytes_of(entry.index);
-            listed += bytes;
-            whole += if entry.is_delta { 0 } else { bytes };
+        let entries = || manifests.iter().flat_map(|manifest| &manifest.extents);
+        match entries().filter(|entry| !entry.is_delta).map(|entry| self.bytes_of(entry.index)).sum::<u64>() {
+            0 => 0.0,
+            whole => whole as f64 / entries().map(|entry| self.bytes_of(entry.index)).sum::<u64>() as f64,
         }
-        whole as f64 / listed.max(1) as f64
     }
 }
 

@@ -21,6 +21,9 @@ const ALWAYS_FITS_SHARE: u64 = 4;
 /// A parcel of patches is longer than its stencils by at most this factor and this many bytes.
 const MAX_GROWTH: u64 = 4;
 const MAX_OVERHEAD_BYTES: u64 = 1 << 20;
+/// Handovers look at a shelf whenever it has gained this many bytes, or one of this many equal parts of its parcels.
+const NEWS_BYTES: u64 = 256 << 10;
+const NEWS_PARTS: usize = 64;
 
 /// The most bytes that patches may have for stencils of `packed_bytes`.
 pub(crate) fn longest_patches(packed_bytes: u64) -> u64 {
@@ -62,6 +65,7 @@ impl Shelf {
             if contents.given_up.is_some() {
                 return false;
             }
+            let before = contents.bytes;
             contents.bytes += shelved.body.len() as u64;
             contents.arrivals.push(parcel);
             contents.parcels.insert(parcel, shelved);
@@ -70,7 +74,8 @@ impl Shelf {
                 *contents =
                     Contents { given_up: Some("its patches don't fit in memory"), ..Contents::default() };
             }
-            true
+            contents.bytes / NEWS_BYTES != before / NEWS_BYTES
+                || contents.arrivals.len().is_multiple_of(self.orders.parcels.len() / NEWS_PARTS + 1)
         });
     }
 }

@@ -110,7 +110,7 @@ mod tests {
         let shards = [Shard::whole("w", DType::U8, &[sound.len() as u64])];
         let layout = Layout::seal(&[Declaration::new(&shards, &[], 1).unwrap()]).unwrap();
         let seal = Seal::of(ExtentId { publish: Default::default(), index: 0 }, &sound);
-        let extent = Located { index: 0, digest: seal.digest(), sources: Vec::new(), is_delta: false };
+        let extent = Located { index: 0, digest: seal.digest(), sources: Arc::default(), is_delta: false };
         let pool = Pool::new(Budget::new("a test", u64::MAX), false);
         let endpoint = Endpoint::new(&Url::create(vec![], false)).unwrap();
         let listener = endpoint.listen(&Address::Tcp("127.0.0.1:0".into())).await.unwrap();

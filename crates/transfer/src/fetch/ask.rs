@@ -1,6 +1,6 @@
 //! Asking one source for parcels. Nothing else sends an [`Ask`].
 
-use std::sync::Arc;
+use std::{sync::Arc, vec};
 
 use reshard_base::{
     Error, Result,
@@ -76,6 +76,8 @@ pub struct Answers<'a> {
     publish: PublishId,
     is_optional: bool,
     is_answered: Vec<bool>,
+    /// The rest of the last message.
+    heads: vec::IntoIter<(u32, Head)>,
     /// If the last head's bytes are coded, what the call had received before them.
     coded_from: Option<u64>,
 }
@@ -94,9 +96,19 @@ impl<'a> Asker<'a> {
         let opened = unless_quiet.sign(PeerCall::open(session, &way, callee, patience)).await?;
         let Some(mut call) = opened else { return Ok(None) };
         let (crossing, is_answered) = (is_far.then(|| session.crossing(&way)), vec![false; orders.len()]);
+        let orders = orders.into_iter().collect();
         call.send(&PeerRequest::Ask(Ask { tier, is_optional, goal: goal.clone(), orders, crossing })).await?;
-        let publish = goal.publish;
-        Ok(Some(Answers { call, is_far, unless_quiet, publish, is_optional, is_answered, coded_from: None }))
+        let (publish, heads) = (goal.publish, Default::default());
+        Ok(Some(Answers {
+            call,
+            is_far,
+            unless_quiet,
+            publish,
+            is_optional,
+            is_answered,
+            heads,
+            coded_from: None,
+        }))
     }
 
     /// [`Self::ask`] for one parcel, up to its head. A source that lacks it gives `NotFound`, and one that declines `Full`.
@@ -120,20 +132,26 @@ impl<'a> Asker<'a> {
 impl Answers<'_> {
     /// Awaits the next answer. The last one's bytes must have been read.
     pub async fn next(&mut self) -> Result<Answer> {
-        match self.unless_quiet.response(&mut self.call).await? {
-            None => Ok(Answer::Quiet),
-            Some(PeerResponse::Declined) if self.is_optional => Ok(Answer::Declined),
-            Some(PeerResponse::Parcel { order, head, is_coded }) => {
-                let is_answered =
-                    self.is_answered.get_mut(order as usize).filter(|is_answered| !**is_answered);
-                *is_answered.ok_or_else(|| Error::unavailable("a parcel came that wasn't asked for"))? = true;
-                let is_coded = is_coded && !matches!(head, Head::Lacking);
-                self.coded_from = is_coded.then(|| self.call.frame_bytes().received);
-                is_coded.then(|| self.call.expect_coded());
-                Ok(Answer::Parcel(order as usize, head))
+        let mut is_coded = false;
+        if self.heads.len() == 0 {
+            match self.unless_quiet.response(&mut self.call).await? {
+                None => return Ok(Answer::Quiet),
+                Some(PeerResponse::Declined) if self.is_optional => return Ok(Answer::Declined),
+                Some(PeerResponse::Parcels { heads, is_coded: coded })
+                    if heads.len() <= if coded { 1 } else { self.is_answered.len() } =>
+                {
+                    (self.heads, is_coded) = (heads.into_iter(), coded);
+                }
+                Some(_) => return Err(unexpected_answer()),
             }
-            Some(_) => Err(unexpected_answer()),
         }
+        let (order, head) = self.heads.next().ok_or_else(unexpected_answer)?;
+        let is_answered = self.is_answered.get_mut(order as usize).filter(|is_answered| !**is_answered);
+        *is_answered.ok_or_else(|| Error::unavailable("a parcel came that wasn't asked for"))? = true;
+        let is_coded = is_coded && !matches!(head, Head::Lacking);
+        self.coded_from = is_coded.then(|| self.call.frame_bytes().received);
+        is_coded.then(|| self.call.expect_coded());
+        Ok(Answer::Parcel(order as usize, head))
     }
 
     /// Counts the plain bytes that were read after the last head, and gives how many they were on the link.

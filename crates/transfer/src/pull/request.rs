@@ -170,7 +170,7 @@ impl<S: Sink> Request<S> {
         let answers = asker.ask(self.parcels.iter().map(order).collect()).await?;
         if answers.as_ref().is_some_and(|answers| answers.is_far) {
             // The next version may name another holder first.
-            let holders = self.parcels.iter().flat_map(|(_, extent)| &extent.sources);
+            let holders = self.parcels.iter().flat_map(|(_, extent)| &*extent.sources);
             holders.for_each(|holder| session.keep_spares(&Address::Tcp(holder.address.clone()), Lane::Data));
         }
         Ok(answers)

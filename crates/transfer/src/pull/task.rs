@@ -156,7 +156,10 @@ impl<S: Sink> Puller<S> {
             let (before, is_asking) = (Instant::now(), !self.requests.is_empty());
             tokio::select! {
                 biased;
-                Some(arrival) = self.arrivals.1.recv() => self.arrived(arrival),
+                Some(arrival) = self.arrivals.1.recv() => {
+                    self.arrived(arrival);
+                    self.take_arrivals();
+                }
                 Some(ended) = self.requests.join_next_with_id() => self.ended(ended),
                 input = inputs.recv() => match input {
                     Some(input) => {
@@ -349,11 +352,15 @@ impl<S: Sink> Puller<S> {
         }
     }
 
-    /// A task is only joined once its future has been dropped, so it has stopped writing to the sink.
-    fn ended(&mut self, ended: Result<(task::Id, Result<Ending>), JoinError>) {
+    fn take_arrivals(&mut self) {
         while let Ok(arrival) = self.arrivals.1.try_recv() {
             self.arrived(arrival);
         }
+    }
+
+    /// A task is only joined once its future has been dropped, so it has stopped writing to the sink.
+    fn ended(&mut self, ended: Result<(task::Id, Result<Ending>), JoinError>) {
+        self.take_arrivals();
         let (task, ending) = match ended {
             Ok((task, Ok(ending))) => (task, ending),
             Ok((task, Err(error))) => {

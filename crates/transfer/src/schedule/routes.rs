@@ -279,7 +279,7 @@ mod tests {
         let extent = Located {
             index: 0,
             digest: Hash::default(),
-            sources: vec![Default::default(); 2],
+            sources: vec![Default::default(); 2].into(),
             is_delta: true,
         };
         for takes_patches in [true, false] {
@@ -302,7 +302,7 @@ mod tests {
                 .owns(&Located {
                     index: 0,
                     digest: Hash::default(),
-                    sources: vec![Default::default(); 2],
+                    sources: vec![Default::default(); 2].into(),
                     is_delta,
                 })
                 .is_some()

@@ -21,7 +21,7 @@ use crate::lateness::Usual;
 /// A request takes no more parcels once it is expected to bring this many bytes.
 const REQUEST_BYTES: f64 = (256 << 10) as f64;
 /// The most parcels in one request.
-pub(super) const REQUEST_PARCELS: usize = 64;
+pub(super) const REQUEST_PARCELS: usize = reshard_wire::message::MAX_ORDERS;
 /// How long a source that failed is passed over.
 const SHUN_FAILED_FOR: Duration = Duration::from_secs(5);
 /// How long a source that has declined is offered no optional work.

@@ -1,6 +1,6 @@
 //! A reader's conversations with its own host's node, which answers them only on its Unix socket.
 
-use reshard_base::Hash;
+use reshard_base::{Hash, wire};
 use reshard_plan::Demand;
 use serde::{Deserialize, Serialize};
 
@@ -94,7 +94,9 @@ pub enum LocalResponse {
     /// Some of a view's patches follow, one for each of these extents, which come in any order. Each leads to the
     /// digest beside it. Those of an open publish may come before `Held`, and aren't sent again after it.
     Patches {
+        #[serde(with = "wire::frozen")]
         extents: Vec<(u32, Hash)>,
+        #[serde(with = "wire::frozen")]
         shapes: Shapes,
         /// The checksum of their bytes. A piece that comes whole has nothing else to be verified against.
         sum: u64,

@@ -1,6 +1,6 @@
 //! Where a publish's bytes are.
 
-use std::ops::Deref;
+use std::{collections::BTreeMap, ops::Deref, sync::Arc};
 
 use reshard_base::{Hash, NodeId};
 use serde::{Deserialize, Serialize};
@@ -214,9 +214,9 @@ pub struct Located {
     /// See [`Seal::digest`](crate::Seal::digest).
     #[serde(rename = "d")]
     pub digest: Hash,
-    /// Its holders, and its stand-in.
+    /// Its holders, and its stand-in. Extents with the same ones share the list.
     #[serde(rename = "s")]
-    pub sources: Vec<Location>,
+    pub sources: Arc<[Location]>,
     /// See [`Placed::is_delta`].
     #[serde(rename = "c")]
     pub is_delta: bool,
@@ -282,12 +282,17 @@ impl Manifest {
             let store = self.stores.get(at as usize)?;
             Some(Location { address: store.address.clone(), place: store.place.clone(), has })
         };
+        let mut known = BTreeMap::<_, Arc<[Location]>>::new();
         self.extents.iter().map(move |&ManifestEntry { index, digest, holders, is_delta, stand_in }| {
-            let is_absent = |at| stand_in.is_some_and(|stand_in| stand_in.absent().any(|it| it == at));
-            let holders =
-                holders.into_iter().map(|at| (at, if is_absent(at) { Stock::Gap } else { Stock::Chain }));
-            let sources = holders.chain(stand_in.map(|stand_in| (stand_in.store, Stock::Delta)));
-            Located { index, digest, sources: sources.filter_map(locate).collect(), is_delta }
+            let list = || {
+                let is_absent = |at| stand_in.is_some_and(|stand_in| stand_in.absent().any(|it| it == at));
+                let holders =
+                    holders.into_iter().map(|at| (at, if is_absent(at) { Stock::Gap } else { Stock::Chain }));
+                holders.chain(stand_in.map(|it| (it.store, Stock::Delta))).filter_map(locate).collect()
+            };
+            let sources =
+                if stand_in.is_some() { list() } else { known.entry(holders.0).or_insert_with(list).clone() };
+            Located { index, digest, sources, is_delta }
         })
     }
 }

@@ -7,7 +7,7 @@ use reshard_base::{Checksum, Error, Hash, Result, checksum, encode, wire};
 use reshard_plan::{Gather, Stencil};
 use serde::{Deserialize, Serialize};
 
-use super::{Patch, Shapes};
+use super::{Orders, Patch, Shapes};
 use crate::{Located, PublishId, Seal};
 
 /// The most packed bytes that the stencils of one parcel may take.
@@ -37,7 +37,7 @@ pub struct Ask {
     /// What is being pulled.
     pub goal: Goal,
     /// The parcels.
-    pub orders: Vec<Order>,
+    pub orders: Orders,
     /// Present if the source is at another site than the asker.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crossing: Option<Crossing>,
@@ -73,13 +73,11 @@ impl Goal {
 }
 
 /// One parcel that is asked for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Order {
     /// Its extent, with the holders that an owner or a relay reads through to.
-    #[serde(rename = "e")]
     pub extent: Arc<Located>,
     /// What is wanted of the extent.
-    #[serde(rename = "f")]
     pub form: Form,
 }
 
@@ -150,8 +148,10 @@ impl ParcelName {
 /// Describes a parcel of patches. Whoever cuts them makes it, and relays pass it on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PatchesHead {
+    #[serde(rename = "p", with = "wire::frozen")]
     shapes: Shapes,
     /// Covers the parcel's name, the base and the shapes too.
+    #[serde(rename = "s")]
     sum: u64,
 }
 
@@ -176,8 +176,8 @@ impl PatchesHead {
     }
 
     fn checksum(&self, name: ParcelName, base: Option<PublishId>, body: &[u8]) -> u64 {
-        let mut sum = name.begin_checksum();
-        sum.update(&encode(&(base, &self.shapes)));
+        let mut sum = Checksum::default();
+        sum.update(&encode(&(name, base, &self.shapes)));
         sum.update(body);
         sum.finish()
     }

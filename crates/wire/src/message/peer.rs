@@ -20,7 +20,7 @@ pub enum PeerRequest {
     /// Answered with `Voters`: their addresses, as the leader last gave them to this node, and the fingerprint of the
     /// revocations that it knows.
     Voters,
-    /// Asks a store, a keeper, an owner or a relay for parcels. Answered with a `Parcel` and its bytes for each order, or
+    /// Asks a store, a keeper, an owner or a relay for parcels. Answered with `Parcels` until each order has been, or
     /// with `Declined`.
     Ask(Ask),
     /// Answered with `Done`.
@@ -40,10 +40,10 @@ pub enum PeerResponse {
     Voters(Vec<String>, u64),
     Keepers(super::Keepers, crate::Place),
     Declined,
-    /// `order` is the place of the order that it answers. If it `is_coded`, its bytes follow as entropy-coded blocks.
-    Parcel {
-        order: u32,
-        head: Head,
+    /// Each head has the place of the order that it answers. Their bytes follow end to end, as entropy-coded blocks if it
+    /// `is_coded`, which only a single parcel is.
+    Parcels {
+        heads: Vec<(u32, Head)>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_coded: bool,
     },

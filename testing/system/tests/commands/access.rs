@@ -263,10 +263,10 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
             publish: info.version.publish,
             base: None,
         },
-        orders: vec![Order {
+        orders: FromIterator::from_iter([Order {
             extent: info.manifest.located().next().unwrap().into(),
             form: Form::Packed(name, Gather::of_range(0..u32::MAX)),
-        }],
+        }]),
     });
     assert_error(ask_data(url, &door, &ask).await, InvalidArgument, &[]);
 

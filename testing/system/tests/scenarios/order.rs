@@ -99,16 +99,19 @@ async fn a_relay_gives_no_parcel_to_a_host_with_another_order() {
                 publish: info.version.publish,
                 base: None,
             },
-            orders: vec![Order {
+            orders: FromIterator::from_iter([Order {
                 extent: extent.clone().into(),
                 form: Form::Packed(name, Default::default()),
-            }],
+            }]),
         });
         let address = Address::Tcp(rig.address(2).into());
         endpoint.connect(&address, Lane::Data, WAIT).await.unwrap().call(&request.envelope()).await.unwrap()
     };
     let same = ask(Plan::new(&info.layout, &demand).order()).await;
-    assert!(matches!(same, Ok(PeerResponse::Parcel { head: Head::Packed { .. }, .. })), "{same:?}");
+    assert!(
+        matches!(&same, Ok(PeerResponse::Parcels { heads, .. }) if matches!(heads[..], [(0, Head::Packed { .. })])),
+        "{same:?}"
+    );
     let refusal = ask(Hash::of(b"another order")).await.unwrap_err();
     assert!(refusal.is_transient() && refusal.message.contains("order the staged bytes"), "{refusal}");
 }

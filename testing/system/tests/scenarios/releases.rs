@@ -87,7 +87,7 @@ async fn a_stores_place_reaches_readers_and_the_status() {
     let place = Place::new(Some("near"), Some("r1")).unwrap();
     rig.publish(&sized(1, 4096)).await.unwrap();
     let manifest = rig.store.info(MODEL, Selector::Latest, WAIT).await.unwrap().manifest;
-    let sources = manifest.located().flat_map(|extent| extent.sources);
+    let sources = manifest.located().flat_map(|extent| extent.sources.to_vec());
     assert_eq!(Vec::from_iter(sources.map(|source| source.place)), [(); 4].map(|()| place.clone()));
     let status = rig.store.status(WAIT).await.unwrap();
     assert!(status.nodes.iter().all(|node| node.place == place), "{status:?}");

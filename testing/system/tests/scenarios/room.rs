@@ -131,7 +131,8 @@ async fn every_rank_gets_full_whichever_is_refused_first() {
 /// How many copies of the newest version's extents each of these hosts has.
 async fn chains(rig: &Rig, hosts: &[usize]) -> Vec<usize> {
     let manifest = rig.store.info(MODEL, Selector::Latest, WAIT).await.unwrap().manifest;
-    let holders: Vec<_> = manifest.located().flat_map(|extent| extent.sources).map(|it| it.address).collect();
+    let holders: Vec<_> =
+        manifest.located().flat_map(|extent| extent.sources.to_vec()).map(|it| it.address).collect();
     hosts.iter().map(|host| holders.iter().filter(|it| *it == rig.address(*host)).count()).collect()
 }
 

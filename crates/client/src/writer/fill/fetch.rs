@@ -146,5 +146,5 @@ impl Fetcher {
 }
 
 fn order(index: u32, digest: Hash, form: Form) -> Order {
-    Order { extent: Arc::new(Located { index, digest, sources: Vec::new(), is_delta: false }), form }
+    Order { extent: Arc::new(Located { index, digest, sources: Arc::default(), is_delta: false }), form }
 }

@@ -60,7 +60,7 @@ impl Run<'_> {
             let oldest = pinned.min_by_key(|info| info.version.time_ms);
             let extent = oldest.and_then(|info| info.manifest.located().next());
             extent
-                .map(|extent| Vec::from_iter(extent.sources.into_iter().map(|it| it.address)))
+                .map(|extent| Vec::from_iter(extent.sources.iter().map(|it| it.address.clone())))
                 .ok_or_else(|| Error::timeout("nothing is pinned"))
         })?;
         let address = random.choice(holders).expect("an extent has holders");

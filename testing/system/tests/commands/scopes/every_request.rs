@@ -369,7 +369,8 @@ fn peer_requests(known: &Known) -> Vec<PeerRequest> {
         for (model, publish) in [(OTHER, publish), (OWN, publish), (OTHER, own)] {
             let goal = Goal { model: model.into(), layout, publish, base: None };
             let forms = [Form::Uncut, Form::Packed(name, Gather::of_range(0..1))];
-            let orders = forms.map(|form| Order { extent: known.extent.clone().into(), form }).into();
+            let orders =
+                forms.map(|form| Order { extent: known.extent.clone().into(), form }).into_iter().collect();
             requests.push(Ask(self::Ask { tier, is_optional: false, crossing: None, goal, orders }));
         }
     }
