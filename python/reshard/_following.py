@@ -2,11 +2,20 @@
 
 from __future__ import annotations
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple, get_args
 
 from . import _native
-from ._arguments import TRANSFER_TIMEOUT, natural, seconds
+from ._arguments import TRANSFER_TIMEOUT, natural, refuse, seconds
 from ._closing import Closing
+
+#: What a load does with the requests that an engine is running.
+Running = Literal["recompute", "keep", "finish"]
+
+
+def running_of(given: Running) -> Running:
+    if not isinstance(given, str) or given not in get_args(Running):
+        raise refuse("running", '"recompute", "keep" or "finish"', given)
+    return given
 
 
 class ReplicaUpdate(NamedTuple):
@@ -17,7 +26,9 @@ class ReplicaUpdate(NamedTuple):
         received_bytes: What all ranks pulled.
         stage_s: The seconds that staging took, while the engine served.
         queued_s: The seconds that it then waited for its turn.
-        pause_s: The seconds that the engine took to load it and reset its caches.
+        pause_s: The seconds that the engine took to load it and reset its caches, with any wait for running
+            requests to finish.
+        recomputed_tokens: The tokens of running requests whose KV cache it dropped, and computes again.
     """
 
     version: int
@@ -25,6 +36,7 @@ class ReplicaUpdate(NamedTuple):
     stage_s: float
     queued_s: float
     pause_s: float
+    recomputed_tokens: int
 
 
 class ReplicaStatus(NamedTuple):

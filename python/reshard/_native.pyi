@@ -137,7 +137,7 @@ class Store:
     def follow(
         self,
         arguments: tuple[
-            str, str, str | None, str | None, int | None, int | None, float | None, int | str | None
+            str, str, str | None, str | None, int | None, int | None, float | None, int | str | None, str
         ],
     ) -> Follower: ...
     def reader_name(self) -> str: ...
@@ -179,7 +179,7 @@ class Follower:
     def status(
         self,
     ) -> tuple[
-        int | None, int | None, int, bool, str | None, tuple[int, int, float, float, float] | None
+        int | None, int | None, int, bool, str | None, tuple[int, int, float, float, float, int] | None
     ]: ...
     def wait(self, version: int | None, timeout: float) -> int: ...
     def close(self) -> None: ...

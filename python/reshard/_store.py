@@ -24,7 +24,7 @@ from ._claims import Claims, Token
 from ._closing import ClosingAfterCommits
 from ._errors import InvalidArgument, NotFound
 from ._fleet import ReaderStatus
-from ._following import Follower
+from ._following import Follower, Running, running_of
 from ._info import Info, describe
 from ._reader import Held, Reader
 from ._shard import Shard, examine
@@ -222,6 +222,7 @@ class Store(ClosingAfterCommits):
         name: str | None = None,
         max_behind: int | None = None,
         max_paused: int | None = None,
+        running: Running = "recompute",
         timeout: float | None = None,
     ) -> Follower:
         """Keep a replica at the model's newest version, in the background, as `reshard follow` does.
@@ -234,6 +235,7 @@ class Store(ClosingAfterCommits):
             name: What `readers` lists the replica as.
             max_behind: The replica is unready once it has missed more versions than this. The default is 3.
             max_paused: Take turns with this model's and pin's followers, so that only so many pause at once.
+            running: Whether running requests "recompute" their KV cache, "keep" it, or "finish" first.
             timeout: The seconds that staging or loading one version may take. The default is 1800.
         """
         if max_paused is not None and not natural("max_paused", max_paused, bits=32):
@@ -247,6 +249,7 @@ class Store(ClosingAfterCommits):
             max_paused,
             None if timeout is None else seconds(timeout, 0),
             assumed(assume),
+            running_of(running),
         )
         return Follower(self, self._native.follow(arguments))
 

@@ -17,6 +17,7 @@ from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply,
 from ._engines.readiness import Loaded, Note, Readiness
 from ._engines.shared import SharedQuestion
 from ._errors import Conflict, Timeout
+from ._following import Running
 
 __all__ = [
     "NEEDS_VERSION",
@@ -51,6 +52,7 @@ class Update(NamedTuple):
         step: The training step that it was published with, or None.
         assume: A version or pin that the engine's own checkpoint probably equals, or None.
         cluster: The id of the follower's cluster. An engine should connect anew when it changes.
+        running: Whether running requests "recompute" their KV cache, "keep" it, or "finish" first.
     """
 
     model: str
@@ -62,6 +64,7 @@ class Update(NamedTuple):
     step: int | None = None
     assume: int | str | None = None
     cluster: str | None = None
+    running: Running = "recompute"
 
 
 class Engine(Protocol):
@@ -73,9 +76,10 @@ class Engine(Protocol):
         It should fail if no store gives the version, and the newest or the pin's is now another.
         """
 
-    async def apply(self, update: Update) -> None:
-        """With no step in between: load the version, drop all caches of the old one, and label it.
+    async def apply(self, update: Update) -> int | None:
+        """With no step in between: load the version, label it, and hide the old caches from new requests.
 
+        Return how many tokens of running requests are computed again.
         This process has staged it last. If the server has others, check that they have staged nothing since.
         """
 
@@ -199,11 +203,11 @@ class Followed(ABC):
                 await self._bring(engine, update)
             start, self._readiness.is_loading = time.monotonic(), True
             try:
-                await engine.apply(update)
+                recomputed = await engine.apply(update)
             finally:
                 self._readiness.is_loading = False
             self._readiness.note_load(Loaded(update.model, update.version, update.fingerprint))
-            return {"pause_s": time.monotonic() - start}
+            return {"pause_s": time.monotonic() - start, "recomputed_tokens": recomputed or 0}
 
     async def _why_refused(self, scope: Scope) -> str | None:
         if NEEDS_VERSION.encode() not in dict(scope["headers"]) or self._readiness.has_a_version():

@@ -27,6 +27,7 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard._arguments import natural, refuse
+from reshard._following import Running, running_of
 from reshard.vllm._gathered import has_layers_of_peft
 from reshard.vllm._gathered_source import GatheredSource
 from reshard.vllm._precision import Precision
@@ -45,6 +46,7 @@ def synced(
     url: str | None = None,
     timeout: float | None = None,
     frozen: Collection[str] = (),
+    running: Running = "recompute",
 ) -> type[Trainer]:
     """Return a subclass of a trainer that generates with `use_vllm=True` and `vllm_mode="server"`.
 
@@ -54,7 +56,9 @@ def synced(
         url: The cluster's URL. The default is `$RESHARD_URL`.
         timeout: Seconds for each wait of a sync, such as for the server to plan its first load.
         frozen: The modules that the trainer may lack, as a `Publisher` takes them.
+        running: Whether the server's running requests "recompute" their KV cache, "keep" it, or "finish".
     """
+    running_of(running)
 
     def __init__(self: Any, *arguments: Any, **keywords: Any) -> None:
         # The constructor refuses any device but CUDA's, for NCCL's sake. `_Sender` checks the server.
@@ -63,7 +67,7 @@ def synced(
         generation = _generation_of(self)
         # TRL would otherwise hand a LoRA adapter to the server through a shared folder.
         generation.lora_sync = False
-        generation._weight_transfer_engine = _Sender(self, model, url, timeout, frozen)
+        generation._weight_transfer_engine = _Sender(self, model, url, timeout, frozen, running)
 
     return type(trainer.__name__, (trainer,), {"__init__": __init__})
 
@@ -138,12 +142,18 @@ class _Sender(_Ending):
     """What TRL calls in place of vLLM's NCCL engine. TRL resets the server's caches afterwards."""
 
     def __init__(
-        self, trainer: Any, model: str, url: str | None, timeout: float | None, frozen: Collection[str]
+        self,
+        trainer: Any,
+        model: str,
+        url: str | None,
+        timeout: float | None,
+        frozen: Collection[str],
+        running: Running,
     ) -> None:
         super().__init__(trainer)
         self._generation = trainer.vllm_generation
         self._init = ReshardTrainerInitInfo(model, url, timeout, rank=trainer.accelerator.process_index)
-        self._init.publisher = {"frozen": frozen}
+        self._init.publisher, self._init.running = {"frozen": frozen}, running
         client = self._generation.vllm_client if self._init.is_sender else None
         ((self._url, server),) = broadcast_object_list(
             [client and (client.base_url, client.get_server_info())]

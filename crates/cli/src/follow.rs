@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use reshard_base::Result;
 use reshard_client::Selector;
-use reshard_follow::{DEFAULT_MAX_BEHIND, Follower, Options};
+use reshard_follow::{DEFAULT_MAX_BEHIND, Follower, Options, Running};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -33,16 +33,28 @@ pub struct FollowArgs {
     /// Take turns with the other followers of this model, pin and site, so that only so many pause at once
     #[arg(long, value_name = "REPLICAS")]
     max_paused: Option<NonZeroU32>,
+    /// Whether running requests recompute their KV cache with a new version, keep it, or finish first
+    #[arg(long, value_name = "recompute|keep|finish", default_value = "recompute")]
+    running: Running,
     #[command(flatten)]
     client: Client,
 }
 
 pub async fn follow(args: FollowArgs) -> Result<()> {
-    let FollowArgs { model, engine, pin, assume, name, max_behind, max_paused, client } = args;
+    let FollowArgs { model, engine, pin, assume, name, max_behind, max_paused, running, client } = args;
     logs::start("warn,reshard_follow=info", client.format.json);
     let timeout = client.bulk_timeout();
-    let follower =
-        Follower::new(Options { model, pin, engine, assume, name, max_behind, max_paused, timeout })?;
+    let follower = Follower::new(Options {
+        model,
+        pin,
+        engine,
+        assume,
+        name,
+        max_behind,
+        max_paused,
+        running,
+        timeout,
+    })?;
     let store = OnceCell::new();
     let connect = || async { store.get_or_try_init(|| client.connect_as("follower")).await.cloned() };
     let outcome = follower.run(connect, runtime::stop_signal()?).await;

@@ -54,6 +54,7 @@ pub struct Staged {
 #[derive(Deserialize)]
 pub struct Applied {
     pub pause_s: f64,
+    pub recomputed_tokens: u64,
 }
 
 #[derive(Deserialize)]
@@ -131,7 +132,7 @@ impl Engine {
         version: &VersionInfo,
         start_by_ms: Option<u64>,
     ) -> Result<T> {
-        let Options { timeout, assume, .. } = &self.options;
+        let Options { timeout, assume, running, .. } = &self.options;
         let assume = match assume {
             Some(Selector::Number(number)) => json!(number),
             Some(Selector::Pin(pin)) => json!(pin),
@@ -140,7 +141,7 @@ impl Engine {
         let body = json!({
             "version": version.number, "step": version.step, "run": version.run, "time_ms": version.time_ms,
             "cluster": format!("{cluster:016x}"), "assume": assume, "timeout": timeout.as_secs_f64(),
-            "start_by_ms": start_by_ms,
+            "running": running, "start_by_ms": start_by_ms,
         });
         self.call(route, body, timeout.saturating_add(OVERRUN)).await
     }

@@ -8,6 +8,7 @@
 mod engine;
 mod lag;
 mod proof;
+mod running;
 mod state;
 mod token;
 mod update;
@@ -24,6 +25,7 @@ pub use proof::{Admission, admit, proof};
 use reshard_base::{Error, Result};
 use reshard_client::{Selector, Store};
 use reshard_wire::limits::{check_name, check_pin};
+pub use running::Running;
 pub use state::{Status, Update};
 pub use token::engine_token;
 use tokio::{
@@ -59,6 +61,8 @@ pub struct Options {
     pub max_behind: usize,
     /// How many replicas may pause at once, of those whose followers have the same model and pin, and a limit.
     pub max_paused: Option<NonZeroU32>,
+    /// What a load does with the requests that are running.
+    pub running: Running,
     /// The longest that staging or loading one version may take.
     pub timeout: Duration,
 }
@@ -177,10 +181,13 @@ impl Follower {
         if let Some(error) = &status.error {
             line += &format!("; {error}");
         } else if let Some(update) = status.last_update.filter(|it| Some(it.version) == status.version) {
-            let Update { received_bytes, stage_s, pause_s, .. } = update;
+            let Update { received_bytes, stage_s, pause_s, recomputed_tokens, .. } = update;
             let megabytes = received_bytes as f64 / 1e6;
             line +=
                 &format!("; it staged {megabytes:.1} MB in {stage_s:.2} s, and paused for {pause_s:.3} s");
+            if recomputed_tokens > 0 {
+                line += &format!("; it computes {recomputed_tokens} tokens again");
+            }
         }
         line
     }

@@ -37,8 +37,10 @@ pub struct Update {
     pub stage_s: f64,
     /// How long it then waited for its turn.
     pub queued_s: f64,
-    /// How long the engine took to load it and reset its caches.
+    /// How long the engine took to load it and reset its caches, with any wait for running requests to finish.
     pub pause_s: f64,
+    /// The tokens of running requests whose KV cache it dropped, and computes again after the pause.
+    pub recomputed_tokens: u64,
 }
 
 /// What a follower tells its engine of the replica's version.

@@ -6,7 +6,7 @@ use reshard_base::{Error, Result};
 use reshard_client::{Selector, Store, Tenure};
 use tokio::time::{Instant, timeout};
 
-use crate::{Follower, Update, state::State};
+use crate::{Follower, Update, engine::Applied, state::State};
 
 /// A version that has failed is tried again after a pause that doubles between these. Another version is tried at once.
 const RETRY_FIRST: Duration = Duration::from_millis(500);
@@ -42,8 +42,12 @@ impl Follower {
         let start_by_ms = self.clear_to_load(store, version).await?;
         let (stage_s, queued_s) = ((staged - began).as_secs_f64(), staged.elapsed().as_secs_f64());
         self.state.send_modify(|state| state.is_applying = true);
-        let pause_s = self.engine.apply(cluster, held.version(), start_by_ms).await?.pause_s;
-        Ok((Update { version, received_bytes, stage_s, queued_s, pause_s }, held.version().time_ms))
+        let Applied { pause_s, recomputed_tokens } =
+            self.engine.apply(cluster, held.version(), start_by_ms).await?;
+        Ok((
+            Update { version, received_bytes, stage_s, queued_s, pause_s, recomputed_tokens },
+            held.version().time_ms,
+        ))
     }
 
     /// Waits for a turn, and then asks the catalog whether the version is still wanted. Returns when the turn ends.

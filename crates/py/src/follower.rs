@@ -15,7 +15,7 @@ use crate::{
     wait::{seconds, wait},
 };
 
-/// The model, the engine, the pin, the name, `max_behind`, `max_paused`, the timeout and `assume`.
+/// The model, the engine, the pin, the name, `max_behind`, `max_paused`, the timeout, `assume` and `running`.
 pub type Arguments = (
     String,
     String,
@@ -25,8 +25,9 @@ pub type Arguments = (
     Option<NonZeroU32>,
     Option<f64>,
     Option<Which>,
+    String,
 );
-type LastUpdate = (u64, u64, f64, f64, f64);
+type LastUpdate = (u64, u64, f64, f64, f64, u64);
 type Fields = (Option<u64>, Option<u64>, usize, bool, Option<String>, Option<LastUpdate>);
 
 #[pyclass(frozen, module = "reshard._native")]
@@ -42,11 +43,12 @@ impl Follower {
         store: Store,
         given: Arguments,
     ) -> PyResult<Self> {
-        let (model, engine, pin, name, max_behind, max_paused, timeout, assume) = given;
+        let (model, engine, pin, name, max_behind, max_paused, timeout, assume, running) = given;
+        let running = running.parse().map_err(raise)?;
         let assume = assume.map(|which| selector(Some(which)));
         let (max_behind, timeout) =
             (max_behind.unwrap_or(DEFAULT_MAX_BEHIND), timeout.map_or(DEFAULT_TIMEOUT, seconds));
-        let options = Options { model, pin, engine, assume, name, max_behind, max_paused, timeout };
+        let options = Options { model, pin, engine, assume, name, max_behind, max_paused, running, timeout };
         let follower = Arc::new(follow::Follower::new(options).map_err(raise)?);
         let (stop, outcome) = (CancellationToken::new(), Arc::new(SetOnce::new()));
         let handle = parent.child("follower", (follower.clone(), stop.clone().drop_guard()));
@@ -66,7 +68,9 @@ impl Follower {
             self.outcome.get().cloned().unwrap_or(Ok(())).map(|()| it.0.status())
         };
         let Status { version, wanted, behind, ready, error, last_update } = self.handle.call(py, status)?;
-        let fields = |it: Update| (it.version, it.received_bytes, it.stage_s, it.queued_s, it.pause_s);
+        let fields = |it: Update| {
+            (it.version, it.received_bytes, it.stage_s, it.queued_s, it.pause_s, it.recomputed_tokens)
+        };
         Ok((version, wanted, behind, ready, error, last_update.map(fields)))
     }
 

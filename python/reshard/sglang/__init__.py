@@ -18,7 +18,7 @@ def register() -> None:
     from sglang.srt.managers.io_struct import hook_custom_types
     from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
-    from . import _calls, _labels, _openai, _pauses, _scheduler, _serving
+    from . import _calls, _labels, _openai, _pauses, _running, _scheduler, _serving
 
     hook_custom_types(_calls.ReshardCall, _calls.ReshardReports)
     hook: Callable[..., object]
@@ -28,7 +28,11 @@ def register() -> None:
         ("tokenizer_manager.TokenizerManager.init_communicators", _serving.attach, HookType.AFTER),
         ("scheduler_components.pause_state.PauseState.take_inputs", _pauses.add_requests, HookType.BEFORE),
         ("scheduler.Scheduler.pause_generation", _pauses.pause, HookType.AROUND),
+        ("scheduler.Scheduler.pause_generation", _running.count_dropped, HookType.AROUND),
         ("scheduler.Scheduler.continue_generation", _pauses.resume, HookType.AROUND),
+        ("scheduler.Scheduler._maybe_namespace_elastic_radix_cache", _running.name_weights, HookType.AFTER),
+        ("scheduler.Scheduler._get_new_batch_prefill_raw", _running.admit, HookType.AROUND),
+        ("scheduler.Scheduler.process_batch_result", _running.take_once, HookType.AROUND),
         (
             "scheduler_components.output_streamer._GenerationStreamAccumulator.accept",
             _labels.label_chunk,

@@ -31,7 +31,11 @@ def add_requests(state: Any, received: list[Any], **keywords: Any) -> tuple[tupl
     for it in received:
         method = it.method if isinstance(it, ReshardCall) else None
         if method == "pause":
-            requests.append(PauseGenerationReqInput(rid=LOAD, mode="retract"))
+            requests.append(
+                PauseGenerationReqInput(rid=LOAD, mode="in_place" if it.arguments == ("keep",) else "retract")
+            )
+            held = held or []
+        elif method == "finish":
             held = held or []
         elif method == "resume":
             requests += [ContinueGenerationReqInput(rid=LOAD, torch_empty_cache=False), *(held or ())]
@@ -60,6 +64,10 @@ def resume(theirs: Callable[..., None], scheduler: Any, request: Any) -> None:
     pausers.discard(_pauser(request))
     if not pausers:
         theirs(scheduler, request)
+
+
+def is_paused_by_user(scheduler: Any) -> bool:
+    return bool(_pausers(scheduler) - {LOAD})
 
 
 def _pauser(request: Any) -> str:

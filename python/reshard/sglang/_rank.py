@@ -19,6 +19,8 @@ from reshard.serving import Update
 
 from ._fit import Served
 from ._load import Load
+from ._pauses import is_paused_by_user
+from ._running import Requests
 
 logger = logging.getLogger("reshard")
 
@@ -35,7 +37,7 @@ class Rank:
     """
 
     def __init__(self, scheduler: Any) -> None:
-        self.listing = RankListing()
+        self.listing, self.requests = RankListing(), Requests(scheduler)
         self.reported: tuple[str, int, str] | None = None
         self._paused_at: float | None = None
         self._loaded: tuple[str, int, str] | None = None
@@ -96,12 +98,21 @@ class Rank:
         self._staged = info
         return follower.received_bytes()
 
-    def pause(self) -> None:
-        """SGLang's own request for that has come just before."""
+    def finish(self) -> int:
+        """Let no more requests begin until `resume`. Return how many are still to end."""
+        self._paused_at, self.requests.is_finishing = time.monotonic(), True
+        if (begun := self.requests.begun()) and is_paused_by_user(self._scheduler):
+            raise reshard.Conflict("the engine is paused, so its requests can't finish; continue it")
+        return len(begun)
+
+    def pause(self, _running: str) -> int:
+        """SGLang's own request for that has come just before. Return the tokens whose KV cache it dropped."""
         self._paused_at = time.monotonic()
+        dropped, self.requests.dropped_tokens = self.requests.dropped_tokens, 0
+        return dropped if self._scheduler.ipc_channels.send_to_tokenizer.socket is not None else 0
 
     def resume(self) -> None:
-        self.reported, self._paused_at = self._loaded, None
+        self.reported, self._paused_at, self.requests.is_finishing = self._loaded, None, False
 
     def check_pause(self) -> None:
         """Report no version once a pause seems abandoned, so that the follower loads one."""
@@ -110,22 +121,11 @@ class Rank:
 
     def clear(self, fields: list[Any]) -> None:
         """This comes before the load, so that a failure leaves old caches only beside old weights."""
-        self._ready(Update(*fields))
-        # Requests that wait for a grammar have no KV cache, and only a step would take them off this queue.
-        grammars = self._scheduler.grammar_manager
-        waiting, grammars.grammar_queue = grammars.grammar_queue, []
-        try:
-            is_flushed = self._scheduler.flush_cache(empty_cache=False)
-        finally:
-            grammars.grammar_queue = waiting
-        if not is_flushed:
-            raise reshard.Unavailable(
-                "SGLang can't drop its KV cache now, as during a transfer of it or a pause with "
-                "mode=in_place, so it keeps its weights"
-            )
-        has_storage = self._scheduler.enable_hicache_storage or self._scheduler.enable_lmcache
-        if has_storage and not self._scheduler.tree_cache.clear_storage_backend():
-            raise reshard.Unavailable("SGLang can't clear its KV cache's storage, so it keeps its weights")
+        self._ready(update := Update(*fields))
+        if update.running == "keep":
+            self.requests.keep()
+        else:
+            self.requests.flush()
 
     def load(self, fields: list[Any]) -> None:
         load = self._ready(update := Update(*fields))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Generator
 from typing import Any
 
 import msgspec
@@ -79,8 +80,8 @@ class Desk:
 
     def _make(self, id: str, method: str, arguments: tuple[Any, ...]) -> Steps[None]:
         try:
-            steps = getattr(self.rank, method)(*arguments)
-            self._outcomes[id] = Outcome(None if steps is None else (yield from steps))
+            result = getattr(self.rank, method)(*arguments)
+            self._outcomes[id] = Outcome((yield from result) if isinstance(result, Generator) else result)
         except Exception as error:
             if not isinstance(error, reshard.Error):
                 logger.exception("reshard's %s failed", method)

@@ -16,6 +16,7 @@ from sglang.srt.utils.common import TypeBasedDispatcher
 
 import reshard
 from reshard import serving
+from reshard._arguments import Deadline
 from reshard._engines.asgi import Receive, Send
 from reshard._engines.polling import pause_after
 from reshard._engines.shared import SharedQuestion
@@ -71,10 +72,11 @@ class Replica:
         spare = functools.reduce(int.__and__, (int(it, 16) for it in spares))
         return sum(await self._on_all_ranks("fetch", list(update), hex(spare)))
 
-    async def apply(self, update: serving.Update) -> None:
-        """Running requests go back to the queue, and keep their tokens."""
+    async def apply(self, update: serving.Update) -> int:
         try:
-            await self._on_all_ranks("pause")
+            if update.running == "finish":
+                await self._finish(Deadline(update.timeout, 0))
+            recomputed: int = sum(await self._on_all_ranks("pause", update.running))
             await self._on_all_ranks("clear", list(update))
             if self._manager.mm_processor is not None:
                 self._manager.mm_processor.clear_preprocess_cache()
@@ -85,6 +87,13 @@ class Replica:
                 raise
         finally:
             await self._on_all_ranks("resume")
+        return recomputed
+
+    async def _finish(self, deadline: Deadline) -> None:
+        """Each question waits for a step."""
+        while any(await self._on_all_ranks("finish")):
+            if not deadline.left():
+                raise reshard.Timeout("running requests haven't finished in time; raise the timeout")
 
     async def loaded(self) -> serving.Loaded | None:
         first, *others = {it.loaded for it in (await self._reports()).values()}

@@ -114,7 +114,8 @@ class _Followed:
         self._steps: dict[str, int | None] = {}
         host, port = server.get_server_address()
         url = f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
-        options = {it: settings.get(it) for it in ("max_behind", "max_paused", "timeout")}
+        names = "max_behind", "max_paused", "running", "timeout"
+        options = {it: settings[it] for it in names if settings.get(it) is not None}
         self.follower = reshard.connect().follow(settings.get("model", "policy"), url, **options)
         BEFORE_LOAD.append(self._note)
         server._postprocess_output = self._label

@@ -16,6 +16,7 @@ from verl.checkpoint_engine.vllm_weight_transfer import (
 )
 
 import reshard
+from reshard._following import Running, running_of
 
 from . import _fleet, _megatron, _saving
 
@@ -33,6 +34,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         follow: Only publish, and have each replica follow by itself while it generates.
         max_behind: With `follow`, training waits for a replica that has missed more versions than this.
         max_paused: With `follow`, how many replicas may pause at once.
+        running: With `follow`, whether running requests "recompute" their KV cache, "keep" it, or "finish".
         frozen: The modules that the trainer may lack, as a `Publisher` takes them.
     """
 
@@ -47,6 +49,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         follow: bool = False,
         max_behind: int | None = None,
         max_paused: int | None = None,
+        running: Running | None = None,
         frozen: Collection[str] = (),
         **options: Any,
     ) -> None:
@@ -55,8 +58,12 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
             raise reshard.InvalidArgument(
                 f"engine_kwargs.reshard has no setting {min(self.trainer_kwargs)!r}"
             )
-        if not follow and (max_behind, max_paused) != (None, None):
-            raise reshard.InvalidArgument("max_behind and max_paused need engine_kwargs.reshard.follow=true")
+        if not follow and (max_behind, max_paused, running) != (None, None, None):
+            raise reshard.InvalidArgument(
+                "max_behind, max_paused and running need engine_kwargs.reshard.follow=true"
+            )
+        if running is not None:
+            running_of(running)
         self._settings, self._follow, self._frozen = (model, url, timeout), follow, frozen
         self._is_dtype_given = "rollout_dtype" in options
         #: What has published the last sync, and its step.

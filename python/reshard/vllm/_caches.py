@@ -23,7 +23,7 @@ KEEP_NOTHING = {
 
 def clear_caches(core: Any) -> None:
     """This comes before a load, so that a failure leaves old caches only beside old weights."""
-    connectors = list(_keeping(core.scheduler.get_kv_connector()))
+    connectors = list(keeping_connectors(core.scheduler.get_kv_connector()))
     for it in connectors:
         if type(it).reset_cache is KVConnectorBase_V1.reset_cache:
             raise reshard.InvalidArgument(
@@ -42,9 +42,9 @@ def clear_caches(core: Any) -> None:
     )
 
 
-def _keeping(connector: Any) -> Iterator[Any]:
+def keeping_connectors(connector: Any) -> Iterator[Any]:
     if type(connector).__name__ == "MultiConnector":
         for part in connector._connectors:
-            yield from _keeping(part)
+            yield from keeping_connectors(part)
     elif connector is not None and type(connector).__name__ not in KEEP_NOTHING:
         yield connector

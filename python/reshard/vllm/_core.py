@@ -19,8 +19,11 @@ from vllm.v1.engine import EngineCoreRequestType, core_client
 from vllm.v1.engine.core import EngineCore, EngineCoreProc
 
 import reshard
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard._engines.polling import pause_after
+from reshard.serving import Update
 
+from . import _running
 from ._caches import clear_caches
 from ._front_ends import watch_front_ends
 from ._patch import arguments_of, replace
@@ -35,8 +38,9 @@ ERRANDS = {
     "reshard_add_adapter",
     "reshard_prepare_adapter",
 }
-#: Those that may change the weights.
-WRITES = {"finish_weight_update", "reshard_apply", "reload_weights", "reset_weights"}
+#: Those that load a version, and all that may change the weights.
+LOADS = {"finish_weight_update", "reshard_apply"}
+WRITES = {*LOADS, "reload_weights", "reset_weights"}
 #: Those that run one at a time, in the order in which they came.
 IN_TURN = {*ERRANDS, *WRITES, "start_weight_update", "reshard_unprepare_adapter"}
 #: How long the core answers for its workers. Then it asks them again, so that a hung one is noticed.
@@ -106,6 +110,9 @@ class Updates:
         #: It tells this engine from any other, and from itself after a restart.
         self._id = uuid.uuid4().hex
         self._paused_with_caches = False
+        #: What the next load does with running requests, and for how long it may wait for them.
+        self._running: tuple[str, float | None] = "recompute", None
+        self._finishing = _running.Finishing(core)
         #: What the HTTP server has been told by its follower.
         self._note: str | None = None
         #: The workers' versions, if they were asked since their last update.
@@ -152,17 +159,21 @@ class Updates:
                 call()
                 self._named = list(given["args"])
             return []
+        if method == "reshard_pause":
+            return self._pause_for_a_load(*given["args"])
         if method not in IN_TURN:
             return call()
+        arguments = *given["args"], *(given["kwargs"] or {}).values()
         if not self._has_loop:
+            self._note_running(method, arguments)
             return self._make(method, call)
         future: Future[Any] = Future()
-        arguments = *given["args"], *(given["kwargs"] or {}).values()
         self._queue(self._in_turn(method, arguments, call, future), future)
         return future
 
     def pause(self, call: functools.partial[Any]) -> Any:
         result = call()
+        self._finishing.note_callers_pause()
         self._paused_with_caches = not arguments_of(call)["clear_cache"]
         return result
 
@@ -175,6 +186,30 @@ class Updates:
         else:
             self._relabel()
         return asleep
+
+    def _pause_for_a_load(self, running: str) -> Any:
+        """Unlike a caller's pause, it turns no request away, and leaves the caches to the load."""
+        paused = self._core.pause_scheduler("wait" if running == "finish" else "keep", clear_cache=False)
+        self._paused_with_caches = False
+        if paused is None:
+            return []
+        answer: Future[list[Any]] = Future()
+        paused.add_done_callback(
+            lambda it: answer.set_exception(it.exception()) if it.exception() else answer.set_result([])
+        )
+        return answer
+
+    def _note_running(self, method: str, arguments: tuple[Any, ...]) -> None:
+        if method == "reshard_apply":
+            update = Update(*arguments[0])
+            self._running = update.running, update.timeout
+        elif method == "update_weights":
+            # The workers refuse anything else that a caller may have sent.
+            match arguments:
+                case [{"running": running} | [{"running": running}, *_]]:
+                    self._running = running, None
+                case _:
+                    self._running = "recompute", None
 
     def _between_steps(self, chore: Callable[[], None]) -> None:
         # The core handles this type of input between steps, and some others within one.
@@ -205,11 +240,14 @@ class Updates:
         self, method: str, arguments: tuple[Any, ...], call: functools.partial[Any], future: Future[Any]
     ) -> Iterator[float]:
         """Yield the seconds to serve for, until the workers need nothing more of the cluster for the call."""
+        self._note_running(method, arguments)
         if method in ERRANDS:
             start, ready = time.monotonic(), self._ask("reshard_begin", method, *arguments)
             while not all(ready):
                 yield pause_after(start)
                 ready = self._ask("reshard_advance")
+        if method in LOADS and self._running[0] == "finish":
+            yield from self._finishing.wait(Deadline(self._running[1], TRANSFER_TIMEOUT))
         future.set_result(self._make(method, call))
 
     def _make(self, method: str, call: functools.partial[Any]) -> Any:
@@ -218,20 +256,27 @@ class Updates:
             return self._add_adapter(call, *arguments_of(call)["args"])
         if method not in WRITES:
             return call()
-        if method in ("finish_weight_update", "reshard_apply"):
-            is_paused = self._core.is_scheduler_paused()
-            # Only engines that share a mixture's experts run together, and each loads at a step of its own.
-            if self._has_loop and self._core.engines_running and not is_paused:
-                raise reshard.Conflict(
-                    "data-parallel engines that share experts would mix two versions if they loaded while "
-                    "they run; pause the server for the update, as with /pause?mode=keep"
-                )
-            if not (is_paused and self._paused_with_caches):
-                clear_caches(self._core)
+        recomputed = self._settle_requests() if method in LOADS else 0
         try:
-            return call()
+            answers = call()
         finally:
             self._relabel()
+        return [recomputed] if method == "reshard_apply" else answers
+
+    def _settle_requests(self) -> int:
+        """Return how many tokens of running requests are computed again."""
+        is_paused = self._core.is_scheduler_paused()
+        # Only engines that share a mixture's experts run together, and each loads at a step of its own.
+        if self._has_loop and self._core.engines_running and not is_paused:
+            raise reshard.Conflict(
+                "data-parallel engines that share experts would mix two versions if they loaded while "
+                "they run; pause the server for the update, as with /pause?mode=keep"
+            )
+        if self._running[0] == "keep":
+            _running.keep(self._core)
+        elif not (is_paused and self._paused_with_caches):
+            return _running.recompute(self._core)
+        return 0
 
     def _add_adapter(self, call: functools.partial[Any], request: Any) -> Any:
         """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's.

@@ -41,7 +41,7 @@ class Replica:
     async def stage(self, update: serving.Update) -> int:
         return sum(await self._ask("reshard_stage", list(update)))
 
-    async def apply(self, update: serving.Update) -> None:
+    async def apply(self, update: serving.Update) -> int:
         client, config = self._client, self._client.vllm_config
         for listener in BEFORE_LOAD:
             listener(update)
@@ -50,8 +50,8 @@ class Replica:
         pauses = shares_experts and not await client.is_paused()
         try:
             if pauses:
-                await client.pause_generation(mode="keep", clear_cache=True)
-            await self._ask("reshard_apply", list(update))
+                await self._ask("reshard_pause", update.running)
+            return sum(await self._ask("reshard_apply", list(update)))
         finally:
             if pauses:
                 await client.resume_generation()

@@ -35,6 +35,7 @@ from reshard._engines.follower import Ahead, Follower
 from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._engines.listing import RankListing
 from reshard._engines.settings import Settings
+from reshard._following import Running, running_of
 from reshard._torch.quantising.served import wanted
 from reshard.serving import Update
 
@@ -86,13 +87,18 @@ class UpdateInfo(WeightTransferUpdateInfo):
     """A number and never "the latest", since replicas don't confer and must all load the same version.
 
     With `model`, the update fails if the engine has meanwhile been told to read another. With `fingerprint`,
-    which a trainer's engine gives, it fails if the workers have another version of that number.
+    which a trainer's engine gives, it fails if the workers have another version of that number. `running`
+    says what the load does with running requests.
     """
 
     version: int
     model: str | None = None
     fingerprint: str | None = None
     proof: str | None = field(default=None, repr=False)
+    running: Running = "recompute"
+
+    def __post_init__(self) -> None:
+        running_of(self.running)
 
 
 class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):

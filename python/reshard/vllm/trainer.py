@@ -21,6 +21,7 @@ import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
 from reshard._engines.fingerprint import fingerprint_of
 from reshard._engines.polling import pause_after
+from reshard._following import Running, running_of
 
 from . import _questions
 from ._publishing import Publishing
@@ -42,6 +43,7 @@ class ReshardTrainerInitInfo(TrainerInitInfo):
         timeout: Seconds for each wait: for the other ranks, the commit, and the workers' staging.
         group: The ranks that hold the model between them. The default is all.
         publisher: More keywords for `reshard.torch.Publisher`, such as `store_as` and `names`.
+        running: Whether running requests "recompute" their KV cache in a load, "keep" it, or "finish" first.
     """
 
     backend: ClassVar[str] = "reshard"
@@ -51,6 +53,10 @@ class ReshardTrainerInitInfo(TrainerInitInfo):
     timeout: float | None = None
     group: dist.ProcessGroup | None = None
     publisher: dict[str, Any] = field(default_factory=dict)
+    running: Running = "recompute"
+
+    def __post_init__(self) -> None:
+        running_of(self.running)
 
 
 class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
@@ -192,6 +198,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
     @_questions.answered("may still load the version, so send again")
     def _update(self, version: int) -> None:
         fields = {"version": version, "model": self._init.model, "fingerprint": self._fingerprint}
+        fields["running"] = self._init.running
         try:
             self.client.start_weight_update()
         except requests.Timeout:

@@ -8,7 +8,7 @@ from test_following import until
 import reshard
 from reshard.torch import Publisher
 
-from . import turmoil
+from . import running, turmoil
 from .models import llama, nudge, save
 from .server import serving
 
@@ -85,6 +85,11 @@ def test_a_wrong_shape_is_named_and_the_engine_serves_on(server, store, model, t
     assert is_ready(server) and server.versions_of_an_answer() == ["1"]
     assert server.answers_as(llama(1), LONG_PROMPT)
     assert follower.wait(store.revert(model, good)) == 3
+
+
+@pytest.mark.parametrize("choice", ["keep", "recompute", "finish"])
+def test_running_requests_get_the_choice_and_later_ones_no_old_prefix(server, store, model, trainer, choice):
+    running.check(server, store, model, trainer, choice)
 
 
 def test_each_token_is_the_work_of_the_version_that_it_names_under_faults(

@@ -25,7 +25,7 @@ from reshard.sglang._calls import ReshardCall
 from reshard.sglang._serving import Replica
 from reshard.torch import Publisher
 
-from . import models, turmoil
+from . import models, running, turmoil
 from .models import nudge, save
 from .sglang_server import serving
 
@@ -297,14 +297,14 @@ def rank(monkeypatch):
     """One with a stand-in for its scheduler, and any version staged."""
     monkeypatch.setattr(_rank, "Served", mock.Mock())
     monkeypatch.setattr(_rank.Rank, "_ready", mock.Mock())
-    return _rank.Rank(mock.Mock())
+    return _rank.Rank(mock.MagicMock())
 
 
 def test_a_load_counts_only_once_its_pause_has_ended(rank, monkeypatch):
     """Its HTTP process may die at any step, and the follower must then load again."""
     for version in (1, 2):
         rank.resume()
-        rank.pause()
+        rank.pause("recompute")
         rank.load(["policy", version, "it", None, None, 60])
     assert rank.reported == ("policy", 1, "it")
     monkeypatch.setattr(_rank, "ABANDONED_S", -1)
@@ -324,7 +324,12 @@ def test_requests_that_wait_for_a_grammar_keep_no_cache_from_a_flush(rank):
 
 def test_a_request_that_comes_in_a_loads_pause_waits_for_its_end():
     state, request = SimpleNamespace(), mock.Mock(_pauses.NEW_WORK[-1])
-    steps = [[ReshardCall(method="pause")], [request], [ReshardCall(method="resume")], [request]]
+    steps = [
+        [ReshardCall(method="pause", arguments=("keep",))],
+        [request],
+        [ReshardCall(method="resume")],
+        [request],
+    ]
     taken = [_pauses.add_requests(state, it)[0][1] for it in steps]
     assert [request in it for it in taken] == [False, False, True, True]
 
@@ -366,6 +371,11 @@ def test_the_engine_serves_while_staging_waits_for_the_cluster(server, cluster, 
     assert requests.post(f"{server.url}/reshard/apply", json=update, headers=headers).status_code == 403
     server.post_signed("reshard/apply", **update)
     assert server.versions_of_an_answer() == ["2"]
+
+
+@pytest.mark.parametrize("choice", ["keep", "recompute", "finish"])
+def test_running_requests_get_the_choice_and_later_ones_no_old_prefix(server, store, model, trainer, choice):
+    running.check(server, store, model, trainer, choice)
 
 
 def test_each_token_is_the_work_of_the_version_that_it_names_under_faults(

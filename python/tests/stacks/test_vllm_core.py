@@ -25,7 +25,7 @@ from reshard.vllm._core import Updates
 )
 def test_a_load_that_would_mix_versions_is_refused(is_running, is_paused, resets, refusal):
     core = mock.Mock(DPEngineCoreProc, engines_running=is_running, model_executor=mock.Mock())
-    core.scheduler = mock.Mock(get_kv_connector=lambda: None)
+    core.scheduler = mock.Mock(get_kv_connector=lambda: None, running=[])
     core.is_scheduler_paused.return_value, core.reset_prefix_cache.return_value = is_paused, resets
     core.model_executor.collective_rpc.return_value, core._weight_version = ["2"], "1"
     loads = []

@@ -1,0 +1,108 @@
+"""What a load does with the requests that a core is running."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from typing import Any
+
+from vllm.v1.core.sched.interface import PauseState
+
+import reshard
+from reshard._arguments import Deadline
+
+from ._caches import clear_caches, keeping_connectors
+
+#: How often a load looks whether the running requests have finished. It asks no worker.
+LOOK_EVERY_S = 0.002
+
+
+def recompute(core: Any) -> int:
+    """Send the running requests back to the queue. Return how many tokens they had computed."""
+    tokens = sum(min(it.num_computed_tokens, it.num_tokens) for it in core.scheduler.running)
+    clear_caches(core)
+    return tokens
+
+
+def keep(core: Any) -> None:
+    """Leave the running requests their KV cache, but let no other request find any of it."""
+    scheduler = core.scheduler
+    others = [*keeping_connectors(scheduler.get_kv_connector()), scheduler.aux_output_connector]
+    if (other := next((it for it in others if it is not None), None)) is not None:
+        raise reshard.InvalidArgument(
+            f"with running=keep, {type(other).__name__} would give later requests what the old weights have "
+            "computed; use recompute or finish"
+        )
+    _end_steps(core)
+    for pool in {it.block_pool for it in scheduler.kv_cache_manager.coordinator.single_type_managers}:
+        pool.evict_blocks({it.block_id for it in pool.blocks if it.block_hash is not None})
+    for request in scheduler.requests.values():
+        if request.num_computed_tokens:
+            _make_unique(request)
+    core.reset_encoder_cache()
+
+
+def _end_steps(core: Any) -> None:
+    """A step gets its label when the core takes its tokens, so none may be under way across a load."""
+    before = core.scheduler.pause_state
+    if core.batch_queue:
+        if not hasattr(core, "_process_engine_step"):
+            raise reshard.InvalidArgument("running=keep needs an engine whose core has its own process")
+        core.scheduler.set_pause_state(PauseState.PAUSED_ALL)
+        try:
+            while core.batch_queue:
+                core._process_engine_step()
+        finally:
+            core.scheduler.set_pause_state(before)
+
+
+def _make_unique(request: Any) -> None:
+    """Give its blocks hashes that no other request has. Those to come depend on the old weights too."""
+    theirs = request._block_hasher
+    if theirs is None or isinstance(theirs, _UniqueHashes):
+        return
+    request.block_hashes[:] = _unique(request.block_hashes)
+    request._block_hasher = _UniqueHashes(theirs)
+
+
+class _UniqueHashes:
+    def __init__(self, theirs: Any) -> None:
+        self._theirs = theirs
+
+    def __call__(self, request: Any) -> list[bytes]:
+        return _unique(self._theirs(request))
+
+
+def _unique(hashes: list[bytes]) -> list[bytes]:
+    if not hashes:
+        return hashes
+    noise = os.urandom((size := len(hashes[0])) * len(hashes))
+    return [noise[at : at + size] for at in range(0, len(noise), size)]
+
+
+class Finishing:
+    """Lets the running requests end while the others wait. A caller's own pause may come or go meanwhile."""
+
+    def __init__(self, core: Any) -> None:
+        self._core, self._has_paused = core, False
+
+    def wait(self, deadline: Deadline) -> Iterator[float]:
+        """Yield the seconds to serve for. Load before the next step, since that admits requests again."""
+        scheduler = self._core.scheduler
+        try:
+            while scheduler.running:
+                if scheduler.pause_state == PauseState.PAUSED_ALL:
+                    raise reshard.Conflict("the engine is paused, so its requests can't finish; resume it")
+                if not deadline.left():
+                    raise reshard.Timeout("running requests haven't finished in time; raise the timeout")
+                if scheduler.pause_state == PauseState.UNPAUSED:
+                    scheduler.set_pause_state(PauseState.PAUSED_NEW)
+                    self._has_paused = True
+                yield LOOK_EVERY_S
+        finally:
+            if self._has_paused:
+                scheduler.set_pause_state(PauseState.UNPAUSED)
+            self._has_paused = False
+
+    def note_callers_pause(self) -> None:
+        self._has_paused = False

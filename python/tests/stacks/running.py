@@ -1,0 +1,68 @@
+"""What each choice for running requests gives them, and the requests that follow, against transformers."""
+
+import copy
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import torch
+from transformers import DynamicCache
+
+from reshard.torch import Publisher
+
+from .models import nudge
+from .turmoil import TOLERANCE, worst_error
+
+#: vLLM caches blocks of 128 tokens on CPUs. The prompt fills one, and the answer the next.
+PROMPT, TOKENS = list(range(3, 140)), 125
+
+
+@torch.no_grad()
+def worst_error_with_kept_cache(answer, references) -> float:
+    """Each token's version has computed only the KV of the token before it."""
+    prompt, tokens, values, versions = answer
+    cache, inputs, errors = DynamicCache(), [prompt, *([it] for it in tokens)], []
+    for given, token, value, version in zip(inputs, tokens, values, versions, strict=False):
+        logits = references[version](torch.tensor([given]), past_key_values=cache, use_cache=True).logits
+        errors.append(abs(logits[0, -1].log_softmax(0)[token].item() - value))
+    return max(errors)
+
+
+def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> None:
+    references, start = {}, copy.deepcopy(trainer.state_dict())
+
+    def update():
+        trainer.load_state_dict(start)
+        nudge(trainer, by=0.1)
+        references[version := publisher.publish().wait(saved=False)] = copy.deepcopy(trainer).float()
+        follower.wait(version)
+        return follower.status().last_update
+
+    with (
+        Publisher(store, model, trainer, names="checkpoint") as publisher,
+        store.follow(model, server.url, running=running) as follower,
+        ThreadPoolExecutor() as pool,
+    ):
+        update()
+        # A load may come before the request, or after it.
+        for attempt in itertools.count():
+            assert attempt < 20
+            asking = pool.submit(server.sample, PROMPT, TOKENS)
+            server.answer([5, 17])
+            cost = update()
+            tokens, values, spans = asking.result()
+            versions = [int(it["version"]) for it in spans for _ in range(it["start"], it["end"])]
+            if versions[0] < cost.version and (running == "finish" or len(spans) > 1):
+                break
+
+    answer = PROMPT, tokens, values, versions
+    as_recomputed, as_kept = worst_error(answer, references), worst_error_with_kept_cache(answer, references)
+    if running == "recompute":
+        assert as_recomputed < TOLERANCE < as_kept
+        assert abs(cost.recomputed_tokens - len(PROMPT) - spans[0]["end"]) <= 2
+    else:
+        assert as_kept < TOLERANCE and cost.recomputed_tokens == 0
+        assert len(spans) == 1 if running == "finish" else as_recomputed > TOLERANCE
+    # The first caches the prompt anew, so that the second would go on to the answer's own blocks.
+    for prompt in (PROMPT, PROMPT + tokens):
+        tokens, values, _ = server.sample(prompt, 8)
+        assert worst_error((prompt, tokens, values, [cost.version] * 8), references) < TOLERANCE
