@@ -13,12 +13,12 @@ T = TypeVar("T")
 PATIENCE_S = 0.002
 
 #: Code that runs on the worker's thread, and yields each call that may wait. Write `yield from aside(call)`.
-Steps: TypeAlias = Generator[Callable[[], Any], Any, T]
+Steps: TypeAlias = Generator[tuple[Callable[[], Any], Callable[[Future[Any]], None] | None], Any, T]
 
 
-def aside(call: Callable[[], T]) -> Steps[T]:
-    """Make a call on another thread. It must not touch the model."""
-    result: T = yield call
+def aside(call: Callable[[], T], then: Callable[[Future[T]], None] | None = None) -> Steps[T]:
+    """Make a call on another thread. It must not touch the model. `then` runs once it has ended."""
+    result: T = yield call, then
     return result
 
 
@@ -37,7 +37,7 @@ class Errand:
             try:
                 error = self._awaited.exception()
                 call = self._steps.throw(error) if error else self._steps.send(self._awaited.result())
-                self._awaited = _started(call)
+                self._awaited = _started(*call)
             except StopIteration:
                 self._outcome.set_result(None)
             except Exception as error:
@@ -50,8 +50,10 @@ class Errand:
         self._outcome.result()
 
 
-def _started(call: Callable[[], T]) -> Future[T]:
+def _started(call: Callable[[], T], then: Callable[[Future[T]], None] | None) -> Future[T]:
     future: Future[T] = Future()
+    if then is not None:
+        future.add_done_callback(then)
 
     def run() -> None:
         try:

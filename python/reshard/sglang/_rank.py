@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import logging
 import time
 from typing import Any
@@ -11,6 +12,7 @@ from sglang.srt.runtime_context import get_memory
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard._engines.assuming import start_from
+from reshard._engines.bell import ringing
 from reshard._engines.errand import Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Follower
@@ -51,15 +53,32 @@ class Rank:
         #: The version in the buffers.
         self._staged: reshard.Info | None = None
 
+    def stage(self, fields: list[Any], bell: str) -> Steps[int | None]:
+        """Bring a version that is like the last, and return the bytes pulled. Any other needs a `plan`."""
+        update, session, load, follower = Update(*fields), self._session, self._load, self._follower
+        found: list[reshard.Info] = []
+
+        def bring() -> int | None:
+            if not (session and load and follower) or session[0] != (update.model, update.cluster):
+                return None
+            if not self._goes_on(load, info := _describe(session[1], update)):
+                return None
+            self._staged = None
+            found.append(info)
+            return self._fill(session[1], follower, load, info, update)
+
+        self.listing.rename(update.name, is_followed=True)
+        pulled = yield from ringing(bell, bring)
+        if found:
+            (self._staged,) = found
+        return pulled
+
     def plan(self, fields: list[Any], ranks: list[str]) -> Steps[str]:
         """Find this rank's boxes. Return a bit for each tensor that another rank must have a use for."""
         update, self._planned = Update(*fields), None
         store = yield from self._connect(update, ranks)
         info = yield from aside(lambda: _describe(store, update))
-        load, staged = self._load, self._staged
-        # A model that is removed and published again has other versions under the same numbers.
-        is_renumbered = staged and staged.version == info.version and not _is(staged, update)
-        if load is None or not load.fits(info) or is_renumbered:
+        if (load := self._load) is None or not self._goes_on(load, info):
             self._check_writable()
             load = Load(self._served, info)
         self._planned = info, load
@@ -83,19 +102,22 @@ class Rank:
             if (assume := update.assume) is not None:
                 files = self._served.runner.model_config
                 yield from aside(lambda: start_from(reader, shards, assume, files.model_path, files.revision))
-        follower, deadline = self._follower, Deadline(update.timeout, TRANSFER_TIMEOUT)
-        follower.ahead, self._staged = "pull" if update.pin is None else "nothing", None
-
-        def fill() -> None:
-            try:
-                follower.fetch(info, deadline, update.pin)
-            finally:
-                follower.thaw()
-            load.check_buffers(info.version)
-            self._served.settings.check(store, update.model, info, deadline.left())
-
-        yield from aside(fill)
+        self._staged = None
+        pulled = yield from aside(functools.partial(self._fill, store, self._follower, load, info, update))
         self._staged = info
+        return pulled
+
+    def _fill(
+        self, store: reshard.Store, follower: Follower, load: Load, info: reshard.Info, update: Update
+    ) -> int:
+        deadline = Deadline(update.timeout, TRANSFER_TIMEOUT)
+        follower.ahead = "pull" if update.pin is None else "nothing"
+        try:
+            follower.fetch(info, deadline, update.pin)
+        finally:
+            follower.thaw()
+        load.check_buffers(info.version)
+        self._served.settings.check(store, update.model, info, deadline.left())
         return follower.received_bytes()
 
     def finish(self) -> int:
@@ -141,6 +163,14 @@ class Rank:
         self.reported = None
         self._list(None)
         self._scheduler.record_weight_version_change("unknown")
+
+    def _goes_on(self, load: Load, info: reshard.Info) -> bool:
+        # A model that is removed and published again has other versions under the same numbers.
+        staged = self._staged
+        is_renumbered = (
+            staged and staged.version == info.version and fingerprint_of(staged) != fingerprint_of(info)
+        )
+        return load.fits(info) and not is_renumbered
 
     def _ready(self, update: Update) -> Load:
         if self._load is None or self._staged is None or not _is(self._staged, update):

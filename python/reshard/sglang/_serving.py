@@ -18,11 +18,15 @@ import reshard
 from reshard import serving
 from reshard._arguments import Deadline
 from reshard._engines.asgi import Receive, Send
+from reshard._engines.bell import listening
 from reshard._engines.polling import pause_after
 from reshard._engines.shared import SharedQuestion
 
 from ._calls import Report, ReshardCall, ReshardReports
 from ._openai import labelling
+
+#: How long the ranks' bell is waited for before they are asked.
+BELL_S = 1.0
 
 
 def attach(_: None, manager: Any) -> None:
@@ -68,6 +72,10 @@ class Replica:
 
     async def stage(self, update: serving.Update) -> int:
         self._ranks = self._ranks or sorted(await self._reports())
+        with listening(len(self._ranks)) as (address, rung):
+            pulled = await self._on_all_ranks("stage", list(update), address, rung=rung)
+        if None not in pulled:
+            return sum(pulled)
         spares = await self._on_all_ranks("plan", list(update), self._ranks)
         spare = functools.reduce(int.__and__, (int(it, 16) for it in spares))
         return sum(await self._on_all_ranks("fetch", list(update), hex(spare)))
@@ -110,13 +118,23 @@ class Replica:
     async def recall(self) -> str | None:
         return (await self._ask())[0].note
 
-    async def _on_all_ranks(self, method: str, *arguments: Any) -> list[Any]:
-        """Call a method of each `Rank`, and wait for all of them, even if one fails."""
+    async def _on_all_ranks(
+        self, method: str, *arguments: Any, rung: asyncio.Future[int | None] | None = None
+    ) -> list[Any]:
+        """Call a method of each `Rank`, and wait for all, even if one fails, or else for their bell."""
         call, start = ReshardCall(id=uuid.uuid4().hex, method=method, arguments=arguments), time.monotonic()
         self._calls.append(call)
         reports = await self._reports()
         while not all(call.id in it.outcomes for it in reports.values()):
-            await asyncio.sleep(pause_after(start))
+            if rung is None or rung.done():
+                await asyncio.sleep(pause_after(start))
+            else:
+                # A question that is under way would keep the next call from the ranks for a step.
+                await asyncio.wait(
+                    [rung], timeout=BELL_S if get_parallel().nnodes == 1 else pause_after(start)
+                )
+            if rung is not None and rung.done() and rung.result() is not None:
+                return [rung.result()]
             reports = await self._reports()
         outcomes = [it.outcomes[call.id] for it in reports.values()]
         if error := next((it.error for it in outcomes if it.error is not None), None):

@@ -124,6 +124,7 @@ class Updates:
         self._adapter_paths: dict[str, dict[str, set[str | None]]] = {}
         #: The calls that haven't ended, each with the future that the caller waits for.
         self._calls: deque[tuple[Iterator[float], Future[Any]]] = deque()
+        self._wake: threading.Timer | None = None
         #: A core in its caller's process makes no step during a call, so its calls just wait.
         self._has_loop = isinstance(core, EngineCoreProc)
         if self._has_loop:
@@ -217,11 +218,12 @@ class Updates:
 
     def _queue(self, pauses: Iterator[float], future: Future[Any]) -> None:
         self._calls.append((pauses, future))
-        if len(self._calls) == 1:
-            self._go_on()
+        self._go_on()
 
     def _go_on(self) -> None:
         """Make the calls that are ready, and have the core's loop come back for the rest."""
+        if self._wake is not None:
+            self._wake.cancel()
         while self._calls:
             pauses, future = self._calls[0]
             try:
@@ -230,9 +232,9 @@ class Updates:
                 pause = None
                 future.set_exception(error)
             if pause is not None:
-                wake = threading.Timer(pause, self._between_steps, [self._go_on])
-                wake.daemon = True
-                wake.start()
+                self._wake = threading.Timer(pause, self._between_steps, [self._go_on])
+                self._wake.daemon = True
+                self._wake.start()
                 return
             self._calls.popleft()
 

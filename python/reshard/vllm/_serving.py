@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import asyncio
 import functools
 from collections.abc import Callable
 from typing import Any
 
 import reshard
 from reshard import serving
+from reshard._engines.bell import listening
 
 from ._guard import Guard
 from ._labels import Labels
@@ -39,7 +41,20 @@ class Replica:
         self._client = client
 
     async def stage(self, update: serving.Update) -> int:
-        return sum(await self._ask("reshard_stage", list(update)))
+        """The core makes its calls in turn, so the load may be asked for before this one has answered."""
+        state = vars(self._client)
+        with listening(state.get("_reshard_ranks", 0)) as (address, rung):
+            asking = state["_reshard_staging"] = asyncio.create_task(
+                self._ask("reshard_stage", list(update), address)
+            )
+            # The load meets any failure again.
+            asking.add_done_callback(lambda it: it.cancelled() or it.exception())
+            either: list[asyncio.Future[Any]] = [asking, rung]
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+        if not asking.done() and (pulled := rung.result()) is not None:
+            return pulled
+        state["_reshard_ranks"] = len(answers := await asking)
+        return sum(answers)
 
     async def apply(self, update: serving.Update) -> int:
         client, config = self._client, self._client.vllm_config

@@ -140,8 +140,10 @@ def _begin(worker: Worker, method: str, *arguments: Any) -> bool:
             engine.errand = Errand(engine.receiving(engine.parse_update_info(_own(worker, *arguments))))
         elif method == "shutdown_weight_transfer_engine" and not is_updating:
             engine.errand = Errand(engine.disconnecting())
-        elif method in ("reshard_stage", "reshard_apply"):
-            engine.errand = Errand(engine.following(Update(*arguments[0]), loads=method == "reshard_apply"))
+        elif method == "reshard_stage":
+            engine.errand = Errand(engine.following(Update(*arguments[0]), loads=False, bell=arguments[1]))
+        elif method == "reshard_apply":
+            engine.errand = Errand(engine.following(Update(*arguments[0]), loads=True))
     return _advance(worker)
 
 
@@ -162,7 +164,7 @@ def _rename(worker: Worker, name: str | None) -> None:
     worker.weight_transfer_engine.listing.rename(name, is_followed=True)
 
 
-def _stage(worker: Worker, update: list[Any]) -> int | None:
+def _stage(worker: Worker, update: list[Any], _bell: str) -> int | None:
     """It opens no update of vLLM's, in which the engine might have to do without its KV cache."""
     return _failing_last(worker, lambda: int(worker.weight_transfer_engine.stage(Update(*update))))
 

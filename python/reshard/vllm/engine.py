@@ -29,6 +29,7 @@ import reshard
 from reshard import _replica
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
 from reshard._engines.assuming import start_from
+from reshard._engines.bell import ringing
 from reshard._engines.errand import Errand, Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Ahead, Follower
@@ -245,7 +246,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             yield from self._thaw()
             raise
 
-    def following(self, update: Update, *, loads: bool) -> Steps[None]:
+    def following(self, update: Update, *, loads: bool, bell: str | None = None) -> Steps[None]:
         """All that a version from `reshard follow` needs before `finish_weight_update`."""
         ahead: Ahead = "pull" if update.pin is None else "nothing"
         yield from self.initialising(
@@ -260,7 +261,31 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             ),
             is_followed=True,
         )
+        if bell is not None:
+            yield from ringing(bell, self._stage_alike(update))
         yield from self.receiving(UpdateInfo(update.version, update.model, update.fingerprint), loads=loads)
+
+    def _stage_alike(self, update: Update) -> Callable[[], int | None]:
+        """A call for another thread, which stages a version that is like the last, and gives its bytes."""
+        (store, init), load, follower = self._connected(), self._load, self._follower
+        if self._pending or self.is_asleep or not (load and follower) or load.streamed:
+            return lambda: None
+
+        def bring() -> int | None:
+            deadline = Deadline(init.timeout, TRANSFER_TIMEOUT)
+            with store.lease(init.model, update.version, timeout=deadline.left()) as held:
+                check_fingerprint(store, init.model, held.info, update.fingerprint)
+                if not load.fits(held.info):
+                    return None
+                try:
+                    follower.fetch(held.info, deadline, init.pin)
+                finally:
+                    follower.thaw()
+                load.check(update.version, self.void)
+                self._settings.check(store, init.model, held.info, deadline.left())
+            return follower.received_bytes()
+
+        return bring
 
     def stage(self, update: Update) -> int:
         """Bring a version to the buffers, where it stays until the next call. Return the bytes pulled."""
