@@ -4,7 +4,7 @@
     scripts/stacks run vllm python bench/scripts/running_requests.py vllm
 
 Streams run throughout, and each version changes 2% of a Llama's weights. It prints each figure's median and
-worst, as JSON. `steps` is the time from the commit to the new version's first token, less the pause, in steps.
+worst, as JSON. `steps` counts those from the commit to the new version's first token, less the pause.
 """
 
 import argparse

@@ -23,7 +23,7 @@ class Requests:
         self.suffix = ""
         #: The results that a load has taken, and that the scheduler's loop still expects.
         self.taken: list[Any] = []
-        #: The tokens whose KV cache a load's pause has dropped.
+        #: The tokens whose KV cache the present pause has dropped.
         self.dropped_tokens = 0
 
     def begun(self) -> list[Any]:
@@ -82,12 +82,10 @@ class Requests:
         return bool(self._scheduler.enable_hicache_storage or self._scheduler.enable_lmcache)
 
 
-def count_dropped(theirs: Callable[..., None], scheduler: Any, request: Any) -> None:
-    """Around each pause of the scheduler."""
+def count_dropped(scheduler: Any, *_: Any, **__: Any) -> None:
+    """Before a pause sends the running requests back to the queue."""
     requests = scheduler.reshard.rank.requests
-    before = requests.computed_tokens()
-    theirs(scheduler, request)
-    requests.dropped_tokens = before - requests.computed_tokens()
+    requests.dropped_tokens = requests.computed_tokens()
 
 
 def name_weights(_: None, scheduler: Any, req: Any) -> None:

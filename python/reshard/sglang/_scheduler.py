@@ -38,6 +38,8 @@ def notice(scheduler: Any, request: Any) -> None:
     """Forget the version before SGLang changes the weights by itself."""
     if isinstance(request, OVERWRITING):
         scheduler.reshard.rank.forget_weights()
+    elif isinstance(request, io_struct.ContinueGenerationReqInput):
+        scheduler.reshard.rank.requests.dropped_tokens = 0
     elif _destroys_weights(request):
         scheduler.reshard.rank.forget_weights(are_gone=True)
 

@@ -56,6 +56,7 @@ def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> 
 
     answer = PROMPT, tokens, values, versions
     as_recomputed, as_kept = worst_error(answer, references), worst_error_with_kept_cache(answer, references)
+    print(f"{spans}: within {as_recomputed:.3f} of a new KV cache, and {as_kept:.3f} of a kept one")
     if running == "recompute":
         assert as_recomputed < TOLERANCE < as_kept
         assert abs(cost.recomputed_tokens - len(PROMPT) - spans[0]["end"]) <= 2

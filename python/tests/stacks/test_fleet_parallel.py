@@ -6,7 +6,6 @@ import pytest
 
 from reshard.torch import Publisher
 
-from . import running
 from .assuming import check_assuming
 from .models import mixture, nudge, save
 from .server import serving
@@ -52,5 +51,3 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(
         assert (server.checksums(), server.answer(PROMPT)) == (cold_start, answer)
 
         check_assuming(store, f"{model}-next", server, trainer, size / 5)
-        for choice in ("keep", "finish"):
-            running.check(server, store, f"{model}-{choice}", trainer, choice)

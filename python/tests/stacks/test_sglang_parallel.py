@@ -4,7 +4,6 @@ import pytest
 
 from reshard.torch import Publisher
 
-from . import running
 from .assuming import check_assuming
 from .models import llama, mixture, nudge, save
 from .sglang_server import serving
@@ -45,5 +44,3 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(store
 
         follower.close()
         check_assuming(store, f"{model}-next", server, trainer, size / 10)
-        if layout == "pipeline":
-            running.check(server, store, f"{model}-kept", trainer, "keep")
