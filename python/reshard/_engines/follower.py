@@ -114,11 +114,8 @@ class Follower:
         else:
             or_else = selector(None, version - 1) if pin is None else selector(pin)
             staged = self._reader._stage(or_else, deadline.left(), True, preferred=version)
-        try:
-            self._take(staged, deadline.left())
-            self._info, self._failure = staged.info, None
-        finally:
-            self._drop(staged)
+        self._take(staged, deadline.left())
+        self._info, self._failure = staged.info, None
         if self._info.version != version:
             raise reshard.NotFound(f"no store gives it, and version {self._info.version} has replaced it")
 
@@ -130,14 +127,13 @@ class Follower:
         return self._version() or 0
 
     def _take(self, staged: reshard.Staged, timeout: float | None) -> None:
+        """Make it what a pause would load. Nobody else closes it."""
         before, self._unwritten = self._unwritten, None
-        staged.apply(timeout)
-        if before is not None and (changed := staged._changed()) is not None:
-            before.update(changed)
-            self._unwritten = before
-
-    def _drop(self, staged: reshard.Staged) -> None:
-        staged.close()
+        with staged:
+            staged.apply(timeout)
+            if before is not None and (changed := staged._changed()) is not None:
+                before.update(changed)
+                self._unwritten = before
 
     def _run(self) -> None:
         while not self._closed:
@@ -172,10 +168,12 @@ class Follower:
                 if not self._changed.wait_for(self._is_decided, UNASKED_S):
                     self._frozen_at = self._newest()
                 if self._frozen_at in (None, info.version):
+                    self._staging = None
                     self._take(staging, None)
                     self._info = info
         finally:
-            self._drop(staging)
+            if self._staging is not None:
+                staging.close()
             with self._changed:
                 self._staging = None
                 self._changed.notify_all()

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import ctypes
 import logging
-import sys
 import threading
 from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
@@ -35,11 +33,12 @@ class LiveFollower(Follower):
         """The weights have the version `info`. It waits for nothing, and starts frozen at that."""
         self._open_reader, self._written = open_reader, info.version
         self._ready: _Ready | None = None
+        self._received = 0
         self._opening, self._is_open = threading.Lock(), False
         self._start(info.version, ahead, log, look)
 
     def received_bytes(self) -> int:
-        return super().received_bytes() if self._is_open else 0
+        return self._received
 
     def fetch(self, info: reshard.Info, deadline: Deadline, pin: str | None = None) -> None:
         self._open()
@@ -83,9 +82,8 @@ class LiveFollower(Follower):
                 if self._closed:
                     return reader.close()
             reader._native.assume(self._written, reader._arrays, TRANSFER_TIMEOUT)
-            if sys.platform == "linux":
-                # The first version's buffers are gone by now, but the allocator would keep the small ones.
-                ctypes.CDLL(None).malloc_trim(0)
+            # The first version's buffers are gone by now, but the allocator would keep the small ones.
+            _native.trim_heap()
 
     def _take_next(self) -> None:
         self._open()
@@ -101,8 +99,9 @@ class LiveFollower(Follower):
         old, self._ready = self._ready, None
         if old is not None:
             old.staged.close()
-        self._ready = _Ready(staged, staged._check(timeout))
-
-    def _drop(self, staged: reshard.Staged) -> None:
-        if (ready := self._ready) is None or ready.staged is not staged:
+        try:
+            self._ready = _Ready(staged, staged._check(timeout))
+        except BaseException:
             staged.close()
+            raise
+        self._received = staged._native.received_bytes()
