@@ -39,6 +39,8 @@ codes! {
     DamagedArchive = "damaged_archive",
     /// What a store was sent doesn't agree with its seal.
     DamagedPut = "damaged_put",
+    /// A publish has a NaN, or a weight that has become infinite. The other ranks of its group get this code too.
+    Diverged = "diverged",
     /// A change was answered so late that the catalog can't tell whether it has made it.
     ForgottenRequest = "forgotten_request",
     /// A rank's own tensors were refused, before it joined its writer group.

@@ -81,7 +81,11 @@ pub(super) fn end_for(group: u64, rank: u32, Error { kind, code, message: reason
     let reason = format!(
         "the writer group has ended: rank {rank} {reason:.MAX_REASON_CHARS$}; open a new writer on every rank"
     );
-    let code = if code == ErrorCode::TensorsChanged { code } else { ErrorCode::General };
+    let code = if matches!(code, ErrorCode::TensorsChanged | ErrorCode::Diverged) {
+        code
+    } else {
+        ErrorCode::General
+    };
     Command::EndGroup { group, reason: Error::new(kind, reason).with_code(code) }
 }
 
