@@ -6,6 +6,7 @@ So a version must fill as much of each parameter as the engine's checkpoint does
 
 from __future__ import annotations
 
+import logging
 import re
 from collections.abc import Mapping
 from typing import Any
@@ -23,6 +24,8 @@ from reshard._torch.tensors.frozen import declared, is_within
 
 from ._rehearsal import Rehearsed, rehearse
 
+logger = logging.getLogger("reshard")
+
 #: A checkpoint may have these for a draft model, or for code that stored its rotary tables.
 OPTIONAL = re.compile(r"(^|\.)(mtp|rotary_emb)\.")
 #: SGLang takes these for 1 if a checkpoint has none.
@@ -37,6 +40,7 @@ class Served:
         known: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
         settings: What a version's config must agree with.
         is_void: Whether the model holds no weights, so that a version may leave out none as frozen.
+        may_learn: Whether a map could follow its loads.
     """
 
     def __init__(self, runner: Any) -> None:
@@ -44,6 +48,7 @@ class Served:
         self.known = forms_in(config.model_path, config.revision)
         self.settings = Settings(config.hf_config, config.model_path, config.revision)
         self.is_void = self._is_random = runner.load_config.load_format == "dummy"
+        self.may_learn = not _moves_weights()
 
     def obstacle(self) -> str | None:
         """Why this engine can take no version at all."""
@@ -120,3 +125,14 @@ class Served:
         """The bytes of a tensor, less the rows that pad a vocabulary."""
         rows = getattr(self.runner.model.get_submodule(name.rpartition(".")[0]), "shard_indices", None)
         return size if rows is None else int(size * rows.num_org_elements // rows.num_elements_padded)
+
+
+def _moves_weights() -> bool:
+    """Whether the engine puts other weights at the same addresses as it serves."""
+    offload = get_exec().offload
+    is_offloaded = (
+        offload.cpu_offload_gb > 0 or offload.offload_group_size > 0 or offload.ple_offload_embedding
+    )
+    if moves := bool(is_offloaded or get_exec().moe.elastic_ep_backend):
+        logger.info("reshard runs SGLang's own update for each version, since the engine moves its weights")
+    return moves

@@ -1,15 +1,19 @@
-"""Which boxes of a version one rank needs, and the host buffers from which SGLang's loaders take them."""
+"""Which boxes of a version one rank needs, and how they get into its model.
+
+The first version goes through host buffers and SGLang's loaders. That load teaches a map for the later ones.
+"""
 
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import torch
 from sglang.srt.runtime_context import get_parallel
 
 import reshard
-from reshard._engines import buffers
+from reshard._engines import buffers, live
+from reshard._engines.follower import Follower
 from reshard._engines.forms import forms_of, tensors_of
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
@@ -17,7 +21,7 @@ from reshard._torch.streams.slices import Reads, Unforeseen, sliced
 from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared
 
-from ._fit import Served
+from ._fit import Served, logger
 from ._packed_scales import unpacked
 from ._rehearsal import load
 
@@ -28,6 +32,9 @@ class Load:
     Attributes:
         spare: A bit for each tensor, in the order of their names, whose end this rank doesn't read. If no
             rank does, the tensor is too large or unknown, and the version is of another model.
+        shards: What a reader must fill.
+        map: What stands in for the loaders, once it is learnt.
+        may_learn: False once that has failed.
     """
 
     def __init__(self, served: Served, info: reshard.Info) -> None:
@@ -36,7 +43,10 @@ class Load:
         self._kind = tensors_of(info), declared(info)
         self._reads, filled = served.rehearse(info)
         self._head = TiedHead.of(runner.model, runner.model_config, info, get_parallel().tp_group)
-        self._is_foreseen = True
+        self._is_foreseen = self.may_learn = True
+        self.map: live.Map | None = None
+        self.shards: list[reshard.Shard] = []
+        self._buffers: list[reshard.Shard] = []
         written = {name.rpartition(".")[0] for name, (count, _) in filled.items() if count}
         #: The layers that a version leaves out as frozen.
         self._frozen = {name.rpartition(".")[0] for name in filled if declared(info)} - written
@@ -63,38 +73,95 @@ class Load:
             )
         self.spare = 0
 
-    def make_buffers(self) -> list[reshard.Shard]:
-        """Return them for a reader to fill. It doesn't touch the model, and may take a while."""
+    def make_buffers(self) -> None:
+        """It doesn't touch the model, and may take a while."""
         for it in self._reads.values():
             it.boxes = [tuple((0, length) for length in it.shape)] if it.is_whole else it.boxes
         boxes = list({(self._stored(name), box): 0 for name, it in self._reads.items() for box in it.boxes})
         device = torch.device(self._served.runner.device)
         made = buffers_for([(box, dtype_of(self._tensors[name])) for name, box in boxes], device)
         arrays = dict(zip(boxes, made, strict=True))
-        shards = [
+        self._buffers = [
             reshard.Shard(name, it, [start for start, _ in box], self._tensors[name].shape)
             for (name, box), it in arrays.items()
         ]
         for name, it in self._reads.items():
             it.buffers = [arrays[self._stored(name), box] for box in it.boxes]
-        return shards + (self._head.shards if self._head else [])
+        self.shards = self._buffers + (self._head.shards if self._head else [])
 
-    def check_buffers(self, version: int) -> None:
-        """Refuse the values that are in the buffers, if the model couldn't hold them."""
+    def check(self, version: int, follower: Follower) -> None:
+        """Refuse the values that the follower has staged, if the model couldn't hold them."""
         if self._head is not None:
-            self._head.check(version)
+            self._head.check(version, follower.copy if isinstance(follower, live.LiveFollower) else None)
 
-    @torch.no_grad()
-    def write(self) -> None:
+    @property
+    def is_in_place(self) -> bool:
+        """Whether `shards` are the model's own memory."""
+        return self.map is not None and self.map.is_in_place
+
+    def reload(self) -> None:
         """Load the buffers into the model, as one of SGLang's own updates."""
+        with self._writing():
+            self._update(lambda name: self._tensor(self._reads[name]))
+
+    def reload_and_learn(self, info: reshard.Info) -> None:
+        """Each rank learns by itself, since a pipeline's stages get their calls one after the other."""
         runner = self._served.runner
+        had = live.paths(runner.model)
+        self.reload()
+        with self._writing():
+            self.map = live.learn(
+                runner.model,
+                info,
+                self._buffers,
+                self._update,
+                self.reload,
+                logger,
+                of_all_ranks=lambda it: [it],
+                had=had,
+                in_place=runner.device == "cpu",
+            )
+        self.may_learn = self.map is not None
+        if self.map is not None and self.is_in_place:
+            if self._head:
+                self._head.go_beside(self.map.shards)
+            self.shards, self._buffers = [*self.map.shards, *(self._head.shards if self._head else ())], []
+            for it in self._reads.values():
+                it.buffers = None
+
+    def patch(self, follower: Follower) -> None:
+        """Write only what has changed. If the map proves unfit, drop it, and run SGLang's own update."""
+        assert self.map is not None
+        with self._writing():
+            changed = follower.write()
+            try:
+                if not self.map.has_moved():
+                    return self.map.write(changed)
+                reason = "the engine has replaced some of its tensors"
+            except live.Diverged as error:
+                reason = str(error)
+            logger.warning("reshard runs SGLang's own update from now on, since %s", reason)
+            unfit, self.map, self._served.may_learn = self.map, None, False
+            if unfit.is_in_place:
+                self.make_buffers()
+                unfit.copy_to(self._buffers)
+            self.reload()
+
+    @contextlib.contextmanager
+    def _writing(self) -> Iterator[None]:
         # A load that fails halfway leaves no weights that a later version could keep.
         self._served.is_void |= not self._frozen
+        yield
+        self._served.has_loaded(self._forms)
+
+    @torch.no_grad()
+    def _update(self, tensor: Callable[[str], torch.Tensor]) -> None:
+        runner = self._served.runner
         with self._frozen_left_alone():
             runner.weight_updater.begin_weight_update()
             try:
                 with unpacked(runner.model):
-                    load(runner, ((name, self._tensor(it)) for name, it in self._reads.items()))
+                    load(runner, ((name, tensor(name)) for name in self._reads))
             except Unforeseen:
                 self._is_foreseen = False
                 raise
@@ -103,7 +170,6 @@ class Load:
                 torch.get_device_module(runner.device).synchronize()
         if failure is not None:
             raise reshard.InvalidArgument(failure)
-        self._served.has_loaded(self._forms)
 
     def _tensor(self, reads: Reads) -> torch.Tensor:
         assert reads.buffers is not None

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-import logging
+import threading
 import time
 from typing import Any
 
@@ -17,14 +17,13 @@ from reshard._engines.errand import Steps, aside
 from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Follower
 from reshard._engines.listing import RankListing
+from reshard._engines.live import LiveFollower
 from reshard.serving import Update
 
-from ._fit import Served
+from ._fit import Served, logger
 from ._load import Load
 from ._pauses import is_paused_by_user
 from ._running import Requests
-
-logger = logging.getLogger("reshard")
 
 #: A load whose pause lasts this long may have lost its HTTP process, and only another load would end it.
 ABANDONED_S = 30.0
@@ -50,7 +49,9 @@ class Rank:
         self._follower: Follower | None = None
         #: What the last `plan` has found. Another rank may yet refuse it.
         self._planned: tuple[reshard.Info, Load] | None = None
-        #: The version in the buffers.
+        #: Whether the engine has changed its weights since the last load. If it always does, no map pays.
+        self._was_disturbed = False
+        #: The version that the follower has ready.
         self._staged: reshard.Info | None = None
 
     def stage(self, fields: list[Any], bell: str) -> Steps[int | None]:
@@ -96,7 +97,8 @@ class Rank:
             self._load = load
         store = self._session[1]
         if self._follower is None:
-            shards = yield from aside(load.make_buffers)
+            yield from aside(load.make_buffers)
+            shards = load.shards
             reader = yield from aside(lambda: store._unlisted_reader(update.model, shards))
             self._follower = Follower(reader, info.version, "nothing", logger)
             if (assume := update.assume) is not None:
@@ -116,7 +118,7 @@ class Rank:
             follower.fetch(info, deadline, update.pin)
         finally:
             follower.thaw()
-        load.check_buffers(info.version)
+        load.check(info.version, follower)
         self._served.settings.check(store, update.model, info, deadline.left())
         return follower.received_bytes()
 
@@ -150,19 +152,53 @@ class Rank:
             self.requests.flush()
 
     def load(self, fields: list[Any]) -> None:
-        load = self._ready(update := Update(*fields))
+        load, follower, info = self._ready(update := Update(*fields))
         self._list(None)
         self._scheduler.wait_for_launched_forward()
-        load.write()
+        self._write(load, follower, info)
         self._scheduler.record_weight_version_change(str(update.version))
         self._list((update.model, update.version, update.fingerprint))
 
     def forget_weights(self, *, are_gone: bool = False) -> None:
         """For when the model gets weights that are no version's."""
         self._served.is_void |= are_gone
+        self._was_disturbed = True
+        if self._load is not None and isinstance(self._follower, LiveFollower):
+            self._drop_in_place()
+        elif self._load is not None:
+            self._load.map = None
         self.reported = None
         self._list(None)
         self._scheduler.record_weight_version_change("unknown")
+
+    def _write(self, load: Load, follower: Follower, info: reshard.Info) -> None:
+        was_disturbed, self._was_disturbed = self._was_disturbed, False
+        if load.map is not None:
+            load.patch(follower)
+            if isinstance(follower, LiveFollower) and not load.is_in_place:
+                self._drop_in_place()
+            return
+        if self._served.may_learn and load.may_learn and not was_disturbed:
+            load.reload_and_learn(info)
+        else:
+            load.reload()
+        follower.write()
+        if load.is_in_place and self._session is not None:
+            ((model, _), store), shards, first = self._session, load.shards, [follower]
+
+            def open_reader() -> reshard.Reader:
+                while first:
+                    first.pop().close()
+                return store._unlisted_reader(model, shards)
+
+            self._follower = LiveFollower(open_reader, info, follower.ahead, logger)
+            self._follower.thaw()
+
+    def _drop_in_place(self) -> None:
+        """A follower writes only when asked, so it needn't have ended before the model changes."""
+        follower, self._follower, self._load, self._planned = self._follower, None, None, None
+        if follower is not None:
+            threading.Thread(target=follower.close, name="reshard-closing", daemon=True).start()
 
     def _goes_on(self, load: Load, info: reshard.Info) -> bool:
         # A model that is removed and published again has other versions under the same numbers.
@@ -172,12 +208,12 @@ class Rank:
         )
         return load.fits(info) and not is_renumbered
 
-    def _ready(self, update: Update) -> Load:
-        if self._load is None or self._staged is None or not _is(self._staged, update):
+    def _ready(self, update: Update) -> tuple[Load, Follower, reshard.Info]:
+        if not (self._load and self._follower and self._staged and _is(self._staged, update)):
             raise reshard.Conflict(f"version {update.version} isn't staged")
         self._check_writable()
         self._served.refuse_void(self._staged)
-        return self._load
+        return self._load, self._follower, self._staged
 
     def _check_writable(self) -> None:
         updater = self._scheduler.weight_updater

@@ -16,7 +16,8 @@ from reshard._engines.errand import PATIENCE_S, Errand, Steps
 from reshard._torch.ranks.team import describe
 
 from ._calls import Outcome, Report, ReshardCall, ReshardReports
-from ._rank import Rank, logger
+from ._fit import logger
+from ._rank import Rank
 
 #: Each of the HTTP server's processes may still be asking for the outcome of a call.
 OUTCOMES_KEPT = 8

@@ -2,8 +2,10 @@
 
 import argparse
 import contextlib
+import functools
 import socket
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import torch
@@ -83,6 +85,27 @@ class Sglang:
             return get_model(
                 model_config=self.config, load_config=LoadConfig(), device_config=DeviceConfig("cpu")
             )
+
+    def runner(self, folder: Path) -> SimpleNamespace:
+        """What the connector uses of SGLang's `ModelRunner`."""
+        from sglang.benchmark import model_batch as their
+        from sglang.srt.model_loader.loader import DefaultModelLoader as Loader
+
+        model, device = self.load(folder), torch.device("cpu")
+        scope = functools.partial(their.model_role_scope, their.ModelRole.TARGET)
+
+        def run(step) -> None:
+            with scope():
+                step(model, device)
+
+        updater = SimpleNamespace(
+            begin_weight_update=lambda: run(Loader.restore_weights_before_loading),
+            end_weight_update=lambda run_post_load: run(Loader.postprocess_weights),
+            weight_scope=scope,
+            load_rejection=lambda _: None,
+        )
+        settings = {"model_config": self.config, "load_config": SimpleNamespace(load_format="auto")}
+        return SimpleNamespace(model=model, weight_updater=updater, device="cpu", **settings)
 
 
 def _free_port() -> int:

@@ -296,7 +296,7 @@ def test_a_scheduler_runs_only_once_a_loads_pause_and_a_users_have_both_ended(or
 def rank(monkeypatch):
     """One with a stand-in for its scheduler, and any version staged."""
     monkeypatch.setattr(_rank, "Served", mock.Mock())
-    monkeypatch.setattr(_rank.Rank, "_ready", mock.Mock())
+    monkeypatch.setattr(_rank.Rank, "_ready", lambda *_: (mock.Mock(), None, None))
     return _rank.Rank(mock.MagicMock())
 
 

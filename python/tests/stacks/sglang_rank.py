@@ -1,0 +1,135 @@
+"""One of SGLang's ranks with its real model and loaders, and a stand-in for its scheduler."""
+
+import functools
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
+
+import torch
+
+import reshard
+from reshard._engines import live
+from reshard._engines.errand import Errand
+from reshard._engines.fingerprint import fingerprint_of
+from reshard._engines.live.reachable import reachable
+from reshard.serving import Update
+
+from . import loaders
+
+now = SimpleNamespace(rank=None, model=None, learning=None, addresses=None)
+_engine = functools.cache(loaders.Sglang)
+
+
+def _cold_start(folder: Path) -> SimpleNamespace:
+    (runner := _engine().runner(folder)).weight_updater.end_weight_update(run_post_load=False)
+    return runner
+
+
+def boot(folder: Path, on_gpu: bool = False) -> None:
+    runner = _cold_start(folder)
+    from reshard.sglang._rank import Rank
+
+    if now.rank is not None:
+        now.learning.stop()
+        now.rank._session[1].close()
+    learn = live.learn
+    now.learning = mock.patch.object(
+        live, "learn", lambda *it, **more: learn(*it, **more | {"in_place": not on_gpu})
+    )
+    now.learning.start()
+    scheduler = mock.MagicMock(tp_worker=SimpleNamespace(model_runner=runner))
+    scheduler.weight_updater._session = None
+    now.rank, now.model = Rank(scheduler), runner.model
+    now.addresses = [it.data_ptr() for it in now.model.parameters()]
+
+
+def stage(model: str, version: int) -> list:
+    """As the HTTP server would. It returns the update."""
+    with reshard.connect() as store:
+        fields = list(Update(model, version, fingerprint_of(store.info(model, version)), None, None, 120))
+
+    def steps():
+        if (yield from now.rank.stage(fields, "no bell")) is None:
+            spare = yield from now.rank.plan(fields, [now.rank.listing.id])
+            yield from now.rank.fetch(fields, spare)
+
+    Errand(steps()).finish()
+    return fields
+
+
+def load(fields: list) -> None:
+    try:
+        now.rank.load(fields)
+    except Exception:
+        forget()
+        raise
+    finally:
+        now.rank.resume()
+
+
+def forget(scribbles: bool = False) -> None:
+    """As one of SGLang's own updates does."""
+    now.rank.forget_weights()
+    for it in now.model.parameters() if scribbles else ():
+        it.data.zero_()
+
+
+def version() -> int | None:
+    return now.rank.reported and now.rank.reported[1]
+
+
+def way() -> str:
+    if (load := now.rank._load) is None or load.map is None:
+        return "reload"
+    return "in place" if load.is_in_place else "copies"
+
+
+def has_its_first_addresses() -> bool:
+    return now.addresses == [it.data_ptr() for it in now.model.parameters()]
+
+
+def has_packed_scales() -> bool:
+    return any(it.dtype == torch.int32 for it in now.model.parameters())
+
+
+def replace_a_weight() -> None:
+    weight = now.model.model.norm.weight
+    weight.data = weight.data.clone()
+
+
+def scribble() -> None:
+    now.model.model.embed_tokens.weight.data[3:200] += 1
+
+
+def _state(model: torch.nn.Module) -> dict[str, torch.Tensor]:
+    plain = {
+        it.path: it.tensor.detach().clone(memory_format=torch.contiguous_format) for it in reachable(model)
+    }
+    return {path: it.view(-1).view(torch.uint8) for path, it in plain.items()}
+
+
+def unlike_a_cold_start(folder: Path) -> list[str]:
+    ours, theirs = _state(now.model), _state(cold := _cold_start(folder).model)
+    assert len(theirs) >= len(list(cold.parameters()))
+    return [path for path, it in theirs.items() if path not in ours or not torch.equal(it, ours[path])]
+
+
+@functools.cache
+def pretend_to_be_blackwell():
+    """SGLang's own code in torch packs the scales. Only two sizes come from DeepGEMM."""
+    _engine()
+    from sglang.srt.layers.quantization import fp8, fp8_utils
+    from sglang.srt.layers.quantization.compressed_tensors.schemes import compressed_tensors_w8a8_fp8
+    from sglang.srt.model_loader import utils
+
+    sizes = SimpleNamespace(align=lambda length, unit: -(-length // unit) * unit)
+    sizes.get_tma_aligned_size = lambda length, size: sizes.align(length, 16 // size)
+    sizes.utils = sizes.layout = sizes
+    sys.modules.update(dict.fromkeys(["deep_gemm", "deep_gemm.utils", "deep_gemm.utils.layout"], sizes))
+    transform, kernel = fp8_utils.transform_scale_ue8m0, fp8.deepgemm_w8a8_block_fp8_linear_with_fallback
+    fp8_utils.transform_scale_ue8m0 = lambda *it, **named: transform(*it, **named, use_torch_impl=True)
+    utils.should_deepgemm_weight_requant_ue8m0 = lambda **_: True
+    for method in (fp8, compressed_tensors_w8a8_fp8):
+        mock.patch.object(method, "dispatch_w8a8_block_fp8_linear", return_value=kernel).start()
+    mock.patch.object(compressed_tensors_w8a8_fp8, "_is_cpu", False).start()

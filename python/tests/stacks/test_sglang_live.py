@@ -1,0 +1,160 @@
+"""After any updates through a map, all that SGLang's model can reach equals a cold start's."""
+
+import multiprocessing
+import subprocess
+from concurrent.futures import ProcessPoolExecutor
+
+import pytest
+import torch
+from conftest import COMMAND
+
+import reshard
+from reshard.torch import Publisher
+
+from . import sglang_rank as rank
+from .models import deepseek, falcon_h1, gpt_oss, llama, mixture, nudge, qwen3
+
+pytestmark = [pytest.mark.xdist_group("sglang-live"), pytest.mark.filterwarnings("ignore")]
+
+
+def stacked_experts(seed: int) -> torch.nn.Module:
+    (model := gpt_oss(seed)).config.swiglu_limit = 7.0
+    return model
+
+
+CASES = {
+    "a tied head": (llama, None),
+    "experts": (mixture, None),
+    "stacked experts": (stacked_experts, None),
+    "absorbed attention": (deepseek, None),
+    "a state space": (falcon_h1, None),
+    "FP8 blocks": (deepseek, "fp8-block"),
+}
+
+
+@pytest.fixture(scope="module")
+def run(cluster):
+    """Makes a call in the rank's process, since an engine's loaders change theirs for good."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        yield lambda *call: pool.submit(*call).result()
+
+
+class Following:
+    def __init__(self, run, publisher: Publisher, model: str, folder) -> None:
+        self._run, self._publisher, self._model, self._folder = run, publisher, model, folder
+
+    def publish(self) -> int:
+        self.version = self._publisher.publish().wait(saved=False)
+        return self.version
+
+    def export(self):
+        folder = self._folder / str(self.version)
+        subprocess.run([*COMMAND, "export", self._model, folder], check=True, capture_output=True)
+        return folder
+
+    def stage(self) -> list:
+        return self._run(rank.stage, self._model, self.publish())
+
+    def step(self) -> str:
+        """Return how the next update writes."""
+        self._run(rank.load, self.stage())
+        return self._run(rank.way)
+
+    def is_exact(self) -> bool:
+        assert self._run(rank.unlike_a_cold_start, self.export()) == []
+        return self._run(rank.version) == self.version
+
+
+@pytest.fixture
+def following(run, store, model, tmp_path):
+    publishers = []
+
+    def following(trainer, quantize=None, on_gpu=False) -> Following:
+        publishers.append(Publisher(store, model, trainer, names="checkpoint", quantize=quantize))
+        (engine := Following(run, publishers[-1], model, tmp_path)).publish()
+        run(rank.boot, engine.export(), on_gpu)
+        assert engine.step() == ("copies" if on_gpu else "in place")
+        return engine
+
+    yield following
+    for it in publishers:
+        it.close()
+
+
+def check_any_updates(following, family, quantize, on_gpu) -> None:
+    engine = following(trainer := family(0).bfloat16(), quantize, on_gpu)
+    trainer.load_state_dict(family(1).state_dict())
+    engine.step()
+    # Each of these changes half of the tensors, and the engine only stages the last.
+    for half, go_on in enumerate((engine.step, engine.stage)):
+        for at, it in enumerate(trainer.parameters()):
+            it.requires_grad_(at % 2 == half)
+        nudge(trainer, by=0.1)
+        go_on()
+    assert engine.step() != "reload" and engine.is_exact()
+
+
+@pytest.mark.parametrize(("case", "on_gpu"), [*((it, False) for it in CASES), ("FP8 blocks", True)])
+def test_any_updates_equal_a_cold_start(following, case, on_gpu):
+    check_any_updates(following, *CASES[case], on_gpu)
+
+
+@pytest.mark.parametrize("on_gpu", [False, True])
+def test_a_weight_that_the_engine_has_replaced_ends_the_map(run, following, on_gpu):
+    engine = following(trainer := llama(0).bfloat16(), on_gpu=on_gpu)
+    run(rank.replace_a_weight)
+    for _ in range(2):
+        nudge(trainer, by=0.1)
+        assert engine.step() == "reload" and engine.is_exact()
+
+
+@pytest.mark.parametrize("on_gpu", [False, True])
+def test_the_engines_own_update_voids_the_map_and_what_is_staged_through_it(run, following, on_gpu):
+    engine = following(trainer := deepseek(0).bfloat16(), on_gpu=on_gpu)
+    staged = engine.stage()
+    run(rank.forget, True)
+    if not on_gpu:
+        with pytest.raises(reshard.Conflict, match="isn't staged"):
+            run(rank.load, staged)
+    assert engine.step() == "reload" and engine.is_exact()
+    engine.step()
+    nudge(trainer, by=0.1)
+    assert engine.step() != "reload" and engine.is_exact()
+
+
+def test_weights_that_were_overwritten_are_mended_or_leave_no_version(run, following):
+    engine = following(trainer := llama(0).bfloat16())
+    run(rank.scribble)
+    assert engine.step() == "in place" and engine.is_exact()
+    nudge(trainer, by=0.1)
+    staged = engine.stage()
+    run(rank.scribble)
+    with pytest.raises(reshard.Unavailable):
+        run(rank.load, staged)
+    assert run(rank.version) is None
+    assert engine.step() and engine.is_exact()
+
+
+def test_a_head_that_is_stored_apart_is_compared_before_the_embedding_is_patched(run, store, model, tmp_path):
+    llama(0).save_pretrained(tmp_path)
+    run(rank.boot, tmp_path)
+    trainer = llama(1, tie_word_embeddings=False).bfloat16()
+    with Publisher(store, model, trainer) as publisher, torch.no_grad():
+        engine = Following(run, publisher, model, tmp_path)
+        for _ in range(3):
+            nudge(trainer, by=0.1)
+            trainer.lm_head.weight.copy_(trainer.model.embed_tokens.weight)
+            assert engine.step() == "in place"
+        trainer.model.embed_tokens.weight[-1, -1] += 1
+        with pytest.raises(reshard.InvalidArgument, match="are tied in the engine"):
+            engine.stage()
+    assert run(rank.version) == 3
+
+
+@pytest.mark.parametrize(("family", "on_gpu"), [(qwen3, False), (llama, True)])
+def test_scales_that_blackwell_packs_stay_at_their_addresses(run, following, family, on_gpu):
+    """This comes last, since the pretence stays."""
+    run(rank.pretend_to_be_blackwell)
+    make = qwen3 if family is qwen3 else lambda seed: llama(seed, num_key_value_heads=2)
+    check_any_updates(following, make, "fp8-block", on_gpu)
+    assert run(rank.has_packed_scales) and run(rank.has_its_first_addresses)
