@@ -47,6 +47,12 @@ class Sglang(Server):
         return [it["version"] for it in self.generate([5, 17], 16)["weight_versions"]]
 
 
+def has_fallen_back(capfd) -> bool:
+    """Whether a rank has logged that it runs SGLang's loaders for each version."""
+    print(log := capfd.readouterr().err)
+    return "reshard keeps a second copy" in log or "reshard runs SGLang's own update" in log
+
+
 @contextlib.contextmanager
 def serving(checkpoint, *options: str) -> Iterator[Sglang]:
     addresses = {

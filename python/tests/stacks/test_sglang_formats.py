@@ -8,10 +8,10 @@ from reshard.torch import Publisher
 
 from .frozen import without
 from .models import deepseek, nudge, qwen3, save
-from .sglang_server import serving
+from .sglang_server import has_fallen_back, serving
 
 
-def test_fp8_weights_equal_a_cold_starts_and_a_frozen_part_stays(store, model, tmp_path):
+def test_fp8_weights_equal_a_cold_starts_and_a_frozen_part_stays(store, model, tmp_path, capfd):
     save(trainer := qwen3(0).bfloat16(), tmp_path)
     files = {it.name: it.read_bytes() for it in tmp_path.glob("tokenizer*")}
     options = {"names": "checkpoint", "quantize": "fp8-block"}
@@ -31,9 +31,10 @@ def test_fp8_weights_equal_a_cold_starts_and_a_frozen_part_stays(store, model, t
         assert kept and kept == {name for name in cold_start if name.startswith("model.layers.0.")}
         follower.wait(store.revert(model, first), timeout=240)
         assert server.checksums() == [cold_start]
+    assert not has_fallen_back(capfd)
 
 
-def test_each_expert_parallel_rank_of_deepseek_pulls_its_own_experts(store, model, tmp_path):
+def test_each_expert_parallel_rank_of_deepseek_pulls_its_own_experts(store, model, tmp_path, capfd):
     save(trainer := deepseek(0).bfloat16(), tmp_path)
     nudge(trainer, share=1, by=0.3)
     with (
@@ -47,3 +48,4 @@ def test_each_expert_parallel_rank_of_deepseek_pulls_its_own_experts(store, mode
         trainer.load_state_dict(deepseek(0).state_dict())
         follower.wait(publisher.publish().wait(), timeout=240)
         assert server.checksums() == cold_start
+    assert not has_fallen_back(capfd)

@@ -6,7 +6,7 @@ from reshard.torch import Publisher
 
 from .assuming import check_assuming
 from .models import llama, mixture, nudge, save
-from .sglang_server import serving
+from .sglang_server import has_fallen_back, serving
 
 PROMPT = [5, 17, 400, 23, 999]
 #: A model, how many copies of it the ranks have, and the server's options.
@@ -19,7 +19,9 @@ LAYOUTS = {
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(store, model, tmp_path, layout):
+def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(
+    store, model, tmp_path, capfd, layout
+):
     make, copies, options = LAYOUTS[layout]
     save(last := make(0).bfloat16(), tmp_path)
     nudge(trainer := make(0).bfloat16(), by=0.3)
@@ -44,3 +46,4 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(store
 
         follower.close()
         check_assuming(store, f"{model}-next", server, trainer, size / 10)
+    assert not has_fallen_back(capfd)
