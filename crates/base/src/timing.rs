@@ -83,6 +83,8 @@ const _: () = {
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
 /// In a large cluster, a node that is no store reports more rarely while it has no news, but at least this often.
 pub const MAX_HEARTBEAT_GAP: Duration = Duration::from_secs(1);
+/// A renewal or a report that no heartbeat has repeated within this time is made by itself.
+pub const REPEATED_WITHIN: Duration = Duration::from_millis(1500);
 /// The longest time over which the nodes of a large cluster spread their renewals and reports to a new leader.
 pub const MAX_FLEET_SPREAD: Duration = Duration::from_secs(4);
 /// How often the catalog's leader is told that time has passed.
@@ -122,7 +124,9 @@ const _: () = {
     assert!(ms(MAX_HEARTBEAT_GAP) < ms(ROSTERS_SETTLE));
     assert!(ms(MAX_HEARTBEAT_GAP) + ms(PATIENCE) < ms(NODE_DEAD_AFTER));
     // A renewal that waits for the search, and then for its turn, is made within its round.
-    assert!(2 * ms(MAX_FLEET_SPREAD) < ms(RENEWAL_ROUND));
+    assert!(ms(REPEATED_WITHIN) + 2 * ms(MAX_FLEET_SPREAD) < ms(RENEWAL_ROUND));
+    // A healthy node's repeat finds a heartbeat.
+    assert!(ms(MAX_HEARTBEAT_GAP) < ms(REPEATED_WITHIN));
 };
 
 // Holds.

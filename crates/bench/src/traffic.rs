@@ -81,13 +81,13 @@ fn places(layout: &Layout, demands: &[Demanded], stores: usize) -> Vec<(Arc<Rost
             interest: Interest { is_joining: false, demand: *hash, views: *hash, profile },
             ..Reading::default()
         };
-        let readings = [(key.clone(), reading)].into();
-        (count..count + members)
-            .for_each(|host| rosters.note(NodeId(host), &host.to_string(), &Default::default(), &readings));
+        (count..count + members).for_each(|host| {
+            rosters.note(NodeId(host), &host.to_string(), &Default::default(), &key, &reading)
+        });
         count += members;
     }
     let place = |host: u64| {
-        let roster = Arc::new(rosters.roster(&key, NodeId(host), stores).clone());
+        let roster = rosters.roster(NodeId(host), &Default::default(), &key, stores).clone();
         let me = roster.members.iter().position(|member| member.address == host.to_string());
         (roster, me.expect("a host is in its roster"))
     };

@@ -19,6 +19,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
+    sync::Arc,
     time::Duration,
 };
 
@@ -33,7 +34,7 @@ use reshard_catalog::{Command, Outcome};
 use reshard_wire::{
     HoldId, HoldStatus, HolderId, Selector, Tenure, Time,
     limits::check_name,
-    message::{CatalogRequest, CatalogResponse},
+    message::{CatalogRequest, CatalogResponse, Repeated},
 };
 
 /// While this many holds remain, releases wait for each other, so that a crowd shares a few log entries.
@@ -85,6 +86,8 @@ struct Holder {
     heard: Time,
     lifeline: Option<u64>,
     is_dead: bool,
+    /// Its last renewal, with that one's checksum.
+    last: Option<Arc<(u64, CatalogRequest)>>,
 }
 
 impl Holder {
@@ -141,10 +144,10 @@ impl Holds {
                 let command = Command::Hold { id, model, selector, by_node, tenure, credential };
                 step.propose(Pending::Keep(call, version), command);
             }
-            Renew { holder, name, holds, lifeline, tenures, inherited } => {
-                let renewed = self.renew(step, (holder, name), scope.clone(), (&holds, &tenures), lifeline);
-                self.note_heir(step, holder, &scope, &inherited);
-                step.reply(call, Ok(renewed));
+            Renew { .. } => {
+                let (lapsed, has_lifeline) =
+                    self.take_renewal(step, &scope, Arc::new((request.checksum(), request)));
+                step.reply(call, Ok(CatalogResponse::Renewed { lapsed, has_lifeline }));
             }
             Lifeline(name) => {
                 self.open_lifeline(call, name);
@@ -159,6 +162,36 @@ impl Holds {
             _ => unreachable!("not about holds"),
         }
         Ok(())
+    }
+
+    /// Takes the holder's last renewal again, if this leader has that one.
+    pub fn repeat(
+        &mut self,
+        step: &Step,
+        holder: HolderId,
+        scope: &Scope,
+        checksum: u64,
+    ) -> Option<Repeated> {
+        let last = self.holders.get(&holder)?.get(scope)?.last.clone().filter(|last| last.0 == checksum)?;
+        let (lapsed, has_lifeline) = self.take_renewal(step, scope, last);
+        Some(Repeated::Renewal { lapsed, has_lifeline })
+    }
+
+    /// Gives the holds that have lapsed, and whether this leader has the lifeline.
+    fn take_renewal(
+        &mut self,
+        step: &Step,
+        scope: &Scope,
+        renewal: Arc<(u64, CatalogRequest)>,
+    ) -> (Vec<HoldId>, bool) {
+        let CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited } = &renewal.1 else {
+            unreachable!("not a renewal")
+        };
+        let renewed = self.renew(step, (*holder, name), scope.clone(), (holds, tenures), *lifeline);
+        self.note_heir(step, *holder, scope, inherited);
+        let speaker = self.holders.get_mut(holder).and_then(|by_scope| by_scope.get_mut(scope));
+        speaker.expect("it has just renewed").last = Some(renewal);
+        renewed
     }
 
     fn note_heard(&mut self, step: &Step, id: HoldId) {
@@ -190,11 +223,11 @@ impl Holds {
     fn renew(
         &mut self,
         step: &Step,
-        (holder, name): (HolderId, String),
+        (holder, name): (HolderId, &str),
         scope: Scope,
         (holds, tenures): (&[HoldId], &[(HoldId, Tenure)]),
         lifeline: Option<u64>,
-    ) -> CatalogResponse {
+    ) -> (Vec<HoldId>, bool) {
         let is_known = |id: &&HoldId| step.catalog.holds.get(id).is_some_and(|hold| scope.has(&hold.model));
         let (known, mut lapsed): (Vec<HoldId>, Vec<HoldId>) = holds.iter().partition(is_known);
         for hold in known {
@@ -212,9 +245,9 @@ impl Holds {
         let lifeline = lifeline.filter(|name| self.lifelines.contains_key(name));
         lifeline.into_iter().for_each(|name| self.named_by.insert(name, holder));
         let name = format!("{name:.MAX_NAME_CHARS$}");
-        let speaker = Holder { name, heard: step.now, lifeline, is_dead };
+        let speaker = Holder { name, heard: step.now, lifeline, is_dead, last: None };
         self.holders.entry(holder).or_default().insert(scope, speaker);
-        CatalogResponse::Renewed { lapsed, has_lifeline: lifeline.is_some() }
+        (lapsed, lifeline.is_some())
     }
 
     /// A lifeline counts only once a renewal names it. Until then its holder may give up on it, and close it.

@@ -19,6 +19,7 @@ mod crowded;
 mod draining;
 mod fleet;
 mod holds;
+mod hosts;
 mod keepers;
 mod levelling;
 mod manifests;
@@ -52,9 +53,10 @@ use reshard_catalog as catalog;
 use reshard_catalog::{Catalog, Command, NewGroup, Outcome};
 use reshard_wire::{
     Durability, ExtentId, HoldId, Holders, Peer, PublishId, Time,
-    limits::{check_name, check_pin},
+    limits::check_name,
     message::{
-        ArchiveOrder, CatalogRequest, CatalogResponse, Deletions, Occasion, Pass, UnsavedPart, Uploaded,
+        ArchiveOrder, CatalogRequest, CatalogResponse, Deletions, Heartbeat, Occasion, Pass, Repeat,
+        UnsavedPart, Uploaded,
     },
     placement::Racks,
     salvage::RepairOrder,
@@ -263,7 +265,7 @@ impl Leader {
     /// Starts a term. The catalog must have every entry of earlier terms.
     pub fn new(term: u64, now: Time) -> Self {
         let state = State {
-            nodes: nodes::Nodes::new(now),
+            nodes: nodes::Nodes::new(term, now),
             censuses: census::Censuses::new(term, now),
             openings: Default::default(),
             presence: Default::default(),
@@ -387,15 +389,8 @@ impl State {
                 self.censuses.hear(&self.nodes, list);
                 step.reply(call, Ok(CatalogResponse::Done));
             }
-            Watch { model, after, seen } => {
-                check_name("model", &model)?;
-                self.watchers.watch(call, &model, after, seen);
-                self.watchers.answer_model(step, &self.publishes, &model);
-            }
-            WatchPin { model, pin, from } => {
-                check_name("model", &model).and_then(|()| check_pin(&pin))?;
-                self.watchers.watch_pin(call, &model, pin, from);
-                self.watchers.answer_model(step, &self.publishes, &model);
+            Watch { .. } | WatchPin { .. } | Upcoming { .. } | Enlist { .. } | Listen { .. } => {
+                self.watchers.request(step, &self.publishes, call, request)?
             }
             Revert { request, model, selector } => {
                 let wish = reverting::Wish { request, model, goal: reverting::Goal::Version(selector) };
@@ -404,11 +399,6 @@ impl State {
             Promote { request, model, publish } => {
                 let wish = reverting::Wish { request, model, goal: reverting::Goal::Parked(publish) };
                 self.reverts.begin(step, &self.nodes, &self.repair, call, wish);
-            }
-            Upcoming { model } => {
-                check_name("model", &model)?;
-                self.watchers.await_group(call, &model);
-                self.watchers.answer_model(step, &self.publishes, &model);
             }
             Change { request, change: reshard_wire::change::Change::DrainSpare(store) } => {
                 self.drains.begin(step, &self.nodes, call, request, store)
@@ -424,26 +414,7 @@ impl State {
             Timeline { detail } => {
                 step.reply(call, Ok(CatalogResponse::Timeline(self.timeline.report(detail, &scope))))
             }
-            Heartbeat(heartbeat) => {
-                check_name("host", &heartbeat.host)?;
-                check_name("node address", &heartbeat.peer.address)?;
-                self.timeline.note_heartbeat(step, &heartbeat, &scope);
-                self.arrivals.note_heartbeat(step, &heartbeat, &scope);
-                let (node, is_stopping) =
-                    (heartbeat.peer.id, heartbeat.store && heartbeat.standing.is_stopping);
-                let mut guidance = self.nodes.heartbeat(step, heartbeat)?;
-                guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
-                guidance.census = self.censuses.question_for(node);
-                self.repair.levelling.spare_returning(step, &self.nodes, node, &mut guidance);
-                let response = CatalogResponse::Guidance(guidance);
-                match is_stopping {
-                    // The store may be this leader's own, which goes on stopping as soon as it has its answer.
-                    true => {
-                        step.propose(Pending::Answer(call, response.into()), Command::AnnounceRestart(node))
-                    }
-                    false => step.reply(call, Ok(response)),
-                }
-            }
+            Heartbeat(heartbeat) => self.heartbeat(step, call, heartbeat, &scope)?,
             Report(_) | AwaitRoll { .. } | Readers { .. } | WaitApplied { .. } => {
                 self.fleets.request(step, &self.holds, call, request)?
             }
@@ -482,6 +453,31 @@ impl State {
                 let ticket = step.start(Pending::Read(call, Box::new(request), scope), Action::Barrier);
                 step.outbox.reads.insert(call, ticket);
             }
+        }
+        Ok(())
+    }
+
+    fn heartbeat(&mut self, step: &mut Step, call: Call, mut beat: Heartbeat, scope: &Scope) -> Result<()> {
+        check_name("host", &beat.host)?;
+        check_name("node address", &beat.peer.address)?;
+        self.timeline.note_heartbeat(step, &beat, &self.nodes.hosts, scope);
+        self.arrivals.note_heartbeat(step, &beat, scope);
+        let (node, is_stopping) = (beat.peer.id, beat.store && beat.standing.is_stopping);
+        let repeats = std::mem::take(&mut beat.repeats);
+        let mut guidance = self.nodes.heartbeat(step, beat)?;
+        guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
+        guidance.census = self.censuses.question_for(node);
+        self.repair.levelling.spare_returning(step, &self.nodes, node, &mut guidance);
+        // A node has one of each.
+        guidance.repeated = Vec::from_iter(repeats.into_iter().take(2).map(|repeat| match repeat {
+            Repeat::Report { reporter, sequence } => self.fleets.repeat(step, reporter, sequence),
+            Repeat::Renewal { holder, checksum } => self.holds.repeat(step, holder, scope, checksum),
+        }));
+        let response = CatalogResponse::Guidance(guidance);
+        match is_stopping {
+            // The store may be this leader's own, which goes on stopping as soon as it has its answer.
+            true => step.propose(Pending::Answer(call, response.into()), Command::AnnounceRestart(node)),
+            false => step.reply(call, Ok(response)),
         }
         Ok(())
     }
@@ -726,7 +722,7 @@ impl State {
         self.arrivals.tick(step);
         self.openings.tick(step, &self.nodes);
         self.presence.tick(step, &self.nodes, &self.publishes, &self.repair.levelling);
-        self.watchers.answer(step, &self.publishes);
+        self.watchers.tick(step, &self.publishes);
         self.publishes.settle(step, ..);
         self.publishes.pass_laggards_by(step);
         self.holds.tick(step);

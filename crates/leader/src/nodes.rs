@@ -6,18 +6,17 @@ use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{
     Error, NodeId, Result, Scope,
-    timing::{INVENTORY_TRAILS, NODE_DEAD_AFTER, ROSTERS_SETTLE, STORE_LOST_AFTER, STORES_REPORT_WITHIN},
+    timing::{INVENTORY_TRAILS, NODE_DEAD_AFTER, STORE_LOST_AFTER, STORES_REPORT_WITHIN},
 };
 
-use super::{Pending, Step, predecessor, repair::placement};
+use super::{Pending, Step, hosts::Hosts, predecessor, repair::placement};
 use reshard_base::metered::{Metered, note_scan};
 use reshard_catalog::Command;
-use reshard_rosters::Rosters;
 use reshard_wire::{
     DiskTrouble, Durability, ExtentId, FeatureLevels, Holders, Inventory, Peer, Place, PublishId, Standing,
-    Time, Usage, WholeRead,
+    Time, Usage,
     change::Change,
-    message::{Guidance, Heartbeat, Reading, Roster, RosterKey},
+    message::{Guidance, Heartbeat},
     placement::{StoreEntry, Stores},
 };
 
@@ -60,7 +59,6 @@ pub(super) struct Node {
     pub scrub_overdue: bool,
     pub credentials: reshard_wire::Credentials,
     pub disk_trouble: Option<DiskTrouble>,
-    pub whole_reads: Vec<WholeRead>,
     /// Whether it runs as a store now. A store's folder may be started again without `--store`.
     pub store: bool,
     pub standing: Standing,
@@ -75,8 +73,6 @@ pub(super) struct Node {
     inventory: Option<Inventory>,
     inventory_heard: Time,
     registering: bool,
-    /// The models that it keeps for its site.
-    keeps: Vec<String>,
 }
 
 impl Node {
@@ -137,13 +133,12 @@ pub(super) struct Nodes {
     /// The last few commits, and the last few copies that repair has made. Inventories may not have them yet.
     committed: BTreeMap<PublishId, Vouched>,
     copied: BTreeMap<(ExtentId, NodeId), Vouched>,
-    rosters: Rosters,
-    keepers: super::keepers::Tables,
+    pub hosts: Hosts,
 }
 
 impl Nodes {
-    pub fn new(now: Time) -> Self {
-        let (heard, earlier_silences, committed, copied, rosters, keepers) = Default::default();
+    pub fn new(term: u64, now: Time) -> Self {
+        let (heard, earlier_silences, committed, copied) = Default::default();
         Self {
             on_trial: BTreeMap::new(),
             silent: Vec::new(),
@@ -152,8 +147,7 @@ impl Nodes {
             earlier_silences,
             committed,
             copied,
-            rosters,
-            keepers,
+            hosts: Hosts::new(term, now),
         }
     }
 
@@ -167,12 +161,7 @@ impl Nodes {
             self.heard.get(&beat.peer.id).filter(|node| node.standing.process == beat.standing.process);
         let heard_before = known.map(|node| node.heard);
         let node = self.heard.entry(beat.peer.id).or_default();
-        if heard_before.is_none() || node.place != beat.place || !node.keeps.iter().eq(beat.keeping.keys()) {
-            node.keeps = beat.keeping.keys().cloned().collect();
-            self.keepers.note_departures(&beat);
-        }
-        let keepers = self.keepers.heartbeat(step.now, catalog, &beat);
-        self.rosters.note(beat.peer.id, &beat.peer.address, &beat.place, &beat.readings);
+        let of_models = self.hosts.heartbeat(step, &mut beat);
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard_before, node.heard, node.usage) = (heard_before, step.now, beat.usage);
         (node.unready, node.store) = (beat.condition.unready, beat.store);
@@ -180,7 +169,6 @@ impl Nodes {
         node.credentials = *beat.condition.credentials.unwrap_or_default();
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
-        node.whole_reads.clone_from(&beat.condition.whole_reads);
         let before = (node.is_a_working_store(), node.standing.process, node.standing.disk_failures);
         node.disk_trouble = beat.condition.disk_trouble.map(|trouble| *trouble);
         if before != (node.is_a_working_store(), beat.standing.process, beat.standing.disk_failures) {
@@ -217,14 +205,11 @@ impl Nodes {
         Ok(Guidance {
             send_inventory: beat.store && outdated,
             free: publishes.iter().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
-            surplus: Default::default(),
             lacking: node.lacking(step, beat.peer.id),
             silences,
-            census: None,
             open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
-            rosters: self.changed_rosters(step, beat.peer.id, beat.readings),
-            keepers,
             nodes: self.heard.len() as u32,
+            ..of_models
         })
     }
 
@@ -251,23 +236,6 @@ impl Nodes {
         self.earlier_silences.get(&id).copied().filter(|_| is_unheard).unwrap_or_default()
     }
 
-    fn changed_rosters(
-        &mut self,
-        step: &Step,
-        id: NodeId,
-        readings: BTreeMap<RosterKey, Reading>,
-    ) -> BTreeMap<RosterKey, Roster> {
-        let settled = step.now > self.started + ROSTERS_SETTLE;
-        let mut changed = BTreeMap::new();
-        for (key, reading) in readings.into_iter().filter(|(_, reading)| settled || reading.epoch.is_none()) {
-            let roster = self.rosters.roster(&key, id, step.catalog.stores.len());
-            if reading.epoch != Some(roster.epoch) {
-                changed.insert(key, roster.clone());
-            }
-        }
-        changed
-    }
-
     pub fn registered(&mut self, id: NodeId) {
         self.heard.entry(id).and_modify(|node| node.registering = false);
     }
@@ -275,7 +243,7 @@ impl Nodes {
     pub fn forget(&mut self, id: NodeId) {
         self.heard.remove(&id);
         self.on_trial.remove(&id);
-        self.rosters.forget(id);
+        self.hosts.forget(id);
     }
 
     /// Notes a commit whose holders were `asked` to confirm it at that time.
@@ -294,13 +262,14 @@ impl Nodes {
         self.committed.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);
         self.copied.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);
         self.heard.retain(|id, node| {
-            if step.now > node.heard + NODE_DEAD_AFTER {
-                self.rosters.forget(*id);
+            if step.now > node.heard + FORGET_AFTER {
+                self.hosts.forget(*id);
+            } else if step.now > node.heard + NODE_DEAD_AFTER {
+                self.hosts.retire(*id);
             }
             step.now <= node.heard + FORGET_AFTER
         });
-        self.rosters.tick();
-        self.keepers.tick(step.now);
+        self.hosts.tick(step);
     }
 
     /// A running store would register again at once.

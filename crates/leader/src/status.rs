@@ -149,7 +149,7 @@ impl State {
                 room_bytes: (self.nodes.standing(step, *id))
                     .and_then(|standing| (standing.capacity_bytes > 0).then_some(standing.room_bytes)),
                 draining: store.is_some_and(|store| store.draining),
-                whole_reads: heard.map(|node| node.whole_reads.clone()).unwrap_or_default(),
+                whole_reads: self.nodes.hosts.whole_reads(*id).cloned().collect(),
                 scrub_overdue: heard.is_some_and(|node| node.scrub_overdue),
                 disk_trouble: heard.and_then(|node| node.disk_trouble.clone()),
                 extents: by_store.get(id).copied().unwrap_or(0),

@@ -100,7 +100,13 @@ impl Timeline {
     }
 
     /// A host's finished staging of a version stands, unless its readers have needed more of it since.
-    pub fn note_heartbeat(&mut self, step: &Step, beat: &Heartbeat, scope: &Scope) {
+    pub fn note_heartbeat(
+        &mut self,
+        step: &Step,
+        beat: &Heartbeat,
+        hosts: &super::hosts::Hosts,
+        scope: &Scope,
+    ) {
         for (publish, age_ms, staging) in &beat.condition.stagings {
             let Some(record) = self.record(step, *publish).filter(|it| scope.has(&it.model)) else {
                 continue;
@@ -116,7 +122,9 @@ impl Timeline {
                 let is_this = |read: &&reshard_wire::WholeRead| {
                     (&read.model, read.version) == (&record.model, record.version)
                 };
-                let told = beat.condition.whole_reads.iter().find(is_this).map(|read| read.reason.clone());
+                let mut whole_reads =
+                    beat.condition.whole_reads.iter().chain(hosts.whole_reads(beat.peer.id));
+                let told = whole_reads.find(is_this).map(|read| read.reason.clone());
                 let report = HostReport {
                     whole_reason: told.or_else(|| record.hosts.get(&beat.peer.id)?.whole_reason.clone()),
                     host: beat.host.clone(),

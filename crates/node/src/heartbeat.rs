@@ -20,7 +20,7 @@ use reshard_base::{
 use reshard_session::expect;
 use reshard_wire::{
     Condition, DiskTrouble, Generation, Standing,
-    message::{CatalogRequest, CatalogResponse, ClientList, Heartbeat},
+    message::{Bookmark, CatalogRequest, CatalogResponse, ClientList, Heartbeat, HostModels},
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -73,6 +73,8 @@ struct Sent {
     changed: Option<Instant>,
     /// What the leader last said of silent stores.
     silences: BTreeMap<NodeId, Duration>,
+    /// The host's models as the leader has them, unless the last heartbeat has left that in doubt.
+    models: Option<(Bookmark, HostModels)>,
 }
 
 /// Returns when the leader says that another process has this node's id.
@@ -118,8 +120,16 @@ pub(crate) async fn say_goodbye(node: &Node) {
     node.session.remove_claims().await;
 }
 
+/// A leader that doesn't have this host's models, such as a new one, is told them at once.
 async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
-    let readings = if node.pulse.is_stopping() { BTreeMap::new() } else { node.stager.readings() };
+    let is_sequel = sent.models.is_some();
+    beat_once(node, sent).await?;
+    if is_sequel && sent.models.is_none() { beat_once(node, sent).await } else { Ok(()) }
+}
+
+async fn beat_once(node: &Node, sent: &mut Sent) -> Result<()> {
+    let models = if node.pulse.is_stopping() { HostModels::default() } else { node.stager.report() };
+    let (repeats, repeaters) = node.session.take_repeats();
     let inventory = node.store.as_ref().and_then(|store| store.inventory_since(sent.inventory));
     let generation = inventory.as_ref().map(|inventory| inventory.generation);
     let scrub_overdue = node.store.as_ref().is_some_and(|store| store.verifier.is_scrub_overdue());
@@ -130,7 +140,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         node.session.counters.crossed.lock().news(|it| stagings.iter().any(|(publish, ..)| *publish == it));
     let on_trial = node.folder.clone().filter(|folder| folder.is_on_trial());
     let Release { version, feature_levels } = Release::own();
-    let heartbeat = Heartbeat {
+    let mut heartbeat = Heartbeat {
         peer: node.peer.clone(),
         host: node.host.clone(),
         place: node.place.clone(),
@@ -144,8 +154,10 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             ..standing
         }
         .into(),
-        readings,
-        keeping: if node.pulse.is_stopping() { BTreeMap::new() } else { node.stager.keeping() },
+        readings: BTreeMap::new(),
+        keeping: BTreeMap::new(),
+        sequel: None,
+        repeats,
         usage: node.usage(),
         condition: Condition {
             version,
@@ -153,7 +165,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             unready,
             scrub_overdue,
             disk_trouble: disk_trouble(node).map(Box::new),
-            whole_reads: node.stager.whole_reads(),
+            whole_reads: Vec::new(),
             stagings: stagings.clone(),
             crossed: crossed.clone(),
             credentials: Some(Box::new(reshard_wire::Credentials {
@@ -162,6 +174,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             })),
         },
     };
+    models.tell(sent.models.take().as_ref(), &mut heartbeat);
     let response = node.session.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
     let guidance = expect!(response, CatalogResponse::Guidance(guidance) => guidance)?;
 
@@ -181,7 +194,9 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     if !guidance.rosters.is_empty() {
         sent.changed = Some(Instant::now());
     }
-    node.stager.follow(guidance.rosters, guidance.keepers);
+    repeaters.answer(guidance.repeated);
+    let all_fit = node.stager.follow(guidance.rosters, guidance.keepers);
+    sent.models = guidance.bookmark.filter(|_| all_fit).map(|bookmark| (bookmark, models));
     if let Some(store) = &node.store {
         guidance.lacking.into_iter().for_each(|lacking| store.note_lacking(lacking));
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);

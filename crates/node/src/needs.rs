@@ -78,7 +78,9 @@ impl Needs {
             // The ids of reporters and readers are random, and only voters are ever told them.
             Report(report) => needs(Reader, report.changed.iter().map(|reader| named(&reader.model))),
             Follow(report) => needs(Reader, [named(&report.model)]),
-            AwaitRoll { .. } => needs(Reader, []),
+            // So are those of watchers.
+            AwaitRoll { .. } | Listen { .. } => needs(Reader, []),
+            Enlist { enlistment, .. } => needs(Reader, [named(&enlistment.model)]),
             Revocations { known } if known.is_empty() => needs(Reader, []),
             Revocations { .. } => needs(Node, [Subject::Cluster]),
             Revoke { .. } => needs(Admin, [Subject::Cluster]),
@@ -122,6 +124,9 @@ impl Needs {
             keeping,
             usage: _,
             condition,
+            // These touch only what the same node, reporter or scope has said before.
+            sequel: _,
+            repeats: _,
         } = beat;
         // The leader drops the stagings of other scopes. An honest one may be of a group that it has forgotten.
         let Condition {

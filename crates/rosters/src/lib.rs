@@ -10,12 +10,12 @@ use std::{
     sync::Arc,
 };
 
-use reshard_base::{Hash, NodeId, checksum, encode};
+use reshard_base::{Hash, NodeId};
 
 use reshard_base::{metered::Metered, multimap::MultiMap};
 use reshard_wire::{
     Place, PublishId,
-    message::{Member, PullTime, Reading, Roster, RosterKey},
+    message::{PullTime, Reading, Roster, RosterKey},
 };
 
 /// More hosts with one demand than this form several sets of twins. It isn't a power of two, so that the usual sizes
@@ -76,7 +76,7 @@ struct Part {
     /// Each member's set, by its address.
     members: Metered<(String, NodeId), u8>,
     /// It is dropped at any change, and built when asked for.
-    roster: Option<Roster>,
+    roster: Option<Arc<Roster>>,
 }
 
 /// The hosts under one key.
@@ -104,46 +104,52 @@ struct Readers {
 #[derive(Debug, Default)]
 pub struct Rosters {
     sites: BTreeMap<Option<Arc<str>>, Site>,
-    /// The site of each host that reads something.
-    homes: Metered<NodeId, Option<Arc<str>>>,
 }
 
 impl Rosters {
-    /// Notes all that a node's host reads now.
-    pub fn note(
-        &mut self,
-        node: NodeId,
-        address: &str,
-        place: &Place,
-        readings: &BTreeMap<RosterKey, Reading>,
-    ) {
-        if readings.is_empty() || self.homes.get(&node) != Some(&place.site) {
-            self.forget(node);
-        }
-        if !readings.is_empty() {
-            self.homes.insert(node, place.site.clone());
-            self.sites.entry(place.site.clone()).or_default().note(node, address, readings);
-        }
+    /// Notes what a node's host reads under one key now.
+    pub fn note(&mut self, node: NodeId, address: &str, place: &Place, key: &RosterKey, reading: &Reading) {
+        let site = self.sites.entry(place.site.clone()).or_default();
+        let readers = site.readers.entry(key.clone()).or_default();
+        *site.keys.entry(node).or_default() += usize::from(!readers.hosts.contains_key(&node));
+        readers.note(node, address, reading);
     }
 
-    /// Takes a node out of every roster.
-    pub fn forget(&mut self, node: NodeId) {
-        let Some(home) = self.homes.remove(&node) else { return };
-        let site = self.sites.get_mut(&home).expect("a host's site lasts as long as the host");
-        site.note(node, "", &BTreeMap::new());
+    /// Takes a node out of one roster, if it was noted there.
+    pub fn forget(&mut self, node: NodeId, place: &Place, key: &RosterKey) {
+        let Some(site) = self.sites.get_mut(&place.site) else { return };
+        let Some(readers) = site.readers.get_mut(key).filter(|it| it.hosts.contains_key(&node)) else {
+            return;
+        };
+        readers.forget(node);
+        if readers.hosts.is_empty() {
+            site.readers.remove(key);
+        }
+        if *site.keys.entry(node).and_modify(|keys| *keys -= 1).or_default() == 0 {
+            site.keys.remove(&node);
+        }
         if site.keys.is_empty() {
-            self.sites.remove(&home);
+            self.sites.remove(&place.site);
         }
     }
 
-    /// Compares the pulls that have yet to be.
-    pub fn tick(&mut self) {
-        self.sites.values_mut().flat_map(|site| site.readers.values_mut()).for_each(Readers::judge_new_pulls);
+    /// Compares the pulls that have yet to be, and names the models whose rosters that may have changed.
+    pub fn tick(&mut self, mut note_change: impl FnMut(&str)) {
+        let all = self.sites.values_mut().flat_map(|site| site.readers.scan_mut());
+        for (key, readers) in all.filter(|(_, readers)| !readers.new_pulls.is_empty()) {
+            readers.judge_new_pulls();
+            note_change(&key.model);
+        }
     }
 
-    /// The roster of a node that was noted under `key`.
-    pub fn roster(&mut self, key: &RosterKey, node: NodeId, stores: usize) -> &Roster {
-        self.sites.get_mut(&self.homes[&node]).expect("the node was noted").roster(key, node, stores)
+    /// The roster of a node that was noted at `place` under `key`.
+    pub fn roster(&mut self, node: NodeId, place: &Place, key: &RosterKey, stores: usize) -> &Arc<Roster> {
+        let site = self.sites.get_mut(&place.site).expect("the node was noted");
+        let readers = site.readers.get_mut(key).expect("the node was noted");
+        if std::mem::take(&mut readers.has_changed) || readers.shape.stores != stores {
+            readers.place_hosts(site.keys.len(), stores);
+        }
+        readers.roster(node)
     }
 }
 
@@ -151,38 +157,8 @@ impl Rosters {
 #[derive(Debug, Default)]
 struct Site {
     readers: Metered<RosterKey, Readers>,
-    /// What each host reads.
-    keys: Metered<NodeId, Vec<RosterKey>>,
-}
-
-impl Site {
-    fn note(&mut self, node: NodeId, address: &str, readings: &BTreeMap<RosterKey, Reading>) {
-        let keys = self.keys.entry(node).or_default();
-        if !keys.iter().eq(readings.keys()) {
-            let before = std::mem::replace(keys, readings.keys().cloned().collect());
-            for key in before.iter().filter(|key| !readings.contains_key(key)) {
-                let readers = self.readers.get_mut(key).expect("the host was noted there");
-                readers.forget(node);
-                if readers.hosts.is_empty() {
-                    self.readers.remove(key);
-                }
-            }
-        }
-        if readings.is_empty() {
-            self.keys.remove(&node);
-        }
-        for (key, reading) in readings {
-            self.readers.entry(key.clone()).or_default().note(node, address, reading);
-        }
-    }
-
-    fn roster(&mut self, key: &RosterKey, node: NodeId, stores: usize) -> &Roster {
-        let readers = self.readers.get_mut(key).expect("the node was noted");
-        if std::mem::take(&mut readers.has_changed) || readers.shape.stores != stores {
-            readers.place_hosts(self.keys.len(), stores);
-        }
-        readers.roster(node)
-    }
+    /// Under how many keys each host reads.
+    keys: Metered<NodeId, usize>,
 }
 
 impl Readers {
@@ -291,25 +267,14 @@ impl Readers {
         }
     }
 
-    fn roster(&mut self, node: NodeId) -> &Roster {
+    fn roster(&mut self, node: NodeId) -> &Arc<Roster> {
         let Part { members, roster } = &mut self.parts[self.places[&node]];
         roster.get_or_insert_with(|| {
-            let mut roster = Roster {
-                stores: self.shape.stores as u32,
-                parts: self.shape.parts as u32,
-                ..Roster::default()
-            };
-            let mut known = BTreeMap::new();
-            for ((address, id), set) in members.iter() {
-                let interest =
-                    *known.entry(&self.hosts[id].reading.interest).or_insert_with_key(|interest| {
-                        roster.interests.push((*interest).clone());
-                        roster.interests.len() as u32 - 1
-                    });
-                let is_slow = self.called_slow.contains(id);
-                roster.members.push(Member { address: address.clone(), interest, set: *set, is_slow });
-            }
-            Roster { epoch: checksum(&encode(&roster)), ..roster }
+            let (stores, parts) = (self.shape.stores as u32, self.shape.parts as u32);
+            let entries = members.iter().map(|((address, id), set)| {
+                (address.as_str(), &self.hosts[id].reading.interest, *set, self.called_slow.contains(id))
+            });
+            Roster { stores, parts, ..Roster::default() }.with_entries(entries).into()
         })
     }
 }
@@ -338,17 +303,24 @@ mod tests {
         demand: u64,
         last_pull: Option<PullTime>,
     ) {
-        let place = Place::new(site, Some(&format!("r{host}"))).unwrap();
         let interest = Interest { demand: Hash::of(&demand.to_le_bytes()), ..Interest::default() };
-        let readings = [(KEY, Reading { interest, last_pull, epoch: None })].into();
-        rosters.note(NodeId(host), &format!("10.0.0.{host}:7400"), &place, &readings);
+        let reading = Reading { interest, last_pull, epoch: None };
+        rosters.note(NodeId(host), &format!("10.0.0.{host}:7400"), &at(site), &KEY, &reading);
+    }
+
+    fn at(site: Option<&str>) -> Place {
+        Place::new(site, None).unwrap()
+    }
+
+    fn roster(rosters: &mut Rosters, site: Option<&str>, host: u64, stores: usize) -> Roster {
+        Roster::clone(rosters.roster(NodeId(host), &at(site), &KEY, stores))
     }
 
     /// Each host's roster, when host `h` has the demand `h % demands`.
     fn rosters(hosts: u64, demands: u64, stores: usize) -> Vec<Roster> {
         let mut rosters = Rosters::default();
         (0..hosts).for_each(|host| note(&mut rosters, host, host % demands, None));
-        (0..hosts).map(|host| rosters.roster(&KEY, NodeId(host), stores).clone()).collect()
+        (0..hosts).map(|host| roster(&mut rosters, None, host, stores)).collect()
     }
 
     #[test]
@@ -384,15 +356,13 @@ mod tests {
             note(&mut both, host, 0, pull(1000));
         }
         (128..160).for_each(|host| note_at(&mut both, Some("far"), host, 0, pull(9000)));
-        assert!((0..128).all(|it| alone.roster(&KEY, NodeId(it), 7) == both.roster(&KEY, NodeId(it), 7)));
-        let fit_beside = |rosters: &mut Rosters, host| {
-            rosters.roster(&KEY, NodeId(host), 7).members.iter().filter(|member| !member.is_slow).count()
-        };
-        assert_eq!(fit_beside(&mut both, 128), 32);
-        note_at(&mut both, Some("third"), 159, 0, None);
-        assert_eq!([128, 159].map(|host| fit_beside(&mut both, host)), [31, 1]);
-        (0..160).for_each(|host| both.forget(NodeId(host)));
-        assert!(both.sites.is_empty() && both.homes.is_empty());
+        assert!((0..128).all(|it| roster(&mut alone, None, it, 7) == roster(&mut both, None, it, 7)));
+        assert_eq!(
+            roster(&mut both, Some("far"), 128, 7).members.iter().filter(|it| !it.is_slow).count(),
+            32
+        );
+        (0..160).for_each(|host| both.forget(NodeId(host), &at((host >= 128).then_some("far")), &KEY));
+        assert!(both.sites.is_empty());
     }
 
     #[test]
@@ -409,7 +379,7 @@ mod tests {
                 let publish = PublishId { group: 1, sequence };
                 note(&mut rosters, host, 0, Some(PullTime { publish, bytes, busy_ms }));
             }
-            let members = &rosters.roster(&KEY, NodeId(0), 2).members;
+            let members = roster(&mut rosters, None, 0, 2).members;
             Vec::from_iter((0..5).filter(|host| members[*host].is_slow))
         };
         assert_eq!(slow_after(0, [(10, 2000), (10, 2100), (10, 1900), (20, 4000), (10, 4000)]), [4]);

@@ -41,20 +41,38 @@ impl Session {
 
     /// [`Self::call`], for a request that other hosts make too and that may be made twice.
     pub async fn call_alike(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
-        if self.couriers.lock().len() < MIN_COURIERS {
-            return self.call(request).await;
-        }
-        let is_first = self.own.as_ref().map(|(own, _)| own) == self.couriers.lock().first();
-        if is_first && self.round_trip().is_long() {
-            let response = self.call(request).await?;
-            let bytes = Bytes::from(encode(&response));
-            self.answers.insert(Hash::of(&bytes), bytes);
-            self.answer_kept.notify_waiters();
+        let response = match self.takes_hashes() {
+            true => self.call(&CatalogRequest::ByHash(encode(request).into())).await?,
+            false => self.call(request).await?,
+        };
+        self.unhash(request, response).await
+    }
+
+    /// Whether this host is the courier of a roster that is far from the leader.
+    fn is_far_courier(&self) -> bool {
+        let couriers = self.couriers.lock();
+        couriers.len() >= MIN_COURIERS
+            && self.own.as_ref().map(|(own, _)| own) == couriers.first()
+            && self.round_trip().is_long()
+    }
+
+    pub(crate) fn takes_hashes(&self) -> bool {
+        !self.is_far_courier() && self.couriers.lock().len() >= MIN_COURIERS
+    }
+
+    /// The answer to `request`, of which the leader may have given only the hash.
+    pub(crate) async fn unhash(
+        &self,
+        request: &CatalogRequest,
+        response: CatalogResponse,
+    ) -> Result<CatalogResponse> {
+        let CatalogResponse::Hashed(hash) = response else {
+            if self.is_far_courier() {
+                let bytes = Bytes::from(encode(&response));
+                self.answers.insert(Hash::of(&bytes), bytes);
+                self.answer_kept.notify_waiters();
+            }
             return Ok(response);
-        }
-        let hash = match self.call(&CatalogRequest::ByHash(encode(request).into())).await? {
-            CatalogResponse::Hashed(hash) => hash,
-            response => return Ok(response),
         };
         let bytes = match timeout(COURIER_TIME + self.way_to_leader(), Box::pin(self.ask_couriers(hash)))
             .await

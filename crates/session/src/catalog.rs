@@ -275,7 +275,7 @@ impl Session {
         }
     }
 
-    fn random_share(&self) -> f64 {
+    pub(super) fn random_share(&self) -> f64 {
         (self.environment.random_u64() % 1000) as f64 / 1000.0
     }
 
@@ -302,7 +302,7 @@ impl Session {
         manner: Manner,
         request: &CatalogRequest,
     ) -> Result<Result<CatalogResponse>> {
-        let (keepalive, mut found) = (self.pace().keepalive(), self.bearings.found.subscribe());
+        let (keepalive, mut found) = (self.pace().keepalive(manner), self.bearings.found.subscribe());
         let are_rare = manner.awaits_news && attempt.around.is_none() && keepalive > KEEPALIVE;
         if are_rare {
             attempt.keepalive_ms = Some(keepalive.as_millis() as u32);

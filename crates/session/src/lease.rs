@@ -22,7 +22,7 @@ use reshard_base::{
 use reshard_net::Connection;
 use reshard_wire::{
     HoldId, HolderId, Selector, Tenure, VersionInfo,
-    message::{CatalogRequest, CatalogResponse, Resolved},
+    message::{CatalogRequest, CatalogResponse, Repeat, Repeated, Resolved},
 };
 use tokio::{
     sync::watch,
@@ -63,6 +63,8 @@ pub(super) struct Leases {
     inherited: BTreeSet<HoldId>,
     /// The `count` at the last renewal that the leader answered, if that had no hold.
     idle_at: Option<u32>,
+    /// The checksum of the last renewal that the leader answered.
+    last_renewal: Option<u64>,
     /// Whether it has held for a reader that can't be given its lifeline.
     has_reader_apart: bool,
     /// Whether the last claim could not be made.
@@ -89,10 +91,30 @@ impl Leases {
             claimed: BTreeSet::new(),
             inherited: BTreeSet::new(),
             idle_at: None,
+            last_renewal: None,
             has_reader_apart: false,
             claims_fail: false,
             surveys_fail: false,
         }
+    }
+
+    /// A renewal of all holds as they are now.
+    fn round(&self, lifeline: Option<u64>) -> Round {
+        let held = Vec::from_iter(self.held.iter().filter(|hold| hold.loss.get().is_none()).cloned());
+        let mut holds = self.claimed.clone();
+        holds.extend(held.iter().map(|hold| hold.id));
+        let sole = held.iter().filter(|hold| hold.origin == Origin::NodeForThisOne).map(|hold| hold.id);
+        let tenures = held.iter().map(|hold| (hold.id, *hold.tenure.lock()));
+        let idle_at = holds.is_empty().then_some(self.count);
+        let request = CatalogRequest::Renew {
+            holder: self.holder,
+            name: self.name.clone(),
+            holds: holds.into_iter().collect(),
+            lifeline,
+            tenures: tenures.filter(|(_, tenure)| *tenure > Tenure::Lease).collect(),
+            inherited: self.inherited.iter().copied().chain(sole).collect(),
+        };
+        Round { request, held, idle_at }
     }
 
     fn next_id(&mut self, model: &str) -> HoldId {
@@ -110,6 +132,14 @@ impl Leases {
         self.inherited.extend(closed.iter().filter(was_open_here).filter(|id| id.holder() != self.holder));
         self.claimed = holds;
     }
+}
+
+/// One renewal, and the holds of this process that it names.
+struct Round {
+    request: CatalogRequest,
+    held: Vec<Arc<Hold>>,
+    /// See [`Leases::idle_at`].
+    idle_at: Option<u32>,
 }
 
 struct Lifeline {
@@ -400,7 +430,7 @@ impl Session {
     async fn claim_descriptors(&self, id: HoldId, shares_network: bool) -> Result<Option<Vec<OwnedFd>>> {
         let claims = self.leases.lock().claims.clone().expect("only a node has readers");
         if !shares_network && !std::mem::replace(&mut self.leases.lock().has_reader_apart, true) {
-            self.renew_naming(None).await?;
+            self.renew_naming(None, false).await?;
         }
         let (serial, maker) = (self.environment.random_u64(), claims.clone());
         let made = self.environment.blocking(move || maker.make(id, serial, shares_network));
@@ -443,7 +473,7 @@ impl Session {
 
     /// Renews all holds, and replaces a lifeline that the leader doesn't have.
     async fn renew_on(&self, lifeline: &mut Option<Lifeline>) -> Result<()> {
-        if self.renew_naming(lifeline.as_ref()).await? {
+        if self.renew_naming(lifeline.as_ref(), true).await? {
             return Ok(());
         }
         let Some((name, mut connection)) = self.open_lifeline().await else { return Ok(()) };
@@ -452,42 +482,48 @@ impl Session {
             let shared = (name, connection.share());
             self.environment.blocking(move || claims.set_lifeline(shared)).await;
         }
-        self.renew_naming(Some(lifeline.insert(Lifeline { name, _connection: connection }))).await.map(drop)
+        self.renew_naming(Some(lifeline.insert(Lifeline { name, _connection: connection })), false)
+            .await
+            .map(drop)
     }
 
     /// Renews all holds, and names the lifeline if its end would show that they are all given up. It gives false if
-    /// another lifeline is needed.
-    async fn renew_naming(&self, lifeline: Option<&Lifeline>) -> Result<bool> {
-        let is_proof = self.survey_claims().await && !self.leases.lock().has_reader_apart;
-        let has_lifeline = self.renew(lifeline.filter(|_| is_proof).map(|lifeline| lifeline.name)).await?;
-        Ok(has_lifeline || !is_proof && lifeline.is_some())
+    /// another lifeline is needed. If it `may_wait` and nothing has changed, a node's next heartbeat repeats the last renewal.
+    async fn renew_naming(&self, lifeline: Option<&Lifeline>, mut may_wait: bool) -> Result<bool> {
+        loop {
+            let is_proof = self.survey_claims().await && !self.leases.lock().has_reader_apart;
+            let (round, holder, last) = {
+                let leases = self.leases.lock();
+                (
+                    leases.round(lifeline.filter(|_| is_proof).map(|it| it.name)),
+                    leases.holder,
+                    leases.last_renewal,
+                )
+            };
+            let checksum = round.request.checksum();
+            let (lapsed, has_lifeline) = if std::mem::take(&mut may_wait)
+                && self.own.is_some()
+                && last == Some(checksum)
+            {
+                // Otherwise time has passed, so the renewal is made anew.
+                let Some(Repeated::Renewal { lapsed, has_lifeline }) =
+                    self.repeat(Repeat::Renewal { holder, checksum }).await
+                else {
+                    continue;
+                };
+                (lapsed, has_lifeline)
+            } else {
+                expect!(self.call(&round.request).await?, CatalogResponse::Renewed { lapsed, has_lifeline } => (lapsed, has_lifeline))?
+            };
+            self.leases.lock().last_renewal = Some(checksum);
+            self.note_renewed(round, lapsed).await;
+            return Ok(has_lifeline || !is_proof && lifeline.is_some());
+        }
     }
 
-    /// Renews all holds, and takes those that have lapsed again. Tells whether the leader has the lifeline.
-    async fn renew(&self, lifeline: Option<u64>) -> Result<bool> {
-        let (holder, name, count, mut held, mut holds, mut inherited) = {
-            let Leases { holder, name, count, held, claimed, inherited, .. } = &*self.leases.lock();
-            (
-                *holder,
-                name.clone(),
-                *count,
-                held.clone(),
-                claimed.clone(),
-                Vec::from_iter(inherited.iter().copied()),
-            )
-        };
-        held.retain(|hold| hold.loss.get().is_none());
-        holds.extend(held.iter().map(|hold| hold.id));
-        inherited
-            .extend(held.iter().filter(|hold| hold.origin == Origin::NodeForThisOne).map(|hold| hold.id));
-        let (idle_at, holds) = (holds.is_empty().then_some(count), holds.into_iter().collect());
-        let tenures = held.iter().map(|hold| (hold.id, *hold.tenure.lock()));
-        let tenures = tenures.filter(|(_, tenure)| *tenure > Tenure::Lease).collect();
-        let response =
-            self.call(&CatalogRequest::Renew { holder, name, holds, lifeline, tenures, inherited }).await?;
+    /// Takes the holds that have lapsed again.
+    async fn note_renewed(&self, Round { held, idle_at, .. }: Round, lapsed: Vec<HoldId>) {
         self.leases.lock().idle_at = idle_at;
-        let (lapsed, has_lifeline) =
-            expect!(response, CatalogResponse::Renewed { lapsed, has_lifeline } => (lapsed, has_lifeline))?;
         let lapsed = BTreeSet::from_iter(lapsed);
         for hold in held.iter().filter(|hold| !lapsed.contains(&hold.id)) {
             *hold.confirmed.lock() = Instant::now();
@@ -496,7 +532,6 @@ impl Session {
         let mut held = self.leases.lock().held.clone();
         held.retain(|hold| lapsed.contains(&hold.id));
         join_all(held.iter().map(|hold| self.hold_again(hold))).await;
-        Ok(has_lifeline)
     }
 
     async fn hold_again(&self, hold: &Hold) {

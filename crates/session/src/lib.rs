@@ -17,12 +17,14 @@ mod once;
 mod pace;
 mod peer_call;
 mod recent;
+mod repeats;
 mod reporter;
 mod revocations;
 mod search;
 pub mod serve;
 mod succession;
 mod trouble;
+mod watch;
 
 use std::{
     path::PathBuf,
@@ -43,6 +45,7 @@ pub use pace::Pace;
 use parking_lot::Mutex;
 pub use peer_call::{Callee, PeerCall};
 pub use recent::Recent;
+pub use repeats::Repeaters;
 pub use reporter::Heard;
 use reshard_base::{Error, Hash, Result, timing::PATIENCE};
 use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
@@ -106,6 +109,8 @@ pub struct Session {
     leases: Mutex<lease::Leases>,
     revocations: revocations::Revocations,
     reporter: reporter::Reporter,
+    repeats: repeats::Waiting,
+    watch: watch::Watch,
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,
     couriers: Mutex<Vec<String>>,
@@ -162,6 +167,8 @@ impl Session {
             leases: Mutex::new(leases),
             revocations: Default::default(),
             reporter: Default::default(),
+            repeats: Default::default(),
+            watch: Default::default(),
             layouts: Recent::default(),
             answers: Recent::default(),
             couriers: Mutex::default(),

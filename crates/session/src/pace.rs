@@ -12,6 +12,7 @@ use reshard_base::{
 use reshard_wire::message::CatalogRequest;
 
 const SPREAD_PER_NODE: Duration = Duration::from_millis(2);
+const SPARE_KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// The number of nodes that the leader last named. A client knows of none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,8 +30,8 @@ impl Pace {
     }
 
     /// The least time between two keepalives of a call that [`Manner::awaits_news`].
-    pub(crate) fn keepalive(self) -> Duration {
-        self.spread() / 2
+    pub(crate) fn keepalive(self, manner: Manner) -> Duration {
+        if manner.is_spare { SPARE_KEEPALIVE } else { self.spread() / 2 }
     }
 
     /// The least pause after a voter has named no leader.
@@ -46,6 +47,8 @@ pub(crate) struct Manner {
     pub searches: bool,
     /// It stays open until something happens, and can be made again at any time.
     pub awaits_news: bool,
+    /// Another call brings all its news too, so nothing is lost while its connection is silent.
+    pub is_spare: bool,
     /// No sync waits for it, so it goes to a new leader after the others.
     pub is_chore: bool,
     /// It only looks, so an overloaded leader may put it off.
@@ -64,8 +67,9 @@ impl Manner {
             searches: matches!(request, Heartbeat(_)),
             awaits_news: matches!(
                 request,
-                Watch { .. } | WatchPin { .. } | Upcoming { .. } | AwaitRoll { .. }
+                Watch { .. } | WatchPin { .. } | Upcoming { .. } | AwaitRoll { .. } | Listen { .. }
             ),
+            is_spare: matches!(request, Listen { is_spare: true, .. }),
             is_chore: matches!(request, Report(_) | Renew { .. } | Release(_) | AwaitRoll { .. }),
             is_poll: matches!(
                 request,

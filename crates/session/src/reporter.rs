@@ -12,7 +12,7 @@ use reshard_base::{
     timing::{READER_FORGOTTEN_AFTER, READER_REPORTS_EVERY},
 };
 use reshard_net::Connection;
-use reshard_wire::message::{CatalogRequest, CatalogResponse, ReaderReport, Report, Roll};
+use reshard_wire::message::{CatalogRequest, CatalogResponse, ReaderReport, Repeat, Repeated, Report, Roll};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -158,7 +158,22 @@ impl Reports<'_> {
                 sleep(READER_REPORTS_EVERY).await;
             }
             sleep(GATHER_FOR).await;
-            _ = timeout(READER_REPORTS_EVERY, reporter.news.notified()).await;
+            tokio::select! {
+                biased;
+                () = reporter.news.notified() => {}
+                () = self.repeat_while_heard() => {}
+            }
+        }
+    }
+
+    /// Returns when a report is due that no heartbeat has made.
+    async fn repeat_while_heard(&self) {
+        let (session, repeat) = (self.session, Repeat::Report { reporter: self.id, sequence: self.sequence });
+        loop {
+            sleep(READER_REPORTS_EVERY - session.repeat_delay()).await;
+            let Some(_) = self.follows else { return };
+            let Some(Repeated::Report { roll }) = session.repeat(repeat).await else { return };
+            session.reporter.hear(roll);
         }
     }
 

@@ -14,7 +14,7 @@ fn golden_messages_are_still_read() {
     let demand = demand();
     Golden::default()
         .without(&["wants_level", "continues", "may_replace", "first_launch", "NewestLaunch", "Launch"])
-        .without(&["AwaitArchive"])
+        .without(&["AwaitArchive", "rosters", "table"])
         .with("view", &demand)
         .with("demand", &demand)
         .message::<CatalogRequest>("CatalogRequest")

@@ -8,7 +8,7 @@ use reshard_plan::{Demand, Layout};
 use reshard_session::{Lease, expect};
 use reshard_wire::{
     Manifest, PublishId, Selector,
-    message::{Announcement, Basis, CatalogRequest, CatalogResponse, Cursor, Waiter},
+    message::{Announcement, Basis, CatalogResponse, Cursor, Wait, Waiter},
 };
 
 use super::{
@@ -100,11 +100,11 @@ impl Stagings {
         loop {
             let want = match selector {
                 Selector::After(after) => self.wait_for_newer(*after, audience).await?,
-                Selector::Changed(pin, from) => {
-                    let watch =
-                        CatalogRequest::WatchPin { model: self.model.clone(), pin: pin.clone(), from: *from };
-                    self.session.call(&watch).await.map(|_| None)?
-                }
+                Selector::Changed(pin, from) => self
+                    .session
+                    .wait(&self.model, Wait::Pin { pin: pin.clone(), from: *from })
+                    .await
+                    .map(|_| None)?,
                 _ => None,
             };
             begin();
@@ -119,8 +119,8 @@ impl Stagings {
     async fn wait_for_newer(&self, after: u64, audience: &impl Audience) -> Result<Option<Want>> {
         let (mut seen, mut ahead) = (audience.waiters().map(|_| Cursor::default()), Ahead::default());
         loop {
-            let watch = CatalogRequest::Watch { model: self.model.clone(), after, seen };
-            let CatalogResponse::Announced(announcement) = self.session.call_alike(&watch).await? else {
+            let news = self.session.wait(&self.model, Wait::Version { after, seen }).await?;
+            let CatalogResponse::Announced(announcement) = news else {
                 return Ok(ahead.want);
             };
             if seen
@@ -184,7 +184,7 @@ impl Stagings {
 
     /// Waits until the model has a layout, then readies the buffer that `demand` will need.
     pub async fn prepare(&self, demand: impl Fn() -> Option<Demand>) -> Result<()> {
-        let response = self.session.call(&CatalogRequest::Upcoming { model: self.model.clone() }).await?;
+        let response = self.session.wait(&self.model, Wait::Group).await?;
         let layout: Arc<Layout> =
             self.layout(expect!(response, CatalogResponse::Upcoming(layout) => layout)?).await?;
         if let Some(demand) = demand() {

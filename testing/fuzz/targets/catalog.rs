@@ -40,6 +40,8 @@ fn conversation(group: u64) -> Vec<u8> {
             inventory,
             standing: Default::default(),
             keeping: Default::default(),
+sequel: None,
+repeats: Vec::new(),
             readings,
             usage,
             condition,

@@ -25,7 +25,7 @@ use crate::Action;
 use reshard_wire::{
     Among, Time,
     limits::{MAX_VERSION, check_name},
-    message::{CatalogRequest, CatalogResponse, Shortfall},
+    message::{CatalogRequest, CatalogResponse, Repeated, Shortfall},
 };
 
 /// How often reporters are looked through, and questions for which there is no news.
@@ -92,6 +92,10 @@ impl Fleets {
             _ => unreachable!("not about readers"),
         }
         Ok(())
+    }
+
+    pub fn repeat(&mut self, step: &Step, reporter: u64, sequence: u64) -> Option<Repeated> {
+        self.register.repeat(step.now, reporter, sequence).map(|roll| Repeated::Report { roll })
     }
 
     /// Takes a question, once a quorum has confirmed that no other leader knows of more readers.

@@ -92,6 +92,12 @@ impl Register {
         Ok(CatalogResponse::Reported { roll: self.roll, has_all, has_lifeline: lifeline.is_some() })
     }
 
+    /// Hears a reporter whose last report stands, if this leader has that one. It gives the last roll call.
+    pub fn repeat(&mut self, now: Time, reporter: u64, sequence: u64) -> Option<Roll> {
+        self.reporters.get_mut(&reporter).filter(|it| it.sequence == Some(sequence))?.heard = now;
+        Some(self.roll)
+    }
+
     /// A reader belongs to whoever has brought its newest report, and only that reporter can close it.
     fn take_in(&mut self, now: Time, Report { reporter, follows, changed, mut closed, .. }: Report) {
         if follows.is_none() {

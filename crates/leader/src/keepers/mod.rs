@@ -6,20 +6,25 @@ mod deal;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use deal::{Hand, deal};
 use reshard_base::{
-    Hash, checksum,
-    timing::{HEARTBEAT, KEEPER_LINGERS, KEEPERS_LEVEL_EVERY, NODE_DEAD_AFTER, ROSTERS_SETTLE},
-    wire,
+    Hash,
+    timing::{
+        HEARTBEAT, KEEPER_LINGERS, KEEPERS_LEVEL_EVERY, MAX_HEARTBEAT_GAP, NODE_DEAD_AFTER, ROSTERS_SETTLE,
+    },
 };
 
 use reshard_base::metered::Metered;
 use reshard_catalog::Catalog;
 use reshard_wire::{
-    PublishId, Time, VersionState,
+    Place, PublishId, Time, VersionState,
     message::{BUCKETS, Buckets, Heartbeat, Interest, KeeperNews, Keepers, Keeping},
 };
 
@@ -31,16 +36,21 @@ const MAX_PROFILE_BYTES: usize = 16 << 10;
 /// Building a table takes a look at every host. So a table stands for this long for each full so many hosts, whatever changes.
 const TABLE_STANDS: (Duration, usize) = (Duration::from_millis(25), 128);
 
+/// A host that is silent for this long has missed a heartbeat.
+const QUIET_AFTER: Duration = MAX_HEARTBEAT_GAP.saturating_add(HEARTBEAT);
+
 type Address = Arc<str>;
 
 #[derive(Debug)]
 struct Host {
     has_memory: bool,
     filled: Buckets,
+    publishes: Vec<PublishId>,
     interest: Option<Interest>,
-    /// By the site's clock: when it was first heard, and last.
+    /// By the table's clock, when it was first heard.
     came: Duration,
-    heard: Duration,
+    /// Whether it has missed a heartbeat.
+    is_quiet: bool,
     /// Whether it had an earlier leader's table then.
     came_with_table: bool,
 }
@@ -53,69 +63,125 @@ struct Seat {
 }
 
 /// The hosts of one site that read or keep one model.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Site {
     hosts: Metered<Address, Host>,
     /// Sorted.
     keepers: Vec<Address>,
     seats: Vec<Seat>,
-    /// It runs only while some host is heard. So a site that is cut off finds its table as it left it.
+    /// The time since it `began`, both by its region's clock.
     clock: Duration,
-    heard: Time,
+    began: Duration,
     /// By that clock, when filled buckets were last levelled.
     levelled: Duration,
-    table: Option<Keepers>,
+    table: Option<Arc<Keepers>>,
     /// By that clock, when the table was built.
     built: Duration,
     /// Whether the hosts have changed since.
     has_changed: bool,
+    /// All that its hosts have something of, and perhaps some that they have dropped since the last levelling.
+    publishes: BTreeSet<PublishId>,
+    /// As of the last tick: the table's epoch, whether all hosts had been heard, and the fate of those publishes.
+    seen: (Option<u64>, bool, KeeperNews),
 }
 
-/// Who keeps what, by model and site.
+/// All the hosts of one site that keep anything.
 #[derive(Debug, Default)]
-pub struct Tables(Metered<(String, Option<Arc<str>>), Site>);
+struct Region {
+    /// It runs only while some host is heard. So a site that is cut off finds its tables as it left them.
+    clock: Duration,
+    heard: Time,
+    /// By that clock, when each host was last heard.
+    hosts: Metered<Address, Duration>,
+    models: Metered<String, Site>,
+}
+
+impl Region {
+    /// Takes a host out of the tables of all models but those that it `keeps`.
+    fn remove(&mut self, address: &str, keeps: impl Fn(&str) -> bool) {
+        let others = self.models.scan_mut().iter_mut().filter(|(model, _)| !keeps(model));
+        others.for_each(|(_, site)| site.remove(address));
+    }
+}
+
+/// Who keeps what, by site and model.
+#[derive(Debug, Default)]
+pub struct Tables(BTreeMap<Option<Arc<str>>, Region>);
 
 impl Tables {
-    /// Takes a node out of the tables of the models that it no longer keeps, and of other sites.
+    /// Takes a node out of the tables of the models that a complete heartbeat lacks, and of other sites.
     pub fn note_departures(&mut self, beat: &Heartbeat) {
-        for ((model, place), site) in self.0.scan_mut() {
-            let has_left = *place != beat.place.site || !beat.keeping.contains_key(model);
-            site.has_changed |= has_left && site.hosts.remove(beat.peer.address.as_str()).is_some();
+        let address = beat.peer.address.as_str();
+        for (site, region) in self.0.iter_mut().filter(|(_, region)| region.hosts.contains_key(address)) {
+            region.remove(address, |model| *site == beat.place.site && beat.keeping.contains_key(model));
         }
     }
 
-    /// Notes all that a node keeps now, and gives the news for it.
-    pub fn heartbeat(
+    /// Takes a node out of one model's table.
+    pub fn leave(&mut self, place: &Place, address: &str, model: &str) {
+        let site = self.0.get_mut(&place.site).and_then(|region| region.models.get_mut(model));
+        site.into_iter().for_each(|site| site.remove(address));
+    }
+
+    /// Notes that a node which keeps anything lives.
+    pub fn hear(&mut self, now: Time, place: &Place, address: &str) {
+        let region = self.0.entry(place.site.clone()).or_default();
+        region.clock += now.saturating_sub(std::mem::replace(&mut region.heard, now)).min(HEARTBEAT);
+        match region.hosts.get_mut(address) {
+            Some(heard) => *heard = region.clock,
+            None => _ = region.hosts.insert(address.into(), region.clock),
+        }
+    }
+
+    /// Notes what a node that was just heard keeps of a model. It gives the table, unless the host should stay with its own,
+    /// and the fate of the host's publishes.
+    pub fn news(
         &mut self,
-        now: Time,
         catalog: &Catalog,
-        beat: &Heartbeat,
-    ) -> BTreeMap<String, KeeperNews> {
-        let mut all_news = BTreeMap::new();
-        for (model, keeping) in &beat.keeping {
-            let site =
-                self.0.entry((model.clone(), beat.place.site.clone())).or_insert_with(|| Site::new(now));
-            let interest =
-                beat.readings.iter().find(|(key, _)| key.model == *model).map(|(_, it)| &it.interest);
-            let table = site.heartbeat(now, &beat.peer.address, keeping, interest);
-            let gone =
-                Vec::from_iter(keeping.publishes.iter().copied().filter(|it| is_gone(catalog, model, *it)));
-            if table.is_some() || !gone.is_empty() {
-                let versions =
-                    catalog.models.get(model).into_iter().flat_map(|it| it.versions.values().rev());
-                let sound = versions.filter(|version| version.info.state != VersionState::Lost);
-                let needless = gone.iter().copied().filter(|it| is_needless(sound.clone(), *it)).collect();
-                all_news.insert(model.clone(), KeeperNews { table, gone, newest: newest(sound), needless });
-            }
-        }
-        all_news
+        (place, address): (&Place, &str),
+        model: &str,
+        keeping: &Keeping,
+        interest: Option<&Interest>,
+    ) -> (Option<Arc<Keepers>>, KeeperNews) {
+        let Region { clock, models, hosts, .. } = self.0.get_mut(&place.site).expect("the node was heard");
+        let site = models.entry(model.to_owned()).or_insert_with(|| Site::new(*clock));
+        site.clock = *clock - site.began;
+        let is_quiet = |address: &str| hosts.get(address).is_none_or(|heard| *clock > *heard + QUIET_AFTER);
+        (site.note(address, keeping, interest, is_quiet), fate(catalog, model, &keeping.publishes))
     }
 
-    /// Forgets the hosts that have fallen silent, and levels the tables.
-    pub fn tick(&mut self, now: Time) {
-        self.0.values_mut().for_each(Site::tick);
-        self.0.retain(|_, site| !site.hosts.is_empty() && now <= site.heard + KEEPER_LINGERS);
+    /// Forgets the hosts that have fallen silent, levels the tables, and names the models that may have news.
+    pub fn tick(&mut self, now: Time, catalog: &Catalog, mut note_change: impl FnMut(&str)) {
+        self.0.retain(|_, region| {
+            let clock = region.clock;
+            let silent = region.hosts.scan_mut().extract_if(.., |_, heard| clock > *heard + NODE_DEAD_AFTER);
+            Vec::from_iter(silent).iter().for_each(|(address, _)| region.remove(address, |_| false));
+            region.models.retain(|model, site| {
+                site.tick(clock);
+                let epoch = site.table.as_ref().map(|table| table.epoch);
+                let seen = (epoch, site.clock > ROSTERS_SETTLE, fate(catalog, model, &site.publishes));
+                if site.has_changed || site.seen != seen {
+                    site.seen = seen;
+                    note_change(model);
+                }
+                !site.hosts.is_empty()
+            });
+            now <= region.heard + KEEPER_LINGERS
+        });
     }
+}
+
+/// Which of these publishes are gone, and what that leaves. It has no table.
+fn fate<'a>(
+    catalog: &Catalog,
+    model: &str,
+    publishes: impl IntoIterator<Item = &'a PublishId>,
+) -> KeeperNews {
+    let gone = Vec::from_iter(publishes.into_iter().copied().filter(|it| is_gone(catalog, model, *it)));
+    let versions = catalog.models.get(model).into_iter().flat_map(|it| it.versions.values().rev());
+    let sound = versions.filter(|version| version.info.state != VersionState::Lost);
+    let needless = gone.iter().copied().filter(|it| is_needless(sound.clone(), *it)).collect();
+    KeeperNews { table: None, newest: newest(sound).filter(|_| !gone.is_empty()), gone, needless }
 }
 
 /// Another model's publish counts as gone, so the answer tells nothing of other scopes.
@@ -146,30 +212,22 @@ fn newest<'a>(versions: impl Iterator<Item = &'a reshard_catalog::Version>) -> O
 }
 
 impl Site {
-    fn new(now: Time) -> Self {
-        let (hosts, keepers, clock, levelled, table, built, has_changed) = Default::default();
-        Self {
-            hosts,
-            keepers,
-            seats: vec![Seat::default(); BUCKETS],
-            clock,
-            heard: now,
-            levelled,
-            table,
-            built,
-            has_changed,
-        }
+    fn new(began: Duration) -> Self {
+        Self { seats: vec![Seat::default(); BUCKETS], began, ..Self::default() }
     }
 
-    /// Gives the table, unless the host has it or should stay with its own.
-    fn heartbeat(
+    fn remove(&mut self, address: &str) {
+        self.has_changed |= self.hosts.remove(address).is_some();
+    }
+
+    /// Gives the table, unless the host should stay with its own.
+    fn note(
         &mut self,
-        now: Time,
         address: &str,
         keeping: &Keeping,
         interest: Option<&Interest>,
-    ) -> Option<Keepers> {
-        self.clock += now.saturating_sub(std::mem::replace(&mut self.heard, now)).min(HEARTBEAT);
+        is_quiet: impl Fn(&str) -> bool,
+    ) -> Option<Arc<Keepers>> {
         if !self.hosts.contains_key(address) {
             self.admit(address.into(), keeping);
         }
@@ -178,15 +236,18 @@ impl Site {
             (host.has_memory, host.interest, self.has_changed) =
                 (keeping.has_memory, interest.cloned(), true);
         }
-        (host.filled, host.heard) = (keeping.buckets.clone(), self.clock);
+        host.filled = keeping.buckets.clone();
+        host.publishes.clone_from(&keeping.publishes);
+        self.publishes.extend(&keeping.publishes);
         if host.came_with_table && self.clock <= ROSTERS_SETTLE {
             return None;
         }
         let stands = TABLE_STANDS.0 * (self.hosts.len() / TABLE_STANDS.1) as u32;
         if self.table.is_none() || self.has_changed && self.clock >= self.built + stands {
+            self.hosts.scan_mut().iter_mut().for_each(|(address, host)| host.is_quiet = is_quiet(address));
             self.build(None);
         }
-        self.table.as_ref().filter(|table| keeping.epoch != Some(table.epoch)).cloned()
+        self.table.clone()
     }
 
     fn admit(&mut self, address: Address, keeping: &Keeping) {
@@ -200,7 +261,8 @@ impl Site {
             filled: keeping.buckets.clone(),
             interest: None,
             came: self.clock,
-            heard: self.clock,
+            is_quiet: false,
+            publishes: Vec::new(),
             came_with_table: keeping.epoch.is_some(),
         };
         self.hosts.insert(address, host);
@@ -214,12 +276,11 @@ impl Site {
             .is_some_and(|host| host.filled.has(bucket))
     }
 
-    fn tick(&mut self) {
-        let (count, clock) = (self.hosts.len(), self.clock);
-        self.hosts.retain(|_, host| clock <= host.heard + NODE_DEAD_AFTER);
-        self.has_changed |= self.hosts.len() < count;
-        if clock >= self.levelled + KEEPERS_LEVEL_EVERY {
-            let last = std::mem::replace(&mut self.levelled, clock);
+    fn tick(&mut self, region_clock: Duration) {
+        self.clock = region_clock - self.began;
+        if self.clock >= self.levelled + KEEPERS_LEVEL_EVERY {
+            self.publishes = self.hosts.values().flat_map(|host| &host.publishes).copied().collect();
+            let last = std::mem::replace(&mut self.levelled, self.clock);
             self.build(Some(last));
         }
     }
@@ -253,14 +314,16 @@ impl Site {
             formers: formers.into(),
             profiles: self.profiles(),
         };
-        (self.seats, self.table) = (seats, Some(Keepers { epoch: checksum(&wire::encode(&table)), ..table }));
+        (self.seats, self.table) = (seats, Some(table.with_its_epoch().into()));
     }
 
-    /// Those that have bytes come first, then those that are keepers already, and then those that came first.
+    /// Those that have bytes come first, then those that are keepers already, and then those that came first. One that
+    /// may be dying too takes no dead keeper's place.
     fn choose_keepers(&mut self) {
         let mut able = Vec::from_iter(self.hosts.iter().filter(|(_, host)| host.has_memory));
         able.sort_by_cached_key(|(address, host)| {
-            (host.filled == Buckets::default(), self.keepers.binary_search(address).is_err(), host.came)
+            let is_new = self.keepers.binary_search(address).is_err();
+            (host.filled == Buckets::default(), is_new, is_new && host.is_quiet, host.came)
         });
         self.keepers = able.into_iter().take(MAX_KEEPERS).map(|(address, _)| address.clone()).collect();
         self.keepers.sort();

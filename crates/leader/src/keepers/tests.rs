@@ -1,10 +1,16 @@
 use std::collections::BTreeSet;
 
+use reshard_base::wire;
+use reshard_wire::message::Update;
+
 use super::*;
 
 /// Hosts that beat twice a second. Each has the bytes of the first `extents` extents that it keeps.
+#[derive(Default)]
 struct Fleet {
-    site: Site,
+    tables: Tables,
+    /// What each host was last given.
+    given: BTreeMap<String, Arc<Keepers>>,
     now: Time,
     extents: u32,
     hosts: BTreeMap<String, Keeping>,
@@ -18,10 +24,11 @@ fn address(host: usize) -> String {
 
 impl Fleet {
     fn of(hosts: usize, extents: u32) -> Self {
-        let now = Time::ZERO;
-        let mut fleet = Self { site: Site::new(now), now, extents: 0, hosts: BTreeMap::new(), sent_bytes: 0 };
+        let mut fleet = Self::default();
         (0..hosts).for_each(|host| fleet.add(host));
-        fleet.hosts.iter().for_each(|(address, keeping)| fleet.site.admit(address.as_str().into(), keeping));
+        let mut site = Site::new(Duration::ZERO);
+        fleet.hosts.iter().for_each(|(address, keeping)| site.admit(address.as_str().into(), keeping));
+        fleet.tables.0.entry(None).or_default().models.insert(String::new(), site);
         fleet.extents = extents;
         fleet.run(2 * HEARTBEAT);
         fleet
@@ -36,21 +43,45 @@ impl Fleet {
         while self.now < end {
             self.now += HEARTBEAT;
             let mut sizes = BTreeMap::new();
-            for (address, keeping) in &mut self.hosts {
-                if let Some(table) = self.site.heartbeat(self.now, address, keeping, None) {
-                    let own = (0..self.extents).filter(|extent| table.first(*extent) == Some(address));
-                    (keeping.buckets, keeping.epoch) = (Buckets::of(own), Some(table.epoch));
-                    self.sent_bytes +=
-                        *sizes.entry(table.epoch).or_insert_with(|| wire::encode(&table).len());
-                }
+            for address in &Vec::from_iter(self.hosts.keys().cloned()) {
+                let Some(table) = self.beat(address) else { continue };
+                let own = (0..self.extents).filter(|extent| table.first(*extent) == Some(address));
+                let keeping = self.hosts.get_mut(address).unwrap();
+                (keeping.buckets, keeping.epoch) = (Buckets::of(own), Some(table.epoch));
+                let old = self.given.insert(address.clone(), table.clone());
+                self.sent_bytes +=
+                    *sizes.entry((old.as_ref().map(|it| it.epoch), table.epoch)).or_insert_with(|| {
+                        let update = Update::between(old.as_deref(), &*table);
+                        assert_eq!(
+                            update.clone().applied_to(&old.unwrap_or_default()).as_ref(),
+                            Some(&*table)
+                        );
+                        wire::encode(&update).len()
+                    });
             }
-            self.site.tick();
+            self.tables.tick(self.now, &Catalog::default(), |_| {});
         }
     }
 
+    /// The table, if it is new to the host.
+    fn beat(&mut self, address: &str) -> Option<Arc<Keepers>> {
+        let (place, keeping) = (&Place::default(), &self.hosts[address]);
+        self.tables.hear(self.now, place, address);
+        let (table, _) = self.tables.news(&Catalog::default(), (place, address), "", keeping, None);
+        table.filter(|table| keeping.epoch != Some(table.epoch))
+    }
+
+    fn site(&mut self) -> &mut Site {
+        self.tables.0.get_mut(&None).unwrap().models.get_mut("").unwrap()
+    }
+
+    fn table(&mut self) -> Arc<Keepers> {
+        self.site().table.clone().unwrap()
+    }
+
     fn keepers(&mut self, extents: u32) -> Vec<String> {
-        self.site.build(None);
-        (0..extents).map(|it| self.site.table.as_ref().unwrap().first(it).unwrap().to_owned()).collect()
+        self.site().build(None);
+        (0..extents).map(|it| self.table().first(it).unwrap().to_owned()).collect()
     }
 
     fn most_extents(&mut self, extents: u32) -> usize {
@@ -84,7 +115,7 @@ fn newcomers_get_filled_buckets_only_after_a_while() {
     fleet.run(KEEPERS_LEVEL_EVERY);
     let after = fleet.keepers(1024);
     assert_eq!((moves(&before, &after), fleet.most_extents(1024)), (512, 16));
-    let table = fleet.site.table.unwrap();
+    let table = fleet.table();
     assert!((0..).zip(&before).all(|(it, was)| table.former(it).or(table.first(it)) == Some(was)));
 }
 
@@ -101,8 +132,8 @@ fn a_keeper_that_dies_moves_only_its_own_buckets() {
 fn a_new_leader_moves_no_filled_bucket() {
     let mut fleet = Fleet::of(32, 1024);
     let before = fleet.keepers(1024);
-    fleet.site = Site::new(fleet.now);
-    let first = fleet.site.heartbeat(fleet.now, &address(0), &fleet.hosts[&address(0)], None);
+    fleet.tables = Tables::default();
+    let first = fleet.beat(&address(0));
     assert_eq!(first, None, "it has yet to hear of the other keepers");
     fleet.add(100);
     fleet.run(2 * ROSTERS_SETTLE);
@@ -121,14 +152,14 @@ fn a_site_that_was_cut_off_finds_its_table_as_it_left_it() {
 
 #[test]
 fn one_keepers_extents_have_many_seconds() {
-    let table = Fleet::of(32, 0).site.table.unwrap();
+    let table = Fleet::of(32, 0).table();
     let own = (0..1024).filter(|extent| table.first(*extent) == Some(&address(0)));
     let seconds = BTreeSet::from_iter(own.map(|extent| table.second(extent).unwrap()));
     assert!(seconds.len() >= 16 && !seconds.contains(address(0).as_str()), "{seconds:?}");
 }
 
 #[test]
-fn five_changes_a_second_among_2048_hosts_cost_each_a_few_kilobytes_a_second() {
+fn five_changes_a_second_among_2048_hosts_cost_each_under_300_bytes_a_second() {
     const SECONDS: usize = 20;
     let mut fleet = Fleet::of(2048, 0);
     fleet.sent_bytes = 0;
@@ -143,5 +174,5 @@ fn five_changes_a_second_among_2048_hosts_cost_each_a_few_kilobytes_a_second() {
     }
     let rate = fleet.sent_bytes / 2048 / SECONDS;
     println!("{rate} bytes a second for each host");
-    assert!((1..4000).contains(&rate), "{rate}");
+    assert!((1..300).contains(&rate), "{rate}");
 }

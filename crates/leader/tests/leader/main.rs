@@ -24,6 +24,8 @@ mod rollouts;
 mod room;
 mod saving;
 mod scopes;
+mod sequels;
+mod shared_watches;
 mod sources;
 mod stand_ins;
 mod surplus;

@@ -13,8 +13,8 @@ use reshard_leader::{Call, Event};
 use reshard_wire::{
     HoldId, HolderId, PublishOptions, Selector,
     message::{
-        CatalogRequest, CatalogResponse, Heartbeat, Interest, Keeping, PullTime, ReaderReport, Reading,
-        Report, RosterKey,
+        Bookmark, CatalogRequest, CatalogResponse, Heartbeat, HostModels, Interest, Keepers, Keeping,
+        PullTime, ReaderReport, Reading, Report, Roster, RosterKey,
     },
 };
 
@@ -31,7 +31,9 @@ struct Host {
     reading: Reading,
     keeping: Keeping,
     lifeline: Option<Call>,
-    roster_size: usize,
+    roster: Roster,
+    table: Keepers,
+    told: Option<(Bookmark, HostModels)>,
 }
 
 /// Hosts that follow a script, in place of their nodes.
@@ -43,8 +45,10 @@ struct Fleet {
     bytes: u64,
 }
 
+/// Hosts beat in the order of their ids, and the first become the keepers. The ids are shuffled, so that half of a fleet of any
+/// size has half of its keepers.
 fn id(host: usize) -> u64 {
-    FIRST_HOST + host as u64
+    FIRST_HOST + u64::from((host as u16).wrapping_mul(40_503))
 }
 
 impl Fleet {
@@ -107,19 +111,26 @@ impl Fleet {
         if self.hosts[host].lifeline.is_none() {
             self.introduce(host);
         }
-        let (Host { reading, keeping, .. }, key) =
-            (self.hosts[host].clone(), RosterKey { model: MODEL.into(), lag: 0 });
-        let CatalogRequest::Heartbeat(beat) = heartbeat(id(host), id(host), None) else { unreachable!() };
-        let (readings, keeping) = ([(key, reading)].into(), [(MODEL.into(), keeping)].into());
-        let (_, mut answers) =
-            self.send(CatalogRequest::Heartbeat(Heartbeat { store: false, readings, keeping, ..beat }));
+        let Host { reading, keeping, told, .. } = &self.hosts[host];
+        let readings = [(RosterKey { model: MODEL.into(), lag: 0 }, reading.clone())].into();
+        let models =
+            HostModels { readings, keeping: [(MODEL.into(), keeping.clone())].into(), ..Default::default() };
+        let CatalogRequest::Heartbeat(mut beat) = heartbeat(id(host), id(host), None) else { unreachable!() };
+        models.tell(told.as_ref(), &mut beat);
+        let (_, mut answers) = self.send(CatalogRequest::Heartbeat(Heartbeat { store: false, ..beat }));
         let Some(CatalogResponse::Guidance(guidance)) = answers.pop() else { panic!("no guidance") };
-        let host = &mut self.hosts[host];
-        for roster in guidance.rosters.values() {
-            (host.reading.epoch, host.roster_size) = (Some(roster.epoch), roster.members.len());
+        self.hosts[host].told = guidance.bookmark.map(|bookmark| (bookmark, models));
+        if guidance.bookmark.is_none() {
+            return self.beat(host);
         }
-        for table in guidance.keepers.values().filter_map(|news| news.table.as_ref()) {
-            host.keeping.epoch = Some(table.epoch);
+        let host = &mut self.hosts[host];
+        for update in guidance.rosters.into_values() {
+            host.roster = update.applied_to(&host.roster).unwrap();
+            host.reading.epoch = Some(host.roster.epoch);
+        }
+        for update in guidance.keepers.into_values().filter_map(|news| news.table) {
+            host.table = update.applied_to(&host.table).unwrap();
+            host.keeping.epoch = Some(host.table.epoch);
         }
     }
 
@@ -128,12 +139,14 @@ impl Fleet {
         self.running = hosts.clone();
         for tick in 0..heartbeats * TICKS_PER_HEARTBEAT {
             let due = hosts.clone().filter(|host| host % TICKS_PER_HEARTBEAT == tick % TICKS_PER_HEARTBEAT);
-            due.for_each(|host| self.beat(host));
+            let mut due = Vec::from_iter(due);
+            due.sort_by_key(|host| id(*host));
+            due.into_iter().for_each(|host| self.beat(host));
             self.rig.tick(1);
         }
         let (hosts, mut sharers) = (&self.hosts[hosts], BTreeMap::<_, usize>::new());
         hosts.iter().for_each(|host| *sharers.entry(host.reading.epoch).or_default() += 1);
-        assert!(hosts.iter().all(|host| sharers[&host.reading.epoch] == host.roster_size));
+        assert!(hosts.iter().all(|host| sharers[&host.reading.epoch] == host.roster.members.len()));
         assert!(hosts.iter().all(|host| host.keeping.epoch.unwrap() == hosts[0].keeping.epoch.unwrap()));
     }
 

@@ -93,6 +93,8 @@ pub fn heartbeat(store: u64, host: u64, inventory: Option<Inventory>) -> Catalog
         inventory,
         standing: Default::default(),
         keeping: Default::default(),
+        sequel: None,
+        repeats: Vec::new(),
         readings: Default::default(),
         usage: Default::default(),
         condition: Condition { feature_levels: FeatureLevels::own(), ..Default::default() },
@@ -129,7 +131,7 @@ pub struct Rig {
     /// What a store says of its room without these publishes.
     pub room_without: fn(u64, &[PublishId]) -> Result<u64>,
     pub leader: Leader,
-    now: Time,
+    pub now: Time,
     calls: u64,
     barriers: Vec<Ticket>,
     replies: Vec<(Call, Result<CatalogResponse>)>,

@@ -104,7 +104,7 @@ fn check_lifeline(request: &CatalogRequest, from: &str) -> Result<()> {
 fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
     use CatalogRequest::*;
     let has_long_part = match request {
-        MakeRoom { .. } => true,
+        MakeRoom { .. } | Enlist { .. } | Listen { .. } => true,
         Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => true,
         WaitApplied { .. } | Revocations { .. } | Clients(_) => true,
         Attend { .. } | Align { .. } | AwaitSaved(_) | Archiving { .. } | Awaited { .. } => false,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, wire::encode};
 use reshard_session::Recent;
-use reshard_wire::message::{CatalogResponse, Subject};
+use reshard_wire::message::{CatalogResponse, EndedWait, Subject, WaitEnd};
 
 /// A shorter answer is sent as it is: its packet would hardly shrink.
 const MIN_HASHED_BYTES: usize = 256;
@@ -45,6 +45,18 @@ impl Answers {
         };
         self.kept.insert(hash, Answer { bytes, subject });
         CatalogResponse::Hashed(hash)
+    }
+
+    /// The same for the ends of a shared watch's waits, which are hashed as the answers to calls of their own would be.
+    pub fn hash_ends(&self, ended: &mut [EndedWait]) {
+        for EndedWait { end, to_hash_for, .. } in ended {
+            if let Some(model) = to_hash_for.take()
+                && let CatalogResponse::Hashed(hash) =
+                    self.hashed(end.clone().response(), Subject::Model(model))
+            {
+                *end = WaitEnd::Hashed(hash);
+            }
+        }
     }
 
     pub fn get(&self, hash: Hash) -> Result<Answer> {

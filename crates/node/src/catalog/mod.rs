@@ -383,7 +383,10 @@ impl CatalogServer {
             || matches!(request, CatalogRequest::Revert { .. } | CatalogRequest::Promote { .. });
         let keepalive = keepalive(&request).max(Duration::from_millis(keepalive_ms.unwrap_or(0).into()));
         let response = connection.working_at(keepalive, self.answer(call, request, access)).await;
-        let response = response.inspect_err(|_| self.hang_up(call))?;
+        let mut response = response.inspect_err(|_| self.hang_up(call))?;
+        if let Ok(CatalogResponse::Watched { ended, .. }) = &mut response {
+            self.answers.hash_ends(ended);
+        }
         if let Ok(CatalogResponse::Elsewhere(_)) = response {
             return Ok(self.elsewhere());
         }

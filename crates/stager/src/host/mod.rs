@@ -26,7 +26,9 @@ use reshard_source::{Outlet, Workshop};
 use reshard_wire::{
     WholeRead,
     limits::check_name,
-    message::{KeeperNews, Keepers, Keeping, Reading, Resolved, Roster, RosterKey},
+    message::{
+        HostModels, KeeperNews, Keepers, Keeping, Reading, Resolved, Roster, RosterChanges, RosterKey, Update,
+    },
 };
 use tokio::sync::Notify;
 
@@ -145,24 +147,29 @@ impl Stager {
         self.whole_read_count.load(Relaxed)
     }
 
+    /// What the leader is told of this host's models.
+    pub fn report(&self) -> HostModels {
+        HostModels { readings: self.readings(), keeping: self.keeping(), whole_reads: self.whole_reads() }
+    }
+
     /// The models that this host's readers last took whole.
-    pub fn whole_reads(&self) -> Vec<WholeRead> {
+    fn whole_reads(&self) -> BTreeMap<String, WholeRead> {
         let describe = |(name, model): (String, Arc<Model>)| {
             let (version, reason) = (*model.whole_read.lock())?;
-            Some(WholeRead { model: name, version, reason: reason.into() })
+            Some((name.clone(), WholeRead { model: name, version, reason: reason.into() }))
         };
         self.models().into_iter().filter_map(describe).collect()
     }
 
     /// What this host reads, by the keys of its rosters.
-    pub fn readings(&self) -> BTreeMap<RosterKey, Reading> {
+    fn readings(&self) -> BTreeMap<RosterKey, Reading> {
         let describe =
             |(_, model): (_, Arc<Model>)| Some((model.roster_key(), model.reading(&self.views_changed)?));
         self.models().into_iter().filter_map(describe).collect()
     }
 
     /// What this host keeps, by model. It first drops the models that nobody here has read for long.
-    pub fn keeping(&self) -> BTreeMap<String, Keeping> {
+    fn keeping(&self) -> BTreeMap<String, Keeping> {
         let models = self.models().into_iter().filter(|(_, model)| model.views.lock().readers() > 0);
         let (read, mut reports) = (Vec::from_iter(models.map(|(name, _)| name)), BTreeMap::new());
         self.keeps.lock().retain(|name, keep| {
@@ -185,17 +192,17 @@ impl Stager {
         self.keeps.lock().values().any(|keep| keep.damage(random))
     }
 
-    /// Takes what the leader has sent, and frees what other hosts no longer ask for.
+    /// Takes what the leader has sent, and frees what other hosts no longer ask for. It tells whether all changes have fitted.
     pub fn follow(
         &self,
-        mut rosters: BTreeMap<RosterKey, Roster>,
+        mut rosters: BTreeMap<RosterKey, Update<Roster, RosterChanges>>,
         mut keepers: BTreeMap<String, KeeperNews>,
-    ) {
-        let mut new_tables = Vec::new();
+    ) -> bool {
+        let (mut new_tables, mut all_fit) = (Vec::new(), true);
         for (name, keep) in self.keeps.lock().iter() {
-            let news = keepers.remove(name).unwrap_or_default();
-            new_tables.extend(news.table.is_some().then(|| name.clone()));
-            keep.follow(news);
+            let news = keepers.remove(name);
+            new_tables.extend(news.as_ref().is_some_and(|news| news.table.is_some()).then(|| name.clone()));
+            all_fit &= keep.follow(news);
         }
         self.keep_room.trim();
         self.workshop.trim();
@@ -203,7 +210,9 @@ impl Stager {
         for (name, model) in self.models() {
             let Some(peers) = &model.stages.peers else { continue };
             peers.depot.trim();
-            if let Some(roster) = rosters.remove(&model.roster_key()) {
+            let roster = rosters.remove(&model.roster_key()).map(|it| it.applied_to(&peers.roster.borrow()));
+            all_fit &= !matches!(roster, Some(None));
+            if let Some(roster) = roster.flatten() {
                 peers.roster.send_replace(Arc::new(roster));
             } else if new_tables.contains(&name) {
                 peers.roster.send_modify(|_| {});
@@ -225,6 +234,7 @@ impl Stager {
         }
         self.session.set_couriers(couriers);
         *self.session.roster_size.lock() = roster_size;
+        all_fit && rosters.is_empty() && keepers.is_empty()
     }
 
     fn models(&self) -> Vec<(String, Arc<Model>)> {

@@ -214,9 +214,11 @@ impl Keep {
         }
     }
 
-    /// Takes the leader's answer to that.
-    pub fn follow(&self, KeeperNews { table, gone, newest, needless }: KeeperNews) {
-        if let Some(table) = table {
+    /// Takes the leader's news, if there is any. It tells whether a new table has fitted this host's.
+    pub fn follow(&self, mut news: Option<KeeperNews>) -> bool {
+        let table = news.as_mut().and_then(|news| news.table.take()).map(|it| it.applied_to(&self.table()));
+        let fits = !matches!(table, Some(None));
+        if let Some(table) = table.flatten() {
             if table.profiles != self.table().profiles {
                 *self.profiles_since.lock() = Instant::now();
             }
@@ -224,7 +226,8 @@ impl Keep {
             self.table_changed.notify_waiters();
             self.upkeep.send_replace(());
         }
-        self.trim(gone, newest, &needless);
+        self.trim(news);
+        fits
     }
 
     /// Notes a version that a reader of this host has staged.

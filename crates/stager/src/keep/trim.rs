@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::timing::{KEEPER_LINGERS, KEEPERS_LEVEL_EVERY};
-use reshard_wire::PublishId;
+use reshard_wire::{PublishId, message::KeeperNews};
 use tokio::time::Instant;
 
 use super::{Job, Keep, chain::Chain, room::Charge};
@@ -14,8 +14,8 @@ const TRIM_EVERY: Duration = Duration::from_secs(2);
 const HANDOVER_LASTS: Duration = KEEPERS_LEVEL_EVERY.saturating_mul(2);
 
 pub(super) struct Ageing {
-    /// The publishes that the leader last called gone.
-    gone: Vec<PublishId>,
+    /// What the leader has last said of this host's publishes.
+    news: KeeperNews,
     trimmed: Instant,
     /// When the host last had a reader of the model.
     read: Instant,
@@ -23,13 +23,13 @@ pub(super) struct Ageing {
 
 impl Default for Ageing {
     fn default() -> Self {
-        Self { gone: Vec::new(), trimmed: Instant::now(), read: Instant::now() }
+        Self { news: KeeperNews::default(), trimmed: Instant::now(), read: Instant::now() }
     }
 }
 
 impl Keep {
     pub(super) fn is_gone(&self, publish: PublishId) -> bool {
-        self.ageing.lock().gone.contains(&publish)
+        self.ageing.lock().news.gone.contains(&publish)
     }
 
     /// Whether this host takes part in keeping: while it `has_readers`, and for a while afterwards if it has anything.
@@ -46,14 +46,17 @@ impl Keep {
     }
 
     /// A publish that is `gone` stays only as long as the `newest` version may rest on it, as it does on a store.
-    pub(super) fn trim(&self, gone: Vec<PublishId>, newest: Option<PublishId>, needless: &[PublishId]) {
-        {
+    pub(super) fn trim(&self, news: Option<KeeperNews>) {
+        let KeeperNews { gone, newest, needless, .. } = {
             let mut ageing = self.ageing.lock();
-            if ageing.gone == gone && ageing.trimmed.elapsed() < TRIM_EVERY {
+            let has_changed =
+                news.is_some_and(|news| std::mem::replace(&mut ageing.news, news).gone != ageing.news.gone);
+            if !has_changed && ageing.trimmed.elapsed() < TRIM_EVERY {
                 return;
             }
-            (ageing.gone, ageing.trimmed) = (gone.clone(), Instant::now());
-        }
+            ageing.trimmed = Instant::now();
+            ageing.news.clone()
+        };
         let (table, is_gone) = (self.table(), |publish| gone.contains(&publish));
         let layout = self.newest.lock().as_ref().map(|newest| newest.goal.layout);
         self.end_idle_intakes();

@@ -60,6 +60,12 @@ impl Scheduler {
         Some(next)
     }
 
+    /// A keeper that was sick in the last transfer is tried again as a keeper, which is trial enough.
+    pub(super) fn is_sick_relay(&self, source: SourceId) -> bool {
+        let source = &self.sources[source];
+        source.tier == Tier::Relay && self.hindsight.sick.contains(&source.address)
+    }
+
     /// The keepers that may yet fetch a parcel from another site, best first. One that is being asked for it comes first, even
     /// if a new table has dealt the extent to another since.
     fn keepers_of(&self, parcel: u32) -> impl Iterator<Item = SourceId> {

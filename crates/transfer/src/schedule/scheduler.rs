@@ -226,6 +226,7 @@ impl Scheduler {
         route: impl Iterator<Item = (Tier, &'a str)>,
     ) {
         let mut route: Vec<_> = route.map(|(tier, address)| self.source(tier, address)).collect();
+        route.retain(|source| !self.is_sick_relay(*source));
         for alike in route.chunk_by_mut(|a, b| self.sources[*a].tier == self.sources[*b].tier) {
             alike.sort_by_key(|source| self.sources[*source].is_far);
         }

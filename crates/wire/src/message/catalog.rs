@@ -10,7 +10,10 @@ use reshard_base::{Hash, NodeId, Scope, wire::is_default};
 use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
-use super::{Reading, Report, Roll, Roster, RosterKey, SaveQuery, Shortfall, Subject, Trail};
+use super::{
+    Bookmark, Reading, Repeat, Report, Roll, Roster, RosterChanges, RosterKey, SaveQuery, Sequel, Shortfall,
+    Subject, Trail, Update,
+};
 use crate::{
     Among, ClusterStatus, Condition, Copies, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus,
     HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
@@ -23,6 +26,7 @@ use crate::{
 /// A request to the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum CatalogRequest {
     /// Joins a group. Answered with `Opened` once every rank has, or at once with `Waiting`.
     Open(Opening),
@@ -101,6 +105,11 @@ pub enum CatalogRequest {
     WatchPin { model: String, pin: String, from: u64 },
     /// Waits until the model has an open writer group. Answered with `Upcoming`: its layout.
     Upcoming { model: String },
+    /// Adds a wait to the caller's shared watch, and drops those that are `done`. Answered at once with `Watched`.
+    Enlist { enlistment: super::Enlistment, done: BTreeSet<u64> },
+    /// Drops the waits that are `done`, and waits until another of that watch has ended. Answered with `Watched`. A spare
+    /// call is answered only while no other listens.
+    Listen { watcher: u64, name: Bookmark, done: BTreeSet<u64>, is_spare: bool },
     /// Answered with `Layout`.
     Layout(Hash),
     /// Answered with `Numbers`: none or one.
@@ -178,6 +187,13 @@ pub enum CatalogRequest {
     Verify { model: String, version: u64, pin: String },
 }
 
+impl CatalogRequest {
+    /// Names it in a [`Repeat`].
+    pub fn checksum(&self) -> u64 {
+        reshard_base::checksum(&reshard_base::wire::encode(self))
+    }
+}
+
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "described with their requests")]
@@ -240,6 +256,11 @@ pub enum CatalogResponse {
     RoomMayCome(bool),
     Announced(Announcement),
     Upcoming(Hash),
+    /// The watch has no name if this leader doesn't have it. Its waits must then be enlisted again.
+    Watched {
+        name: Option<Bookmark>,
+        ended: Vec<super::EndedWait>,
+    },
     Layout(Bytes),
     Numbers(Vec<u64>),
     Lost(bool),
@@ -462,6 +483,12 @@ pub struct Heartbeat {
     pub usage: Usage,
     /// What else it tells operators.
     pub condition: Condition,
+    /// With one, it names only the models that have changed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub sequel: Option<Box<Sequel>>,
+    /// The requests that it makes again.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub repeats: Vec<Repeat>,
 }
 
 /// The leader's answer to a heartbeat.
@@ -489,12 +516,18 @@ pub struct Guidance {
     #[serde(default, skip_serializing_if = "is_default")]
     pub open_groups: BTreeSet<u64>,
     /// The rosters that have changed, by the keys of the node's readings.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub rosters: BTreeMap<RosterKey, Roster>,
-    /// The news for what the node keeps, by model.
+    #[serde(rename = "new_rosters", default, skip_serializing_if = "is_default")]
+    pub rosters: BTreeMap<RosterKey, Update<Roster, RosterChanges>>,
+    /// The news for what the node keeps, by model. For any other model the last news stands.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub keepers: BTreeMap<String, super::KeeperNews>,
     /// How many nodes the leader has heard from. Nodes pace their calls by it.
     #[serde(default)]
     pub nodes: u32,
+    /// For the next heartbeat's [`Sequel`]. Without one, the leader has ignored this one's models, and needs them all.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bookmark: Option<Bookmark>,
+    /// The answer to each repeat, unless the leader doesn't have that request.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub repeated: Vec<Option<super::Repeated>>,
 }

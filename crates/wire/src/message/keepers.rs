@@ -57,7 +57,8 @@ pub struct Keeping {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeeperNews {
     /// The table, if it has changed.
-    pub table: Option<Keepers>,
+    #[serde(rename = "new_table", default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<super::Update<Keepers, super::KeeperChanges>>,
     /// Those of the node's publishes that were aborted, deleted or lost.
     pub gone: Vec<PublishId>,
     /// The latest publish among the model's versions. It may rest on earlier ones that are gone.
@@ -83,6 +84,12 @@ pub struct Keepers {
 }
 
 impl Keepers {
+    /// With the checksum of its contents as its epoch.
+    pub fn with_its_epoch(self) -> Self {
+        let table = Self { epoch: 0, ..self };
+        Self { epoch: checksum(&reshard_base::wire::encode(&table)), ..table }
+    }
+
     /// Whether they serve an extent, which `is_far` if the site has none of its holders.
     pub fn serve(&self, is_far: bool) -> bool {
         self.hosts.len() >= if is_far { 1 } else { MIN_KEEPERS_BESIDE_STORES }

@@ -1,7 +1,9 @@
 //! How the hosts that read one model learn of each other.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
-use reshard_base::Hash;
+use reshard_base::{Hash, checksum, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::PublishId;
@@ -64,6 +66,37 @@ pub struct Roster {
     pub interests: Vec<Interest>,
     /// The hosts, sorted by address.
     pub members: Vec<Member>,
+}
+
+/// A member's address, interest and set, and whether it is slow.
+pub type RosterEntry<'a> = (&'a str, &'a Interest, u8, bool);
+
+impl Roster {
+    /// Its members, in order.
+    pub fn entries(&self) -> impl Iterator<Item = RosterEntry<'_>> {
+        self.members.iter().filter_map(|member| {
+            Some((
+                &*member.address,
+                self.interests.get(member.interest as usize)?,
+                member.set,
+                member.is_slow,
+            ))
+        })
+    }
+
+    /// The same with other members, and the checksum of its contents as its epoch.
+    pub fn with_entries<'a>(&self, entries: impl Iterator<Item = RosterEntry<'a>>) -> Self {
+        let (mut interests, mut members, mut known) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for (address, interest, set, is_slow) in BTreeSet::from_iter(entries) {
+            let interest = *known.entry(interest).or_insert_with(|| {
+                interests.push(interest.clone());
+                interests.len() as u32 - 1
+            });
+            members.push(Member { address: address.to_owned(), interest, set, is_slow });
+        }
+        let roster = Self { epoch: 0, interests, members, ..*self };
+        Self { epoch: checksum(&encode(&roster)), ..roster }
+    }
 }
 
 /// One host in a [`Roster`].

@@ -6,7 +6,7 @@ use reshard_base::{NodeId, wire::decode};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Lease};
 use reshard_wire::{
     HoldId, Peer,
-    message::{CatalogRequest, CatalogResponse, Heartbeat},
+    message::{CatalogRequest, CatalogResponse, Heartbeat, Wait},
 };
 
 use super::*;
@@ -100,8 +100,20 @@ async fn feign_a_large_fleet() {
         let condition = reshard_wire::Condition { feature_levels, ..Default::default() };
         let (peer, host) =
             (Peer { id: NodeId(1 << 40 | node), address: format!("gone{node}:7000") }, "gone".into());
-        let beat =
-            Heartbeat { peer, host, place, store, inventory, standing, readings, keeping, usage, condition };
+        let beat = Heartbeat {
+            peer,
+            host,
+            place,
+            store,
+            inventory,
+            standing,
+            readings,
+            keeping,
+            usage,
+            condition,
+            sequel: None,
+            repeats: Vec::new(),
+        };
         session.call(&CatalogRequest::Heartbeat(beat)).await.unwrap();
     }
     sleep(Fleet::TRAINING_STEP).await;
@@ -200,4 +212,66 @@ fn an_overloaded_leader_puts_off_only_polls_and_joiners_and_none_of_them_for_eve
         let afterwards = exchanges(&record(fleet.admin.latest(Fleet::MODEL, TIMEOUT)).await);
         assert!(afterwards.iter().all(|(_, answer)| *answer != CatalogResponse::Later));
     });
+}
+
+#[test]
+fn an_idle_host_with_32_models_costs_the_leader_under_twice_the_bytes_of_one_with_one() {
+    run(async |fleet| {
+        let idle_bytes = async || {
+            sleep(2 * Fleet::TRAINING_STEP).await;
+            let frames = record(sleep(Duration::from_secs(12))).await;
+            // About what a packet's headers take.
+            frames
+                .iter()
+                .filter(|it| it.caller == fleet.machine(0))
+                .map(|it| it.message.len() + 80)
+                .sum::<usize>()
+        };
+        let story = async {
+            let (with_one, store) = (idle_bytes().await, Process::new(fleet.machine(0)).connect(true).await);
+            let wait = async |model: usize| {
+                let shards = shards(&fleet.plan, &fleet.plan.hosts[0]);
+                let mut array = vec![0; shards[0].bytes() as usize];
+                let reader = store.reader(&format!("adapter-{model}"), shards, TIMEOUT).await.unwrap();
+                reader
+                    .fetch(Selector::After(0), &mut Destinations::contiguous([&mut array[..]]), TIMEOUT)
+                    .await
+            };
+            let with_many = tokio::select! {
+                biased;
+                reads = join_all((1..32).map(wait)) => panic!("{reads:?}"),
+                bytes = idle_bytes() => bytes,
+            };
+            assert!(with_many < 2 * with_one, "{with_many} bytes against {with_one}");
+            fleet.publish(0.1).await;
+        };
+        join(fleet.read(0..HOSTS, Selector::After(1)), story).await;
+    });
+}
+
+#[test]
+fn enlisted_waits_end_with_a_wait_of_its_own_also_under_a_new_leader() {
+    for kills_leader in [false, true] {
+        run(async move |fleet| {
+            let session = world().node(fleet.machine(0)).unwrap().session.clone();
+            let wait = async |_| {
+                let ended = session.wait(Fleet::MODEL, Wait::Version { after: 1, seen: None }).await;
+                assert_eq!(ended, Ok(CatalogResponse::Done));
+                now()
+            };
+            let story = async {
+                sleep(Fleet::TRAINING_STEP).await;
+                if kills_leader {
+                    let (term, leader) =
+                        (world().log.borrow().term, world().log.borrow().leader.clone().unwrap());
+                    faults::crash(leader.process.machine, false);
+                    until(10, || world().log.borrow().term > term).await;
+                    sleep(Fleet::TRAINING_STEP).await;
+                }
+                fleet.publish(0.1).await;
+            };
+            let (ends, ()) = join(join_all((0..8).map(wait)), story).await;
+            assert!(ends.iter().all(|end| end.abs_diff(ends[0]) < Duration::from_millis(5)), "{ends:?}");
+        });
+    }
 }

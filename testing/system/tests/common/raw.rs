@@ -66,6 +66,8 @@ pub fn heartbeat(id: NodeId, store: bool) -> CatalogRequest {
         inventory: None,
         standing: Default::default(),
         keeping: Default::default(),
+        sequel: None,
+        repeats: Vec::new(),
         readings,
         usage,
         condition,

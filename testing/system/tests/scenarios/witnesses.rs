@@ -71,6 +71,8 @@ async fn with_late_heartbeats<T>(rig: &Rig, work: impl Future<Output = T>) -> T 
                 inventory: Some(Inventory::default()),
                 standing: Standing { process: stats.process, ..Default::default() }.into(),
                 keeping: Default::default(),
+                sequel: None,
+                repeats: Vec::new(),
                 readings: Default::default(),
                 usage: Default::default(),
                 condition: Condition {

@@ -62,7 +62,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
     use CatalogRequest::*;
     match request {
         Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
-        Names | Quotas | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
+        Names | Quotas | Fleets | ChangesMade | AwaitRoll { .. } | Listen { .. } => Gets::Answer,
         Revocations { .. } | Revoke { .. } | Promote { .. } => Gets::Refusal,
         Report(_) | Readers { .. } | WaitApplied { .. } | Follow(_) => Gets::Refusal,
         Census | Clients(_) | FinishUpgrade | ArchivedModels => Gets::Refusal,
@@ -82,6 +82,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         Watch { .. }
         | WatchPin { .. }
         | Upcoming { .. }
+        | Enlist { .. }
         | Latest { .. }
         | Versions { .. }
         | Owner { .. }
@@ -163,6 +164,17 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Watch { model: model(), after: 0, seen: None },
         WatchPin { model: model(), pin: SECRET.into(), from: 0 },
         Upcoming { model: model() },
+        Enlist {
+            enlistment: message::Enlistment {
+                watcher: 1,
+                id: 1,
+                model: model(),
+                wait: message::Wait::Group,
+                by_hash: false,
+            },
+            done: [].into(),
+        },
+        Listen { watcher: 1, name: Default::default(), done: [].into(), is_spare: false },
         Layout(layout),
         Latest { model: model() },
         Versions { model: model() },

@@ -1,8 +1,11 @@
 //! Hosts that wait for a newer version, and what they can pull before it commits.
 
+mod shared;
+
 use std::{collections::BTreeMap, time::Duration};
 
-use reshard_base::timing::ANNOUNCE_DELTAS_WITHIN;
+use reshard_base::{Result, timing::ANNOUNCE_DELTAS_WITHIN};
+use shared::Shared;
 
 use super::{
     Call, Step,
@@ -12,7 +15,8 @@ use reshard_base::{metered::Metered, multimap::MultiMap};
 use reshard_catalog::NewGroup;
 use reshard_wire::{
     PublishId, Time,
-    message::{Announcement, CatalogResponse, Cursor},
+    limits::{check_name, check_pin},
+    message::{Announcement, CatalogRequest, Cursor, Wait, WaitEnd},
 };
 
 /// The longest that a stored extent goes unannounced while it waits for a batch to fill.
@@ -44,52 +48,53 @@ struct Batches {
 /// A [`Cursor`], as a key.
 type Seen = (u64, PublishId, u32);
 
-/// What one call waits for.
-#[derive(Debug)]
-enum Wait {
-    /// A version after this one. With a cursor, the host pulls ahead.
-    Version(u64, Option<Seen>),
-    /// This pin to name another version than this one.
-    Pin((String, u64)),
-    /// The model's layout, to prepare buffers.
-    Group,
+fn key_of(cursor: &Cursor) -> Seen {
+    (cursor.term, cursor.publish, cursor.count)
 }
 
-/// The calls that wait on one model. Those that wait for the same thing are looked at together.
+/// Who waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Waiter {
+    Call(Call),
+    /// A wait of a shared watch, by its watcher and its id.
+    Enlisted(u64, u64),
+}
+
+/// The waits on one model. Those for the same thing are looked at together.
 #[derive(Debug, Default)]
 struct Waiting {
-    calls: Metered<Call, Wait>,
+    waits: Metered<Waiter, Wait>,
     /// How many of them wait for a version.
     watchers: usize,
-    by_version: MultiMap<u64, Call>,
-    by_cursor: MultiMap<Seen, Call>,
-    by_pin: MultiMap<(String, u64), Call>,
-    preparing: MultiMap<(), Call>,
+    by_version: MultiMap<u64, Waiter>,
+    by_cursor: MultiMap<Seen, Waiter>,
+    by_pin: MultiMap<(String, u64), Waiter>,
+    preparing: MultiMap<(), Waiter>,
 }
 
 impl Waiting {
-    fn insert(&mut self, call: Call, wait: Wait) {
+    fn insert(&mut self, waiter: Waiter, wait: Wait) {
         match &wait {
-            Wait::Version(after, seen) => {
+            Wait::Version { after, seen } => {
                 self.watchers += 1;
-                self.by_version.insert(*after, call);
-                seen.iter().for_each(|seen| self.by_cursor.insert(*seen, call));
+                self.by_version.insert(*after, waiter);
+                seen.iter().for_each(|seen| self.by_cursor.insert(key_of(seen), waiter));
             }
-            Wait::Pin(pin) => self.by_pin.insert(pin.clone(), call),
-            Wait::Group => self.preparing.insert((), call),
+            Wait::Pin { pin, from } => self.by_pin.insert((pin.clone(), *from), waiter),
+            Wait::Group => self.preparing.insert((), waiter),
         }
-        self.calls.insert(call, wait);
+        self.waits.insert(waiter, wait);
     }
 
-    fn remove(&mut self, call: Call) {
-        match self.calls.remove(&call).expect("the call waits on this model") {
-            Wait::Version(after, seen) => {
+    fn remove(&mut self, waiter: Waiter) {
+        match self.waits.remove(&waiter).expect("it waits on this model") {
+            Wait::Version { after, seen } => {
                 self.watchers -= 1;
-                self.by_version.remove(&after, &call);
-                seen.iter().for_each(|seen| self.by_cursor.remove(seen, &call));
+                self.by_version.remove(&after, &waiter);
+                seen.iter().for_each(|seen| self.by_cursor.remove(&key_of(seen), &waiter));
             }
-            Wait::Pin(pin) => self.by_pin.remove(&pin, &call),
-            Wait::Group => self.preparing.remove(&(), &call),
+            Wait::Pin { pin, from } => self.by_pin.remove(&(pin, from), &waiter),
+            Wait::Group => self.preparing.remove(&(), &waiter),
         }
     }
 }
@@ -98,7 +103,8 @@ impl Waiting {
 pub(super) struct Watchers {
     term: u64,
     by_model: Metered<String, Waiting>,
-    model_of: Metered<Call, String>,
+    model_of: Metered<Waiter, String>,
+    shared: Shared,
     /// All hosts get the same batches, so that they can fetch them from each other.
     batched: BTreeMap<PublishId, Batches>,
 }
@@ -106,69 +112,119 @@ pub(super) struct Watchers {
 impl Watchers {
     pub fn new(term: u64) -> Self {
         let (by_model, model_of, batched) = Default::default();
-        Self { term, by_model, model_of, batched }
+        Self { term, by_model, model_of, shared: Shared::new(term), batched }
     }
 
-    pub fn watch(&mut self, call: Call, model: &str, after: u64, seen: Option<Cursor>) {
-        self.park(call, model, Wait::Version(after, seen.map(|it| (it.term, it.publish, it.count))));
+    pub fn request(
+        &mut self,
+        step: &mut Step,
+        publishes: &Publishes,
+        call: Call,
+        request: CatalogRequest,
+    ) -> Result<()> {
+        let (model, wait) = match request {
+            CatalogRequest::Watch { model, after, seen } => (model, Wait::Version { after, seen }),
+            CatalogRequest::WatchPin { model, pin, from } => (model, Wait::Pin { pin, from }),
+            CatalogRequest::Upcoming { model } => (model, Wait::Group),
+            CatalogRequest::Enlist { enlistment, done } => {
+                let (watcher, id) = (enlistment.watcher, enlistment.id);
+                check(&enlistment.model, &enlistment.wait)?;
+                done.into_iter().for_each(|id| self.drop_enlisted(watcher, id));
+                if self.shared.enlist(step.now, &enlistment)? {
+                    self.park(
+                        step,
+                        publishes,
+                        Waiter::Enlisted(watcher, id),
+                        enlistment.model,
+                        enlistment.wait,
+                    );
+                }
+                step.reply(call, Ok(self.shared.receipt(watcher, id)));
+                return Ok(());
+            }
+            CatalogRequest::Listen { watcher, name, done, is_spare } => {
+                done.into_iter().for_each(|id| self.drop_enlisted(watcher, id));
+                self.shared.listen(step, call, (watcher, name), is_spare);
+                return Ok(());
+            }
+            _ => unreachable!("not a wait"),
+        };
+        check(&model, &wait).map(|()| self.park(step, publishes, Waiter::Call(call), model, wait))
     }
 
-    pub fn watch_pin(&mut self, call: Call, model: &str, pin: String, from: u64) {
-        self.park(call, model, Wait::Pin((pin, from)));
+    fn park(&mut self, step: &mut Step, publishes: &Publishes, waiter: Waiter, model: String, wait: Wait) {
+        self.model_of.insert(waiter, model.clone());
+        self.by_model.entry(model.clone()).or_default().insert(waiter, wait);
+        self.answer_model(step, publishes, &model);
     }
 
-    pub fn await_group(&mut self, call: Call, model: &str) {
-        self.park(call, model, Wait::Group);
-    }
-
-    fn park(&mut self, call: Call, model: &str, wait: Wait) {
-        self.model_of.insert(call, model.to_owned());
-        self.by_model.entry(model.to_owned()).or_default().insert(call, wait);
+    fn drop_enlisted(&mut self, watcher: u64, id: u64) {
+        self.shared.drop_wait(watcher, id);
+        self.remove(Waiter::Enlisted(watcher, id));
     }
 
     pub fn hangup(&mut self, call: Call) {
-        let Some(name) = self.model_of.remove(&call) else { return };
-        let waiting = self.by_model.get_mut(&name).expect("a call waits on it");
-        waiting.remove(call);
-        if waiting.calls.is_empty() {
+        self.shared.hangup(call);
+        self.remove(Waiter::Call(call));
+    }
+
+    fn remove(&mut self, waiter: Waiter) {
+        let Some(name) = self.model_of.remove(&waiter) else { return };
+        let waiting = self.by_model.get_mut(&name).expect("something waits on it");
+        waiting.remove(waiter);
+        if waiting.waits.is_empty() {
             self.by_model.remove(&name);
         }
+    }
+
+    pub fn tick(&mut self, step: &mut Step, publishes: &Publishes) {
+        self.shared.expire(step.now).into_iter().for_each(|(watcher, id)| self.drop_enlisted(watcher, id));
+        self.answer(step, publishes);
     }
 
     /// Answers the watchers of all models for whom there is news.
     pub fn answer(&mut self, step: &mut Step, publishes: &Publishes) {
         self.batched.retain(|publish, _| matches!(step.catalog.outcome(*publish), Ok(None)));
         for name in Vec::from_iter(self.by_model.keys().cloned()) {
-            self.answer_model(step, publishes, &name);
+            self.end_waits(step, publishes, &name);
         }
+        self.shared.tell(step);
     }
 
     /// Answers the watchers of one model for whom there is news. The others cost nothing.
     pub fn answer_model(&mut self, step: &mut Step, publishes: &Publishes, name: &str) {
+        self.end_waits(step, publishes, name);
+        self.shared.tell(step);
+    }
+
+    fn end_waits(&mut self, step: &mut Step, publishes: &Publishes, name: &str) {
         let ended = self.ended(step, name);
         self.reply(step, ended);
         let announced = self.announced(step, publishes, name);
         self.reply(step, announced);
     }
 
-    fn reply(&mut self, step: &mut Step, answers: Option<Vec<(Call, CatalogResponse)>>) {
-        for (call, response) in answers.into_iter().flatten() {
-            self.hangup(call);
-            step.reply(call, Ok(response));
+    fn reply(&mut self, step: &mut Step, answers: Option<Vec<(Waiter, WaitEnd)>>) {
+        for (waiter, end) in answers.into_iter().flatten() {
+            self.remove(waiter);
+            match waiter {
+                Waiter::Call(call) => step.reply(call, Ok(end.response())),
+                Waiter::Enlisted(watcher, id) => self.shared.end(watcher, id, end),
+            }
         }
     }
 
     /// The answers to the calls whose wait is over.
-    fn ended(&self, step: &Step, name: &str) -> Option<Vec<(Call, CatalogResponse)>> {
+    fn ended(&self, step: &Step, name: &str) -> Option<Vec<(Waiter, WaitEnd)>> {
         let (waiting, model) = (self.by_model.get(name)?, step.catalog.models.get(name)?);
         let newest = model.newest().unwrap_or(0);
         let moved =
             waiting.by_pin.iter().filter(|((pin, from), _)| model.pinned_other_than(pin, *from).is_some());
         let behind = waiting.by_version.iter().take_while(|(after, _)| newest > **after);
         let done = moved.flat_map(|(_, calls)| calls).chain(behind.flat_map(|(_, calls)| calls));
-        let mut answers = Vec::from_iter(done.map(|call| (*call, CatalogResponse::Done)));
+        let mut answers = Vec::from_iter(done.map(|call| (*call, WaitEnd::Done)));
         if let Some(group) = model.group.and_then(|id| step.catalog.groups.get(&id)) {
-            let upcoming = |call: &Call| (*call, CatalogResponse::Upcoming(group.sealed.layout));
+            let upcoming = |call: &Waiter| (*call, WaitEnd::Upcoming(group.sealed.layout));
             answers.extend(waiting.preparing.get(&()).map(upcoming));
         }
         Some(answers)
@@ -180,7 +236,7 @@ impl Watchers {
         step: &Step,
         publishes: &Publishes,
         name: &str,
-    ) -> Option<Vec<(Call, CatalogResponse)>> {
+    ) -> Option<Vec<(Waiter, WaitEnd)>> {
         let (catalog, waiting) =
             (step.catalog, self.by_model.get(name).filter(|it| !it.by_version.is_empty())?);
         let group = catalog.models.get(name)?.group?;
@@ -200,11 +256,16 @@ impl Watchers {
                     .iter()
                     .map(|(index, _)| (*index, open.extents[index]));
                 let news = Announcement { cursor, layout: sealed.layout, manifest: catalog.manifest(new) };
-                answers.extend(calls.iter().map(|call| (*call, CatalogResponse::Announced(news.clone()))));
+                answers.extend(calls.iter().map(|call| (*call, WaitEnd::Announced(news.clone()))));
             }
         }
         Some(answers)
     }
+}
+
+fn check(model: &str, wait: &Wait) -> Result<()> {
+    check_name("model", model)?;
+    if let Wait::Pin { pin, .. } = wait { check_pin(pin) } else { Ok(()) }
 }
 
 impl Batches {
