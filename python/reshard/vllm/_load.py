@@ -5,12 +5,12 @@ from __future__ import annotations
 import contextlib
 import itertools
 import math
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import psutil
 import torch
-from vllm.config import ModelConfig
+from vllm.config import ModelConfig, VllmConfig, get_current_vllm_config
 from vllm.distributed.parallel_state import get_tp_group
 from vllm.distributed.weight_transfer.base import ParamMeta
 from vllm.model_executor.model_loader.reload import check_plannable, start_reload
@@ -18,20 +18,24 @@ from vllm.utils.cpu_resource_utils import get_cgroup_memory_limit
 
 import reshard
 from reshard._engines.buffers import marks_of, unfamiliar
+from reshard._engines.follower import Follower
 from reshard._engines.forms import Form, ending, forms_of, quantisation_of, tensors_of
+from reshard._engines.live import LiveFollower, Map, learn
 from reshard._engines.staging import buffers_for
 from reshard._engines.ties import TiedHead
+from reshard._shard import Views
 from reshard._torch.device import spare_buffers as _spare_buffers
 from reshard._torch.quantising.served import check_loaded
 from reshard._torch.streams.slices import Bounds, Reads, Unforeseen, sliced
 from reshard._torch.tensors.dtypes import dtype_of
 from reshard._torch.tensors.frozen import declared
 
-from . import _frozen, _reload
+from . import _frozen, _packing, _reload
 from ._copies import Copies
 from ._experts import Experts
 from ._fit import check_reads, constants, head_from_embedding
 from ._log import logger
+from ._ranks import of_all_ranks
 from ._rehearsal import UNFORESEEABLE, reads_of
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
@@ -55,6 +59,8 @@ class Load:
         forms: The tensors of those versions.
         frozen: The modules that they leave out.
         proven: Whether a version has been loaded this way.
+        map: What stands in for vLLM's reload, once it has been learned.
+        may_learn: Whether a map is worth a try.
     """
 
     def __init__(
@@ -65,9 +71,11 @@ class Load:
         info: reshard.Info,
         known: Mapping[str, Form],
         expected: Collection[str],
+        void: Collection[str],
     ) -> None:
         self._model, self._layout, self._tensors = model, info.layout, tensors_of(info)
-        self._known, self._marks = known, marks_of(info)
+        self._known, self._marks, self._config, self._device = known, marks_of(info), config, device
+        self.map: Map | None = None
         self.shards: list[reshard.Shard] = []
         self.streamed: set[str] = set()
         #: The names under which the model is given those.
@@ -97,9 +105,10 @@ class Load:
         self._stand_ins = head_from_embedding(model, config, info, known)
         for name, stored in self._stand_ins.items():
             metas.append(ParamMeta(name, dtype_of(info.tensors[stored]), info.tensors[stored].shape))
+        self._names = [it.name for it in metas]
         needed = [it for it in metas if it.name not in self._offered]
         with self._experts.expected(), _frozen.hidden(model, self.frozen):
-            plan, addresses = _plan(model, needed)
+            plan, addresses = _plan(model, needed, void)
             planned = {
                 it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None
             }
@@ -115,7 +124,9 @@ class Load:
         self._add_whole([it for it in metas if it.name not in planned and it.name not in reads])
         if _reload.is_direct(model):
             self._written |= constants(model) | _without_rows(model)
+        self._buffers = list(self.shards)
         self.shards += self._head.shards if self._head else []
+        self.may_learn = not self.streamed and not _moves_weights(get_current_vllm_config())
 
     def fits(self, info: reshard.Info) -> bool:
         """Whether a version has the same tensors, however its trainer cut them, and the same own buffers."""
@@ -132,17 +143,31 @@ class Load:
         self._layout, self._marks = info.layout, marks
         return True
 
-    def check(self, version: int, void: Collection[str]) -> None:
-        """Refuse the values that are in the buffers, if the model couldn't hold them."""
+    @property
+    def is_in_place(self) -> bool:
+        """Whether `shards` are the model's own memory."""
+        return self.map is not None and self.map.is_in_place
+
+    @property
+    def compares_head(self) -> bool:
+        """Whether `check` reads tensors, and so takes a while."""
+        return self._head is not None
+
+    def check(self, version: int, void: Collection[str], follower: Follower | None) -> None:
+        """Refuse the values that the follower has staged, if the model couldn't hold them."""
         _frozen.refuse_void(self.frozen, void)
         if self._head is not None:
-            self._head.check(version)
+            self._head.check(version, follower.copy if isinstance(follower, LiveFollower) else None)
 
     @contextlib.contextmanager
     def reloading(self) -> Iterator[None]:
         """A reload starts and finishes in this block."""
         try:
-            with _frozen.hidden(self._model, self.frozen), _reload.abandoned_on_failure(self._model):
+            with (
+                _frozen.hidden(self._model, self.frozen),
+                _reload.abandoned_on_failure(self._model),
+                _packing.experts_packed(self._model),
+            ):
                 yield
         except Unforeseen:
             vars(self._model)[UNFORESEEABLE] = True
@@ -165,6 +190,43 @@ class Load:
         parts = ((meta.name, sliced(reads, meta.dtype)) for meta, reads in self._sliced)
         loaded = self._load(itertools.chain(parts, whole))
         return None if loaded is None else self._written | loaded
+
+    def reload(self, streamed: Iterable[tuple[str, torch.Tensor]] = ()) -> None:
+        """All of vLLM's reload from the buffers, for a version that is known to fit. It asks no rank."""
+        self._reload(lambda: self.write(streamed))
+
+    def learn(self, info: reshard.Info, had: Collection[str]) -> None:
+        """For all ranks at once, which have just loaded this version. `had` is as for `live.learn`."""
+
+        def load(tensor: Callable[[str], torch.Tensor]) -> None:
+            _reload.mark_loaded(self._model, self._written)
+            self._load((name, tensor(self._stored(name))) for name in self._names)
+
+        self.map = learn(
+            self._model,
+            info,
+            self._buffers,
+            lambda tensor: self._reload(lambda: load(tensor)),
+            self.reload,
+            logger,
+            of_all_ranks=of_all_ranks,
+            had=had,
+            in_place=self._device.type == "cpu" and not isinstance(self.shards, Views),
+        )
+        self.may_learn = self.map is not None
+        if self.map is not None and self.is_in_place:
+            if self._head:
+                self._head.go_beside(self.map.shards)
+            self.shards = [*self.map.shards, *(self._head.shards if self._head else ())]
+            self._buffers, self._copies, self._sliced, self._whole = [], Copies([]), [], {}
+
+    def _reload(self, write: Callable[[], object]) -> None:
+        with self.reloading():
+            start_reload(self._model)
+            write()
+            _reload.keep_ties(self._model)
+            _reload.finish(self._model, self._config, self._device)
+        _reload.outdate_derived(self._model)
 
     def _load(self, tensors: Iterable[tuple[str, torch.Tensor]]) -> set[str] | None:
         offered: list[tuple[str, torch.Tensor]] = []
@@ -193,12 +255,12 @@ class Load:
     def _follow_moves(self) -> None:
         """Repacking a quantised weight for its kernel may give it new memory after every load."""
         tensors, pairs = _reload.loadable(self._model) if self._places else {}, []
-        for (live, host), (*name, offset_bytes) in zip(self._copies.pairs, self._places, strict=True):
+        for (view, host), (*name, offset_bytes) in zip(self._copies.pairs, self._places, strict=True):
             tensor = tensors[tuple(name)]
-            if live.data_ptr() != tensor.data_ptr() + offset_bytes:
-                start = (tensor.storage_offset() * tensor.itemsize + offset_bytes) // live.itemsize
-                live = live.new_empty(0).set_(tensor.untyped_storage(), start, live.shape, live.stride())
-            pairs.append((live, host))
+            if view.data_ptr() != tensor.data_ptr() + offset_bytes:
+                start = (tensor.storage_offset() * tensor.itemsize + offset_bytes) // view.itemsize
+                view = view.new_empty(0).set_(tensor.untyped_storage(), start, view.shape, view.stride())
+            pairs.append((view, host))
         if any(new is not old for (new, _), (old, _) in zip(pairs, self._copies.pairs, strict=True)):
             self._copies = Copies(pairs)
 
@@ -270,18 +332,29 @@ class Load:
             self.shards += [reshard.Shard(self._stored(name), it) for name, it in self._whole.items()]
 
 
-def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> tuple[Any, dict[tuple[str, ...], int]]:
+def _plan(
+    model: torch.nn.Module, metas: list[ParamMeta], void: Collection[str]
+) -> tuple[Any, dict[tuple[str, ...], int]]:
     """vLLM's load plan, or None if it refuses the model or a loader, and where the model's tensors began."""
     try:
         check_plannable(model)
         # vLLM plans only within a reload, but the boxes must be known while the old weights still serve.
-        with _reload.undone(model):
+        with _reload.undone(model, void):
             start_reload(model)
             addresses = {name: it.data_ptr() for name, it in _reload.loadable(model).items()}
             return _reload.plan_with_casts(model, metas), addresses
     except RuntimeError as reason:
         logger.info("reshard finds this rank's boxes without a load plan: %s", reason)
         return None, {}
+
+
+def _moves_weights(config: VllmConfig) -> bool:
+    """Whether the engine puts other weights at the same addresses as it serves, which no map could follow."""
+    offload, parallel = config.offload_config, config.parallel_config
+    is_offloaded = offload.prefetch.offload_group_size > 0 or offload.uva.cpu_offload_gb > 0
+    if moves := parallel.enable_eplb or parallel.enable_elastic_ep or is_offloaded:
+        logger.info("reshard runs vLLM's own reload in each update, since the engine moves its weights")
+    return bool(moves)
 
 
 def _planned_reads(plan: Any, meta: ParamMeta) -> Reads:

@@ -48,13 +48,18 @@ def exchange(step: Callable[[], int]) -> list[int]:
 
 
 @contextlib.contextmanager
-def on_all_ranks() -> Iterator[None]:
-    """Fail on every rank if the block fails on one. A version may fit one pipeline stage and not the next."""
+def on_all_ranks(wish: bool = False) -> Iterator[list[bool]]:
+    """Fail on every rank if the block fails on one. A version may fit one pipeline stage and not the next.
+
+    After the block, the list has each rank's `wish`.
+    """
+    wishes: list[bool] = []
     try:
-        yield
+        yield wishes
     except BaseException as error:
         of_all_ranks(describe(error))
         raise
-    outcomes: list[str | None] = of_all_ranks(None)
-    if failure := next((it for it in outcomes if it is not None), None):
+    outcomes: list[str | bool] = of_all_ranks(wish)
+    if failure := next((it for it in outcomes if isinstance(it, str)), None):
         raise reshard.Unavailable(f"another rank failed to load the version: {failure}")
+    wishes += map(bool, outcomes)

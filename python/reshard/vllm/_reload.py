@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import replace
 from fnmatch import fnmatchcase
 from typing import Any
@@ -233,14 +233,18 @@ def keep_ties(model: torch.nn.Module) -> None:
 
 
 @contextlib.contextmanager
-def undone(model: torch.nn.Module, *, only_on_failure: bool = False) -> Iterator[None]:
+def undone(
+    model: torch.nn.Module, void: Collection[str] = (), *, only_on_failure: bool = False
+) -> Iterator[None]:
     """Take back a direct reload that the block starts and doesn't finish, which vLLM itself cannot.
 
     Starting one changes the tensors' layouts and attributes, and zeroes some. So this keeps a copy of the
-    rank's weights in host memory while the block runs.
+    rank's weights in host memory while the block runs, but for the `void` parameters, which hold none.
     """
-    tensors = [(it, it.data, dict(vars(it))) for _, it in direct.loadable_tensors(model) if not it.is_meta]
-    memory = {it.untyped_storage().data_ptr(): _bytes(it) for it, _, _ in tensors}
+    named = {name: it for name, it in direct.loadable_tensors(model) if not it.is_meta}
+    tensors = [(it, it.data, dict(vars(it))) for it in named.values()]
+    worth = (it for name, it in named.items() if name not in void or getattr(it, "fill_on_reload", False))
+    memory = {it.untyped_storage().data_ptr(): _bytes(it) for it in worth}
     copies = [(live, live.to("cpu", copy=True)) for live in memory.values()]
     # A loader may register new tensors.
     own: list[Any] = [it for module in model.modules() for it in (module._parameters, module._buffers)]

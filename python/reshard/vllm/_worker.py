@@ -112,6 +112,7 @@ def _remove_adapter(worker: Worker, call: functools.partial[bool]) -> bool:
 
 def _sleep(worker: Worker, call: functools.partial[None]) -> None:
     worker.weight_transfer_engine.is_asleep = True
+    worker.weight_transfer_engine.void_map()
     if arguments_of(call)["level"] > 1:
         engine = worker.weight_transfer_engine
         engine.forget_weights(but_for=_reload.preserved(engine.model, engine.model_config))

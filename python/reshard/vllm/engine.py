@@ -1,7 +1,7 @@
 """The back end in each of vLLM's workers.
 
 A thread brings each new version to host memory while the engine serves. `update_weights` makes sure that
-every rank has the version and leaves the model alone, and `finish_weight_update` copies it in. Whatever waits
+every rank has the version and leaves the model alone, and `finish_weight_update` writes it. Whatever waits
 for the cluster is an `Errand`, which the engine's core has run before it makes the call itself.
 """
 
@@ -10,8 +10,9 @@ from __future__ import annotations
 import contextlib
 import functools
 import json
+import threading
 from collections.abc import Callable, Collection, Iterable
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from typing import Any
 
 import torch
@@ -19,10 +20,7 @@ import torch.distributed as dist
 from vllm.config import set_current_vllm_config
 from vllm.distributed.weight_transfer.base import (
     WeightTransferEngine,
-    WeightTransferInitInfo,
-    WeightTransferUpdateInfo,
 )
-from vllm.model_executor.model_loader.reload import start_reload
 from vllm.utils import deep_gemm
 
 import reshard
@@ -35,71 +33,25 @@ from reshard._engines.fingerprint import check_fingerprint, fingerprint_of
 from reshard._engines.follower import Ahead, Follower
 from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._engines.listing import RankListing
+from reshard._engines.live import LiveFollower
 from reshard._engines.settings import Settings
-from reshard._following import Running, running_of
 from reshard._torch.quantising.served import wanted
 from reshard.serving import Update
 
-from . import _fit, _frozen, _packing, _reload
+from . import _fit, _frozen, _reload
 from ._expected import forms_by_config
 from ._guard import refuse_an_unguarded_server
+from ._infos import InitInfo, UpdateInfo
 from ._load import Load
 from ._log import logger
-from ._ranks import exchange, of_all_ranks, on_all_ranks
+from ._ranks import exchange, of_all_ranks
 from ._served_base import ServedBase
 from ._streamed import spooled
 from ._worker import extend_worker
+from ._writing import Writing
 
 #: How long an update waits to hear that the version which an initialisation has named still exists.
 CONFIRM_S = 3.0
-
-
-@dataclass
-class InitInfo(WeightTransferInitInfo):
-    """Giving the same model and URL again keeps the connection and the staged weights.
-
-    Attributes:
-        model: The model's name.
-        url: The cluster's URL. The default is the worker's `$RESHARD_URL`.
-        timeout: The seconds that an update may wait for its version.
-        version: Start to stage versions with this one's tensors now, and not only after the first update.
-        name: What the replica is listed as.
-        ahead: What is done for a newer version before an update asks for it.
-        pin: The pin that `reshard follow` takes its versions from.
-        assume: A version or pin that the engine's checkpoint probably equals.
-        cluster: The id of the cluster that `reshard follow` uses.
-        proof: What lets a trainer's call through the HTTP server.
-    """
-
-    model: str
-    url: str | None = field(default=None, repr=False)
-    timeout: float | None = field(default=None, compare=False)
-    version: int | None = field(default=None, compare=False)
-    name: str | None = field(default=None, compare=False)
-    ahead: Ahead = field(default="fill", compare=False)
-    pin: str | None = field(default=None, compare=False)
-    assume: int | str | None = field(default=None, compare=False)
-    cluster: str | None = None
-    proof: str | None = field(default=None, compare=False, repr=False)
-
-
-@dataclass
-class UpdateInfo(WeightTransferUpdateInfo):
-    """A number and never "the latest", since replicas don't confer and must all load the same version.
-
-    With `model`, the update fails if the engine has meanwhile been told to read another. With `fingerprint`,
-    which a trainer's engine gives, it fails if the workers have another version of that number. `running`
-    says what the load does with running requests.
-    """
-
-    version: int
-    model: str | None = None
-    fingerprint: str | None = None
-    proof: str | None = field(default=None, repr=False)
-    running: Running = "recompute"
-
-    def __post_init__(self) -> None:
-        running_of(self.running)
 
 
 class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
@@ -109,8 +61,6 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     update_info_cls = UpdateInfo
     supports_draft_weight_update = False
 
-    #: Whether a load has failed halfway, so that the model holds no version.
-    torn = False
     #: The engine's `weight_version`, or None while the model has the weights that it started with.
     label: str | None = None
     #: Whether vLLM has unmapped the model's memory, so that to touch it would end the process.
@@ -143,6 +93,12 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         config = self.model_config
         self._settings = Settings(config.hf_config, config.model, config.revision)
         self.base = ServedBase(self.vllm_config)
+        self._writing = Writing(self.model, config, self.device)
+
+    @property
+    def torn(self) -> bool:
+        """Whether a load has failed halfway, so that the model holds no version."""
+        return self._writing.torn
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         self._run(self.initialising(init_info))
@@ -164,10 +120,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     @torch.no_grad()
     def finish_weight_update(self) -> None:
-        if self._pending is None or self._load is None:
-            if self._was_dropped:
+        if self._pending is None or (load := self._load) is None:
+            if self._was_dropped or self._pending:
+                self._release()
                 raise reshard.Conflict(
-                    "the engine was initialised anew during the update, so nothing was loaded"
+                    "the engine was initialised anew or put to sleep during the update, so nothing was loaded"
                 )
             if self.torn:
                 raise reshard.InvalidArgument("the last load failed halfway, so this update needs a version")
@@ -181,21 +138,18 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self.listing.set(None)
         try:
             self._check_awake()
-            _frozen.refuse_void(self._load.frozen, self.void)
-            with self._load.reloading(), _packing.experts_packed(self.model):
-                self._write(self._load)
-                _reload.finish(self.model, self.model_config, self.device)
+            _frozen.refuse_void(load.frozen, self.void)
+            self._write(load, self._pending[0])
             self.void.clear()
             _reload.settle_heads_bias(self.model)
-            _reload.outdate_derived(self.model)
-            self.torn, self._load.proven, self._loaded = False, True, self._pending[0].version
+            self._writing.torn, load.proven, self._loaded = False, True, self._pending[0].version
             self._fingerprint = fingerprint_of(self._pending[0])
             self.label, init = str(self._loaded), self._connected()[1]
             self.base.take(init.url, init.model, self._pending[0])
-            self._known = self._known or self._load.forms
+            self._known = self._known or load.forms
         finally:
             if self.torn:
-                self.forget_weights(but_for=self._load.frozen)
+                self.forget_weights(but_for=load.frozen)
             self.listing.set(self._loaded)
             self._release()
 
@@ -281,7 +235,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                     follower.fetch(held.info, deadline, init.pin)
                 finally:
                     follower.thaw()
-                load.check(update.version, self.void)
+                load.check(update.version, set(self.void), follower)
                 self._settings.check(store, init.model, held.info, deadline.left())
             return follower.received_bytes()
 
@@ -331,6 +285,15 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._loaded, self.label = None, "unknown"
         self.base.forget()
         self.listing.set(None)
+        self.void_map()
+
+    def void_map(self) -> None:
+        """For before anything else changes the model's memory. The next update runs vLLM's own reload."""
+        self._writing.was_disturbed = True
+        if self._load is not None and self._load.is_in_place:
+            self._drop_in_place()
+        elif self._load is not None:
+            self._load.map = None
 
     def served(self) -> list[str | int | None]:
         """The model, the number and the fingerprint of the version whose weights the engine has."""
@@ -377,7 +340,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             yield from aside(self._drop_load())
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
-            load.check(version, self.void)
+            yield from self._check(load, version)
             if not self._settings.has_passed(init.model, staged):
                 yield from aside(lambda: self._settings.check(store, init.model, staged, deadline.left()))
             self._pending = staged, None
@@ -388,7 +351,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             load = yield from self._prepare(held.info)
             if self._follower is not None:
                 yield from aside(functools.partial(self._follower.fetch, held.info, deadline, init.pin))
-            load.check(version, self.void)
+            yield from self._check(load, version)
             yield from aside(lambda: self._settings.check(store, init.model, held.info, deadline.left()))
         except Exception:
             yield from aside(held.close)
@@ -396,6 +359,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if not load.streamed:
             yield from aside(held.close)
         self._pending = held.info, held if load.streamed else None
+
+    def _check(self, load: Load, version: int) -> Steps[None]:
+        check = functools.partial(load.check, version, set(self.void), self._follower)
+        (yield from aside(check)) if load.compares_head else check()
 
     def _prepare(self, info: reshard.Info) -> Steps[Load]:
         """Have a load and a follower for versions with these tensors."""
@@ -433,21 +400,32 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         _reload.check_allowed(self.model)
         _reload.keep_biases(self.model)
         with set_current_vllm_config(self.vllm_config):
-            return Load(self.model, self.model_config, self.device, info, known, self._expected)
+            return Load(self.model, self.model_config, self.device, info, known, self._expected, self.void)
 
-    def _write(self, load: Load) -> None:
-        # Only a load can show that these tensors are the model's, so the first is made to be taken back.
-        guarded = not load.proven and _reload.is_direct(self.model)
-        self.torn = self.torn or not guarded
-        with contextlib.ExitStack() as undo, on_all_ranks():
-            if guarded:
-                undo.enter_context(_reload.undone(self.model, only_on_failure=True))
-            start_reload(self.model)
-            loaded = load.write(self._streamed)
-            if not load.proven:
-                _reload.check_complete(self.model, self.model_config, loaded, self._known or ())
-            _reload.keep_ties(self.model)
-        self.torn = True
+    def _write(self, load: Load, info: reshard.Info) -> None:
+        follower, known = self._follower, self._known or {}
+
+        def plan() -> Load:
+            self._drop_in_place()
+            return self._plan(info, known)
+
+        if load.map is not None:
+            return self._writing.patch(load, follower, info.version, plan)
+        self._writing.reload(load, info, self._streamed, known, self.void)
+        if follower is not None:
+            follower.write()
+        if follower is not None and load.is_in_place:
+            (store, init), shards = self._connected(), load.shards
+            look = functools.partial(self._settings.look_ahead, store, init.model)
+            self._follower = LiveFollower.after(
+                follower, lambda: store._unlisted_reader(init.model, shards), info, logger, look
+            )
+
+    def _drop_in_place(self) -> None:
+        """A follower writes only when asked, so it needn't have ended before the model changes."""
+        follower, self._follower, self._load = self._follower, None, None
+        if follower is not None:
+            threading.Thread(target=follower.close, name="reshard-closing", daemon=True).start()
 
     def _release(self) -> None:
         """Forget the pending version, and let the follower go on. That is idle, so nothing waits."""

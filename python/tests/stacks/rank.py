@@ -1,5 +1,7 @@
 """One of two tensor-parallel ranks of a model in vLLM, which is loaded and never run, for a `Pair`."""
 
+import functools
+import gc
 import hashlib
 import os
 import time
@@ -22,6 +24,7 @@ from vllm.model_executor.models import registry
 import reshard.vllm
 from reshard._torch.device import flat as _flat
 from reshard._torch.device import workspace as _workspace
+from reshard.vllm._load import Load
 
 now = SimpleNamespace(engine=None, patches=[], stumbles=False)
 
@@ -110,11 +113,10 @@ def configure(checkpoint: Path, **options) -> VllmConfig:
     return EngineArgs(
         model=str(checkpoint),
         dtype="bfloat16",
-        tensor_parallel_size=2,
         skip_tokenizer_init=True,
         enforce_eager=True,
         weight_transfer_config=WeightTransferConfig(backend="reshard"),
-        **options,
+        **{"tensor_parallel_size": 2} | options,
     ).create_engine_config()
 
 
@@ -157,6 +159,10 @@ def boot(
     if now.engine:
         now.engine.shutdown()
     mock.patch.stopall()
+    # Each load collects garbage several times, and would pass over all that vLLM has imported.
+    gc.collect()
+    gc.freeze()
+    mock.patch.object(Load, "write", functools.partialmethod(_noting_ways, Load.write)).start()
     now.stumbles = False
     # An earlier engine's failed update leaves this set for the whole process.
     lifecycle._weight_update_active = False
@@ -279,18 +285,28 @@ def received(rank: int) -> int:
 
 
 def ways(rank: int) -> set[str]:
-    load = now.engine._load
+    """Those of vLLM's last reload. A map has taken over from it, unless tensors are streamed."""
+    assert now.engine._load.is_in_place == ("streamed" not in now.ways)
+    return now.ways
+
+
+def void_map(rank: int) -> None:
+    now.engine.void_map()
+
+
+def _noting_ways(load, write, streamed):
     used = {
         "planned": load._copies.pairs,
         "sliced": load._sliced,
         "whole": load._whole,
         "streamed": load.streamed,
     }
-    return {way for way, tensors in used.items() if tensors}
+    now.ways = {way for way, tensors in used.items() if tensors}
+    return write(load, streamed)
 
 
 def wait_until_staged(rank: int, version: int) -> None:
-    while now.engine._follower._reader.version != version:
+    while now.engine._follower._version() != version:
         time.sleep(0.01)
 
 

@@ -318,8 +318,10 @@ def test_an_update_after_one_that_failed_in_a_fused_layer_is_whole(pair, store, 
     pair.run(rank.boot, start, {"model": model}, mode="layerwise", loader=rank.stumbling)
     pair.run(rank.update, publish(llama(2))[0])
     version, folder = publish(llama(1))
+    pair.run(rank.void_map)
+    pair.run(rank.receive, version)
     pair.run(rank.stumble, 0, 1)
-    assert errors(pair, version) == [OSError] * 2
+    assert [type(it.exception()) for it in pair.start(rank.finish)] == [OSError] * 2
     listed(store, model, {pair.run(rank.listed_name)[0]: None})
     pair.run(rank.update, version)
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)

@@ -37,6 +37,25 @@ class LiveFollower(Follower):
         self._opening, self._is_open = threading.Lock(), False
         self._start(info.version, ahead, log, look)
 
+    @classmethod
+    def after(
+        cls,
+        old: Follower,
+        open_reader: Callable[[], reshard.Reader],
+        info: reshard.Info,
+        log: logging.Logger,
+        look: Callable[[reshard.Info], None] = lambda _: None,
+    ) -> LiveFollower:
+        """It closes the follower of the buffers on its own thread, and then forgets it."""
+        unclosed = [old]
+
+        def open_next() -> reshard.Reader:
+            while unclosed:
+                unclosed.pop().close()
+            return open_reader()
+
+        return cls(open_next, info, old.ahead, log, look)
+
     def received_bytes(self) -> int:
         return self._received
 

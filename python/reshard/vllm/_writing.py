@@ -1,0 +1,86 @@
+"""What a rank does to its model in the pause: a write through its map, or else vLLM's own reload."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable, Collection, Iterable
+
+import torch
+from vllm.config import ModelConfig
+from vllm.model_executor.model_loader.reload import start_reload
+
+import reshard
+from reshard._engines.follower import Follower
+from reshard._engines.live import Diverged, paths
+
+from . import _reload
+from ._load import Load
+from ._log import logger
+from ._ranks import on_all_ranks
+
+
+class Writing:
+    """In one update, some ranks may `patch` while others `reload`.
+
+    Attributes:
+        torn: Whether the model holds no version. The caller clears it once an update has succeeded.
+        was_disturbed: Whether a map was voided since the last load. An engine that sleeps in each step
+            would learn one in vain, so only a load that follows another straight away does.
+    """
+
+    def __init__(self, model: torch.nn.Module, config: ModelConfig, device: torch.device) -> None:
+        self._model, self._config, self._device = model, config, device
+        self.torn = self.was_disturbed = False
+        #: Whether a version has shown that this model's loader decides by values.
+        self._has_diverged = False
+
+    def patch(self, load: Load, follower: Follower | None, version: int, plan: Callable[[], Load]) -> None:
+        """Write only what has changed. If the map no longer holds, `plan` gives the buffers for a reload."""
+        assert load.map is not None
+        self.torn = True
+        with on_all_ranks():
+            if follower and follower.freeze(version) is None:
+                raise reshard.Conflict(f"version {version} is no longer staged")
+            changed = follower.write() if follower else ()
+            try:
+                if not load.map.has_moved():
+                    return load.map.write(changed)
+                logger.warning("the engine has replaced some of its tensors, so reshard runs vLLM's reload")
+            except Diverged as error:
+                logger.warning("reshard runs vLLM's own reload from now on, since %s", error)
+                self._has_diverged = True
+            own, load.map = load.map, None
+            if own.is_in_place:
+                load = plan()
+                own.copy_to(load.shards)
+            load.reload()
+
+    def reload(
+        self,
+        load: Load,
+        info: reshard.Info,
+        streamed: Iterable[tuple[str, torch.Tensor]],
+        known: Collection[str],
+        void: Collection[str],
+    ) -> None:
+        """Load the buffers, and then learn a map if every rank can use one."""
+        would_learn = load.may_learn and not (self.was_disturbed or self._has_diverged)
+        had, self.was_disturbed = paths(self._model) if would_learn else (), False
+        # Only a load can show that these tensors are the model's, so the first is made to be taken back.
+        guarded = not load.proven and _reload.is_direct(self._model)
+        self.torn = self.torn or not guarded
+        with load.reloading():
+            with contextlib.ExitStack() as undo, on_all_ranks(would_learn) as wishes:
+                if guarded:
+                    undo.enter_context(_reload.undone(self._model, void, only_on_failure=True))
+                start_reload(self._model)
+                loaded = load.write(streamed)
+                if not load.proven:
+                    _reload.check_complete(self._model, self._config, loaded, known)
+                _reload.keep_ties(self._model)
+            self.torn = True
+            with on_all_ranks() if all(wishes) else contextlib.nullcontext():
+                _reload.finish(self._model, self._config, self._device)
+        _reload.outdate_derived(self._model)
+        if all(wishes):
+            load.learn(info, had)

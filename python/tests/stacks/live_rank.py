@@ -1,0 +1,121 @@
+"""What the tests of live weights ask of a `rank`."""
+
+import functools
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
+
+import torch
+from vllm.config import set_current_vllm_config
+from vllm.distributed import destroy_model_parallel, initialize_model_parallel
+from vllm.lora.worker_manager import LRUCacheWorkerLoRAManager
+
+from reshard._engines import live
+from reshard._engines.live.reachable import reachable
+from reshard.vllm import _load, _worker
+
+from . import rank as base
+from .rank import now
+
+
+def lay_out(rank: int, checkpoint: Path, stages: int) -> None:
+    """The two ranks become the stages of a pipeline, or share each layer again."""
+    destroy_model_parallel()
+    sizes = {"tensor_parallel_size": 2 // stages, "pipeline_parallel_size": stages}
+    with set_current_vllm_config(base.configure(checkpoint, **sizes)):
+        initialize_model_parallel(*sizes.values())
+
+
+def keep_buffers(rank: int) -> None:
+    """As on a GPU, until the next `boot`."""
+    mock.patch.object(
+        _load, "learn", lambda *it, **more: live.learn(*it, **more | {"in_place": False})
+    ).start()
+
+
+def add_slots(rank: int, model: torch.nn.Module | None = None) -> None:
+    """Wrap the layers as `--enable-lora` does, and put something in their slots."""
+    model = model or now.engine.model
+    with set_current_vllm_config(now.config):
+        manager = LRUCacheWorkerLoRAManager(now.config, torch.device("cpu"), model.embedding_modules)
+        manager.create_lora_manager(model, now.config)
+    slots = [it.tensor for it in reachable(model) if "lora_a_stacked" in it.path]
+    assert slots
+    for it in slots:
+        it.fill_(3)
+
+
+def state(model: torch.nn.Module) -> dict[str, torch.Tensor]:
+    plain = (
+        (it.path, it.tensor.detach().clone(memory_format=torch.contiguous_format)) for it in reachable(model)
+    )
+    return {path: it.view(-1).view(torch.uint8) for path, it in plain if "punica_wrapper" not in path}
+
+
+def unlike_a_cold_start(rank: int, checkpoint: Path, **options) -> list[str]:
+    assert not now.engine.torn
+    cold = base.cold_start(base.configure(checkpoint, **options))
+    if options.get("enable_lora"):
+        add_slots(rank, cold)
+    ours, theirs = state(now.engine.model), state(cold)
+    assert len(theirs) >= len(list(cold.parameters()))
+    return [path for path, it in theirs.items() if path not in ours or not torch.equal(it, ours[path])]
+
+
+def way(rank: int) -> tuple[str, set[str]]:
+    """How the next update writes, and the ends of the names of the tensors that have buffers for that."""
+    if (made := now.engine._load and now.engine._load.map) is None:
+        return "reload", set()
+    if not made.is_in_place:
+        return "copies", set()
+    return "in place", {".".join(it.split(".")[-2:]) for it in made.buffered}
+
+
+def _unplanned(weights):
+    """vLLM runs no loader for what it has planned."""
+    return ((name, it * 1 if name == "model.norm.weight" else it) for name, it in weights)
+
+
+def on_a_thread(model, weights, load):
+    """Derives a tensor where no recorder sees it."""
+    loaded = load(model, _unplanned(weights))
+    with ThreadPoolExecutor(1) as thread:
+        model.twice = thread.submit(torch.mul, model.model.norm.weight.data, 2).result()
+    return loaded
+
+
+def deciding(model, weights, load):
+    """Keeps a number of one tensor in Python, as vLLM does with the scales of a KV cache."""
+    loaded = load(model, _unplanned(weights))
+    if not (norm := model.model.norm.weight).is_meta:
+        model.first = torch.tensor(norm.data[0].item(), dtype=torch.float32)
+    return loaded
+
+
+def replace_a_weight(rank: int, *ranks: int) -> None:
+    if rank in ranks:
+        weight = now.engine.model.model.norm.weight
+        weight.data = weight.data.clone()
+
+
+def scribble(rank: int, *ranks: int) -> None:
+    if rank in ranks:
+        now.engine.model.model.embed_tokens.weight.data[3:200] += 1
+
+
+def sleep_and_wake(rank: int, level: int) -> None:
+    """A deep sleep loses the weights."""
+
+    def sleep(level):
+        for it in now.engine.model.parameters() if level > 1 else ():
+            it.data.zero_()
+
+    worker = SimpleNamespace(weight_transfer_engine=now.engine)
+    _worker._sleep(worker, functools.partial(sleep, level=level))
+    now.engine.is_asleep = False
+
+
+def served(rank: int) -> tuple[bool, int | None]:
+    """Whether it is ready, and its version."""
+    return not now.engine.torn, now.engine.served()[1]

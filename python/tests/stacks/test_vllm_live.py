@@ -1,0 +1,168 @@
+"""After any updates through a map, all that vLLM's model can reach equals a cold start's."""
+
+import pytest
+import torch
+
+import reshard
+from reshard.torch import Publisher
+
+from . import live_rank, rank
+from .models import deepseek, falcon_h1, gemma, gpt_oss, llama, mixture, nudge
+from .test_fleet_loading import OPTIONS, dense, experts, export, ranks
+from .test_vllm_engine import errors, pair
+
+__all__ = ["export", "pair", "ranks"]
+
+pytestmark = pytest.mark.xdist_group("vllm-live")
+
+LINEAR = {f"{it}_proj.weight" for it in ("q", "k", "v", "o", "gate", "up", "down")}
+#: A family, a format, the engine's options, and the tensors that keep buffers.
+CASES = {
+    "a tied head": (llama, None, {}, set()),
+    "no head": (gemma, None, {"load_format": "dummy"}, set()),
+    "padded experts": (lambda it: mixture(it, moe_intermediate_size=96), None, {}, set()),
+    "shared out experts": (mixture, None, {"enable_expert_parallel": True}, set()),
+    "stacked experts": (gpt_oss, None, {}, set()),
+    "absorbed attention": (deepseek, None, {}, {"gate.e_score_correction_bias"}),
+    "a state space": (falcon_h1, None, {}, {"mamba.A_log"}),
+    "a pipeline": (experts, None, {"tensor_parallel_size": 1, "pipeline_parallel_size": 2}, set()),
+    "slots for adapters": (dense, None, {"enable_lora": True, "mode": "auto"}, set()),
+    "FP8 rows": (dense, "fp8-channel", {}, set()),
+    "FP8 blocks": (deepseek, "fp8-block", {}, None),
+    "FP8 online": (dense, None, {"quantization": "mxfp8", "mode": "auto"}, LINEAR),
+}
+
+
+@pytest.fixture
+def following(ranks, store, model, export):
+    """Starts an engine, and gives a call that publishes the trainer, updates, and returns what is wrong."""
+    publishers = []
+
+    def following(trainer, quantize=None, *, on_gpu=False, mode="direct", loader=None, **options):
+        publishers.append(publisher := Publisher(store, model, trainer, **OPTIONS, quantize=quantize))
+        start = export(publisher.publish().wait())
+        ranks.run(live_rank.lay_out, start, options.get("pipeline_parallel_size", 1))
+        ranks.run(rank.boot, start, {"model": model}, mode=mode, loader=loader, **options)
+        options.pop("load_format", None)
+        if options.get("enable_lora"):
+            ranks.run(live_rank.add_slots)
+        if on_gpu:
+            ranks.run(live_rank.keep_buffers)
+
+        def step(*, compares=True):
+            ranks.run(rank.update, version := publisher.publish().wait())
+            wrong = ranks.run(live_rank.unlike_a_cold_start, export(version), **options) if compares else []
+            return [path for it in wrong for path in it]
+
+        step.publish = lambda: publisher.publish().wait()
+        step(compares=False)
+        return step
+
+    yield following
+    for it in publishers:
+        it.close()
+
+
+def ways(ranks) -> list[str]:
+    return [it for it, _ in ranks.run(live_rank.way)]
+
+
+@pytest.mark.parametrize(
+    ("case", "on_gpu"),
+    [*((it, False) for it in CASES), ("padded experts", True), ("FP8 blocks", True)],
+    ids=lambda it: {True: "from buffers", False: "in place"}.get(it, it),
+)
+def test_any_updates_equal_a_cold_start(ranks, following, case, on_gpu):
+    family, quantize, options, buffered = CASES[case]
+    step = following(trainer := family(0), quantize, on_gpu=on_gpu, **options)
+    trainer.load_state_dict(family(1).state_dict())
+    step(compares=False)
+    # Each of these changes half of the tensors, and the engine skips the last.
+    for half, go_on in ((0, lambda: step(compares=False)), (1, step.publish)):
+        for at, it in enumerate(trainer.parameters()):
+            it.requires_grad_(at % 2 == half)
+        nudge(trainer, by=0.1)
+        go_on()
+    assert step() == []
+    found = ranks.run(live_rank.way)
+    assert [it for it, _ in found] == ["copies" if on_gpu else "in place"] * 2
+    assert on_gpu or buffered in (None, found[0][1] | found[1][1])
+
+
+def test_a_loader_that_cannot_be_followed_runs_in_each_update(ranks, following):
+    step = following(trainer := llama(0), loader=live_rank.on_a_thread)
+    nudge(trainer, by=0.1)
+    assert step() == [] and ways(ranks) == ["reload"] * 2
+
+
+@pytest.mark.parametrize("on_gpu", [False, True])
+def test_a_version_that_the_loader_would_decide_otherwise_for_is_left_to_it(ranks, following, on_gpu):
+    step = following(trainer := llama(0), loader=live_rank.deciding, on_gpu=on_gpu)
+    trainer.model.norm.requires_grad_(False)
+    nudge(trainer, by=0.1)
+    step(compares=False)
+    assert "reload" not in ways(ranks)
+    for _ in range(2):
+        trainer.model.norm.weight[0] += 1
+        nudge(trainer, by=0.1)
+        assert step() == [] and ways(ranks) == ["reload"] * 2
+
+
+@pytest.mark.parametrize("on_gpu", [False, True])
+def test_a_rank_whose_weight_was_replaced_reloads_alone(ranks, following, on_gpu):
+    step = following(trainer := llama(0), on_gpu=on_gpu)
+    ranks.run(live_rank.replace_a_weight, 1)
+    for _ in range(2):
+        nudge(trainer, by=0.1)
+        assert step() == []
+    assert ways(ranks) == ["copies" if on_gpu else "in place", "reload"]
+
+
+@pytest.mark.parametrize(("level", "on_gpu"), [(1, False), (2, False), (2, True)])
+def test_a_sleep_voids_the_map_until_two_updates_have_none_between_them(ranks, following, level, on_gpu):
+    step = following(trainer := llama(0), on_gpu=on_gpu)
+    ranks.run(live_rank.sleep_and_wake, level)
+    assert step() == [] and ways(ranks) == ["reload"] * 2
+    step(compares=False)
+    nudge(trainer, by=0.1)
+    assert step() == [] and "reload" not in ways(ranks)
+
+
+def test_a_sleep_within_an_update_ends_it(ranks, following):
+    step = following(llama(0))
+    ranks.run(rank.receive, step.publish())
+    ranks.run(live_rank.sleep_and_wake, 2)
+    assert [type(it.exception()) for it in ranks.start(rank.finish)] == [reshard.Conflict] * 2
+    assert step() == []
+
+
+def test_weights_that_were_overwritten_are_mended_or_leave_no_version(ranks, following):
+    step = following(trainer := llama(0))
+    ranks.run(live_rank.scribble, 0)
+    assert step() == [] and ways(ranks) == ["in place"] * 2
+
+    nudge(trainer, by=0.1)
+    ranks.run(rank.receive, step.publish())
+    ranks.run(live_rank.scribble, 1)
+    assert [type(it.exception()) for it in ranks.start(rank.finish)] == [reshard.Unavailable] * 2
+    assert ranks.run(live_rank.served) == [(False, None)] * 2
+    assert step() == []
+
+
+def test_a_head_that_is_stored_apart_is_compared_before_the_embedding_is_patched(
+    ranks, store, model, tmp_path
+):
+    llama(0).save_pretrained(tmp_path / "start")
+    ranks.run(live_rank.lay_out, tmp_path / "start", 1)
+    ranks.run(rank.boot, tmp_path / "start", {"model": model})
+    trainer = llama(1, tie_word_embeddings=False).bfloat16()
+    with Publisher(store, model, trainer) as publisher, torch.no_grad():
+        for _ in range(3):
+            nudge(trainer, by=0.1)
+            trainer.lm_head.weight.copy_(trainer.model.embed_tokens.weight)
+            ranks.run(rank.update, version := publisher.publish().wait())
+        old = ranks.run(rank.weights)
+        trainer.model.embed_tokens.weight[-1, -1] += 1
+        assert errors(ranks, publisher.publish().wait()) == [reshard.Unavailable, reshard.InvalidArgument]
+    assert ranks.run(rank.weights) == old and ways(ranks) == ["in place"] * 2
+    assert ranks.run(live_rank.served) == [(True, version)] * 2
