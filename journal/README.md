@@ -80,6 +80,9 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [many-tensors](many-tensors.md) | A call compares each tensor's fields with those that passed the last close look. | |
 | [spill](spill.md) | A whole version that doesn't fit in memory goes through a file. | [sorted-spills](sorted-spills.md) changes its order and its checksums. |
 | [sorted-spills](sorted-spills.md) | The node sorts each spilled parcel by view, and a reader reads only its own pages. | |
+| [sums-of-cells](sums-of-cells.md) | The node sums each view's part of a staged parcel, and a reader checks only its own. | |
+| [fused-pause](fused-pause.md) | One loop sums and patches, from lists that staging has decoded. | |
+| [live-readers](live-readers.md) | A reader checks live weights while they serve, and its pause reads only the tensors that change. | |
 | [a-reader-that-one-can-hold](a-reader-that-one-can-hold.md) | One task owns a reader's reads, whose rules have no I/O. A write never uses the network, and tells what it changed. | |
 | [short-calls](short-calls.md) | A call that times out keeps its work for the next call. | Its overruns of the timeout are superseded by [watches](watches.md). |
 | [polls-and-removals](polls-and-removals.md) | A poll asks whether its staged version has been removed, and so does work that waits for one. | |

@@ -43,3 +43,4 @@ Some copy is always the last. A bit that flips between a check and the copy or t
 
 A store or an owner makes one more pass over the chunks that a parcel spans, which for columns is the whole extent. Askers who come together share that.
 A whole read makes two more passes in its pause. A sparse read checksums its patches twice, and sums its mirror if it has one.
+The passes over a staging buffer turned out to cost column readers far more, and [were replaced](../sums-of-cells.md).

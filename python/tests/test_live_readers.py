@@ -6,8 +6,8 @@ import pytest
 import reshard
 from reshard import Shard
 
-#: Each tensor is large enough to lie in extents of its own.
-COUNT, SHAPE = 3, (4096, 4096)
+#: All tensors lie in one extent, and so in one piece.
+COUNT, SHAPE = 3, (256, 4096)
 
 
 class Engine:
@@ -27,7 +27,7 @@ class Engine:
 
     def step(self, changed=(1,)):
         for at in changed:
-            self.trained[at][::3, ::17] ^= 1
+            self.trained[at][::7, ::17] ^= 1
         return self.writer.publish().wait()
 
     def sync(self, changed=(1,), meanwhile=lambda: None):
@@ -54,7 +54,7 @@ def test_a_write_after_the_check_voids_the_version_until_the_next_sync(engine):
     assert engine.sync() == [1] and engine.sync(()) == [] and engine.is_exact()
 
     def spoil():
-        engine.weights[1][2000, 5] ^= 4
+        engine.weights[1][200, 5] ^= 4
 
     with pytest.raises(reshard.Unavailable, match="since they were checked"):
         engine.sync(meanwhile=spoil)

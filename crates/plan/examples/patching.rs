@@ -40,6 +40,17 @@ const CASES: &[Case] = &[
     // The other design: stores cut for hosts of eight readers, and each host cuts its share again.
     Case { name: "for hosts", grids: &[&[1, 16], &[16, 1]], tensors: 234, ..REAL },
     Case { name: "on a host", shape: &[8192, 267], grids: &[&[1, 8]], ..REAL },
+    Case { name: "ranks", tensors: 16, shape: &[32768, 1068], writers: 4, grids: &[&[1, 2]], ..REAL },
+    Case {
+        name: "10% ranks",
+        changed: 0.1,
+        tensors: 16,
+        shape: &[32768, 1068],
+        writers: 4,
+        grids: &[&[1, 2]],
+        ..REAL
+    },
+    Case { name: "0.02%", changed: 0.0002, ..REAL },
     Case { name: "0.1%", changed: 0.001, ..REAL },
     Case { name: "3.5%", changed: 0.035, ..REAL },
     Case { name: "10%", changed: 0.1, ..REAL },
@@ -53,6 +64,24 @@ const CASES: &[Case] = &[
     Case { name: "narrow 1", grids: &[&[1, 4272]], ..REAL },
     Case { name: "narrow 4", grids: &[&[1, 1068]], ..REAL },
     Case { name: "transposed", is_transposed: true, tensors: 1000, ..REAL },
+    Case {
+        name: "transposed ranks",
+        is_transposed: true,
+        tensors: 8,
+        shape: &[32768, 1068],
+        writers: 4,
+        grids: &[&[1, 2]],
+        ..REAL
+    },
+    Case {
+        name: "experts",
+        tensors: 30_000,
+        shape: &[128, 256],
+        writers: 4,
+        grids: &[&[1, 2]],
+        changed: 0.002,
+        ..REAL
+    },
     Case { name: "tiny", tensors: 250_000, shape: &[64, 64], writers: 16, grids: &[&[1, 8]], ..REAL },
     Case { name: "4 axes", shape: &[64, 64, 32, 32], writers: 16, grids: &[&[1, 2, 2, 4]], ..REAL },
 ];
@@ -162,25 +191,44 @@ fn measure_reader(case: &Case, layout: &Layout) {
     let raw = arrays.iter_mut().zip(&shards).map(raw).collect();
     // SAFETY: the arrays were made for these shards, and outlive the destinations.
     let mut destinations = unsafe { Destinations::strided(&shards, raw) }.unwrap();
-    let sum = least(|| (0..cuts.len()).for_each(|piece| _ = black_box(patching.sum(piece, &destinations))));
-    let verify =
-        least(|| cuts.iter().enumerate().for_each(|(piece, cut)| _ = patching.verify(piece, cut).unwrap()));
-    let mut writers = patching.writers(&mut destinations).unwrap();
-    let patch = least(|| writers.iter_mut().zip(&cuts).for_each(|(writer, cut)| writer.patch(cut)));
-    let fused = least(|| {
-        for (writer, cut) in writers.iter_mut().zip(&cuts) {
-            black_box(writer.sum());
-            writer.patch(cut);
-        }
-    });
+    let megabytes = plan.bytes() / 1_000_000;
     println!(
-        "  reader: {} MB in {} pieces; ms: plan {planning:.1}, plain read {read:.0}, sum {sum:.0}, verify {verify:.0}, \
-         patch {patch:.0}, fused {fused:.0}",
-        plan.bytes() / 1_000_000,
+        "  reader: {megabytes} MB in {} pieces; ms: plan {planning:.1}, plain read {read:.0}",
         cuts.len()
     );
-    drop(writers);
+    measure_passes(&patching, &cuts, &mut destinations);
     measure_mirror(layout, &plan, &view, &cuts, &mut destinations);
+}
+
+/// Each pass takes the pieces in the order of memory, as a reader does.
+fn measure_passes(patching: &PatchPlan, cuts: &[Vec<u8>], destinations: &mut Destinations<'_>) {
+    let verify =
+        least(|| cuts.iter().enumerate().for_each(|(piece, cut)| _ = patching.verify(piece, cut).unwrap()));
+    let (mut kept, none) = (Vec::new(), Default::default());
+    let keep = |(piece, cut)| patching.verify_and_keep(piece, &[cut], none, none).unwrap().1;
+    let keeping = least(|| kept = cuts.iter().enumerate().map(keep).collect());
+    let mut writers = patching.writers(destinations).unwrap();
+    type Work<'a> = &'a dyn Fn(&mut PieceWriter<'_>, &[u8], Option<&Placed>);
+    let mut each = |work: Work<'_>| {
+        let order = patching.memory_order();
+        least(|| order.iter().for_each(|&at| work(&mut writers[at], &cuts[at], kept[at].as_ref())))
+    };
+    let sum = each(&|writer, _, _| _ = black_box(writer.sum()));
+    let patch = each(&|writer, cut, _| writer.patch(cut));
+    let in_turn = each(&|writer, cut, _| {
+        black_box(writer.sum());
+        writer.patch(cut);
+    });
+    let fused = each(&|writer, cut, _| _ = black_box(writer.sum_and_patch((cut, None), Summing::All)));
+    println!(
+        "  from cuts: verify {verify:.0}, sum {sum:.0}, patch {patch:.0}, both {in_turn:.0}, fused {fused:.0}"
+    );
+    let patch = each(&|writer, cut, list| writer.patch_from((cut, list)));
+    let [fused, live] = [Summing::All, Summing::Changed]
+        .map(|summing| each(&|writer, cut, list| _ = black_box(writer.sum_and_patch((cut, list), summing))));
+    println!(
+        "  from lists: verify {keeping:.0}, patch {patch:.0}, fused {fused:.0}, only changed boxes {live:.0}"
+    );
 }
 
 /// The other way to apply: patch a private copy of the view, and copy all of that out.

@@ -57,6 +57,8 @@ mod owners;
 #[forbid(unsafe_code)]
 mod patch;
 #[forbid(unsafe_code)]
+mod placed;
+#[forbid(unsafe_code)]
 mod plan;
 #[forbid(unsafe_code)]
 mod region;
@@ -101,7 +103,8 @@ pub use kernel::{Destinations, DeviceArrays, DeviceSources, RawArray, Sources, c
 pub use layout::{ExtentInfo, Layout, TensorInfo};
 pub use limits::*;
 pub use owners::{Fleet, MAX_OWNED_BYTES, Ownership, Profile, Twins};
-pub use patch::{PatchPlan, PieceWriter, PlanId};
+pub use patch::{PatchPlan, PieceWriter, PlanId, Summing};
+pub use placed::Placed;
 pub use plan::{Parcel, Plan};
 pub use replicas::ReplicaSums;
 pub use shard::Shard;

@@ -2,6 +2,7 @@
 
 mod changed;
 mod flat;
+mod fused;
 mod keys;
 mod parts;
 mod scratch;
@@ -13,14 +14,14 @@ use std::{ops::Range, sync::Arc};
 
 use reshard_base::{Error, Hash, Result};
 
-pub use self::writer::PieceWriter;
+pub use self::{fused::Summing, writer::PieceWriter};
 use self::{
     parts::{Holder, Holders, Part},
     scratch::{Scratch, with_scratch},
     writer::Home,
 };
 use crate::{
-    Destinations, Layout, Plan, Stencil, Sum, View,
+    Destinations, Layout, Placed, Plan, Stencil, Sum, View,
     changes::Decoded,
     cut,
     kernel::{
@@ -29,6 +30,9 @@ use crate::{
     },
     sums::{DigitKeys, Key},
 };
+
+/// A cut's list is kept if it takes at most one part in this many of its piece's bytes.
+const KEPT_ONE_IN: usize = 25;
 
 /// How one view's memory is checked and patched. A *piece* is what the view takes of one extent.
 ///
@@ -199,11 +203,40 @@ impl PatchPlan {
         from: Hash,
         to: Hash,
     ) -> Result<Sum> {
+        self.verify_showing(piece, cuts, (from, to), |_, _| {})
+    }
+
+    /// [`PatchPlan::verify_between`], which also gives the list of a lone cut, unless that has many changes or none.
+    pub fn verify_and_keep(
+        &self,
+        piece: usize,
+        cuts: &[impl AsRef<[u8]>],
+        from: Hash,
+        to: Hash,
+    ) -> Result<(Sum, Option<Placed>)> {
+        let (most_bytes, mut kept) = (self.stencil(piece).bytes() as usize / KEPT_ONE_IN, None);
+        let keep = |level, changes: &Decoded| {
+            if cuts.len() == 1 && changes.layers().is_empty() && !changes.list.is_empty() {
+                kept = Placed::within(level, &changes.list, most_bytes);
+            }
+        };
+        Ok((self.verify_showing(piece, cuts, (from, to), keep)?, kept))
+    }
+
+    /// `show` gets each cut's changes before they are added up, so that their sum vouches for what it has made of them.
+    fn verify_showing(
+        &self,
+        piece: usize,
+        cuts: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        (from, to): (Hash, Hash),
+        mut show: impl FnMut(Level, &Decoded),
+    ) -> Result<Sum> {
         let (mut promised, mut placed) = (Sum::of_digest(from) - Sum::of_digest(to), Sum::default());
         for cut in cuts {
             with_scratch(|Scratch { codec, changes, keys, digit_keys, .. }| {
                 promised += cut::read(codec, cut.as_ref(), self.stencil(piece), changes)?;
                 let (level, list) = (codec.lists.level, &changes.list);
+                show(level, changes);
                 for part in self.pieces[piece].parts.iter().filter(|_| !list.is_empty()) {
                     placed += keys.sum(level, part, &self.holders[part.holders.clone()], list);
                 }

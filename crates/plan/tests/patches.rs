@@ -87,6 +87,24 @@ fn serve(layout: &Layout, plan: &Plan, states: &[Vec<Vec<u8>>; 2]) -> Vec<Served
     served
 }
 
+/// Each way to patch in one pass must give the old sum, and do just what `unpatch` undoes.
+fn check_fused(plan: &PatchPlan, piece: usize, cut: &[u8], destinations: &mut Destinations<'_>) {
+    let (old, sum, none) =
+        (plan.read(piece, destinations), plan.sum(piece, destinations), Default::default());
+    let (_, kept) = plan.verify_and_keep(piece, &[cut], none, none).unwrap();
+    for list in [None, kept.as_ref()] {
+        let (all, unchanged) = plan.sum_apart(piece, destinations, (cut, list));
+        let writer = &mut plan.writers(destinations).unwrap()[piece];
+        assert_eq!((all, writer.sum_and_patch((cut, list), Summing::All)), (sum, sum));
+        writer.unpatch(cut);
+        assert_eq!(writer.sum_and_patch((cut, list), Summing::Changed), sum - unchanged);
+        writer.unpatch(cut);
+        writer.patch_from((cut, list));
+        writer.unpatch(cut);
+        assert!(plan.read(piece, destinations) == old, "wrong fused patch");
+    }
+}
+
 /// Takes the destinations from the old state to the new, on two threads.
 fn advance(plan: &PatchPlan, served: &[Served], destinations: &mut Destinations<'_>) {
     assert_eq!(plan.extents().len(), served.len());
@@ -94,6 +112,9 @@ fn advance(plan: &PatchPlan, served: &[Served], destinations: &mut Destinations<
         let [old, new] = [old, new].map(|packed| plan.stencil(piece).sum(packed));
         assert_eq!(plan.sum(piece, destinations), old);
         assert!(cut.iter().all(|cut| plan.verify(piece, cut) == Ok(new - old)));
+    }
+    for (piece, Served { cut, .. }) in served.iter().enumerate() {
+        cut.iter().for_each(|cut| check_fused(plan, piece, cut, destinations));
     }
     let mut work: Vec<_> = plan.writers(destinations).unwrap().into_iter().zip(served).collect();
     thread::scope(|scope| {
@@ -168,7 +189,8 @@ fn check_patching(seed: u64, side: u64, extent_bytes: &[usize]) {
     let mut model = Model::random(random, side);
     let layout = common::seal(&model.ranks, &model.aliases, *random.choice(extent_bytes).unwrap()).unwrap();
     model.ranks.iter_mut().flatten().for_each(|shard| *shard = without_casts(&layout, shard));
-    let (old, new) = (State { one_in: None }, State { one_in: random.choice([1, 1, 2, 5, 8, 50, 1000]) });
+    let (old, new) =
+        (State { one_in: None }, State { one_in: random.choice([1, 1, 2, 5, 8, 50, 200, 1000]) });
     let states = [old, new].map(|state| state.snapshots(&model, &layout));
 
     for (view, is_plain) in

@@ -33,6 +33,18 @@ impl ViewMemory for Destinations<'_> {
         Ok(pieces.sum_each(only, |piece| pieces.plan.sum(piece, self)))
     }
 
+    fn sum_apart(&self, pieces: Pieces<'_>, patches: &PatchSet) -> Result<(Vec<Sum>, Option<Vec<Sum>>)> {
+        let mut sums = vec![Default::default(); patches.pieces.len()];
+        pieces.threads.for_each_piece(pieces.plan, &mut sums, |piece, sums| {
+            *sums = match patches.lone_cut(piece) {
+                Some(cut) => pieces.plan.sum_apart(piece, self, cut),
+                None => (pieces.plan.sum(piece, self), Sum::default()),
+            }
+        });
+        let (sums, unchanged) = sums.into_iter().unzip();
+        Ok((sums, Some(unchanged)))
+    }
+
     fn checksum(&self, view: &View) -> Option<u64> {
         view.checksum(self).ok()
     }
@@ -50,8 +62,10 @@ impl ViewMemory for Destinations<'_> {
         let writers = pieces.plan.writers(self)?;
         Ok(match prior {
             Prior::Summed(found) => private::patch(pieces, patches, found, writers),
-            Prior::Dated(found) => private::sum_and_patch(pieces, patches, Some(found), writers),
-            Prior::Unknown => private::sum_and_patch(pieces, patches, None, writers),
+            Prior::Dated(found, unchanged) => {
+                private::sum_and_patch(pieces, patches, (Some(found), unchanged), writers)
+            }
+            Prior::Unknown => private::sum_and_patch(pieces, patches, (None, None), writers),
             Prior::Shared => shared::patch(pieces, patches, writers),
         })
     }

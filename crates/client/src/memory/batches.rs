@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use reshard_base::{Error, Result};
-use reshard_plan::{ApplyPlan, Layout, PatchPlan, Plan, Sum, View};
+use reshard_plan::{ApplyPlan, Layout, PatchPlan, Placed, Plan, Sum, View};
 use reshard_wire::message::Patch;
 
 use super::threads::Threads;
@@ -36,9 +36,23 @@ pub struct PatchSet {
     pub target: Arc<[Sum]>,
     /// The patches.
     pub pieces: Vec<Patch>,
+    /// For some of those that are one cut, its decoded list.
+    pub lists: Vec<Option<Arc<Placed>>>,
 }
 
 impl PatchSet {
+    /// A piece's cuts, each with its list if that was kept. A whole piece has none.
+    pub fn cuts(&self, piece: usize) -> impl ExactSizeIterator<Item = (&[u8], Option<&Placed>)> {
+        let cuts = if let Patch::Cuts(cuts) = &self.pieces[piece] { &cuts[..] } else { &[] };
+        cuts.iter().map(move |cut| (&cut[..], self.lists[piece].as_deref()))
+    }
+
+    /// The cut of a piece that has one, which changes it.
+    pub(crate) fn lone_cut(&self, piece: usize) -> Option<(&[u8], Option<&Placed>)> {
+        let mut cuts = self.cuts(piece);
+        cuts.next().filter(|_| cuts.len() == 0 && self.base[piece] != self.target[piece])
+    }
+
     /// The pieces that can't be brought to the target from memory that has these sums.
     pub fn lacking(&self, found: &[Sum]) -> Vec<usize> {
         let is_lacking = |&piece: &usize| {
@@ -55,8 +69,8 @@ pub enum Prior<'a> {
     /// Its pieces have these sums, and none is [lacking](PatchSet::lacking).
     Summed(&'a [Sum]),
     /// They had these sums, but code that may write them has run since. What is patched must be summed again, and if that
-    /// is lacking, all must be left as they were.
-    Dated(&'a [Sum]),
+    /// is lacking, all must be left as they were. The second sums are from [`ViewMemory::sum_apart`](super::ViewMemory::sum_apart).
+    Dated(&'a [Sum], Option<&'a [Sum]>),
     /// Nothing. If a piece turns out to be lacking, all must be left as they were.
     Unknown,
     /// Other processes may be patching it at the same time, so steps may be added only to a private copy of a piece.

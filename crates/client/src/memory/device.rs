@@ -232,7 +232,7 @@ impl<D: Device> ViewMemory for DeviceMemory<D> {
         pieces.plan.check_device(&self.arrays)?;
         let found = match prior {
             Prior::Summed(found) => found,
-            Prior::Dated(_) | Prior::Unknown => &self.sum(pieces, None)?,
+            Prior::Dated(..) | Prior::Unknown => &self.sum(pieces, None)?,
             Prior::Shared => {
                 return Err(Error::invalid("a device's memory can't be patched as shared").into());
             }

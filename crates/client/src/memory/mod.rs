@@ -64,6 +64,11 @@ pub trait ViewMemory: Send + Sync {
     /// The sums of all pieces, or `only` of these. It is called only after [`Self::fits`] or a write has succeeded.
     fn sum(&self, pieces: Pieces<'_>, only: Option<&[usize]>) -> Result<Vec<Sum>>;
 
+    /// The sums of all pieces. Memory whose patch can pass over the tensors that don't change also gives what those add to each.
+    fn sum_apart(&self, pieces: Pieces<'_>, _patches: &PatchSet) -> Result<(Vec<Sum>, Option<Vec<Sum>>)> {
+        Ok((self.sum(pieces, None)?, None))
+    }
+
     /// The [`View::checksum`] of memory that may be shared.
     fn checksum(&self, _view: &View) -> Option<u64> {
         None

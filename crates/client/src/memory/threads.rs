@@ -39,6 +39,11 @@ impl Threads {
         Self((bytes / READ_BYTES_PER_THREAD).clamp(1, self.0))
     }
 
+    /// No more of them than there are items to work on.
+    pub fn at_most(self, items: usize) -> Self {
+        Self(items.clamp(1, self.0))
+    }
+
     pub fn for_each<T>(self, items: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync) {
         let items = Mutex::new(items);
         let take_turns = || std::iter::from_fn(|| items.lock().next()).for_each(&work);

@@ -175,7 +175,7 @@ mod tests {
     ) -> (Decision, Findings) {
         let (from, to, mut pieces) = (state(2), state(3), vec![Patch::Cuts(Vec::new()); PIECES]);
         pieces[PIECES - 1] = Patch::Whole(Default::default());
-        let set = PatchSet { base: from.sums.clone(), target: to.sums.clone(), pieces };
+        let set = PatchSet { base: from.sums.clone(), target: to.sums.clone(), pieces, lists: Vec::new() };
         (how(Hop { from: &from.contents, to: &to.contents, set: &set }, &mut findings), findings)
     }
 

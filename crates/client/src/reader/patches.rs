@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use reshard_base::{Checksum, Error, Hash, Result};
-use reshard_plan::{PatchPlan, Sum};
+use reshard_plan::{PatchPlan, Placed, Sum};
 use reshard_wire::message::{Basis, Bridge, Patch};
 
 use super::{
@@ -29,6 +29,7 @@ pub(super) struct Received {
     base: Arc<State>,
     layout: Hash,
     pieces: Vec<Patch>,
+    lists: Vec<Option<Arc<Placed>>>,
     checksums: Vec<u64>,
     ends: Vec<Option<(Hash, Sum)>>,
     /// If they start from an origin, which stands for the base in a new layout, the sums that they start from.
@@ -40,6 +41,7 @@ pub(super) struct Draft {
     base: Arc<State>,
     contents: Contents,
     pieces: Vec<Patch>,
+    lists: Vec<Option<Arc<Placed>>>,
     checksums: Vec<u64>,
     sums: Vec<Option<Sum>>,
 }
@@ -54,6 +56,7 @@ impl Received {
             base,
             layout,
             pieces: vec![Patch::Cuts(Vec::new()); count],
+            lists: vec![None; count],
             checksums: vec![0; count],
             ends: vec![None; count],
             origin: (basis.layout != layout || basis.publish.is_origin())
@@ -71,23 +74,27 @@ impl Received {
         let detach = |(_, patch): &mut (_, Patch)| self.origin.as_ref().and_then(|_| Bridge::detach(patch));
         let bridges = Vec::from_iter(patches.iter_mut().map(detach));
         let verify = |at: usize| match (pieces[at], &patches[at]) {
-            (piece, (_, Patch::Whole(bytes))) => sum_of(plan, piece, bytes).map(|sum| (sum, sum)),
+            (piece, (_, Patch::Whole(bytes))) => sum_of(plan, piece, bytes).map(|sum| (sum, sum, None)),
             (piece, ((_, new), Patch::Cuts(cuts))) if self.origin.is_some() => {
                 let Bridge { from, sum } = bridges[at]?;
-                Some((sum - plan.verify_between(piece, cuts, from, *new).ok()?, sum))
+                let (added, list) = plan.verify_and_keep(piece, cuts, from, *new).ok()?;
+                Some((sum - added, sum, list.map(Arc::new)))
             }
             (piece, ((extent, new), Patch::Cuts(cuts))) => {
                 let (old, sum) = (*self.base.contents.digests.get(*extent as usize)?, self.base.sums[piece]);
-                Some((sum, sum + plan.verify_between(piece, cuts, old, *new).ok()?))
+                let (added, list) = plan.verify_and_keep(piece, cuts, old, *new).ok()?;
+                Some((sum, sum + added, list.map(Arc::new)))
             }
         };
         let sums = threads.map(patches.len(), |at| (checksum_of(&patches[at].1), verify(at)));
         for ((piece, ((_, digest), patch)), (checksum, sums)) in pieces.into_iter().zip(patches).zip(sums) {
             self.checksums[piece] = checksum;
-            (self.pieces[piece], self.ends[piece]) = (patch, sums.map(|(_, after)| (digest, after)));
-            if let (Some(origin), Some((before, _))) = (&mut self.origin, sums) {
-                origin[piece] = before;
+            (self.pieces[piece], self.ends[piece]) =
+                (patch, sums.as_ref().map(|(_, after, _)| (digest, *after)));
+            if let (Some(origin), Some((before, ..))) = (&mut self.origin, &sums) {
+                origin[piece] = *before;
             }
+            self.lists[piece] = sums.and_then(|(.., list)| list);
         }
         Ok(())
     }
@@ -107,6 +114,7 @@ impl Received {
             base: self.origin.map_or(self.base, |sums| Arc::new(origin(sums))),
             contents,
             pieces: self.pieces,
+            lists: self.lists,
             checksums: self.checksums,
             sums,
         }
@@ -122,7 +130,7 @@ impl Draft {
     /// Puts whole pieces in the place of their patches.
     pub fn replace(&mut self, bound: &Bound, pieces: &[usize], pulled: Vec<Bytes>) {
         for (&piece, bytes) in pieces.iter().zip(pulled) {
-            self.pieces[piece] = Patch::Whole(bytes.clone());
+            (self.pieces[piece], self.lists[piece]) = (Patch::Whole(bytes.clone()), None);
             self.checksums[piece] = checksum_of(&self.pieces[piece]);
             self.sums[piece] = sum_of(bound.pieces(), piece, &bytes);
         }
@@ -132,7 +140,12 @@ impl Draft {
     pub fn finish(self) -> Option<Patches> {
         let sums = self.sums.into_iter().collect::<Option<_>>()?;
         let target = Arc::new(State { contents: self.contents, sums });
-        let set = PatchSet { base: self.base.sums.clone(), target: target.sums.clone(), pieces: self.pieces };
+        let set = PatchSet {
+            base: self.base.sums.clone(),
+            target: target.sums.clone(),
+            pieces: self.pieces,
+            lists: self.lists,
+        };
         Some(Patches {
             base: self.base,
             target,
@@ -171,9 +184,9 @@ impl Patches {
             let of_piece = |piece: usize| match &pieces[piece] {
                 Patch::Whole(_) => Vec::from_iter(plan.shards(piece)),
                 // A cut may have been damaged since it was verified.
-                Patch::Cuts(cuts) => {
-                    plan.shards_changed(piece, cuts).unwrap_or_else(|_| plan.shards(piece).collect())
-                }
+                Patch::Cuts(_) => Vec::from_iter(self.set.cuts(piece).flat_map(|cut| {
+                    plan.shards_changed(piece, cut).unwrap_or_else(|_| plan.shards(piece).collect())
+                })),
             };
             let threads = bound.threads.for_patches(pieces.iter().map(Patch::bytes).sum());
             let mut shards = threads.map(pieces.len(), of_piece).concat();
@@ -189,6 +202,7 @@ impl Patches {
             base: self.base.clone(),
             contents: self.target.contents.clone(),
             pieces: self.set.pieces.clone(),
+            lists: self.set.lists.clone(),
             checksums: self.checksums.clone(),
             sums: self.target.sums.iter().copied().map(Some).collect(),
         }

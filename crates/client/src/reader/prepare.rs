@@ -217,11 +217,15 @@ impl<'a> Preparation<'a> {
             Some(found) => found,
             None => {
                 let turn = self.standing.turns.to_read(memory);
-                let sums = match sharing {
-                    Sharing::Private => memory.sum(pieces, None)?,
-                    _ => settle(&patches.set, |only| memory.sum(pieces, only))?,
+                let (sums, unchanged) = match sharing {
+                    Sharing::Private if self.standing.habits().is_live => {
+                        memory.sum_apart(pieces, &patches.set)?
+                    }
+                    Sharing::Private => (memory.sum(pieces, None)?, None),
+                    _ => (settle(&patches.set, |only| memory.sum(pieces, only))?, None),
                 };
-                self.found.insert(Found { sums: sums.into(), watch: turn.watch() }).clone()
+                let unchanged = unchanged.map(|sums| (patches.base.clone(), sums.into()));
+                self.found.insert(Found { sums: sums.into(), unchanged, watch: turn.watch() }).clone()
             }
         };
         let (habits, base) = (self.standing.habits(), self.standing.base());

@@ -26,6 +26,8 @@ use crate::{
 #[derive(Clone)]
 pub(super) struct Found {
     pub sums: Arc<[Sum]>,
+    /// For live weights, what the tensors that the patches from this state don't change add to those.
+    pub unchanged: Option<(Arc<State>, Arc<[Sum]>)>,
     pub watch: Arc<Watch>,
 }
 
@@ -303,9 +305,22 @@ impl Checked {
         // Other arrays than those that were checked may be mapped in another way.
         let sharing = self.sharing.filter(|_| is_as_found || found.is_none());
         let (is_live, is_void) = (self.standing.habits().is_live, self.standing.is_live_and_void());
+        // The one pass writes before it knows the sum, and arrays that have the version already should only be read.
+        let is_repeated =
+            found.is_none() && self.standing.base().is_some_and(|it| it.contents == patches.target.contents);
+        let summed = is_repeated
+            .then(|| memory.fits(&self.bound().view).and_then(|()| memory.sum(pieces, None)))
+            .transpose()?;
+        if summed.as_ref().is_some_and(|sums| !patches.set.lacking(sums).is_empty()) {
+            return Ok(Written::Lacking { is_torn: false });
+        }
         let prior = match (sharing.unwrap_or_else(|| self.standing.sharing_of(memory)), found) {
-            (Sharing::Private, Some(found)) if is_as_found && is_live => Prior::Dated(&found.sums),
+            (Sharing::Private, Some(found)) if is_as_found && is_live => {
+                let unchanged = found.unchanged.as_ref().filter(|(base, _)| Arc::ptr_eq(base, &patches.base));
+                Prior::Dated(&found.sums, unchanged.map(|(_, sums)| &**sums))
+            }
             (Sharing::Private, Some(found)) if is_as_found => Prior::Summed(&found.sums),
+            (Sharing::Private, _) if summed.is_some() => Prior::Summed(summed.as_deref().unwrap_or_default()),
             (Sharing::Private, _) => Prior::Unknown,
             _ => Prior::Shared,
         };

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::{
     Boxes, Packing, prefetch,
+    sum::Rows,
     vectors::{GROUP, Group, Level, Vectors, with_vectors},
 };
 use crate::changes::{
@@ -109,6 +110,25 @@ impl Shape {
                 (lane, memory) = (lane + rows.lanes, memory.wrapping_offset(rows.memory));
             }
         }
+    }
+}
+
+/// Adds to rows that are in the cache, and whose lanes follow each other from `first` on.
+///
+/// # Safety
+/// The rows must be whole, writable lanes of `WIDTH` bytes that nothing else uses.
+#[inline(always)]
+pub(super) unsafe fn add_rows<const WIDTH: usize>(
+    vectors: impl Vectors,
+    addend: Addend<'_>,
+    first: usize,
+    rows: Rows,
+) {
+    let run = Loop { count: rows.run as usize / WIDTH, lanes: 1, memory: WIDTH as isize };
+    for row in 0..rows.count as usize {
+        let memory = rows.first.wrapping_offset(row as isize * rows.stride);
+        // SAFETY: the caller vouches for the row.
+        unsafe { add_run::<WIDTH>(vectors, addend, first + row * run.count, memory, run, 0) };
     }
 }
 

@@ -22,17 +22,13 @@ impl Boxes<'_> {
         let axes = self.loops.iter().map(|axis| (axis.count as u32, axis.stride));
         let placer = Placer::new(level, self.element_bytes as u32, packing, self.corners.len(), axes);
         // SAFETY: the boxes are writable, and the placer was made for them.
-        unsafe { with_width!(self.lane_bytes(), Self::add_placed(self, &placer, changes)) };
+        unsafe { with_width!(self.lane_bytes(), Self::add_by(self, &placer, changes)) };
     }
 
-    /// Each change waits in a ring while its lane is fetched.
-    ///
     /// # Safety
     /// The boxes must be writable and have lanes of `WIDTH` bytes, and the placer must be theirs.
-    unsafe fn add_placed<const WIDTH: usize>(&self, placer: &Placer, changes: &Changes) {
-        let (mut ring, mut count) = ([(std::ptr::null_mut(), 0); PREFETCH_CHANGES], 0);
-        // SAFETY: the placer gives only places of whole lanes of the boxes.
-        let add = |(lane, step)| unsafe { add_step::<WIDTH>(lane, step) };
+    unsafe fn add_by<const WIDTH: usize>(&self, placer: &Placer, changes: &Changes) {
+        let mut ring = Ring::<WIDTH>::default();
         let (span, mut entered) = (self.span().filter(|&span| span <= MAX_TOUCHED_BYTES), usize::MAX);
         let ahead = span.map(|span| (span, (TOUCH_AHEAD_BYTES / span).clamp(1, MAX_TOUCH_AHEAD_BOXES)));
         placer.place(changes, |number, within, step| {
@@ -42,15 +38,11 @@ impl Boxes<'_> {
                 entered = number;
                 self.touch(number + boxes, span);
             }
-            let lane = self.corners[number].wrapping_offset(within);
-            prefetch(lane);
-            let oldest = std::mem::replace(&mut ring[count % PREFETCH_CHANGES], (lane, step as u32));
-            if count >= PREFETCH_CHANGES {
-                add(oldest);
-            }
-            count += 1;
+            // SAFETY: the placer gives only places of whole lanes of the boxes.
+            unsafe { ring.add(self.corners[number].wrapping_offset(within), step as u32) };
         });
-        (count.saturating_sub(PREFETCH_CHANGES)..count).for_each(|index| add(ring[index % PREFETCH_CHANGES]));
+        // SAFETY: the boxes are still borrowed.
+        unsafe { ring.finish() };
     }
 
     /// The bytes from a box's corner to its end, unless it runs backwards.
@@ -72,10 +64,48 @@ impl Boxes<'_> {
     }
 }
 
+/// Changes to lanes of `WIDTH` bytes, each of which waits here while its lane is fetched.
+pub(super) struct Ring<const WIDTH: usize> {
+    waiting: [(*mut u8, u32); PREFETCH_CHANGES],
+    count: usize,
+}
+
+impl<const WIDTH: usize> Default for Ring<WIDTH> {
+    fn default() -> Self {
+        Self { waiting: [(std::ptr::null_mut(), 0); PREFETCH_CHANGES], count: 0 }
+    }
+}
+
+impl<const WIDTH: usize> Ring<WIDTH> {
+    /// # Safety
+    /// As for [`add_step`], until the ring is finished.
+    #[inline(always)]
+    pub unsafe fn add(&mut self, lane: *mut u8, step: u32) {
+        prefetch(lane);
+        let (lane, step) = std::mem::replace(&mut self.waiting[self.count % PREFETCH_CHANGES], (lane, step));
+        if self.count >= PREFETCH_CHANGES {
+            // SAFETY: the caller that gave this lane has vouched for it.
+            unsafe { add_step::<WIDTH>(lane, step) };
+        }
+        self.count += 1;
+    }
+
+    /// # Safety
+    /// The lanes must still be as they were vouched for.
+    #[inline(always)]
+    pub unsafe fn finish(&self) {
+        for index in self.count.saturating_sub(PREFETCH_CHANGES)..self.count {
+            let (lane, step) = self.waiting[index % PREFETCH_CHANGES];
+            // SAFETY: the caller vouches for the lanes.
+            unsafe { add_step::<WIDTH>(lane, step) };
+        }
+    }
+}
+
 /// # Safety
 /// The lane must have `WIDTH` writable bytes that nothing else uses.
 #[inline(always)]
-unsafe fn add_step<const WIDTH: usize>(lane: *mut u8, step: u32) {
+pub(super) unsafe fn add_step<const WIDTH: usize>(lane: *mut u8, step: u32) {
     let mut value = [0; 4];
     // SAFETY: the caller vouches for the lane, and no lane is wider than the value.
     unsafe {

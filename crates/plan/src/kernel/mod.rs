@@ -12,6 +12,7 @@ mod cast;
 mod copy;
 mod crc;
 mod device;
+mod fused;
 mod placing;
 mod sum;
 pub(crate) mod vectors;
@@ -22,6 +23,7 @@ pub(crate) use self::{
     boxes::{Boxes, Buffer, Packing},
     cast::cast,
     crc::{checksum_difference, extend_checksum},
+    fused::Additions,
     placing::Placer,
     sum::Summer,
 };

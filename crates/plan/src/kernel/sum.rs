@@ -36,6 +36,18 @@ impl Corner {
     }
 }
 
+/// A tile's memory: so many rows, each of `run` adjacent bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Rows {
+    pub first: *mut u8,
+    pub count: u32,
+    pub run: u32,
+    pub stride: isize,
+}
+
+/// What is shown each tile, just after it was summed.
+type Visit<'a, 'b> = Option<&'a mut (dyn FnMut(Rows) + 'b)>;
+
 /// Sums boxes, and keeps its memory between them.
 #[derive(Default)]
 pub(crate) struct Summer {
@@ -67,6 +79,17 @@ impl Summer {
         strides: impl Iterator<Item = u32>,
         starts: impl Iterator<Item = u32>,
     ) -> Sum {
+        self.sum_and_visit(boxes, strides, starts, None)
+    }
+
+    /// [`Self::sum`], which also visits the tiles: box by box, and within each in the order of memory.
+    pub(super) fn sum_and_visit(
+        &mut self,
+        boxes: &Boxes<'_>,
+        strides: impl Iterator<Item = u32>,
+        starts: impl Iterator<Item = u32>,
+        mut visit: Visit<'_, '_>,
+    ) -> Sum {
         let narrow = |count| u32::try_from(count).expect("a box lies in one extent");
         let stride =
             |(&Loop { count, stride }, extent)| Stride { count: narrow(count), memory: stride, extent };
@@ -80,27 +103,34 @@ impl Summer {
         self.sum = Sum::default();
         // SAFETY: the tiles cover exactly the boxes.
         unsafe {
-            corners.for_each(|corner| self.add_box(run, rows, outer, corner));
-            self.flush();
+            corners.for_each(|corner| self.add_box(run, rows, outer, corner, &mut visit));
+            self.flush(&mut visit);
         }
         self.sum
     }
 
-    unsafe fn add_box(&mut self, run: u32, rows: Stride, outer: &[Stride], corner: Corner) {
+    unsafe fn add_box(
+        &mut self,
+        run: u32,
+        rows: Stride,
+        outer: &[Stride],
+        corner: Corner,
+        visit: &mut Visit<'_, '_>,
+    ) {
         // SAFETY: the loops stay within the box that the caller vouches for.
         unsafe {
             match outer.split_last() {
-                None => self.add_rows(run, rows, corner),
+                None => self.add_rows(run, rows, corner, visit),
                 Some((&stride, inner)) => {
                     (0..stride.count)
-                        .for_each(|step| self.add_box(run, rows, inner, corner.along(stride, step)));
+                        .for_each(|step| self.add_box(run, rows, inner, corner.along(stride, step), visit));
                 }
             }
         }
     }
 
     #[inline(always)]
-    unsafe fn add_rows(&mut self, run: u32, rows: Stride, corner: Corner) {
+    unsafe fn add_rows(&mut self, run: u32, rows: Stride, corner: Corner, visit: &mut Visit<'_, '_>) {
         let bytes = Stride { count: run, memory: 1, extent: 1 };
         let mut row = 0;
         while row < rows.count {
@@ -112,14 +142,14 @@ impl Summer {
             row += tile_rows;
             if self.tiles.len() >= BATCH_TILES {
                 // SAFETY: the tiles lie in boxes that the caller vouches for.
-                unsafe { self.flush() };
+                unsafe { self.flush(visit) };
             }
         }
     }
 
-    unsafe fn flush(&mut self) {
+    unsafe fn flush(&mut self, visit: &mut Visit<'_, '_>) {
         // SAFETY: the caller vouches for the tiles, and they were cut to fit the table.
-        self.sum += unsafe { self.table.sum(&self.tiles) };
+        self.sum += unsafe { self.table.sum(&self.tiles, visit) };
         self.tiles.clear();
     }
 }

@@ -9,7 +9,43 @@ use super::{
     parts::Part,
     scratch::{Scratch, with_scratch},
 };
-use crate::{Stencil, changes::Decoded, cut};
+use crate::{
+    Placed, Stencil,
+    changes::{Decoded, SectionCodec},
+    cut,
+};
+
+/// Tells which of a piece's boxes a cut changes. Boxes of one tensor whose rows lie between each other's count together.
+#[derive(Clone, Copy)]
+pub(super) enum Touched<'a> {
+    All,
+    Listed(&'a Placed),
+    Decoded(&'a Decoded, &'a Stencil),
+}
+
+impl<'a> Touched<'a> {
+    /// It decodes the cut into `changes`, unless its list was `kept` and is sound.
+    pub fn by(
+        codec: &mut SectionCodec,
+        (cut, kept): (&[u8], Option<&'a Placed>),
+        stencil: &'a Stencil,
+        changes: &'a mut Decoded,
+    ) -> Result<Self> {
+        if let Some(kept) = kept.filter(|kept| kept.is_sound()) {
+            return Ok(Self::Listed(kept));
+        }
+        cut::read(codec, cut, stencil, changes).map(|_| Self::Decoded(changes, stencil))
+    }
+
+    /// Whether it changes the box with this number.
+    pub fn includes(self, part: &Part, number: usize) -> bool {
+        match self {
+            Self::All => true,
+            Self::Listed(list) => list.changes(part.span_of(number)),
+            Self::Decoded(changes, stencil) => has_change(changes, stencil, part.span_of(number)),
+        }
+    }
+}
 
 impl PatchPlan {
     /// The shards that hold some of a piece, in a plan for arrays. One may come several times.
@@ -18,22 +54,14 @@ impl PatchPlan {
         parts.flat_map(|part| &self.holders[part.holders.clone()]).map(|holder| holder.shard)
     }
 
-    /// Those of them that these cuts change. Shards of one tensor whose rows lie between each other's count together.
-    pub fn shards_changed(
-        &self,
-        piece: usize,
-        cuts: impl IntoIterator<Item = impl AsRef<[u8]>>,
-    ) -> Result<Vec<u32>> {
-        let (stencil, mut shards) = (self.stencil(piece), Vec::new());
+    /// Those of them that a cut changes. Shards of one tensor whose rows lie between each other's count together.
+    pub fn shards_changed(&self, piece: usize, cut: (&[u8], Option<&Placed>)) -> Result<Vec<u32>> {
         with_scratch(|Scratch { codec, changes, .. }| {
-            for cut in cuts {
-                cut::read(codec, cut.as_ref(), stencil, changes)?;
-                for part in &self.pieces[piece].parts {
-                    let boxes = self.holders[part.holders.clone()].iter().enumerate();
-                    let changed =
-                        boxes.filter(|(number, _)| has_change(changes, stencil, part.span_of(*number)));
-                    shards.extend(changed.map(|(_, holder)| holder.shard));
-                }
+            let (touched, mut shards) = (Touched::by(codec, cut, self.stencil(piece), changes)?, Vec::new());
+            for part in &self.pieces[piece].parts {
+                let boxes = self.holders[part.holders.clone()].iter().enumerate();
+                let changed = boxes.filter(|(number, _)| touched.includes(part, *number));
+                shards.extend(changed.map(|(_, holder)| holder.shard));
             }
             Ok(shards)
         })

@@ -4,6 +4,7 @@ use std::{cell::RefCell, sync::Mutex};
 
 use super::keys::BoxKeys;
 use crate::{
+    Placed,
     changes::{Decoded, SectionCodec},
     kernel::Summer,
     sums::DigitKeys,
@@ -22,6 +23,10 @@ static SPARES: Mutex<Vec<Box<Scratch>>> = Mutex::new(Vec::new());
 pub(super) struct Scratch {
     pub codec: SectionCodec,
     pub changes: Decoded,
+    /// The list of a cut whose own wasn't kept.
+    pub placed: Placed,
+    /// The cut whose list was kept, for boxes that the list can't be added to.
+    pub spare: Decoded,
     pub keys: BoxKeys,
     pub digit_keys: DigitKeys,
     pub summer: Summer,

@@ -6,8 +6,10 @@ use super::{
     with_scratch,
 };
 use crate::{
-    Sum, cut,
-    kernel::{Addend, Boxes, Buffer, Held, Packing},
+    Sum,
+    changes::Decoded,
+    cut,
+    kernel::{Addend, Boxes, Buffer, Held, Packing, Summer, vectors::Level},
     stencil::WIDTHS,
 };
 
@@ -41,10 +43,7 @@ impl PieceWriter<'_> {
     pub fn sum(&self) -> Sum {
         let mut sum = Sum::default();
         with_scratch(|Scratch { summer, .. }| {
-            self.for_boxes(|Stretch { part, holders, .. }, boxes| {
-                let strides = part.axes.iter().map(|axis| axis.extent);
-                sum += summer.sum(&boxes, strides, holders.iter().map(|&holder| part.extent_of(holder)));
-            });
+            self.for_boxes(|stretch, boxes| sum += stretch.sum(&boxes, summer))
         });
         sum
     }
@@ -72,25 +71,28 @@ impl PieceWriter<'_> {
             if changes.list.is_empty() && changes.layers().is_empty() {
                 return;
             }
-            self.for_boxes(|stretch, boxes| {
-                let packing = stretch.part.packing(stretch.first);
-                let width = stretch.part.element_bytes.min(WIDTHS[0]);
-                // A higher digit only says that the lane has wrapped around.
-                for (layer, number) in changes.layers().iter().zip(0..width) {
-                    let unit = 1u32 << (8 * number);
-                    let factor = if is_undoing { unit.wrapping_neg() } else { unit };
-                    let addend = Addend { layer: layer.indexed(), factor };
-                    boxes.add_layer(level, &self.in_lanes(&packing, width), addend);
-                }
-                if !changes.list.is_empty() {
-                    boxes.add_list(level, &packing, &changes.list);
-                }
-            });
+            self.for_boxes(|stretch, boxes| self.add_decoded(level, (stretch, &boxes), changes, is_undoing));
         });
     }
 
+    pub(super) fn add_decoded(
+        &self,
+        level: Level,
+        (stretch, boxes): (&Stretch<'_>, &Boxes<'_>),
+        changes: &Decoded,
+        is_undoing: bool,
+    ) {
+        let (packing, width) = (stretch.packing(), stretch.lane_bytes());
+        for addend in addends(changes, width, is_undoing) {
+            boxes.add_layer(level, &self.in_lanes(&packing, width), addend);
+        }
+        if !changes.list.is_empty() {
+            boxes.add_list(level, &packing, &changes.list);
+        }
+    }
+
     /// Counts a packing in the stencil's lanes, and not in its bytes.
-    fn in_lanes(&self, packing: &Packing, width: u32) -> Packing {
+    pub(super) fn in_lanes(&self, packing: &Packing, width: u32) -> Packing {
         let section = self.piece.stencil.sections().find(|section| section.width == width);
         let section = section.expect("a stencil has a section for every width");
         Packing {
@@ -123,23 +125,61 @@ impl PieceWriter<'_> {
     }
 
     pub(super) fn for_boxes(&self, mut visit: impl FnMut(&Stretch<'_>, Boxes<'_>)) {
+        self.for_stretches(|stretch| visit(&stretch, self.boxes(&stretch)));
+    }
+
+    pub(super) fn for_stretches(&self, mut visit: impl FnMut(Stretch<'_>)) {
         for part in &self.piece.parts {
-            let mut stretch = Stretch { part, holders: &self.plan.holders[part.holders.clone()], first: 0 };
+            let (holders, mut first) = (&self.plan.holders[part.holders.clone()], 0);
             match self.home {
-                Home::Packed(buffer, start) => visit(&stretch, stretch.in_buffer(buffer, start)),
+                Home::Packed(..) => visit(Stretch { part, holders, first }),
                 Home::Arrays(arrays) => {
-                    for alike in stretch.holders.chunk_by(|a, b| arrays.are_alike(a.shard, b.shard)) {
-                        stretch.holders = alike;
-                        visit(&stretch, stretch.in_arrays(arrays));
-                        stretch.first += alike.len();
+                    for holders in holders.chunk_by(|a, b| arrays.are_alike(a.shard, b.shard)) {
+                        visit(Stretch { part, holders, first });
+                        first += holders.len();
                     }
                 }
             }
         }
     }
+
+    pub(super) fn boxes(&self, stretch: &Stretch<'_>) -> Boxes<'_> {
+        match self.home {
+            Home::Packed(buffer, start) => stretch.in_buffer(buffer, start),
+            Home::Arrays(arrays) => stretch.in_arrays(arrays),
+        }
+    }
+}
+
+/// The layers that change lanes of this width.
+pub(super) fn addends(changes: &Decoded, width: u32, is_undoing: bool) -> impl Iterator<Item = Addend<'_>> {
+    // A higher digit only says that the lane has wrapped around.
+    changes.layers().iter().zip(0..width).map(move |(layer, number)| {
+        let unit = 1u32 << (8 * number);
+        Addend { layer: layer.indexed(), factor: if is_undoing { unit.wrapping_neg() } else { unit } }
+    })
 }
 
 impl Stretch<'_> {
+    pub fn packing(&self) -> Packing {
+        self.part.packing(self.first)
+    }
+
+    pub fn lane_bytes(&self) -> u32 {
+        self.part.element_bytes.min(WIDTHS[0])
+    }
+
+    /// Each axis's stride in the extent, and where each box starts there.
+    pub fn in_extent(&self) -> (impl Iterator<Item = u32>, impl Iterator<Item = u32>) {
+        let starts = self.holders.iter().map(|&holder| self.part.extent_of(holder));
+        (self.part.axes.iter().map(|axis| axis.extent), starts)
+    }
+
+    pub fn sum(&self, boxes: &Boxes<'_>, summer: &mut Summer) -> Sum {
+        let (strides, starts) = self.in_extent();
+        summer.sum(boxes, strides, starts)
+    }
+
     fn in_arrays<'a>(&self, arrays: Held<'a>) -> Boxes<'a> {
         let (shards, axes) = (self.holders.iter().map(|holder| holder.shard), &self.part.axes);
         let (size, origin) = (axes.iter().map(|axis| axis.count.into()), axes.iter().map(|axis| axis.origin));

@@ -2,7 +2,7 @@
 
 use std::slice;
 
-use super::{Corner, Stride};
+use super::{Corner, Rows, Stride, Visit};
 use crate::{
     kernel::{
         prefetch,
@@ -112,7 +112,7 @@ pub(super) struct Table {
     row_stride: isize,
     keys: Vec<Key>,
     limbs: Vec<Limbs>,
-    /// In a flat tile, one for each row but the first.
+    /// In a flat tile, one for each row that begins within a word.
     seams: Vec<Seam>,
 }
 
@@ -133,11 +133,14 @@ impl Table {
         let (run, stride) = (shape.run, rows.extent);
         if is_flat {
             self.add_row(self.rows * run, |at| at / run * stride + at % run);
-            self.seams.extend((1..self.rows).map(|row| {
-                let (word, shift) = (row * run / WORD_BYTES as u32, row * run % WORD_BYTES as u32 * u8::BITS);
-                let got = if shift == 0 { row * stride } else { (row - 1) * stride + run };
-                Seam { word, shift, key: Key(subtract(Key::at(row * stride).0, Key::at(got).0)) }
-            }));
+            self.seams.extend(
+                (1..self.rows).filter(|row| !(row * run).is_multiple_of(WORD_BYTES as u32)).map(|row| {
+                    let (word, shift) =
+                        (row * run / WORD_BYTES as u32, row * run % WORD_BYTES as u32 * u8::BITS);
+                    let got = (row - 1) * stride + run;
+                    Seam { word, shift, key: Key(subtract(Key::at(row * stride).0, Key::at(got).0)) }
+                }),
+            );
         } else {
             (0..self.rows).for_each(|row| self.add_row(run, |at| row * stride + at));
         }
@@ -160,18 +163,30 @@ impl Table {
 
     /// # Safety
     /// Each tile's rows must be readable. Its run must be the table's, unless it has one row and a shorter run.
-    pub unsafe fn sum(&self, tiles: &[Tile]) -> Sum {
+    pub unsafe fn sum(&self, tiles: &[Tile], visit: &mut Visit<'_, '_>) -> Sum {
         // SAFETY: the caller's promise is the same.
         unsafe {
             match self.shape.run {
-                1 => self.sum_narrow::<1>(tiles),
-                2 => self.sum_narrow::<2>(tiles),
-                3 => self.sum_narrow::<3>(tiles),
-                4 => self.sum_narrow::<4>(tiles),
-                6 => self.sum_narrow::<6>(tiles),
-                8 => self.sum_narrow::<8>(tiles),
-                _ => with_vectors!(self.level, |vectors| self.sum_wide(vectors, tiles)),
+                1 => self.sum_narrow::<1>(tiles, visit),
+                2 => self.sum_narrow::<2>(tiles, visit),
+                3 => self.sum_narrow::<3>(tiles, visit),
+                4 => self.sum_narrow::<4>(tiles, visit),
+                6 => self.sum_narrow::<6>(tiles, visit),
+                8 => self.sum_narrow::<8>(tiles, visit),
+                _ => with_vectors!(self.level, |vectors| self.sum_wide(vectors, tiles, visit)),
             }
+        }
+    }
+
+    #[inline(always)]
+    fn show(&self, tile: &Tile, visit: &mut Visit<'_, '_>) {
+        if let Some(visit) = visit {
+            visit(Rows {
+                first: tile.corner.memory.cast_mut(),
+                count: tile.rows,
+                run: tile.run,
+                stride: self.row_stride,
+            });
         }
     }
 
@@ -181,7 +196,7 @@ impl Table {
     }
 
     /// Sums tiles whose rows are one word or less.
-    unsafe fn sum_narrow<const RUN: usize>(&self, tiles: &[Tile]) -> Sum {
+    unsafe fn sum_narrow<const RUN: usize>(&self, tiles: &[Tile], visit: &mut Visit<'_, '_>) -> Sum {
         let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Products::default());
         let rows_per_line = (LINE_BYTES / stride.unsigned_abs().max(1)).max(1);
         for (index, tile) in tiles.iter().enumerate() {
@@ -201,12 +216,13 @@ impl Table {
                 at = at.wrapping_offset(stride);
             }
             total.add(products.sum().0, Key::at(tile.corner.extent));
+            self.show(tile, visit);
         }
         total.sum()
     }
 
     #[inline(always)]
-    unsafe fn sum_wide(&self, multiplier: impl Multiplier, tiles: &[Tile]) -> Sum {
+    unsafe fn sum_wide(&self, multiplier: impl Multiplier, tiles: &[Tile], visit: &mut Visit<'_, '_>) -> Sum {
         let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Products::default());
         let (row_words, row_lines) =
             ((self.shape.run as usize).div_ceil(WORD_BYTES), self.shape.run as usize / LINE_BYTES);
@@ -241,8 +257,9 @@ impl Table {
                 }
                 if self.shape.is_flat {
                     let words = bytes.as_chunks().0;
-                    for seam in &self.seams[..tile.rows as usize - 1] {
-                        rests.add(u64::from_le_bytes(words[seam.word as usize]) >> seam.shift, seam.key);
+                    for seam in &self.seams {
+                        let Some(&word) = words.get(seam.word as usize) else { break };
+                        rests.add(u64::from_le_bytes(word) >> seam.shift, seam.key);
                     }
                 }
                 (at, soon) = (at.wrapping_offset(stride), soon.wrapping_offset(stride));
@@ -251,6 +268,7 @@ impl Table {
                 rests.add_products(multiplier.finish(sums));
             }
             total.add(rests.sum().0, Key::at(tile.corner.extent));
+            self.show(tile, visit);
         }
         total.sum()
     }

@@ -1,0 +1,45 @@
+# Each reader checks only its own staged bytes
+
+## The problem
+
+A reader [checks a staging buffer](bugs/flipped-bit-in-memory-reaches-readers.md) before it copies from it, and again afterwards. It checked each page that it touched, and the first time the whole parcel too.
+A column reader touches all pages, so eight of them checksummed their host's buffer 24 times. The pause for a whole version took 3.0 to 3.6 CPU-s for each GB, and a whole sync was slower than gloo's.
+
+The roofline is a copy, at 0.18. With a read before it, which leaves the arrays alone if the buffer is damaged, and the sum that the next version needs, it is about 0.45.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The node sorts parcels by view, as [in a spill file](sorted-spills.md) | Each byte takes one more copy, and another for each twin that the node relays it to. Relays now lend the buffer's pages to the kernel. |
+| The stores cut each view's columns apart | Each parcel would span eight times as many of the store's chunks, all of which the store checks. |
+| Smaller pages | Runs of 512 bytes would need pages of about that size, whose checksums are 1.6% of the buffer. |
+| Check only in `stage`, and inside the copy | A flip in between would tear the arrays, where today it leaves them alone. |
+| **The node sums each cell where it lies** | Chosen. No byte moves, and the plans, relays and copies stay as they are. |
+
+The cells are a spill file's: the boxes into which the views' edges cut a parcel. The node sums them just after it has verified the parcel, and only if the edges cut it at all. A reader checks the cells that it takes anything of, so a late reader needs no code of its own.
+The parcel's name is added to each sum, so another version's bytes fail too. As with a spill file, the node's memory is trusted between its check and its sums.
+
+**The sum is the [linear one](linear-sums.md), so the check after the copy is free.** A reader sums its arrays after a whole version anyway. If a piece's sum is that of the cells that passed the first check, the copy was right.
+That covers the copy itself, which no check did before. If it differs, as when the view is less than its cells, the buffer is checked again. A parcel that nothing cuts gets its sum during its first checksum, so a lone reader saves that pass too.
+
+Parts of a view keep the pages, since a cell may have megabytes.
+
+## Measured
+
+`one-host-intake` with 8 tensors, on 3 cores of an overloaded machine, in builds without link-time optimisation. CPU-s for each GB, with all that the role does for a version:
+
+| | Readers | The node | Pause, s |
+|---|---|---|---|
+| Before | 2.8 to 2.9 | 0.67 to 0.74 | 0.60 to 0.71 |
+| With sums of cells | 1.0 to 1.2 | 0.90 to 1.08 | 0.23 to 0.31 |
+
+## What we had guessed wrongly
+
+We expected the node's sums to cost 0.12, a read from memory. And we had left out the copy, which had hidden behind the checksums: rows of 1,068 bytes weren't streamed or prefetched, since they end within a cache line.
+Such rows are now joined in the first-level cache, and streamed from there. The sum's table of keys was also made again for each cell's first and last rows.
+
+## What is left
+
+The node reads each cut parcel back from memory. Summing it while it arrives would need cells that follow the pieces of the payload.
+Views that take different small tensors of one parcel, and the same boxes of them, have no edge between them. Each of those readers checksums that parcel once.
