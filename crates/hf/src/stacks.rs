@@ -40,12 +40,24 @@ struct Note {
     quantization_config: Option<Box<RawValue>>,
 }
 
+/// The note of a version in four bits, which isn't dequantised.
+#[derive(Deserialize)]
+struct Refusal {
+    misread: String,
+}
+
 type Fields = BTreeMap<String, Box<RawValue>>;
 
 impl Stacks {
     /// Takes the version's note, and gives its files the config that goes with plain stacks.
     pub fn make_plain(extras: &mut Extras, layout: &Layout) -> Result<Self> {
         let Some(file) = extras.get(FILE) else { return Ok(Self::default()) };
+        if let Ok(Refusal { misread }) = serde_json::from_slice(file) {
+            return Err(Error::invalid(format!(
+                "transformers would lose or misread {misread:?} in this checkpoint of four bits; add --as-stored to \
+                 export it for an engine, or export a plain version"
+            )));
+        }
         let note = serde_json::from_slice::<Note>(file).ok();
         let note = note.filter(|note| note.stacks.0.iter().all(|(name, stack)| stack.fits(name, layout)));
         let config = extras.get(CONFIG_FILE).and_then(|file| serde_json::from_slice::<Fields>(file).ok());
@@ -70,7 +82,7 @@ impl Stacks {
     pub fn check_one_file(layout: &Layout) -> Result<()> {
         if layout.tensors().any(|tensor| file_in(tensor.name) == Some(FILE)) {
             return Err(Error::invalid(
-                "the version has weights in FP8 whose scales a loader may drop, and one file has no \
+                "the version has quantised weights that a loader may misread, and one file has no \
                  config to list them as bf16; export to a folder, or add --as-stored for an engine",
             ));
         }

@@ -97,8 +97,9 @@ class Publisher(ClosingAfterCommits):
             a dtype or None.
         names: "checkpoint" publishes the names, shapes and config that the model's `save_pretrained` would.
         merge_lora: Publish a PEFT model as its base model with the LoRA merged in. The model doesn't change.
-        quantize: "fp8-block", "fp8-channel", "mxfp8" or a checkpoint's `quantization_config`. The matrices of
-            linear layers and experts are then published as such a checkpoint has them, with their scales.
+        quantize: "fp8-block", "fp8-channel", "mxfp8", "mxfp4", "nvfp4", "int4" or a checkpoint's
+            `quantization_config`. The matrices of linear layers and experts are then published as such a
+            checkpoint has them, with their scales.
         frozen: The modules that the source may lack, by their published names. Readers then keep theirs.
         files: Small files by name, such as a tokenizer's, for `reshard export` to write. Rank 0's count.
         relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
@@ -194,7 +195,7 @@ class Publisher(ClosingAfterCommits):
             if (scheme := _common_scheme(pasts)) is not None:
                 totals = agree_on_totals(call, scheme, *settled[0], pasts[0].family)
                 call.agree(lambda: settled.append(self._quantise(totals, *settled.pop())))
-            is_collective = any(it.gathers for it in pasts) or (totals is not None and totals.straddled)
+            is_collective = any(it.gathers for it in pasts) or (totals is not None and totals.is_collective)
             series = 1 + zlib.crc32(pasts[0].drawn.encode()) if is_collective else 0
             scan, entries = settled.pop()
             self._aliases = agree_on_aliases(
@@ -223,8 +224,8 @@ class Publisher(ClosingAfterCommits):
     ) -> Commit:
         """Copy this rank's tensors and return; they may then change again.
 
-        It makes no collective call, unless `merge_lora` has sharded LoRA tensors to gather, or `quantize` has
-        blocks that straddle ranks. The arguments are those of `reshard.Writer.publish`.
+        It makes no collective call, unless `merge_lora` has sharded LoRA tensors to gather, or `quantize` is
+        NVFP4 or has blocks that straddle ranks. The arguments are those of `reshard.Writer.publish`.
         """
         try:
             binding = self._prepare(step, version, timeout)
@@ -320,7 +321,7 @@ class Publisher(ClosingAfterCommits):
         if self._scheme is None or totals is None:
             return scan, entries
         scheme = for_family(self._scheme, totals.family)
-        self._files.add_quantisation(totals.config(scheme), *totals.for_export(scheme))
+        self._files.add_quantisation(totals.config(scheme), totals.for_export(scheme))
         self._quantiser = Quantiser(scheme, totals)
         return self._quantiser.bound(scan, entries, self._dtypes)
 

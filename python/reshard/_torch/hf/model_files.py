@@ -19,7 +19,7 @@ from .pretrained import CONFIG, GENERATION_CONFIG, Family
 #: A writer's files keep their sizes, and one rank can't open a new writer alone. So a model's configs end
 #: with this many spaces, into which they can grow.
 ROOM_BYTES = 512
-#: Tells `reshard export` of weights in FP8 whose scales a loader would drop.
+#: Tells `reshard export` of quantised weights that a loader would misread.
 STACKS = "reshard_fp8_stacks.json"
 #: No hub allows this name, so a loader fails and quotes it. It fits in the room of a config's indentation.
 CHANGED_BASE = "<changed in training>"
@@ -40,7 +40,7 @@ class ModelFiles:
         self._dtype: torch.dtype | None = None
         self._settings: object = None
         self._quantisation: Mapping[str, Any] | None = None
-        self._stacks: Mapping[str, Any] = {}
+        self._for_export: Mapping[str, Any] = {}
         #: Those of the checkpoint that an adapter's config names, and whether its base is another.
         self._named_base: Digests | None = None
         self._has_new_base = False
@@ -50,12 +50,10 @@ class ModelFiles:
         self._dtype, self._settings, self._own = dtype, scan.settings(), scan.files(dtype)
         self._write()
 
-    def add_quantisation(
-        self, config: Mapping[str, Any], stacks: Mapping[str, Any], without_stacks: Mapping[str, Any] | None
-    ) -> None:
+    def add_quantisation(self, config: Mapping[str, Any], for_export: Mapping[str, Any]) -> None:
         """Give the model's config, if that is among the files, this `quantization_config`."""
         self._quantisation = config
-        self._stacks = {"stacks": stacks, "quantization_config": without_stacks} if stacks else {}
+        self._for_export = for_export
         self._sizes.clear()
         self._write()
 
@@ -100,8 +98,8 @@ class ModelFiles:
             files[ONE_CONFIG] = json.dumps(unnamed, separators=(",", ":")).ljust(len(files[ONE_CONFIG]))
         if self._quantisation is not None and (config := self._config()) is not None:
             files[CONFIG] = json.dumps(config | {"quantization_config": self._quantisation}, indent=2) + "\n"
-            if self._stacks:
-                files[STACKS] = json.dumps(self._stacks)
+            if self._for_export:
+                files[STACKS] = json.dumps(self._for_export)
         for name in sorted(self._own.keys() & {CONFIG, GENERATION_CONFIG} - self._given.keys()):
             files[name] = self._padded(name, files[name])
         self.shards = file_shards(files)

@@ -51,11 +51,11 @@ def quantise(blocks: torch.Tensor, maxima: torch.Tensor, scheme: Scheme) -> tupl
         exponents = (exponents - (fractions == 0.5).int()).masked_fill(scales == 0, -BIAS)
         exponents = exponents.clamp(min=-BIAS if scheme.scale_dtype == torch.uint8 else 1 - BIAS)
         is_broken = ~scales.isfinite()
-        scaled = blocks * _power_of_two(-exponents).masked_fill(is_broken, torch.nan)[..., None, :, None]
+        scaled = blocks * power_of_two(-exponents).masked_fill(is_broken, torch.nan)[..., None, :, None]
         if scheme.scale_dtype == torch.uint8:
             scales = (exponents + BIAS).masked_fill(is_broken, NOT_A_NUMBER)
         else:
-            scales = _power_of_two(exponents).masked_fill(is_broken, torch.nan)
+            scales = power_of_two(exponents).masked_fill(is_broken, torch.nan)
     else:
         scales = scales.masked_fill(scales == 0, torch.finfo(torch.float32).eps)
         scaled = blocks / scales[..., None, :, None]
@@ -68,5 +68,5 @@ def without_padding(blocks: torch.Tensor, rows: Span, columns: Span) -> torch.Te
     return padded.narrow(-2, rows.before, rows.size).narrow(-1, columns.before, columns.size)
 
 
-def _power_of_two(exponents: torch.Tensor) -> torch.Tensor:
+def power_of_two(exponents: torch.Tensor) -> torch.Tensor:
     return ((exponents + BIAS) << MANTISSA_BITS).view(torch.float32)

@@ -6,7 +6,7 @@ A loader that doesn't expect a weight's scales takes the FP8 codes for the weigh
 from __future__ import annotations
 
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from reshard import InvalidArgument
 from reshard._torch.hf.pretrained import Family, beside_the_language_model
@@ -15,9 +15,11 @@ from reshard._torch.tensors.state import Entry, Origin, Scan
 from .scheme import (
     COMPRESSED,
     COMPRESSED_BLOCKS,
+    E4M3,
     MATRIX,
     MX_BLOCK,
     NEVER,
+    NVFP4,
     Scheme,
     is_matrix,
     layer_of,
@@ -130,6 +132,20 @@ def unloadable(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> list
     return sorted({joined(layer_of(name)) for name, entry in entries.items() if not loads(name, entry)})
 
 
+def misread_in_four_bits(
+    scheme: Scheme, scan: Scan, names: Iterable[str], quantised: Collection[str]
+) -> list[str]:
+    """One of this rank's tensors that transformers would lose or misread in an export, if it has any.
+
+    In a checkpoint of four bits, it joins or cuts only packed weights, and drops their second scale in NVFP4.
+    """
+    if scheme.codes == E4M3:
+        return []
+    converted = {name for name, origins in scan.origins().items() if not all(it.is_whole for it in origins)}
+    converted.update(filter(ONE_EXPERT.fullmatch, names))
+    return sorted(it for it in converted if scheme.codes == NVFP4 or it not in quantised)[:1]
+
+
 def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> bool:
     if len(shape) == 3:
         # Not all loaders take a stack's scales, so it needs a config which says that a checkpoint has them.
@@ -144,10 +160,13 @@ def _loads(scheme: Scheme, name: str, shape: Sequence[int], origin: Origin) -> b
         and LOSES_ITS_SCALES.search(name)
     ):
         return False
+    # transformers doesn't find the packed weight of a layer whose own name ends like that.
+    if scheme.is_ours_to_choose and scheme.codes != E4M3 and layer_of(name).endswith("weight"):
+        return False
     if not scheme.is_preset:
         return True
     # transformers joins no experts that are in MXFP8.
-    is_readable = origin.is_whole or scheme.block != MX_BLOCK
+    is_readable = origin.is_whole or (scheme.codes, scheme.block) != (E4M3, MX_BLOCK)
     return is_readable and bool(IN_A_BLOCK.search(layer_of(name))) and _fills_blocks(scheme, shape)
 
 

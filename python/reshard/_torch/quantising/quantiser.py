@@ -27,16 +27,16 @@ class Quantiser:
     ) -> tuple[Scan, dict[str, Entry]]:
         """What to publish in place of these. It updates `dtypes`, since nothing quantised is cast again."""
         names, own = weights_of(self._scheme, scan, entries, self._totals.held_back)
-        if changed := own.straddled.items() - self._totals.straddled.items():
+        if (changed := own.first_beyond(self._totals)) is not None:
             raise InvalidArgument(
-                f"tensor {min(changed)[0]!r} is cut otherwise than when the Publisher was made; make a new "
+                f"tensor {changed!r} is cut otherwise than when the Publisher was made; make a new "
                 "one on every rank",
                 code="tensors_changed",
             )
         chosen = {name: entries[name] for name in names}
         if self._buffers is None or not self._buffers.fits(scan, chosen, dtypes):
             self._buffers = Buffers(self._scheme, self._totals, scan, chosen, dtypes)
-        dtypes.update({name + ending: None for name in names for ending in ("", self._scheme.suffix)})
+        dtypes.update({it: None for name in names for it in self._scheme.names_of(name)})
         extended = self._buffers.extended(scan)
         return extended, self._buffers.replaced(extended, entries)
 

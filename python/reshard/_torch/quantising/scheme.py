@@ -26,13 +26,31 @@ MX_BLOCK = (1, 32)
 IN_POWERS_OF_TWO = {"scale_fmt": "ue8m0"}
 
 
-def _compressed(file_format: str, weights: dict[str, Any], inputs: dict[str, Any]) -> dict[str, Any]:
+class Codes(NamedTuple):
+    """The form of a quantised weight's elements."""
+
+    name: str
+    #: That of its words, which have so many codes each.
+    dtype: torch.dtype
+    per_word: int
+    #: What follows the weight's name in that of the codes, and in that of any third tensor.
+    suffix: str
+    extra: str | None = None
+
+
+E4M3 = Codes("FP8", torch.float8_e4m3fn, 1, "")
+MXFP4 = Codes("MXFP4", torch.uint8, 2, "_packed")
+NVFP4 = Codes("NVFP4", torch.uint8, 2, "_packed", "_global_scale")
+INT4 = Codes("INT4", torch.int32, 8, "_packed", "_shape")
+
+
+def _compressed(file_format: str, weights: dict[str, Any], inputs: dict[str, Any] | None) -> dict[str, Any]:
     fp8 = {"num_bits": 8, "type": "float", "symmetric": True}
     group = {
         "targets": ["Linear"],
         "format": file_format,
         "weights": fp8 | weights | {"dynamic": False},
-        "input_activations": fp8 | inputs | {"dynamic": True},
+        "input_activations": inputs and fp8 | inputs | {"dynamic": True},
     }
     return {
         "quant_method": COMPRESSED,
@@ -43,6 +61,8 @@ def _compressed(file_format: str, weights: dict[str, Any], inputs: dict[str, Any
 
 
 _MX = {"strategy": "group", "group_size": MX_BLOCK[1], "scale_dtype": "torch.uint8"}
+_NV = {"strategy": "tensor_group", "group_size": 16, "scale_dtype": "torch.float8_e4m3fn"}
+_FOUR_BITS = {"num_bits": 4}
 PRESETS: dict[str, dict[str, Any]] = {
     "fp8-block": {
         "quant_method": "fp8",
@@ -53,6 +73,11 @@ PRESETS: dict[str, dict[str, Any]] = {
     },
     "fp8-channel": _compressed("float-quantized", {"strategy": "channel"}, {"strategy": "token"}),
     "mxfp8": _compressed("mxfp8-quantized", _MX, _MX),
+    "mxfp4": _compressed("mxfp4-pack-quantized", _FOUR_BITS | _MX, None),
+    "nvfp4": _compressed("nvfp4-pack-quantized", _FOUR_BITS | _NV, None),
+    "int4": _compressed(
+        "pack-quantized", _FOUR_BITS | {"type": "int", "strategy": "group", "group_size": 128}, None
+    ),
 }
 
 #: The same codes and scales as `fp8-block` has, with the scales named `weight_scale`.
@@ -73,13 +98,14 @@ class Scheme(NamedTuple):
     block: tuple[int, int | None]
     #: What follows a weight's name in that of its scales.
     suffix: str
-    #: Scales are f32, or else the biased exponents of powers of two.
-    scale_dtype: torch.dtype
+    #: Scales in u8 are the biased exponents of powers of two. None stands for the weight's own dtype.
+    scale_dtype: torch.dtype | None
     in_powers_of_two: bool
     #: The config's key for the layers that stay plain.
     ignore_key: str
     #: The layers that may be quantised, or None for all.
     targets: list[str] | None = None
+    codes: Codes = E4M3
     is_served: bool = False
     #: Whether reshard chooses the layers, since no checkpoint has.
     is_preset: bool = False
@@ -90,6 +116,21 @@ class Scheme(NamedTuple):
     def is_ours_to_choose(self) -> bool:
         """Whether no checkpoint and no engine has said which layers stay plain."""
         return not (self.lists_its_layers or self.is_served)
+
+    def names_of(self, weight: str) -> list[str]:
+        """The tensors that take a weight's place."""
+        return [weight + it for it in (self.codes.suffix, self.suffix, self.codes.extra) if it is not None]
+
+    def words_of(self, shape: Sequence[int]) -> tuple[int, ...]:
+        """The shape of a weight's codes."""
+        return (*shape[:-1], shape[-1] // self.codes.per_word)
+
+    def has_form_for(self, shape: Sequence[int]) -> bool:
+        """Four bits have none for a stack. They and MXFP8 have no short last block."""
+        is_short = bool(shape[-1] % self.block_of(shape)[-1])
+        if self.codes == E4M3:
+            return not (is_short and self.block == MX_BLOCK)
+        return not is_short and len(shape) == 2
 
     def block_of(self, shape: Sequence[int]) -> tuple[int, ...]:
         rows, columns = self.block
@@ -108,7 +149,7 @@ class Scheme(NamedTuple):
             for name, shape in matrices.items()
             if (layer := layer_of(name)) in targets
             and not (layer in ignored or NEVER.search(layer))
-            and not (self.block == MX_BLOCK and shape[-1] % MX_BLOCK[1])
+            and self.has_form_for(shape)
         }
 
     def without(self, layers: Iterable[str]) -> dict[str, Any]:
@@ -181,16 +222,40 @@ def _of_compressed(config: dict[str, Any]) -> Scheme:
     _require(len(config["config_groups"]) == 1, "doesn't have exactly one of config_groups")
     (group,) = config["config_groups"].values()
     weights = {"symmetric": True} | group["weights"]
-    _expect(weights, type=("float",), num_bits=(8,), symmetric=(True,))
-    _expect(weights, strategy=("channel", "block", "group"))
+    _expect(weights, num_bits=(8, 4), symmetric=(True,))
     for side in ("input_activations", "output_activations"):
         _require(not group.get(side) or group[side].get("dynamic") is True, f"has static {side}")
     targets = None if "Linear" in group["targets"] else group["targets"]
+    if weights["num_bits"] == 4:
+        codes, scale_dtype = _four_bits(weights, group.get("format") or config["format"])
+        return Scheme(
+            config, (1, weights["group_size"]), "_scale", scale_dtype, False, "ignore", targets, codes
+        )
+    _expect(weights, type=("float",), strategy=("channel", "block", "group"))
     if weights["strategy"] == "group":
         _expect(weights, **{key: (value,) for key, value in _MX.items()})
         return Scheme(config, MX_BLOCK, "_scale", torch.uint8, True, "ignore", targets)
     block = (1, None) if weights["strategy"] == "channel" else _block(weights, "block_structure")
     return Scheme(config, block, "_scale", torch.float32, _in_powers(config), "ignore", targets)
+
+
+def _four_bits(weights: dict[str, Any], file_format: str) -> tuple[Codes, torch.dtype | None]:
+    # An order by groups comes from a calibration, and has a tensor of its own.
+    _expect(weights, actorder=(None, False, "weight", "static"), dynamic=(False, None))
+    if file_format == "pack-quantized":
+        _expect(weights, type=("int",), strategy=("group",), scale_dtype=(None,))
+        size = weights["group_size"]
+        _require(type(size) is int and size > 0 and not size % INT4.per_word, f"has group_size={size!r}")
+        return INT4, None
+    forms = {
+        "mxfp4-pack-quantized": (MXFP4, _MX, torch.uint8),
+        "nvfp4-pack-quantized": (NVFP4, _NV, torch.float8_e4m3fn),
+    }
+    _require(file_format in forms, f"has four bits in format={file_format!r}")
+    codes, wanted, scale_dtype = forms[file_format]
+    _expect(weights, type=("float",), strategy=(wanted["strategy"],), group_size=(wanted["group_size"],))
+    _expect(weights, scale_dtype=(wanted["scale_dtype"], None))
+    return codes, scale_dtype
 
 
 def _in_powers(config: dict[str, Any]) -> bool:
@@ -214,5 +279,6 @@ def _require(holds: bool, problem: str) -> None:
     if not holds:
         raise InvalidArgument(
             f"reshard can't quantise for a quantization_config that {problem}. It makes FP8 (e4m3) weights "
-            "with a scale for each block or channel, and MXFP8, for activations that are scaled dynamically"
+            "with a scale for each block or channel, MXFP8, MXFP4, NVFP4 and symmetric INT4 in groups, for "
+            "activations that are plain or scaled dynamically"
         )

@@ -10,7 +10,7 @@ import torch
 from reshard import InvalidArgument
 from reshard._torch.streams.slices import Reads
 
-from .scheme import IN_POWERS_OF_TWO, Scheme, is_matrix, layer_of, scheme_of
+from .scheme import E4M3, IN_POWERS_OF_TWO, INT4, Scheme, is_matrix, layer_of, scheme_of
 
 #: How dtypes' names start, in reshard and, in capitals, in safetensors.
 FP8, PLAIN, EXPONENTS = ("f8_e4", "f8_e5"), ("f32", "f16", "bf16"), ("u8", "f8_e8m0")
@@ -53,13 +53,19 @@ def check_format(
         theirs, ours = matrices[name].dtype, checkpoint[name].dtype
         if theirs != ours and (theirs.startswith(FP8) or ours.startswith(FP8)):
             raise _unlike(version, name, theirs, ours, ADVICE if config else "publish without quantize=")
+    packed = [it.removesuffix(INT4.suffix) for it in tensors if it.endswith(".weight" + INT4.suffix)]
+    _check_packing(config, checkpoint, tensors, packed, version)
     try:
         scheme = scheme_of(config)
     except InvalidArgument:
         # The trainer has made this format by itself, so only the checkpoint and the loaders can judge it.
         return
-    if not (quantised or checkpoint):
-        raise InvalidArgument(f"version {version} has no FP8 weights, which the engine serves; {ADVICE}")
+    if not ((quantised if scheme.codes == E4M3 else packed) or checkpoint):
+        raise InvalidArgument(
+            f"version {version} has no {scheme.codes.name} weights, which the engine serves; {ADVICE}"
+        )
+    for name in packed:
+        _check_four_bits(scheme, name, tensors, version)
     for name in quantised:
         if name + scheme.suffix in checkpoint or name not in checkpoint:
             _check_scales(scheme, name, checkpoint, tensors, version)
@@ -77,11 +83,11 @@ def check_loaded(tensors: Mapping[str, Stored], reads: Mapping[str, Reads], whos
     for name, tensor in tensors.items():
         if "scale" in name.rpartition(".")[2] or not is_read(name):
             continue
-        if tensor.dtype.startswith(FP8):
-            for scales in (name + it for it in SUFFIXES):
+        if tensor.dtype.startswith(FP8) or name.endswith(INT4.suffix):
+            for scales in (name.removesuffix(INT4.suffix) + it for it in SUFFIXES):
                 if scales in tensors and not is_read(scales):
                     raise InvalidArgument(
-                        f"the engine takes the FP8 codes of {name!r} in {whose} for weights, and drops their "
+                        f"the engine takes the codes of {name!r} in {whose} for weights, and drops their "
                         "scales; publish with that layer among those that the quantization_config leaves "
                         "plain, or with quantize='fp8-channel', and start the engine from that export"
                     )
@@ -91,6 +97,41 @@ def check_loaded(tensors: Mapping[str, Stored], reads: Mapping[str, Reads], whos
                     f"the engine rounds {name!r}, which is {tensor.dtype} in {whose}, to {dtype} with no "
                     f"scales; {ADVICE}, which must list each plain layer by the engine's name for it"
                 )
+
+
+def _check_packing(
+    config: object,
+    checkpoint: Mapping[str, Stored],
+    tensors: Mapping[str, Stored],
+    packed: list[str],
+    version: int,
+) -> None:
+    """Refuse a layer that is packed on one side only."""
+    advice = ADVICE if config else "publish without quantize="
+    for name in packed:
+        if name in checkpoint or not (config or name + INT4.suffix in checkpoint):
+            raise _unlike(
+                version,
+                name,
+                "four bits",
+                checkpoint[name].dtype if name in checkpoint else "plain weights",
+                advice,
+            )
+    for name in (it for it in tensors if it + INT4.suffix in checkpoint):
+        raise _unlike(version, name, tensors[name].dtype, "four bits", advice)
+
+
+def _check_four_bits(scheme: Scheme, weight: str, tensors: Mapping[str, Stored], version: int) -> None:
+    """The formats differ in their words, in how many scales those have, and in the scales' kind."""
+    words, scales = tensors[weight + INT4.suffix], tensors.get(weight + scheme.suffix)
+    shape = (*words.shape[:-1], words.shape[-1] * scheme.codes.per_word)
+    kinds = {None: PLAIN, torch.uint8: EXPONENTS}.get(scheme.scale_dtype, ("f8_e4m3",))
+    is_alike = scheme.codes != E4M3 and words.dtype == ("i32" if scheme.codes == INT4 else "u8")
+    if not (is_alike and scales and scales.shape == scheme.grid_of(shape) and scales.dtype in kinds):
+        theirs = (
+            f"{list(words.shape)} words of {words.dtype} with {list(scales.shape) if scales else 'no'} scales"
+        )
+        raise _unlike(version, weight, theirs, f"{scheme.codes.name} in blocks of {scheme.block}", ADVICE)
 
 
 def _check_scales(

@@ -16,6 +16,7 @@ from reshard._torch.tensors.boxes import Box
 from reshard._torch.tensors.dtypes import CASTABLE
 from reshard._torch.tensors.state import Entry, Scan
 
+from .cut_words import Cuts, cuts_of, united
 from .listing import other_names
 from .loadable import (
     ONE_EXPERT,
@@ -24,10 +25,12 @@ from .loadable import (
     for_family,
     joined,
     loses_all_scales,
+    misread_in_four_bits,
     names_of_layers,
     unloadable,
 )
-from .scheme import NEVER, Scheme, is_matrix, layer_of
+from .module_scales import module_of
+from .scheme import NEVER, NVFP4, Scheme, is_matrix, layer_of
 
 #: A checkpoint leaves out a head that is tied, but its config must still say that the head is plain.
 HEAD = "lm_head"
@@ -46,24 +49,49 @@ class Totals(NamedTuple):
     stacked: list[str]
     #: One rank's layers that are quantised, as the checkpoint and the model call them. Experts count as one.
     quantised: list[str]
+    #: The words of four bits that no one box covers.
+    cuts: Cuts
+    #: In NVFP4, the modules that have a scale.
+    modules: list[str]
+    #: Some tensors that transformers would misread in an export, which can't be written otherwise.
+    misread: list[str]
     #: The layers that stay plain because some rank has found them `unloadable`.
     held_back: frozenset[str] = frozenset()
     #: It decides a preset's form.
     family: Family | None = None
 
+    @property
+    def is_collective(self) -> bool:
+        """Whether the ranks exchange maxima at each publish."""
+        return bool(self.straddled or self.modules)
+
+    def first_beyond(self, agreed: Totals) -> str | None:
+        """The name of something that this rank would exchange, and that has no place in what was `agreed`."""
+        cuts = united([self.cuts, agreed.cuts]).items() - agreed.cuts.items()
+        names = [name for name, _ in self.straddled.items() - agreed.straddled.items()]
+        return min(
+            [*names, *(name for (name, _), _ in cuts), *set(self.modules) - set(agreed.modules)], default=None
+        )
+
     def config(self, scheme: Scheme) -> dict[str, Any]:
         """The `quantization_config` of the published model."""
         return scheme.without({HEAD, *self.plain})
 
-    def for_export(self, scheme: Scheme) -> tuple[dict[str, Any], dict[str, Any] | None]:
-        """How an export dequantises each of those weights, and its `quantization_config` if it does."""
+    def for_export(self, scheme: Scheme) -> dict[str, Any]:
+        """What an export must do about tensors that a loader would misread: dequantise them, or refuse."""
+        if self.misread:
+            return {"misread": self.misread[0]}
+        if not self.stacks:
+            return {}
         stacks = {
             name: {"scales": name + scheme.suffix, "block": (1, *scheme.block_of(shape)[-2:])}
             for name, shape in sorted(self.stacks.items())
         }
-        if loses_all_scales(scheme, self.family):
-            return stacks, None
-        return stacks, scheme.without({HEAD, *self.plain, *self.stacked})
+        rest = scheme.without({HEAD, *self.plain, *self.stacked})
+        return {
+            "stacks": stacks,
+            "quantization_config": None if loses_all_scales(scheme, self.family) else rest,
+        }
 
 
 def weights_of(
@@ -86,24 +114,25 @@ def weights_of(
     chosen -= {it for it in chosen if any(scan.key(at) in others for at, _ in entries[it].locals)}
     chosen = {it for it in chosen if joined(layer_of(it)) not in held_back}
     names, straddled = [it for it in matrices if it in chosen], {}
+    cuts: list[Cuts] = []
     for name in sorted(names):
-        if name + scheme.suffix in entries:
-            raise InvalidArgument(
-                f"the source has {name + scheme.suffix!r}, which quantize would make itself"
-            )
+        if taken := next((it for it in scheme.names_of(name) if it != name and it in entries), None):
+            raise InvalidArgument(f"the source has {taken!r}, which quantize would make itself")
         shape = matrices[name]
         boxes = [
             _checked(name, box, cut.shape, shape) for _, cut in entries[name].locals for box in cut.boxes
         ]
         if not all(_covers_its_blocks(it, shape, scheme.block_of(shape)) for it in boxes):
             straddled[name] = shape
+            cuts += cuts_of(name, boxes, scheme.codes.per_word)
     plain = _plain_layers(scheme, scan, entries, chosen)
     loses_all = loses_all_scales(scheme, family)
     stacks = {name: matrices[name] for name in names if loses_all or len(matrices[name]) == 3}
     stacked = sorted(set(names_of_layers(scheme, scan, stacks))) if stacks else []
-    return names, Totals(
-        straddled, plain, bool(names) or scheme.is_served, stacks, stacked, _layers(scan, names)
-    )
+    modules = sorted({module_of(it) for it in names if scheme.codes == NVFP4})
+    quantises = bool(names) or scheme.is_served
+    layers, misread = _layers(scan, names), misread_in_four_bits(scheme, scan, entries, chosen)
+    return names, Totals(straddled, plain, quantises, stacks, stacked, layers, united(cuts), modules, misread)
 
 
 def _plain_layers(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry], chosen: set[str]) -> list[str]:
@@ -152,7 +181,9 @@ def agree_on_totals(
             unsorted = call.distinct(lambda: _unsorted(scheme, scan, entries, held_back))
             check_one_part(layer for it in unsorted for layer in it)
         plain = sorted({*plain, *other_names(scheme, family.name, plain, quantised)})
-    return Totals(straddled, plain, True, stacks, stacked, [], held_back, family)
+    cuts, modules = united(it.cuts for it in sent), sorted({name for it in sent for name in it.modules})
+    misread = sorted({name for it in sent for name in it.misread})
+    return Totals(straddled, plain, True, stacks, stacked, [], cuts, modules, misread, held_back, family)
 
 
 def _unsorted(
