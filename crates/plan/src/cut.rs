@@ -12,12 +12,15 @@ use crate::{
     codec,
     kernel::vectors::{Level, Vectors, with_vectors},
     stencil::WIDTHS,
+    weave,
 };
 
 const WHAT: &str = "a cut";
 
 /// No list has more changes than this.
 const LAYERED: usize = MAX_EXTENT_BYTES;
+/// A cut that starts with a higher number is [woven](crate::weave) of others.
+pub(crate) const WOVEN: usize = LAYERED + 64;
 
 pub(crate) fn write(codec: &mut SectionCodec, changes: &Decoded, value: Sum, out: &mut Vec<u8>) {
     if !changes.layers().is_empty() {
@@ -44,6 +47,17 @@ fn write_value(value: Sum, out: &mut Vec<u8>) {
 
 /// Reads a cut, distrusting it, and returns its value. The list's indices become packed byte offsets.
 pub(crate) fn read(
+    codec: &mut SectionCodec,
+    cut: &[u8],
+    stencil: &Stencil,
+    out: &mut Decoded,
+) -> Result<Sum> {
+    let read = if weave::strands(cut).is_some() { weave::read } else { read_plain };
+    read(codec, cut, stencil, out)
+}
+
+/// [`read`] for a cut that isn't woven.
+pub(crate) fn read_plain(
     codec: &mut SectionCodec,
     mut cut: &[u8],
     stencil: &Stencil,

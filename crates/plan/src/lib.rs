@@ -90,6 +90,8 @@ mod transfer;
 mod translation;
 #[forbid(unsafe_code)]
 mod view;
+#[forbid(unsafe_code)]
+mod weave;
 
 pub use apply::ApplyPlan;
 pub use changes::{Delta, Lanes};
@@ -114,3 +116,4 @@ pub use stencil::Stencil;
 pub use sums::Sum;
 pub use translation::{Excerpt, Translation};
 pub use view::View;
+pub use weave::{Loom, Weave};

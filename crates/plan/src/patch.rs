@@ -29,6 +29,7 @@ use crate::{
         vectors::{Level, Vectors, with_vectors},
     },
     sums::{DigitKeys, Key},
+    weave,
 };
 
 /// A cut's list is kept if it takes at most one part in this many of its piece's bytes.
@@ -233,6 +234,9 @@ impl PatchPlan {
     ) -> Result<Sum> {
         let (mut promised, mut placed) = (Sum::of_digest(from) - Sum::of_digest(to), Sum::default());
         for cut in cuts {
+            // The value of each strand has the hop.
+            let strands = weave::strands(cut.as_ref()).unwrap_or(1);
+            promised += (1..strands).map(|_| Sum::of_digest(from) - Sum::of_digest(to)).sum();
             with_scratch(|Scratch { codec, changes, keys, digit_keys, .. }| {
                 promised += cut::read(codec, cut.as_ref(), self.stencil(piece), changes)?;
                 let (level, list) = (codec.lists.level, &changes.list);

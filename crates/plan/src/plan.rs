@@ -234,6 +234,11 @@ impl Plan {
         Some(stencil)
     }
 
+    /// Where an extent's wanted bytes are in the staging buffer, if it has any.
+    pub(crate) fn staged_of(&self, extent: u32) -> Option<Range<u64>> {
+        Some(self.shares[self.shares.binary_search_by_key(&extent, |share| share.extent).ok()?].staged())
+    }
+
     /// The takes that fill a range of the staging buffer, each with that range of its packed bytes.
     pub(crate) fn takes_at(&self, staged: Range<u64>) -> impl Iterator<Item = (u32, Range<u64>)> {
         let Range { start, end } = staged;

@@ -132,6 +132,25 @@ impl Stencil {
         })
     }
 
+    /// The number of its runs.
+    pub(crate) fn runs(&self) -> u64 {
+        self.pieces().map(|(_, piece)| piece.len() / u64::from(piece.run)).sum()
+    }
+
+    /// Each run's bytes with the width of its lanes, in packed order.
+    pub(crate) fn each_run(&self) -> impl Iterator<Item = (u32, Range<u32>)> {
+        self.pieces().flat_map(|(width, piece)| {
+            (0..piece.loops.iter().map(|&(count, _)| count).product()).map(move |mut rest: u32| {
+                let mut start = piece.offset;
+                for &(count, stride) in &piece.loops {
+                    start += rest % count * stride;
+                    rest /= count;
+                }
+                (width, start..start + piece.run)
+            })
+        })
+    }
+
     /// The number of its lanes.
     pub(crate) fn lanes(&self) -> usize {
         self.sections().map(|section| section.lanes as usize).sum()

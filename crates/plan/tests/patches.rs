@@ -11,7 +11,7 @@ use std::{
 use common::{in_tensor, indices, model::*};
 use fastrand::Rng;
 use proptest::prelude::{ProptestConfig, proptest};
-use reshard_base::{decode, encode};
+use reshard_base::{Hash, decode, encode};
 use reshard_plan::*;
 
 /// A model's bytes after one step, in which one element in `one_in` changes. Without that, before the step.
@@ -223,6 +223,93 @@ fn check_patching(seed: u64, side: u64, extent_bytes: &[usize]) {
             assert!(written[number].buffer == expected.buffer, "wrong write of {:?}", view[number]);
         }
     }
+}
+
+/// Weaves some random views, and gives how many of their pieces were woven.
+fn check_weaving(seed: u64, side: u64, extent_bytes: &[usize]) -> usize {
+    let random = &mut Rng::with_seed(seed);
+    let mut model = Model::random(random, side);
+    let layout = common::seal(&model.ranks, &model.aliases, *random.choice(extent_bytes).unwrap()).unwrap();
+    model.ranks.iter_mut().flatten().for_each(|shard| *shard = without_casts(&layout, shard));
+    let states =
+        [None, random.choice([2, 5, 8, 50])].map(|one_in| State { one_in }.snapshots(&model, &layout));
+    let view = |_| if random.bool() { model.random_view(random) } else { disjoint_view(random, &model) };
+    let plans =
+        Vec::from_iter((0..2 + seed % 3).map(view).map(|it| Plan::new(&layout, &Demand::of(&it).unwrap())));
+    let mut mirrors = Vec::from_iter(plans.iter().map(|plan| common::stage(&layout, plan, &states[0])));
+    let (mut woven, [from, to]) = (0, [b"old", b"new"].map(|it| Hash::of(it)));
+    for extent in 0..layout.extent_count() {
+        let info = layout.extent(extent);
+        let [old, new] =
+            states.each_ref().map(|it| &it[info.rank as usize][info.offset as usize..][..info.len as usize]);
+        let pack = |stencil: &Stencil, bytes: &[u8]| {
+            let mut packed = vec![0; stencil.check(info.len).unwrap() as usize];
+            stencil.pack_window(bytes, 0, &mut packed);
+            packed
+        };
+        // Each byte of the extent is named by its offset.
+        let offsets = |stencil: &Stencil| {
+            let digit = |at: u32| {
+                pack(stencil, &Vec::from_iter((0..info.len).map(|offset| (offset >> (8 * at)) as u8)))
+            };
+            let digits = [0, 1, 2].map(digit);
+            Vec::from_iter((0..digits[0].len()).map(|at| digits.each_ref().map(|it| it[at])))
+        };
+        let views =
+            Vec::from_iter((0..plans.len()).filter(|view| plans[*view].stencil(&layout, extent).is_some()));
+        let taken = Vec::from_iter(
+            views.iter().flat_map(|it| offsets(&plans[*it].stencil(&layout, extent).unwrap())),
+        );
+        let union = BTreeSet::from_iter(taken.iter().copied());
+        let weave = Weave::of(&layout, &Vec::from_iter(views.iter().map(|view| &plans[*view])), extent);
+        assert_eq!(weave.is_some(), union.len() < taken.len(), "only views that overlap are woven");
+        let Some(Weave { strands, looms }) = weave else { continue };
+        let mut stranded = Vec::from_iter(strands.iter().flat_map(offsets));
+        stranded.sort_unstable();
+        assert!(stranded.iter().eq(&union), "each wanted byte is in one strand");
+
+        let delta = changes::encode(&layout.lanes(extent), old, new);
+        let (mut cutter, mut all) = (Cutter::default(), Vec::new());
+        let cuts = delta.map(|delta| {
+            cutter.load_between(&Delta::parse(&delta).unwrap(), from, to).unwrap();
+            cutter.cut_all(&Vec::from_iter(&strands), &mut all).unwrap()
+        });
+        for (view, loom) in views.into_iter().zip(looms) {
+            let plan = PatchPlan::in_mirror(&layout, &plans[view]);
+            let piece = plan.extents().binary_search(&extent).unwrap();
+            let (stencil, wholes) =
+                (plan.stencil(piece), Vec::from_iter(loom.strands().map(|it| pack(&strands[it], new))));
+            let [old, new] = [old, new].map(|bytes| pack(stencil, bytes));
+            assert!(loom.piece(&Vec::from_iter(wholes.iter().map(Vec::as_slice))).as_ref() == Some(&new));
+            let Some(cuts) = &cuts else { continue };
+            let cut = loom.cut(&Vec::from_iter(loom.strands().map(|strand| &all[cuts[strand].clone()])));
+            assert_eq!(
+                plan.verify_between(piece, [&cut], from, to),
+                Ok(stencil.sum(&new) - stencil.sum(&old))
+            );
+            assert!(plan.verify_between(piece, [&cut], to, to).is_err(), "it leads from another state");
+            let (mut damaged, bit) = (cut.clone(), random.usize(..8 * cut.len()));
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            // A bit of padding may flip without harm.
+            let cut = if plan.verify_between(piece, [&damaged], from, to).is_ok() { damaged } else { cut };
+            let mirror = &mut Destinations::contiguous([&mut mirrors[view][..]]);
+            plan.writers(mirror).unwrap()[piece].patch(&cut);
+            assert!(plan.read(piece, mirror) == new, "wrong patch of extent {extent}");
+            woven += 1;
+        }
+    }
+    woven
+}
+
+#[test]
+fn views_that_overlap_get_each_change_once() {
+    let weave = |(seed, side, extent_bytes): (u64, u64, &[usize])| {
+        println!("seed {seed}");
+        check_weaving(seed, side, extent_bytes)
+    };
+    let small = (0..150).map(|seed| (seed, 14, &[200, 1024, MAX_EXTENT_BYTES][..]));
+    assert!(small.map(weave).sum::<usize>() > 100);
+    assert!((0..4).map(|seed| (seed, 100, &[200_000, MAX_EXTENT_BYTES][..])).map(weave).sum::<usize>() > 4);
 }
 
 proptest! {

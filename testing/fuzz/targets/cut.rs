@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use reshard_fuzz::seed;
 use reshard_plan::{
-    Cutter, DType, Declaration, Delta, Demand, Destinations, Layout, PatchPlan, Plan, Shard, changes,
+    Cutter, DType, Declaration, Delta, Demand, Destinations, Layout, PatchPlan, Plan, Shard, Weave, changes,
 };
 
 const OLD_BYTE: u8 = 0x80;
@@ -24,7 +24,7 @@ static PLAN: LazyLock<Plan> = LazyLock::new(|| Plan::new(&LAYOUT, &Demand::of(&c
 static PATCHING: LazyLock<PatchPlan> = LazyLock::new(|| PatchPlan::in_mirror(&LAYOUT, &PLAN));
 
 /// A piece's number, and then a true cut for it, in which one byte in `period` changes.
-fn example(piece: usize, period: usize) -> Vec<u8> {
+fn example(piece: usize, period: usize, is_woven: bool) -> Vec<u8> {
     let extent = PATCHING.extents()[piece];
     let old = vec![OLD_BYTE; LAYOUT.extent(extent).len as usize];
     let mut new = old.clone();
@@ -33,13 +33,22 @@ fn example(piece: usize, period: usize) -> Vec<u8> {
     cutter
         .load(&Delta::parse(&changes::encode(&LAYOUT.lanes(extent), &old, &new).unwrap()).unwrap())
         .unwrap();
-    cutter.cut(PATCHING.stencil(piece), &mut input).unwrap();
+    if is_woven {
+        let other = Plan::new(&LAYOUT, &Demand::of(&columns(0, 40)).unwrap());
+        let other = if other.stencil(&LAYOUT, extent).is_some() { &other } else { &*PLAN };
+        let (weave, mut all) = (Weave::of(&LAYOUT, &[&PLAN, other, other], extent).unwrap(), Vec::new());
+        let cuts = cutter.cut_all(&Vec::from_iter(&weave.strands), &mut all).unwrap();
+        input.extend(weave.looms[0].cut(&Vec::from_iter(weave.looms[0].strands().map(|it| &all[cuts[it].clone()]))));
+    } else {
+        cutter.cut(PATCHING.stencil(piece), &mut input).unwrap();
+    }
     input
 }
 
 /// These periods give lists, a layer, a layer with a list, and several layers.
 fn examples() -> impl Iterator<Item = Vec<u8>> {
-    (0..PATCHING.extents().len()).flat_map(|piece| [201, 20, 17, 3].map(|period| example(piece, period)))
+    let cases = (0..PATCHING.extents().len()).flat_map(|piece| [201, 20, 17, 3].map(|period| (piece, period)));
+    cases.flat_map(|(piece, period)| [false, true].map(|is_woven| example(piece, period, is_woven)))
 }
 
 libfuzzer_sys::fuzz_target!(init: seed(examples()), |data: &[u8]| {

@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use reshard_base::{Error, Hash, encode};
-use reshard_plan::{Demand, Layout, Plan, Stencil};
+use reshard_plan::{Demand, Layout, Loom, Plan, Stencil, Weave};
 use reshard_session::{Environment, Recent};
 use reshard_wire::{
-    Manifest,
-    message::{MAX_STENCIL_BYTES, ParcelName},
+    Manifest, PublishId,
+    message::{MAX_STENCIL_BYTES, ParcelName, Patch},
 };
 
 use crate::planning::PlanBudget;
@@ -15,15 +15,35 @@ use crate::planning::PlanBudget;
 /// How many sets of views a model keeps the stencils of. It has several while readers come and go, or lag.
 const ORDERS_KEPT: usize = 6;
 
-/// The stencils of one parcel. An extent has one parcel, unless many views overlap in it.
+/// The stencils of one parcel. An extent has one parcel, unless many views overlap in it too finely for strands.
 pub(crate) struct Wanted {
     pub extent: u32,
     /// No two are equal.
     pub stencils: Arc<[Stencil]>,
-    /// Each view's place in [`Orders::views`] and the place of its stencil, sorted.
-    pub takers: Vec<(usize, usize)>,
+    /// Each view's place in [`Orders::views`] and what it takes, sorted.
+    pub takers: Vec<(usize, Takes)>,
     /// The packed bytes of all stencils.
     pub bytes: u64,
+}
+
+/// Which of a parcel's stencils make one view's piece.
+#[derive(Clone)]
+pub(crate) enum Takes {
+    /// The one at this place.
+    Stencil(usize),
+    /// The stencils are strands, since views overlap.
+    Strands(Arc<Loom>),
+}
+
+impl Takes {
+    /// The view's patch, from those of the stencils. If those have no cuts or don't fit together, it has no cuts.
+    /// Its reader refuses that unless the extent's state is the same.
+    pub fn patch(&self, patches: &[Patch], base: Option<PublishId>) -> Patch {
+        match self {
+            Self::Stencil(place) => patches[*place].clone(),
+            Self::Strands(loom) => Patch::weave(loom, patches, base).unwrap_or(Patch::Cuts(Vec::new())),
+        }
+    }
 }
 
 /// One view's name and byte order.
@@ -56,26 +76,31 @@ pub(crate) fn key_of<'a>(views: impl IntoIterator<Item = &'a Demand>) -> Hash {
 
 impl Orders {
     fn of_views(layout: &Layout, views: &[Demand]) -> Self {
+        let plans = Vec::from_iter(views.iter().map(|view| Plan::new(layout, view)));
         let (mut ordered, mut pieces) = (Vec::new(), Vec::new());
-        for (place, view) in views.iter().enumerate() {
-            let plan = Plan::new(layout, view);
+        for (place, (view, plan)) in views.iter().zip(&plans).enumerate() {
             ordered.push(OrderedView { view: view.hash(), order: plan.order() });
             let piece = |(extent, _)| Some((extent, place, plan.stencil(layout, extent)?));
             pieces.extend(plan.extents().filter_map(piece));
         }
-        Self::new(key_of(views), ordered, pieces)
-    }
-
-    /// The orders of one view without a name, with at most one stencil for each extent.
-    pub fn of_pieces(pieces: Vec<(u32, Stencil)>) -> Self {
-        let pieces = pieces.into_iter().map(|(extent, stencil)| (extent, 0, stencil));
-        Self::new(Hash::default(), Vec::new(), pieces.collect())
-    }
-
-    fn new(key: Hash, views: Vec<OrderedView>, mut pieces: Vec<(u32, usize, Stencil)>) -> Self {
         pieces.sort_by_key(|(extent, view, _)| (*extent, *view));
-        let mut parcels: Vec<_> =
-            pieces.chunk_by(|one, next| one.0 == next.0).flat_map(parcels_of_extent).collect();
+        let of_extent =
+            |pieces| woven(layout, &plans, pieces).map_or_else(|| parcels_of_extent(pieces), |it| vec![it]);
+        Self::new(
+            key_of(views),
+            ordered,
+            pieces.chunk_by(|one, next| one.0 == next.0).flat_map(of_extent).collect(),
+        )
+    }
+
+    /// The orders of one view without a name. `pieces` are in the order of their extents, with one stencil for each.
+    pub fn of_pieces(pieces: Vec<(u32, Stencil)>) -> Self {
+        let parcels =
+            pieces.into_iter().flat_map(|(extent, stencil)| parcels_of_extent(&[(extent, 0, stencil)]));
+        Self::new(Hash::default(), Vec::new(), parcels.collect())
+    }
+
+    fn new(key: Hash, views: Vec<OrderedView>, mut parcels: Vec<Wanted>) -> Self {
         let (mut distinct, mut firsts) = (BTreeMap::new(), Vec::new());
         for (wanted, place) in parcels.iter_mut().zip(0..) {
             // A request names shared stencils once.
@@ -129,22 +154,44 @@ impl Orders {
     }
 }
 
+/// One parcel of strands, if views with different stencils share elements. Those then cross the link once.
+fn woven(layout: &Layout, plans: &[Plan], pieces: &[(u32, usize, Stencil)]) -> Option<Wanted> {
+    let mut distinct = Vec::<(&Stencil, &Plan)>::new();
+    let places = Vec::from_iter(pieces.iter().map(|(_, view, stencil)| {
+        distinct.iter().position(|(other, _)| *other == stencil).unwrap_or_else(|| {
+            distinct.push((stencil, &plans[*view]));
+            distinct.len() - 1
+        })
+    }));
+    let (extent, plans) = (pieces[0].0, Vec::from_iter(distinct.iter().map(|(_, plan)| *plan)));
+    let Weave { strands, looms } = (plans.len() > 1).then(|| Weave::of(layout, &plans, extent))??;
+    let takes =
+        |(loom, (stencil, _)): (Loom, (&Stencil, _))| match strands.iter().position(|it| it == stencil) {
+            Some(place) => Takes::Stencil(place),
+            None => Takes::Strands(loom.into()),
+        };
+    let takes = Vec::from_iter(looms.into_iter().zip(distinct).map(takes));
+    let takers =
+        pieces.iter().zip(places).map(|((_, view, _), place)| (*view, takes[place].clone())).collect();
+    Some(Wanted { extent, takers, bytes: strands.iter().map(Stencil::bytes).sum(), stencils: strands.into() })
+}
+
 /// Views that take the same elements share a stencil, so that it crosses the link once.
 fn parcels_of_extent(pieces: &[(u32, usize, Stencil)]) -> Vec<Wanted> {
-    let mut parcels = Vec::<(Vec<Stencil>, Vec<(usize, usize)>, u64)>::new();
+    let mut parcels = Vec::<(Vec<Stencil>, Vec<(usize, Takes)>, u64)>::new();
     for (_, view, stencil) in pieces {
         let known = parcels.iter_mut().find_map(|(stencils, takers, _)| {
             Some((stencils.iter().position(|other| other == stencil)?, takers))
         });
         if let Some((place, takers)) = known {
-            takers.push((*view, place));
+            takers.push((*view, Takes::Stencil(place)));
             continue;
         }
         if parcels.last().is_none_or(|(.., bytes)| bytes + stencil.bytes() > MAX_STENCIL_BYTES) {
             parcels.push(Default::default());
         }
         let (stencils, takers, bytes) = parcels.last_mut().expect("there is one now");
-        takers.push((*view, stencils.len()));
+        takers.push((*view, Takes::Stencil(stencils.len())));
         stencils.push(stencil.clone());
         *bytes += stencil.bytes();
     }

@@ -137,8 +137,8 @@ impl Patching {
     /// A view's patch in a parcel, with its extent, if it has one there.
     pub(super) fn patch_at(&self, place: usize, parcel: u32, shelved: &Shelved) -> Option<(u32, Patch)> {
         let Wanted { extent, takers, .. } = &self.orders().parcels[parcel as usize];
-        let (_, stencil) = takers[takers.binary_search_by_key(&place, |(view, _)| *view).ok()?];
-        Some((*extent, shelved.patches[stencil].clone()))
+        let (_, takes) = &takers[takers.binary_search_by_key(&place, |(view, _)| *view).ok()?];
+        Some((*extent, takes.patch(&shelved.patches, self.goal.base)))
     }
 
     /// Whether the parcels that came in these places still have their checksums. A reader pulls what it isn't sent.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use reshard_base::Hash;
-use reshard_plan::{Stencil, Sum};
+use reshard_plan::{Loom, Stencil, Sum};
 use serde::{Deserialize, Serialize};
 
 use crate::PublishId;
@@ -92,6 +92,30 @@ pub enum Patch {
 }
 
 impl Patch {
+    /// A view's patch from `base`, made of those of all strands, unless they don't fit together.
+    pub fn weave(loom: &Loom, strands: &[Self], base: Option<PublishId>) -> Option<Self> {
+        let mut own =
+            loom.strands().map(|strand| strands.get(strand).cloned()).collect::<Option<Vec<_>>>()?;
+        let is_whole = |patch: &Self| matches!(patch, Self::Whole(_));
+        if own.iter().all(is_whole) {
+            let parts = Vec::from_iter(own.iter().map(|patch| &patch.parts()[0][..]));
+            return Some(Self::Whole(loom.piece(&parts)?.into()));
+        }
+        let bridge = match base.is_some_and(PublishId::is_origin) {
+            true => own.iter_mut().map(Bridge::detach).reduce(|sum, next| {
+                sum.zip(next).map(|(sum, next)| Bridge { sum: sum.sum + next.sum, ..sum })
+            })?,
+            false => None,
+        };
+        let cuts = own.iter().map(|patch| match patch {
+            Self::Cuts(cuts) if cuts.len() == 1 => Some(&cuts[0][..]),
+            _ => None,
+        });
+        let mut woven = Self::Cuts(vec![loom.cut(&cuts.collect::<Option<Vec<_>>>()?).into()]);
+        bridge.inspect(|bridge| bridge.attach(&mut woven));
+        Some(woven)
+    }
+
     /// The bytes that it carries.
     pub fn bytes(&self) -> u64 {
         self.parts().iter().map(|part| part.len() as u64).sum()

@@ -80,6 +80,33 @@ async fn twins_take_each_delta_from_the_stores_once_and_keep_no_model() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_host_takes_each_change_once_however_its_views_overlap() {
+    let (rig, model) = (Rig::launch(&[VOTER, STORE, STORE, STAGER], &[]).await, sized(0, BYTES / 4));
+    let mut workers = Vec::new();
+    for cut in [[(0, 1), (0, 1)], [(0, 1), (0, 2)], [(0, 1), (1, 4)], [(1, 2), (0, 1)], [(1, 3), (2, 3)]] {
+        workers.push(Worker::open(&rig, 3, &model, &cut).await);
+    }
+    let ranks = Rank::open_two([&rig.store; 2], &model).await;
+    let mut fleet = Fleet { rig, model, ranks, workers, version: 0 };
+    fleet.sync().await;
+    let counts = async |rig: &Rig| {
+        let stores = join_all([1, 2].map(|host| rig.counters(host))).await;
+        (
+            stores.iter().map(|it| it.store_sent_bytes).sum::<u64>(),
+            stores.iter().map(|it| it.stored_bytes).sum::<u64>() / 2,
+        )
+    };
+    until("a sync takes little more than its deltas", async || {
+        let before = counts(&fleet.rig).await;
+        fleet.sync().await;
+        let after = counts(&fleet.rig).await;
+        let (sent, published) = (after.0 - before.0, after.1 - before.1);
+        published < BYTES / 40 && sent <= published + published / 10
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn patches_come_round_a_paused_relay_and_a_dead_store() {
     let mut fleet = Fleet::launch().await;
     fleet.sync().await;
