@@ -31,7 +31,12 @@ const MIN_EXTENTS_FOR_LAST_BATCH: usize = 64;
 /// Deltas needn't wait once they stand for one part in this many of the model, and for this many bytes.
 const DELTA_BATCHES: u64 = 32;
 const MIN_DELTA_BATCH_BYTES: u64 = 32 << 20;
-/// Such batches are this far apart for each host that waits, so the leader sends 2,000 announcements a second at most.
+/// Each batch costs each host a request to each of its sources. So deltas that stand for fewer bytes than this, and for less
+/// than one part in this many of the model, wait longer for others. See `journal/many-extents.md`.
+const MIN_WORTHWHILE_BYTES: u64 = 4 << 20;
+const MOST_SMALL_BATCHES: u64 = 8;
+const SMALL_BATCH_WAITS: Duration = Duration::from_secs(1);
+/// Full batches are this far apart for each host that waits, so the leader sends 2,000 announcements a second at most.
 const BATCH_GAP_PER_WATCHER: Duration = Duration::from_micros(500);
 
 /// The batches of one open publish.
@@ -280,7 +285,10 @@ impl Batches {
             let is_full = bytes >= MIN_DELTA_BATCH_BYTES.max(group.bytes / DELTA_BATCHES);
             let has_rested =
                 self.made.is_none_or(|made| now >= made + BATCH_GAP_PER_WATCHER * self.watchers as u32);
-            return is_last || is_full && has_rested || now >= *oldest + ANNOUNCE_DELTAS_WITHIN;
+            let is_worth_it = bytes >= MIN_WORTHWHILE_BYTES.min(group.bytes / MOST_SMALL_BATCHES);
+            return is_last
+                || is_full && has_rested
+                || now >= *oldest + if is_worth_it { ANNOUNCE_DELTAS_WITHIN } else { SMALL_BATCH_WAITS };
         }
         // With everything in, the commit is about to bring the whole manifest.
         let full = open.arrivals.len() < total && new.len() >= (3 * batched).clamp(total / 10, total / 2);

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use reshard_base::{Error, Result, timing::CUTS_LAST};
 use reshard_plan::Layout;
 use reshard_session::unexpected_answer;
-use reshard_transfer::fetch::Answers;
+use reshard_transfer::fetch::{Answer, Answers, Asker, Source};
 use reshard_wire::{
     ExtentId, Located, Seal,
     chain::State,
@@ -92,6 +92,27 @@ impl Keep {
         let uncut = Uncut::read(&mut answers.call, (&job.layout, &job.extent), head, &self.room.pool).await?;
         answers.finish(uncut.bytes());
         self.put(job, uncut)
+    }
+
+    /// Asks one source for [`Job::order`] of jobs with the same goal, and keeps what it gives.
+    pub(super) async fn take_all(&self, source: Source<'_>, jobs: &[Job]) -> Result<()> {
+        let asker = Asker { session: &self.session, goal: &jobs[0].goal, source, rival: None, round: 0 };
+        let Some(mut answers) = asker.ask(jobs.iter().map(Job::order).collect()).await? else {
+            return Ok(());
+        };
+        for _ in jobs {
+            let (job, head) = match answers.next().await? {
+                Answer::Parcel(_, Head::Lacking) => continue,
+                Answer::Parcel(place, head) => (&jobs[place], head),
+                Answer::Declined | Answer::Quiet => break,
+            };
+            let uncut =
+                Uncut::read(&mut answers.call, (&job.layout, &job.extent), head, &self.room.pool).await?;
+            answers.count(uncut.bytes());
+            self.put(job, uncut)?;
+        }
+        answers.call.finish();
+        Ok(())
     }
 
     fn intake(self: &Arc<Self>, Job { goal, layout, extent, .. }: &Job, may_be_whole: bool) -> Arc<Intake> {

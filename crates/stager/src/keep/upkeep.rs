@@ -1,6 +1,7 @@
 //! What a keeper does between syncs: it follows the newest version, folds old deltas, and fills in missing bases.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -25,6 +26,8 @@ use super::{Job, Keep, Kept};
 /// How long it leaves a store that has declined alone, and how often it asks again.
 const DECLINED_FOR: Duration = Duration::from_millis(250);
 const MAX_DECLINES: usize = 40;
+/// The most extents whose deltas it asks for at a time. It gives way to a sync only between requests.
+const DELTAS_TOGETHER: usize = 32;
 
 /// The newest version that a reader of this host has staged.
 pub(super) struct Newest {
@@ -55,12 +58,14 @@ impl Round {
     async fn run(self, news: &watch::Receiver<()>) {
         let (keep, jobs) = (self.keep.clone(), self.jobs());
         let is_here = |job: &Job| job.kept.chain.lock().recipe(job.state()).is_some();
-        for job in jobs.iter().filter(|job| job.extent.is_delta) {
-            let Some(base) = job.kept.chain.lock().base_before(job.goal.publish) else { continue };
-            if !is_here(job) {
-                let (from, to) = job.kept.chain.lock().gap(base, job.state());
-                self.fetch(&job.between(Some(from), to), true).await;
-            }
+        let gap = |job: &Job| {
+            let base = job.kept.chain.lock().base_before(job.goal.publish)?;
+            let (from, to) = job.kept.chain.lock().gap(base, job.state());
+            (job.extent.is_delta && !is_here(job)).then(|| job.between(Some(from), to))
+        };
+        self.fetch_together(jobs.iter().filter_map(gap).collect()).await;
+        for job in jobs.iter().filter_map(gap) {
+            self.fetch(&job, true).await;
         }
         for (_, kept) in keep.all() {
             self.fold(&kept).await;
@@ -115,6 +120,26 @@ impl Round {
             .into_iter()
             .chain(others.map(|(tier, it)| (tier, it.to_owned())));
         all.filter(|(_, address)| !self.record.lock().has_failed(Instant::now(), address)).collect()
+    }
+
+    /// Asks for deltas in few requests, each to their first source. What that doesn't give is left to [`Self::fetch`].
+    async fn fetch_together(&self, jobs: Vec<Job>) {
+        let mut by_source = BTreeMap::<_, Vec<Job>>::new();
+        for job in jobs {
+            if let Some(source) = self.sources(&job, true).into_iter().next() {
+                by_source.entry((source, job.goal.base, job.goal.publish)).or_default().push(job);
+            }
+        }
+        for (((tier, address), ..), jobs) in by_source.iter().filter(|(_, jobs)| jobs.len() > 1) {
+            for jobs in jobs.chunks(DELTAS_TOGETHER) {
+                self.keep.room.traffic.give_way().await;
+                if !self.record.lock().has_failed(Instant::now(), address)
+                    && self.keep.take_all(Source::optional(*tier, address), jobs).await.is_err()
+                {
+                    self.record.lock().note_failed(Instant::now(), address.clone());
+                }
+            }
+        }
     }
 
     async fn fetch(&self, job: &Job, may_ask_stores: bool) {
