@@ -32,7 +32,8 @@ pub use stamp::{BareSighting, Era, Line, Reign, Sighting, Stamp};
 /// The frozen encoding, for what is hashed, signed or kept in a file. It is positional, so a type can't change once a
 /// release has encoded it this way. Messages use [`wire`].
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types have an encoding")
+    // Most values are short, and growing from nothing would cost more than encoding them.
+    postcard::to_extend(value, Vec::with_capacity(128)).expect("our types have an encoding")
 }
 
 /// Decodes what [`encode`] made. `what` names the thing in the error.

@@ -154,7 +154,7 @@ impl Intake {
         match (uncut, form) {
             (Stocked::Whole(bytes), form) => {
                 let (parcel, span) =
-                    cut_whole((&session.environment, workshop), &bytes, goal.base, &form).await?;
+                    Box::pin(cut_whole((&session.environment, workshop), &bytes, goal.base, &form)).await?;
                 self.cache.verify(&bytes, span).await.map(|()| parcel)
             }
             (Stocked::Deltas(deltas, seals), Form::Deltas) => Ok(deltas.uncut(seals.to_vec())),

@@ -76,10 +76,18 @@ impl Model {
     /// A parcel with the checksum that it was given when it was cut.
     async fn relay(&self, goal: &Goal, Order { extent, form }: Order) -> Result<Parcel> {
         match form {
-            Form::Packed(name, _) => self.staging_to_relay(goal, name).await?.relay(name, extent).await,
+            Form::Packed(name, _) => {
+                Box::pin(async { self.staging_to_relay(goal, name).await?.relay(name, extent).await }).await
+            }
             Form::Patches(name, _) => {
-                let views = self.views.lock().all().cloned().collect();
-                self.stages.patching_to_relay(goal, name.demand, views).await?.relay(name, extent).await
+                let patching = match self.stages.patchings.with_key(goal, name.demand) {
+                    Some(patching) => patching,
+                    None => {
+                        let views = self.views.lock().all().cloned().collect();
+                        Box::pin(self.stages.patching_to_relay(goal, name.demand, views)).await?
+                    }
+                };
+                patching.relay(name, extent).await
             }
             Form::Uncut | Form::Deltas | Form::Fingerprints(..) => {
                 Err(Error::invalid("a relay gives nothing uncut, and no fingerprints"))

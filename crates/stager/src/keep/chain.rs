@@ -124,6 +124,15 @@ impl Chain {
 
     /// The deltas that lead from the extent's state in `base` to `state`, oldest first.
     pub fn path(&self, base: PublishId, state: State) -> Option<Vec<Arc<Link>>> {
+        // A sync asks for the newest delta, or for a state that has yet to come.
+        match self.links.last() {
+            _ if state.id.publish == base => return Some(Vec::new()),
+            Some(last) if (last.from.id.publish, last.to()) == (base, state) => {
+                return Some(vec![last.clone()]);
+            }
+            Some(last) if last.to() >= state => {}
+            _ => return None,
+        }
         let ancestors = self.ancestors(state);
         let (_, first) = ancestors.iter().find(|(state, _)| state.id.publish == base)?;
         Some(std::iter::successors(*first, |link| ancestors[&link.to()]).cloned().collect())

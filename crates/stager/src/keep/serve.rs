@@ -59,6 +59,17 @@ impl Keep {
             return Err(lacking());
         }
         let job = self.job(goal, layout, extent);
+        if let (Form::Patches(name, stencils), Some(base)) = (&form, goal.base)
+            && let Some(deltas) = { job.kept.chain.lock().deltas(&self.room, base, job.state()) }
+            && let Ok(patches) = self.workshop.cut(goal, job.extent.index, &deltas, stencils).await
+        {
+            return Ok(Parcel::of_patches(*name, goal.base, &patches));
+        }
+        // This future is large, and a sync makes one of the above for each extent.
+        Box::pin(self.fetch_and_cut(job, form, is_passed_on)).await
+    }
+
+    async fn fetch_and_cut(self: &Arc<Self>, job: Job, form: Form, is_passed_on: bool) -> Result<Parcel> {
         if matches!(form, Form::Packed(..)) && self.is_far(&job.extent) && job.kept.chain.lock().is_empty() {
             // That may wait for hosts that are starting, and one of them may become the keeper.
             self.is_wanted(&job).await;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::future::maybe_done;
-use reshard_base::{Hash, Result, checksum};
+use reshard_base::{Checksum, Hash, Result};
 use reshard_net::Connection;
 use reshard_session::serve::{Failure, Served, reply, working};
 use reshard_wire::{
@@ -19,6 +19,8 @@ use super::{Patching, shelf::Contents};
 
 /// A message takes no more patches once it has this many bytes.
 const MESSAGE_BYTES: u64 = 4 << 20;
+/// Short patches are gathered into writes of up to this many bytes, in a buffer that stays in the cache.
+const WRITE_BYTES: usize = 256 << 10;
 /// A reader is woken once this many more bytes have arrived for its host, and at the end.
 const BYTES_TO_WAKE: u64 = 4 << 20;
 /// Before the commit it has time to spare, and is also woken for each of this many equal parts of the parcels.
@@ -65,37 +67,54 @@ impl Handover {
     /// was too short for.
     pub async fn send_some(&mut self, connection: &mut Connection) -> Served {
         let first = self.sent;
-        let (extents, patches): (Vec<_>, Vec<_>) = self.next_message().into_iter().unzip();
-        let (shapes, body) = Shapes::join(&patches);
-        let sum = checksum(&body);
+        let (mut extents, mut patches): (Vec<_>, Vec<_>) = self.next_message().into_iter().unzip();
+        let mut sum = Checksum::default();
+        patches.iter().flat_map(Patch::parts).for_each(|part| sum.update(part));
         // A cut has a sum that its reader verifies. A whole piece has only this checksum, which mustn't vouch for damage.
         let has_pieces = patches.iter().any(|patch| matches!(patch, Patch::Whole(_)));
         if has_pieces && !self.patching.upgrade().is_some_and(|it| it.are_sound(first..self.sent)) {
-            let (extents, (shapes, body)) = (Vec::new(), Shapes::join(&[]));
-            return reply(
-                connection,
-                LocalResponse::Patches { extents, shapes, sum: checksum(&body) },
-                &body,
-            )
-            .await;
+            (extents, patches, sum) = Default::default();
         }
-        reply(connection, LocalResponse::Patches { extents, shapes, sum }, &body).await
+        let mut message =
+            Some(LocalResponse::Patches { extents, shapes: Shapes::of(&patches), sum: sum.finish() });
+        let mut gathered = Vec::new();
+        for patch in &patches {
+            for part in patch.parts() {
+                if gathered.len() + part.len() > WRITE_BYTES {
+                    write(connection, &mut message, &gathered).await?;
+                    gathered.clear();
+                }
+                match part.len() > WRITE_BYTES {
+                    true => write(connection, &mut message, part).await?,
+                    false => gathered.extend_from_slice(part),
+                }
+            }
+        }
+        write(connection, &mut message, &gathered).await
     }
 
     fn next_message(&mut self) -> Vec<((u32, Hash), Patch)> {
         let Some(patching) = self.patching.upgrade() else { return Vec::new() };
         let shelf = patching.shelf.contents.borrow();
         let (mut patches, mut bytes) = (Vec::new(), 0);
-        while let Some(&parcel) = shelf.arrivals.get(self.sent).filter(|_| bytes < MESSAGE_BYTES) {
-            let shelved = &shelf.parcels[&parcel];
+        while let Some(shelved) = shelf.arrivals.get(self.sent).filter(|_| bytes < MESSAGE_BYTES) {
             self.sent += 1;
             self.passed_bytes += shelved.body.len() as u64;
-            if let Some((extent, patch)) = patching.patch_at(self.place, parcel, shelved) {
+            if let Some((extent, patch)) = patching.patch_at(self.place, shelved) {
                 bytes += patch.bytes();
                 patches.push(((extent, shelved.digest), patch));
             }
         }
         patches
+    }
+}
+
+/// Sends the next bytes of a payload, after its message if that has yet to go.
+async fn write(connection: &mut Connection, message: &mut Option<LocalResponse>, bytes: &[u8]) -> Served {
+    match message.take() {
+        Some(message) => reply(connection, message, bytes).await,
+        None if bytes.is_empty() => Ok(()),
+        None => connection.send_payload(bytes).await.map_err(Failure::Broken),
     }
 }
 

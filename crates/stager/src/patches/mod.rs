@@ -89,6 +89,11 @@ impl Patchings {
         })
     }
 
+    /// The patching of the views that have this key, if one has begun.
+    pub fn with_key(&self, goal: &Goal, key: Hash) -> Option<Arc<Patching>> {
+        self.find(|it| it.goal == *goal && it.orders().key == key)
+    }
+
     /// Whether patches of this publish are being pulled, or have been.
     pub fn has(&self, publish: PublishId) -> bool {
         self.find(|patching| patching.goal.publish == publish).is_some()
@@ -153,16 +158,13 @@ impl Stagings {
         patching.given_up().map_or(Ok(patching), Err)
     }
 
-    /// The patching that a twin asks for, begun if this host's `views` have the `key` that it names.
+    /// Begins the patching that a twin asks for, if this host's `views` have the `key` that it names.
     pub(crate) async fn patching_to_relay(
         &self,
         goal: &Goal,
         key: Hash,
         views: Vec<Demand>,
     ) -> Result<Arc<Patching>> {
-        if let Some(patching) = self.patchings.find(|it| it.goal == *goal && it.orders().key == key) {
-            return Ok(patching);
-        }
         if key_of(&views) != key {
             return Err(Error::unavailable("this host has other views now"));
         }

@@ -59,7 +59,13 @@ impl Patching {
             reach,
             tally: Some(tally.clone()),
         };
-        let shelf = Arc::new(Shelf { orders, base: goal.base, pool, contents: Default::default() });
+        let shelf = Arc::new(Shelf {
+            orders,
+            base: goal.base,
+            pool,
+            slabs: Default::default(),
+            contents: Default::default(),
+        });
         let pull = Pull::start(transfer, shelf.clone());
         pull.want(true);
         Self { session: session.clone(), goal, shelf, pull, tally }
@@ -99,19 +105,15 @@ impl Patching {
         self.locate(&resolved.manifest);
         await_completion(&self.session, &self.goal.model, read, resolved, &self.pull).await?;
         let contents = self.shelf.contents.borrow();
-        match contents
-            .parcels
-            .iter()
-            .all(|(parcel, shelved)| self.is_in(&resolved.manifest, *parcel, shelved))
-        {
+        match contents.arrivals.iter().all(|shelved| self.is_in(&resolved.manifest, shelved)) {
             true => Ok(()),
             false => Err(Error::unavailable("what was pulled ahead isn't what was committed")),
         }
     }
 
     /// Whether a parcel leads to the state that a version's manifest names.
-    fn is_in(&self, manifest: &Manifest, parcel: u32, shelved: &Shelved) -> bool {
-        let extent = self.orders().parcels[parcel as usize].extent;
+    fn is_in(&self, manifest: &Manifest, shelved: &Shelved) -> bool {
+        let extent = self.orders().parcels[shelved.parcel as usize].extent;
         manifest.extents.get(extent as usize).is_some_and(|entry| entry.digest == shelved.digest)
     }
 
@@ -129,14 +131,14 @@ impl Patching {
 
     fn patches_at(&self, place: usize) -> Result<Vec<(u32, Patch)>, &'static str> {
         let contents = self.shelf.contents.borrow();
-        let patches =
-            contents.parcels.iter().filter_map(|(parcel, shelved)| self.patch_at(place, *parcel, shelved));
+        let parcels = (0..self.orders().parcels.len() as u32).filter_map(|parcel| contents.get(parcel));
+        let patches = parcels.filter_map(|shelved| self.patch_at(place, shelved));
         contents.given_up.map_or_else(|| Ok(patches.collect()), Err)
     }
 
     /// A view's patch in a parcel, with its extent, if it has one there.
-    pub(super) fn patch_at(&self, place: usize, parcel: u32, shelved: &Shelved) -> Option<(u32, Patch)> {
-        let Wanted { extent, takers, .. } = &self.orders().parcels[parcel as usize];
+    pub(super) fn patch_at(&self, place: usize, shelved: &Shelved) -> Option<(u32, Patch)> {
+        let Wanted { extent, takers, .. } = &self.orders().parcels[shelved.parcel as usize];
         let (_, takes) = &takers[takers.binary_search_by_key(&place, |(view, _)| *view).ok()?];
         Some((*extent, takes.patch(&shelved.patches, self.goal.base)))
     }
@@ -144,8 +146,7 @@ impl Patching {
     /// Whether the parcels that came in these places still have their checksums. A reader pulls what it isn't sent.
     pub(super) fn are_sound(&self, arrivals: Range<usize>) -> bool {
         let contents = self.shelf.contents.borrow();
-        let describe = |parcel: &u32| {
-            let Shelved { digest, head, body, .. } = &contents.parcels[parcel];
+        let describe = |Shelved { parcel, digest, head, body, .. }: &Shelved| {
             (self.orders().name(*parcel, *digest), head.clone(), body.clone())
         };
         let Some(parcels) = contents.arrivals.get(arrivals) else { return false };
@@ -165,11 +166,11 @@ impl Patching {
         if !self.orders().parcels_of(extent.index).contains(&name.index) {
             return Err(Error::invalid(format!("extent {} has no parcel {}", extent.index, name.index)));
         }
-        if !self.shelf.contents.borrow().parcels.contains_key(&name.index) {
+        if self.shelf.contents.borrow().get(name.index).is_none() {
             self.pull.hurry(name.index, extent).await;
         }
         let contents = self.shelf.contents.borrow();
-        let shelved = contents.parcels.get(&name.index).filter(|shelved| shelved.digest == name.digest);
+        let shelved = contents.get(name.index).filter(|shelved| shelved.digest == name.digest);
         let Shelved { head, body, .. } =
             shelved.ok_or_else(|| Error::not_found("this relay didn't get the parcel"))?;
         Ok(Parcel::new(Head::Patches(head.clone()), vec![body.clone()]))

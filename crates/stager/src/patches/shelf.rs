@@ -1,10 +1,10 @@
 //! Where one transfer's patches are kept.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
-use reshard_memory::Pool;
+use reshard_memory::{Pool, Slabs};
 use reshard_session::{PeerCall, expect};
 use reshard_transfer::pull::Sink;
 use reshard_wire::{
@@ -32,6 +32,7 @@ pub(crate) fn longest_patches(packed_bytes: u64) -> u64 {
 
 /// A parcel that has come, verified.
 pub(super) struct Shelved {
+    pub parcel: u32,
     /// The digest of the extent that it leads to.
     pub digest: Hash,
     pub head: PatchesHead,
@@ -42,12 +43,19 @@ pub(super) struct Shelved {
 
 #[derive(Default)]
 pub(super) struct Contents {
-    pub parcels: BTreeMap<u32, Shelved>,
-    /// Those parcels, in the order in which they came.
-    pub arrivals: Vec<u32>,
+    /// In the order in which they came.
+    pub arrivals: Vec<Shelved>,
+    /// For each parcel that has come, its place among those.
+    places: Vec<Option<u32>>,
     pub bytes: u64,
     /// Why a whole transfer is needed after all. The parcels have been dropped.
     pub given_up: Option<&'static str>,
+}
+
+impl Contents {
+    pub fn get(&self, parcel: u32) -> Option<&Shelved> {
+        Some(&self.arrivals[(*self.places.get(parcel as usize)?)? as usize])
+    }
 }
 
 pub(super) struct Shelf {
@@ -56,19 +64,21 @@ pub(super) struct Shelf {
     pub base: Option<PublishId>,
     /// Its budget tells when the patches must give way to a whole transfer, which can go to a spill file.
     pub pool: Option<Arc<Pool>>,
+    pub slabs: Slabs,
     pub contents: watch::Sender<Contents>,
 }
 
 impl Shelf {
-    fn keep(&self, parcel: u32, shelved: Shelved) {
+    fn keep(&self, shelved: Shelved) {
         self.contents.send_if_modified(|contents| {
             if contents.given_up.is_some() {
                 return false;
             }
             let before = contents.bytes;
             contents.bytes += shelved.body.len() as u64;
-            contents.arrivals.push(parcel);
-            contents.parcels.insert(parcel, shelved);
+            contents.places.resize(self.orders.parcels.len(), None);
+            contents.places[shelved.parcel as usize] = Some(contents.arrivals.len() as u32);
+            contents.arrivals.push(shelved);
             let is_large = contents.bytes > ALWAYS_FITS_BYTES.max(self.orders.bytes / ALWAYS_FITS_SHARE);
             if is_large && self.pool.as_ref().is_some_and(|pool| !pool.budget().could_hold(contents.bytes)) {
                 *contents =
@@ -105,12 +115,14 @@ impl Sink for Shelf {
         if bytes > longest_patches(wanted.bytes) {
             return Err(Error::unavailable("the patches are far longer than their pieces"));
         }
-        let body = Bytes::from(call.read_new(bytes as usize).await?);
+        let mut body = self.slabs.take(bytes as usize);
+        call.visit_payload(bytes as usize, |piece| body.extend_from_slice(piece)).await?;
+        let body = body.freeze();
         let patches = head.split(self.orders.name(parcel, extent.digest), self.base, &body)?;
         if patches.len() != wanted.stencils.len() {
             return Err(Error::unavailable("the patches aren't those that were asked for"));
         }
-        self.keep(parcel, Shelved { digest: extent.digest, head, body, patches });
+        self.keep(Shelved { parcel, digest: extent.digest, head, body, patches });
         Ok(bytes)
     }
 

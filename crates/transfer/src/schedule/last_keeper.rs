@@ -75,7 +75,9 @@ impl Scheduler {
     }
 
     pub(super) fn credit_keeper(&mut self, now: Time, parcel: u32) {
-        let Some(keeper) = self.keepers_of(parcel).next() else { return };
+        let Some(keeper) = self.must_cross(parcel).then(|| self.keepers_of(parcel).next()).flatten() else {
+            return;
+        };
         let came = self.keeper_pace.came.entry(keeper).or_default();
         *came = (came.0 + self.parcels[&parcel].weight, now);
         if self.parcels[&parcel].assigned_to == Some(keeper) {

@@ -142,17 +142,22 @@ enum Shape {
 pub struct Shapes(Vec<Shape>);
 
 impl Shapes {
-    /// Lays patches end to end, and describes them. A single part isn't copied.
-    pub fn join(patches: &[Patch]) -> (Self, Bytes) {
+    /// Describes patches.
+    pub fn of(patches: &[Patch]) -> Self {
         let shape = |patch: &Patch| match patch {
             Patch::Cuts(cuts) => Shape::Cuts(cuts.iter().map(|cut| cut.len() as u32).collect()),
             Patch::Whole(bytes) => Shape::Whole(bytes.len() as u32),
         };
+        Self(patches.iter().map(shape).collect())
+    }
+
+    /// Lays patches end to end, and describes them. A single part isn't copied.
+    pub fn join(patches: &[Patch]) -> (Self, Bytes) {
         let body = match Vec::from_iter(patches.iter().flat_map(Patch::parts)).as_slice() {
             [only] => (*only).clone(),
             parts => Vec::from_iter(parts.iter().map(|part| &part[..])).concat().into(),
         };
-        (Self(patches.iter().map(shape).collect()), body)
+        (Self::of(patches), body)
     }
 
     /// How many bytes the patches have.
