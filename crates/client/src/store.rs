@@ -12,7 +12,7 @@ use reshard_base::{
     Context, Error, ErrorKind, Hash, Introduction, NodeId, Release, Result, timing::PATIENCE,
 };
 use reshard_memory::{Budget, Pool};
-use reshard_net::{Address, Connection, Endpoint, Lane, Role, Traffic, Url};
+use reshard_net::{Address, Connection, Endpoint, Lane, Load, Role, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_session::expect;
 use reshard_session::{Environment, Session};
@@ -122,7 +122,8 @@ impl Store {
         let failed = Mutex::new(BTreeSet::new());
         let all = BTreeSet::from_iter(url.addresses().iter().cloned());
         let greet = async |address: &String| loop {
-            let greeted = endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await;
+            let greeted =
+                endpoint.call(&Address::Tcp(address.clone()), Lane::Catalog, Load::MESSAGES, patience).await;
             failed.lock().extend(greeted.is_err().then(|| address.clone()));
             if !greeted.as_ref().is_err_and(Error::is_transient) || *failed.lock() == all {
                 return greeted;

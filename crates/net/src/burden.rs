@@ -22,7 +22,7 @@ pub(crate) struct Burdens(Mutex<HashMap<u64, Total>>);
 impl Burdens {
     pub fn add_connection(self: &Arc<Self>, credential_id: u64) -> Burden {
         self.0.lock().entry(credential_id).or_default().connections += 1;
-        Burden { all: self.clone(), credential_id, request_bytes: 0 }
+        Burden { all: self.clone(), credential_id, request_bytes: 0, connection: None }
     }
 }
 
@@ -31,9 +31,17 @@ pub(crate) struct Burden {
     all: Arc<Burdens>,
     credential_id: u64,
     request_bytes: usize,
+    /// If this is a stream's part, its connection's.
+    connection: Option<Arc<Burden>>,
 }
 
 impl Burden {
+    /// The part of one of its streams, which counts as no further connection.
+    pub fn of_stream(self: &Arc<Self>) -> Self {
+        let (all, credential_id) = (self.all.clone(), self.credential_id);
+        Self { all, credential_id, request_bytes: 0, connection: Some(self.clone()) }
+    }
+
     pub fn connections_of_credential(&self) -> usize {
         self.all.0.lock()[&self.credential_id].connections
     }
@@ -64,6 +72,9 @@ impl Burden {
 impl Drop for Burden {
     fn drop(&mut self) {
         self.end_request();
+        if self.connection.is_some() {
+            return;
+        }
         let mut totals = self.all.0.lock();
         let total = totals.entry(self.credential_id).or_default();
         total.connections -= 1;

@@ -1,5 +1,7 @@
 //! Frames over an authenticated stream: a little-endian `u32` length, then that many bytes of [`wire`].
 
+mod calls;
+
 use std::{
     fmt, io,
     os::fd::{BorrowedFd, OwnedFd},
@@ -46,9 +48,9 @@ enum State {
     Torn,
 }
 
-/// An authenticated connection that carries one request at a time.
+/// An authenticated connection, or one stream of a shared one, that carries one request at a time.
 ///
-/// Dropping it in the middle of an operation closes it at once and discards unsent bytes, which is how a
+/// Dropping it in the middle of an operation ends it at once and discards unsent bytes, which is how a
 /// request is cancelled. Dropping it between operations delivers what was sent.
 ///
 /// An operation fails with `Unavailable` once no byte has moved for the connection's patience, however
@@ -60,10 +62,10 @@ pub struct Connection {
     lane: Lane,
     side: Side,
     trust: Arc<Trust>,
-    state: State,
     frame_bytes: Traffic,
     /// The payload that has been read since this side last wrote.
     unanswered_bytes: usize,
+    state: State,
     /// Present while the payload that is being read is coded.
     decoder: Option<Box<BlockDecoder>>,
 }
@@ -84,9 +86,9 @@ impl Connection {
             lane,
             side,
             trust,
-            state: State::Settled,
             frame_bytes: Traffic::default(),
             unanswered_bytes: 0,
+            state: State::Settled,
             decoder: None,
         }
     }
@@ -151,11 +153,8 @@ impl Connection {
         self.stream.socket.own_port()
     }
 
-    /// Lets the peer send only about so many bytes ahead of what is read. That lasts, so the connection leaves its pool.
+    /// Lets the peer of a stream send only so many bytes ahead of what is read. It comes before the request.
     pub fn limit_window(&mut self, bytes: usize) {
-        if let Side::Client { pool } = &mut self.side {
-            *pool = Default::default();
-        }
         self.stream.socket.limit_window(bytes);
     }
 
@@ -353,7 +352,7 @@ impl Connection {
     fn took_payload(&mut self, len: usize) {
         self.frame_bytes.received += len as u64;
         self.unanswered_bytes += len;
-        self.state = State::Settled;
+        self.enter(State::Settled);
     }
 
     /// Receives the file descriptor that the peer passed next.
@@ -365,7 +364,7 @@ impl Connection {
         let fd = self.stream.socket.take_fd();
         let fd = fd.ok_or_else(|| self.failure("its file descriptor was lost; are too many files open?"))?;
         self.frame_bytes.received += HEADER_BYTES as u64;
-        self.state = State::Settled;
+        self.enter(State::Settled);
         Ok(fd)
     }
 
@@ -398,10 +397,12 @@ impl Connection {
 
     /// Waits for the end of a connection that carries nothing more, and tells whether the peer closed it. Its kernel
     /// does that when it dies. A reset doesn't count, since a firewall sends one too, and so does a kernel that is cut off.
+    /// Nor does the end of a stream, which has many causes.
     pub async fn is_closed_by_peer(&mut self) -> bool {
         loop {
             match self.stream.readable().await {
                 Err(error) if is_our_timeout(&error) => {}
+                _ if self.stream.socket.is_stream() => return false,
                 end => return end.is_err_and(|error| error.kind() == io::ErrorKind::UnexpectedEof),
             }
         }
@@ -418,17 +419,19 @@ impl Connection {
         self.stream.socket.drained(expected).await;
     }
 
-    /// Returns a client's connection to the pool, after a complete exchange.
+    /// Ends a client's complete exchange. A connection of its own returns to the pool.
     pub fn recycle(mut self) {
         if let Side::Client { pool } = &self.side
-            && let Some(pool) = pool.upgrade()
+            && let pool = pool.upgrade()
             && self.state == State::Settled
             && self.decoder.take().is_none_or(|decoder| !decoder.has_more())
             && self.end_loan()
         {
             self.stream.shrink();
             self.stream.socket.detach();
-            pool.put(self);
+            if let Some(pool) = pool {
+                pool.put(self);
+            }
         }
     }
 
@@ -468,10 +471,17 @@ impl Connection {
         })
     }
 
+    fn enter(&mut self, state: State) {
+        // A client that stops expecting an answer has given up on its request, but a server that stops
+        // expecting a request still owes its last answer.
+        let gives_up = state == State::Expecting && matches!(self.side, Side::Client { .. });
+        (self.state, self.stream.cancels_on_drop) = (state, gives_up || state == State::Torn);
+    }
+
     /// Marks the connection torn until the operation says that it ended, which covers cancellation too.
     fn begin(&mut self) -> Result<()> {
         self.check_usable()?;
-        self.state = State::Torn;
+        self.enter(State::Torn);
         Ok(())
     }
 
@@ -484,7 +494,8 @@ impl Connection {
 
     fn wrote(&mut self, bytes: usize) {
         self.frame_bytes.sent += bytes as u64;
-        (self.state, self.unanswered_bytes) = (State::Settled, 0);
+        self.unanswered_bytes = 0;
+        self.enter(State::Settled);
     }
 
     async fn read(&mut self, into: &mut [u8]) -> Result<()> {
@@ -494,7 +505,7 @@ impl Connection {
     async fn read_header(&mut self) -> Result<u32> {
         loop {
             self.check_usable()?;
-            self.state = State::Expecting;
+            self.enter(State::Expecting);
             self.stream.readable().await.map_err(|error| self.failure(error))?;
             if let Some(length) = self.read_header_or_keepalive().await? {
                 return Ok(length);
@@ -511,7 +522,7 @@ impl Connection {
         self.read(&mut header).await?;
         let length = u32::from_le_bytes(header);
         if length == KEEPALIVE_FRAME {
-            self.state = State::Settled;
+            self.enter(State::Settled);
             return Ok(None);
         }
         Ok(Some(length))
@@ -532,7 +543,7 @@ impl Connection {
         {
             // The client reads no answer until it has sent all of its request.
             self.stream.visit(length, |_| ()).await.map_err(|error| self.failure(error))?;
-            self.state = State::Settled;
+            self.enter(State::Settled);
             return Err(refusal);
         }
         let mut body = Vec::new();
@@ -542,7 +553,7 @@ impl Connection {
             self.read(&mut body[filled..]).await?;
         }
         self.frame_bytes.received += (HEADER_BYTES + length) as u64;
-        self.state = State::Settled;
+        self.enter(State::Settled);
         wire::decode(&body, "a message").map_err(|error| error.context(&self.peer))
     }
 }
@@ -550,17 +561,6 @@ impl Connection {
 impl fmt::Debug for Connection {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Connection({:?} lane, {} at {})", self.lane, self.peer_access.role, self.peer)
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        // A client that stops expecting an answer has given up on its request, but a server that stops
-        // expecting a request still owes its last answer.
-        let gave_up = self.state == State::Expecting && matches!(self.side, Side::Client { .. });
-        if gave_up || self.state == State::Torn {
-            self.stream.socket.discard_unsent_on_close();
-        }
     }
 }
 

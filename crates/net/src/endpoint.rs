@@ -1,15 +1,17 @@
-use std::{collections::BTreeSet, fmt, iter, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, iter, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use reshard_base::{Context, Introduction, Result, Scope, timing::FAR_PATIENCE};
 use tokio::sync::watch;
 
 use crate::{
-    Access, Address, Connection, Lane, Link, Listener, MAX_CONNECTIONS, Traffic, Transport, Url, Voucher,
+    Access, Address, Connection, Lane, Link, Listener, Load, MAX_CONNECTIONS, Traffic, Transport, Url,
+    Voucher,
     burden::Burdens,
     connection::Side,
     credential::Grant,
     handshake,
     listener::SERVER_PATIENCE,
+    mux::Lines,
     names::ResolvedNames,
     pool::ConnectionPool,
     socket::{Meter, Socket},
@@ -27,6 +29,7 @@ pub(crate) struct Shared {
     pub meter: Arc<Meter>,
     pub burdens: Arc<Burdens>,
     pool: Arc<ConnectionPool>,
+    lines: Arc<Lines>,
     names: Arc<ResolvedNames>,
     /// What it dials in place of the kernel's sockets.
     transport: Option<Box<dyn Transport>>,
@@ -42,6 +45,7 @@ impl Shared {
             meter: Arc::default(),
             burdens: Arc::default(),
             pool: Arc::default(),
+            lines: Arc::default(),
             names: Arc::default(),
             transport: None,
         }
@@ -70,8 +74,9 @@ impl Endpoint {
     }
 
     /// The server's end of a link that a [`Transport`] has dialled.
-    pub fn adopt(&self, link: Box<dyn Link>, peer: Address, lane: Lane) -> Connection {
-        let (stream, access) = (Stream::new(link, SERVER_PATIENCE), self.url().access());
+    pub fn adopt(&self, link: Box<dyn Link>, peer: Address, lane: Lane, is_shared: bool) -> Connection {
+        let (mut stream, access) = (Stream::new(link, SERVER_PATIENCE), self.url().access());
+        stream.is_shared = is_shared;
         Connection::new(
             stream,
             peer,
@@ -87,55 +92,90 @@ impl Endpoint {
         &self.0.url
     }
 
-    /// A live idle connection from the pool, or else a new one.
+    /// Readies one call. Over TCP it gets a stream of the connection that all calls to the peer share. A Unix socket
+    /// passes descriptors and needs no TLS, so there it gets a connection of its own.
     ///
     /// The server must cover [`crate::Role::Stager`], or [`crate::Role::Node`] on the Raft and catalog lanes.
+    pub async fn call(
+        &self,
+        address: &Address,
+        lane: Lane,
+        load: Load,
+        patience: Duration,
+    ) -> Result<Connection> {
+        if let Address::Unix(_) = address {
+            return self.connect(address, lane, patience).await;
+        }
+        let opened = Box::pin(self.0.lines.open(self, (address, lane), load, patience)).await;
+        let (link, access, protocol) = opened.context(|| format!("cannot connect to {address}"))?;
+        let (mut stream, side) =
+            (Stream::new(Box::new(link), patience), Side::Client { pool: Default::default() });
+        stream.protocol = protocol;
+        Ok(Connection::new(stream, address.clone(), access, lane, side, self.0.trust.clone()))
+    }
+
+    /// Dials a peer over TCP in the background, so that the next [`Endpoint::call`] needn't wait three round trips.
+    pub fn prepare(&self, address: &Address, lane: Lane) {
+        if let Address::Tcp(_) = address {
+            self.0.lines.prepare(self, address, lane, FAR_PATIENCE);
+        }
+    }
+
+    /// A connection that no other call shares: a live idle one from the pool, or else a new one. It is for Raft, which
+    /// must wait behind nothing, and for conversations whose end means that a process has died.
     pub async fn connect(&self, address: &Address, lane: Lane, patience: Duration) -> Result<Connection> {
         let mut idle = iter::from_fn(|| self.0.pool.take(address, lane));
-        if let Some(mut connection) = idle.find(|connection| !self.leads_astray(connection)) {
+        if let Some(mut connection) =
+            idle.find(|it| !self.leads_astray((address, lane), || it.peer_address()))
+        {
             connection.set_patience(patience);
             return Ok(connection);
         }
         // Boxed, because a TLS session would otherwise add kilobytes to every caller's future.
-        Box::pin(self.dial(address, lane, patience)).await.context(|| format!("cannot connect to {address}"))
+        let dialled = Box::pin(self.dial(address, lane, false, patience)).await;
+        let (stream, access) = dialled.context(|| format!("cannot connect to {address}"))?;
+        let side = Side::Client { pool: Arc::downgrade(&self.0.pool) };
+        Ok(Connection::new(stream, address.clone(), access, lane, side, self.0.trust.clone()))
     }
 
-    /// A node has too many peers on the data lane to look them all up. There the wrong store hangs up.
-    fn leads_astray(&self, connection: &Connection) -> bool {
-        let (Address::Tcp(name), Lane::Raft | Lane::Catalog) = (connection.peer(), connection.lane()) else {
-            return false;
-        };
-        connection.peer_address().is_some_and(|peer| self.0.names.has_left(name, peer))
+    /// Whether a shared connection still leads to the right host, and to a credential that is in force.
+    pub(crate) fn may_reuse(&self, link: &dyn Link, to: (&Address, Lane), access: &Access) -> bool {
+        self.0.trust.check_not_revoked(access.credential_id).is_ok()
+            && !self.leads_astray(to, || link.peer_address())
     }
 
-    /// The work of opening two more connections to a peer, if the pool has none. A new connection costs three round
-    /// trips, which the next requests then needn't wait for.
-    pub fn spares_for(
+    /// A node has too many peers on the data lane to look them all up. There the wrong store dismisses its caller.
+    fn leads_astray(&self, to: (&Address, Lane), peer: impl FnOnce() -> Option<SocketAddr>) -> bool {
+        let (Address::Tcp(name), Lane::Raft | Lane::Catalog) = to else { return false };
+        peer().is_some_and(|peer| self.0.names.has_left(name, peer))
+    }
+
+    pub(crate) fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+        match &self.0.transport {
+            Some(transport) => transport.spawn(task),
+            None => drop(tokio::spawn(task)),
+        }
+    }
+
+    /// Opens a connection, and gives what the server has proved.
+    pub(crate) async fn dial(
         &self,
         address: &Address,
         lane: Lane,
-    ) -> Option<impl Future<Output = ()> + Send + use<>> {
-        let (endpoint, address) =
-            self.0.pool.wants_spare(address, lane).then(|| (self.clone(), address.clone()))?;
-        Some(async move {
-            let spare =
-                async || Box::pin(endpoint.dial(&address, lane, FAR_PATIENCE)).await.map(Connection::recycle);
-            _ = tokio::join!(spare(), spare());
-        })
-    }
-
-    async fn dial(&self, address: &Address, lane: Lane, patience: Duration) -> Result<Connection> {
+        is_shared: bool,
+        patience: Duration,
+    ) -> Result<(Stream, Access)> {
         let link = match &self.0.transport {
-            Some(transport) => transport.dial(address, lane, patience).await?,
+            Some(transport) => transport.dial(address, lane, is_shared, patience).await?,
             None => Box::new(Socket::connect(address, &self.0.meter, patience).await?),
         };
         let mut stream = Stream::new(link, patience);
+        stream.is_shared = is_shared;
         let access = match self.0.transport {
             Some(_) => self.url().access(),
             None => handshake::open(&mut stream, lane, &self.0).await?,
         };
-        let side = Side::Client { pool: Arc::downgrade(&self.0.pool) };
-        Ok(Connection::new(stream, address.clone(), access, lane, side, self.0.trust.clone()))
+        Ok((stream, access))
     }
 
     /// Listens for up to [`MAX_CONNECTIONS`] at once.

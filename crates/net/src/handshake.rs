@@ -44,6 +44,9 @@ pub(crate) struct Hello {
     wants_tls: bool,
     #[serde(with = "wire::frozen")]
     nonce: [u8; 32],
+    /// Whether the connection is to carry streams, and not one call at a time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_shared: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,7 +114,12 @@ impl Transcript {
 
 /// The client's side. Returns what the server proved.
 pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Result<Access> {
-    let hello = Hello { lane, wants_tls: wants_tls(stream, shared), nonce: random_bytes() };
+    let hello = Hello {
+        lane,
+        wants_tls: wants_tls(stream, shared),
+        nonce: random_bytes(),
+        is_shared: stream.is_shared,
+    };
     let mut session = hello.wants_tls.then(|| shared.tls.client()).transpose()?;
     let hello = opening(&hello)?;
     let mut first = hello.clone();
@@ -163,6 +171,7 @@ pub(crate) async fn admit(stream: &mut Stream, hello: Opening<Hello>, shared: &S
     if stream.socket.has_hung_up() {
         return Err(Error::unavailable("it has hung up"));
     }
+    stream.is_shared = hello.message.is_shared;
     let tls = wants_tls(stream, shared) || (hello.message.wants_tls && !stream.socket.is_unix());
     let welcome = opening(&Welcome::Proceed { tls, nonce: random_bytes() })?;
     stream.write(&welcome, &[], None).await?;

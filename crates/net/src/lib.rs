@@ -4,7 +4,8 @@
 //! and every [`Connection`] that it hands out has had both sides prove their [`Access`].
 //!
 //! From the kernel up: `socket` makes system calls, `link` measures silence, `stream` adds a read buffer and
-//! TLS, `connection` adds frames, and `handshake` opens a connection.
+//! TLS, `connection` adds frames, and `handshake` opens a connection. Between hosts, `mux` lies under
+//! `connection`, and gives each call a stream of a connection that it shares.
 
 mod access;
 mod address;
@@ -23,6 +24,7 @@ mod listener;
 mod lobby;
 mod lock;
 mod losses;
+mod mux;
 mod names;
 mod open_dir;
 mod pool;
@@ -57,6 +59,7 @@ pub use link::{Dialling, Link, RoundTrip, Transport};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS, share_of_files};
 pub use lobby::{Door, Lobby, Seat};
 pub use lock::FolderLock;
+pub use mux::{Frame, HEADER_BYTES, Load, MAX_CALLS};
 pub use open_dir::{OpenDir, shown};
 pub use replace::{draft_name, replace_file};
 pub use role::Role;

@@ -19,9 +19,9 @@ use tokio::{
 use crate::{Address, Lane};
 
 /// Patience is spent in this many slices. However long this process is paused, that costs the peer one.
-const PATIENCE_SLICES: u32 = 4;
+pub(crate) const PATIENCE_SLICES: u32 = 4;
 /// Stands in for longer slices, which could overflow the clock.
-const MAX_SLICE: Duration = Duration::from_secs(365 * 24 * 3600);
+pub(crate) const MAX_SLICE: Duration = Duration::from_secs(365 * 24 * 3600);
 /// A receiver may put off acknowledging this much.
 const DRAINED_BYTES: u64 = 20 << 10;
 /// Draining is noticed late by at most its time, so far or expected, over this, or a tick of the timer.
@@ -53,6 +53,37 @@ pub trait Link: Send + Sync {
     fn is_loopback(&self) -> bool;
     /// Whether it is this process's, is open, and has nothing to read.
     fn is_quiet(&self) -> bool;
+
+    /// Whether it is one stream of a shared connection.
+    fn is_stream(&self) -> bool {
+        false
+    }
+
+    /// Whether it is a stream of a connection that has TLS.
+    fn is_encrypted(&self) -> bool {
+        false
+    }
+
+    /// Has the client make its next calls on another connection, if this is a stream.
+    fn dismiss(&self) {}
+
+    /// Whether the last packet was sent more than once, and still isn't acknowledged.
+    fn is_resending(&self) -> bool {
+        false
+    }
+
+    /// Has it refuse writes while it holds so many bytes that it hasn't sent.
+    fn limit_unsent(&self, _bytes: usize) {}
+
+    /// Counts that change while bytes move that a wait depends on. The wait is overdue after half of its patience.
+    fn progress(&mut self, _is_overdue: bool) -> io::Result<(u64, u64)> {
+        self.queued_bytes()
+    }
+
+    /// [`Link::try_read`] without the copy, if it has the bytes in memory.
+    fn try_visit(&mut self, _most: usize, _visit: &mut dyn FnMut(&[u8])) -> Option<io::Result<usize>> {
+        None
+    }
 
     /// Whether the peer is known to have hung up, even if some of its bytes are unread.
     fn has_hung_up(&self) -> bool {
@@ -125,7 +156,7 @@ pub trait Link: Send + Sync {
         false
     }
 
-    /// Leaves the runtime that last waited, so that any other can take this end on.
+    /// Follows a complete exchange. A socket leaves the runtime that last waited, so that any other can take it on.
     fn detach(&mut self) {}
 }
 
@@ -135,7 +166,15 @@ pub type Dialling<'a> = Pin<Box<dyn Future<Output = Result<Box<dyn Link>>> + Sen
 /// Stands in for the kernel's sockets, between endpoints of one process that all have the same URL.
 pub trait Transport: Send + Sync {
     /// Opens a link, whose other end it gives to [`Endpoint::adopt`](crate::Endpoint::adopt).
-    fn dial<'a>(&'a self, address: &'a Address, lane: Lane, patience: Duration) -> Dialling<'a>;
+    fn dial<'a>(
+        &'a self,
+        address: &'a Address,
+        lane: Lane,
+        is_shared: bool,
+        patience: Duration,
+    ) -> Dialling<'a>;
+    /// Starts the task of a shared connection.
+    fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>);
 }
 
 /// A link, and how long its peer may be silent.
@@ -187,7 +226,7 @@ impl<L: Link + ?Sized> Patient<L> {
             }
             // Bytes may be moving the other way: a request still draining into a slow link, or
             // keepalives from a peer that isn't reading yet.
-            let now = self.queued_bytes()?;
+            let now = self.progress(2 * (silent_slices + 1) >= PATIENCE_SLICES)?;
             let moved = queues.replace(now).is_some_and(|before| before != now);
             silent_slices = if moved { 0 } else { silent_slices + 1 };
             // A long or a full link delays every sign of life, and the repeat of one that was lost.

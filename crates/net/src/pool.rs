@@ -14,8 +14,6 @@ const MAX_IDLE_PER_PEER: usize = 32;
 const MAX_IDLE_AGE: Duration = Duration::from_secs(300);
 /// How often a returning connection sweeps out the old ones of all peers.
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
-/// Spare connections to a peer are dialled at most once in this time.
-const SPARE_EVERY: Duration = Duration::from_millis(500);
 
 /// Idle connections. They are registered with no runtime, so any runtime can take one.
 #[derive(Default)]
@@ -23,10 +21,8 @@ pub(crate) struct ConnectionPool(Mutex<Shelves>);
 
 #[derive(Default)]
 struct Shelves {
-    /// Spares first, and then the others, oldest first.
+    /// Oldest first.
     by_peer: BTreeMap<(Address, Lane), VecDeque<Idle>>,
-    /// When a spare was last dialled.
-    spares: BTreeMap<(Address, Lane), Instant>,
     swept: Option<Instant>,
 }
 
@@ -53,19 +49,6 @@ impl ConnectionPool {
         }
     }
 
-    /// Whether the caller is to dial spares, since the next request to this peer would find no connection. Those that
-    /// are idle count as used, so they stay for as long as the peer is asked at all.
-    pub fn wants_spare(&self, address: &Address, lane: Lane) -> bool {
-        let (key, mut shelves) = ((address.clone(), lane), self.0.lock());
-        shelves.spares.retain(|_, dialled| dialled.elapsed() < SPARE_EVERY);
-        shelves.by_peer.get_mut(&key).into_iter().flatten().for_each(|idle| idle.since = Instant::now());
-        let is_wanted =
-            shelves.by_peer.get(&key).is_none_or(VecDeque::is_empty) && !shelves.spares.contains_key(&key);
-        shelves.spares.extend(is_wanted.then(|| (key, Instant::now())));
-        is_wanted
-    }
-
-    /// A spare for a far peer has carried nothing yet, so it is taken last.
     pub fn put(&self, connection: Connection) {
         let now = Instant::now();
         let mut shelves = self.0.lock();
@@ -80,8 +63,6 @@ impl ConnectionPool {
         if shelf.len() == MAX_IDLE_PER_PEER {
             shelf.pop_front();
         }
-        let is_spare = connection.frame_bytes().sent == 0 && connection.round_trip().is_long();
-        let place = if is_spare { 0 } else { shelf.len() };
-        shelf.insert(place, Idle { connection, since: now });
+        shelf.push_back(Idle { connection, since: now });
     }
 }

@@ -235,6 +235,17 @@ impl Socket {
         })
     }
 
+    /// The words of the kernel's `tcp_info`, up to `tcpi_min_rtt`.
+    fn tcp_info(&self) -> [u32; 38] {
+        let mut info = [0; _];
+        let (fd, mut len) = (self.fd.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+        // SAFETY: the socket is open, and the kernel writes at most `len` bytes. For a Unix socket it writes none.
+        unsafe {
+            libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut len)
+        };
+        info
+    }
+
     fn count_sent(&self, count: usize) -> usize {
         if let Kind::Tcp { meter, .. } = &self.kind {
             meter.sent.fetch_add(count as u64, Relaxed);
@@ -275,10 +286,6 @@ impl Link for Socket {
         SocketAddr::try_from(net::getsockname(&self.fd).ok()?).ok().map(|own| own.port())
     }
 
-    fn limit_window(&self, bytes: usize) {
-        _ = sockopt::set_socket_recv_buffer_size(&self.fd, bytes);
-    }
-
     fn peer_address(&self) -> Option<SocketAddr> {
         net::getpeername(&self.fd).ok()??.try_into().ok()
     }
@@ -293,17 +300,20 @@ impl Link for Socket {
     }
 
     fn round_trip(&self) -> RoundTrip {
-        // The words of the kernel's `tcp_info` up to `tcpi_min_rtt`, and the place of `tcpi_rtt`.
-        const WORDS: usize = 38;
-        const USUAL: usize = 17;
-        let mut info = [0u32; WORDS];
-        let (fd, mut len) = (self.fd.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-        // SAFETY: the socket is open, and the kernel writes at most `len` bytes. For a Unix socket it writes none.
-        unsafe {
-            libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut len)
-        };
-        let [least, usual] = [info[WORDS - 1], info[USUAL]].map(|us| Duration::from_micros(us.into()));
+        // The places of `tcpi_min_rtt` and `tcpi_rtt`.
+        let info = self.tcp_info();
+        let [least, usual] = [info[37], info[17]].map(|us| Duration::from_micros(us.into()));
         RoundTrip { least: least.min(usual), usual }
+    }
+
+    fn is_resending(&self) -> bool {
+        // These are `tcpi_retransmits` and `tcpi_probes`, which count while this host's own link refuses the packet.
+        let [_, _, resent, probed] = self.tcp_info()[0].to_ne_bytes();
+        resent > 0 || probed > 0
+    }
+
+    fn limit_unsent(&self, bytes: usize) {
+        _ = set_option(self.fd.as_fd(), libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, bytes as c_int);
     }
 
     /// BBR alone has no slow start after an idle time. If the kernel lacks or refuses it, only time is lost.

@@ -67,8 +67,16 @@ impl Inbox {
         &mut self,
         socket: &mut Patient,
         most: usize,
-        visit: impl FnOnce(&[u8]),
+        mut visit: impl FnMut(&[u8]),
     ) -> io::Result<usize> {
+        if let count @ 1.. = self.unread().len().min(most) {
+            visit(&self.unread()[..count]);
+            self.start += count;
+            return Ok(count);
+        }
+        if let Some(visited) = socket.try_visit(most, &mut visit) {
+            return visited;
+        }
         let mut piece = PIECE.take();
         piece.resize(PIECE_BYTES, 0);
         let count = self
@@ -110,6 +118,10 @@ pub(crate) struct Stream {
     pub protocol: u16,
     /// What the peer said of itself in the handshake.
     pub introduction: Option<std::sync::Arc<reshard_base::Introduction>>,
+    /// Whether the client has opened it to carry many calls.
+    pub is_shared: bool,
+    /// Whether dropping it now discards what is unsent.
+    pub cancels_on_drop: bool,
     tls: Option<Box<rustls::Connection>>,
     inbox: Inbox,
     /// What the socket didn't take of an [`Stream::offer`]. With TLS, rustls keeps it instead.
@@ -122,6 +134,8 @@ impl Stream {
             socket: Patient::new(link, patience),
             introduction: None,
             protocol: 0,
+            is_shared: false,
+            cancels_on_drop: false,
             tls: None,
             inbox: Inbox::default(),
             owed: Vec::new(),
@@ -129,7 +143,7 @@ impl Stream {
     }
 
     pub fn is_encrypted(&self) -> bool {
-        self.tls.is_some()
+        self.tls.is_some() || self.socket.is_encrypted()
     }
 
     /// Completes the TLS handshake, and returns a value that only this channel's two ends know.
@@ -165,22 +179,30 @@ impl Stream {
     }
 
     pub async fn read_exact(&mut self, mut into: &mut [u8]) -> io::Result<()> {
-        self.take(into.len(), |socket, tls, inbox, left| match tls {
-            None => inbox.try_read(socket, into).inspect(|&count| _ = into.split_off_mut(..count)),
-            Some(tls) => try_decrypt(socket, tls, inbox, left, |piece| {
-                into.split_off_mut(..piece.len()).expect("no more comes than is left").copy_from_slice(piece);
-            }),
+        self.take(into.len(), |socket, tls, inbox, _| {
+            try_read(socket, tls, inbox, into).inspect(|&count| _ = into.split_off_mut(..count))
         })
         .await
     }
 
     /// Shows `visit` the next `len` bytes, in pieces.
     pub async fn visit(&mut self, len: usize, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
-        self.take(len, |socket, tls, inbox, left| match tls {
-            None => inbox.try_visit(socket, left, &mut visit),
-            Some(tls) => try_decrypt(socket, tls, inbox, left, &mut visit),
-        })
-        .await
+        self.take(len, |socket, tls, inbox, left| try_visit(socket, tls, inbox, left, &mut visit)).await
+    }
+
+    /// Reads what has come. Part of a TLS record gives no bytes.
+    pub fn try_read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        try_read(&mut self.socket, self.tls.as_deref_mut(), &mut self.inbox, into)
+    }
+
+    /// [`Stream::try_read`], for up to `most` bytes that `visit` sees in pieces.
+    pub fn try_visit(&mut self, most: usize, visit: &mut dyn FnMut(&[u8])) -> io::Result<usize> {
+        try_visit(&mut self.socket, self.tls.as_deref_mut(), &mut self.inbox, most, visit)
+    }
+
+    /// How many of the `left` bytes that are due must yet reach the socket. rustls may already hold most of a record.
+    pub fn sure_to_come(&self, left: usize) -> usize {
+        left.saturating_sub(if self.tls.is_some() { MAX_RECORD_BYTES } else { 0 })
     }
 
     /// Repeats `attempt`, which is told how many bytes are left, until it has taken them all.
@@ -194,16 +216,47 @@ impl Stream {
             usize,
         ) -> io::Result<usize>,
     ) -> io::Result<()> {
-        let Self { socket, tls, inbox, .. } = self;
-        // rustls may already hold most of a record.
-        let early = if tls.is_some() { MAX_RECORD_BYTES } else { 0 };
         while left > 0 {
-            socket.coming = left.saturating_sub(early);
+            self.socket.coming = self.sure_to_come(left);
+            let Self { socket, tls, inbox, .. } = self;
             left -= socket
                 .patiently(Interest::READABLE, |socket| attempt(socket, tls.as_deref_mut(), inbox, left))
                 .await?;
         }
-        socket.coming = 0;
+        self.socket.coming = 0;
+        Ok(())
+    }
+
+    /// Takes `head` and `body` whole, when nothing is owed. It keeps what the socket has no room for, and then fails
+    /// with `WouldBlock`. A body that is lent has one part, and no TLS.
+    pub fn hand_over(&mut self, head: &[u8], body: &[&[u8]], is_lent: bool) -> io::Result<()> {
+        let mut slices = Vec::from_iter([&head].into_iter().chain(body).map(|part| IoSlice::new(part)));
+        if let Some(tls) = &mut self.tls {
+            let taken = tls.writer().write_vectored(&slices)?;
+            debug_assert_eq!(taken, slices.iter().map(|slice| slice.len()).sum::<usize>());
+            return self.try_flush();
+        }
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            let written = match &*rest {
+                [head, _] if is_lent => self.socket.try_write_ahead(head),
+                [body] if is_lent => self.socket.try_lend(body),
+                _ => self.socket.try_write(rest, None),
+            };
+            let count = written.inspect_err(|_| rest.iter().for_each(|slice| self.owed.extend(&**slice)))?;
+            IoSlice::advance_slices(&mut rest, count);
+        }
+        Ok(())
+    }
+
+    /// Writes what [`Stream::hand_over`] has kept.
+    pub fn try_flush(&mut self) -> io::Result<()> {
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            tls.write_tls(&mut self.socket)?;
+        }
+        while !self.owed.is_empty() {
+            self.owed.drain(..self.socket.write(&self.owed)?);
+        }
         Ok(())
     }
 
@@ -284,9 +337,43 @@ impl Stream {
 
     /// Frees a large read buffer, so that thousands of idle connections cost little.
     pub fn shrink(&mut self) {
+        self.owed.shrink_to_fit();
         if self.inbox.unread().is_empty() && self.inbox.bytes.len() > SMALL_BUFFER_BYTES {
             SPARE.set(std::mem::take(&mut self.inbox).bytes);
         }
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        if self.cancels_on_drop {
+            self.socket.discard_unsent_on_close();
+        }
+    }
+}
+
+fn try_read(
+    socket: &mut Patient,
+    tls: Option<&mut rustls::Connection>,
+    inbox: &mut Inbox,
+    mut into: &mut [u8],
+) -> io::Result<usize> {
+    let Some(tls) = tls else { return inbox.try_read(socket, into) };
+    try_decrypt(socket, tls, inbox, into.len(), |piece| {
+        into.split_off_mut(..piece.len()).expect("no more comes than is left").copy_from_slice(piece);
+    })
+}
+
+fn try_visit(
+    socket: &mut Patient,
+    tls: Option<&mut rustls::Connection>,
+    inbox: &mut Inbox,
+    most: usize,
+    visit: impl FnMut(&[u8]),
+) -> io::Result<usize> {
+    match tls {
+        None => inbox.try_visit(socket, most, visit),
+        Some(tls) => try_decrypt(socket, tls, inbox, most, visit),
     }
 }
 

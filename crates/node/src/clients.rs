@@ -33,15 +33,15 @@ struct Client {
 }
 
 /// Lists one connection's peer until it is dropped, if that is a client.
-pub(crate) struct Visit<'a>(Option<(&'a Clients, u64, Arc<Client>)>);
+pub(crate) struct Visit(Option<(Arc<Clients>, u64, Arc<Client>)>);
 
 impl Clients {
-    pub fn visit(&self, connection: &Connection) -> Visit<'_> {
+    pub fn visit(self: &Arc<Self>, connection: &Connection) -> Visit {
         Visit(connection.introduction().map(|introduction| {
             let (key, (writes, reads)) = (self.last_key.fetch_add(1, Relaxed), Default::default());
             let client = Arc::new(Client { introduction, writes, reads });
             self.open.lock().insert(key, client.clone());
-            (self, key, client)
+            (self.clone(), key, client)
         }))
     }
 
@@ -56,7 +56,7 @@ impl Clients {
     }
 }
 
-impl Visit<'_> {
+impl Visit {
     /// Refuses a client whose release can't run at the cluster's level. `Conflict` would make a writer open again.
     pub fn check(&self, level: FeatureLevel) -> Result<()> {
         let Some((.., client)) = &self.0 else { return Ok(()) };
@@ -84,7 +84,7 @@ impl Visit<'_> {
     }
 }
 
-impl Drop for Visit<'_> {
+impl Drop for Visit {
     fn drop(&mut self) {
         if let Some((clients, key, _)) = &self.0 {
             clients.open.lock().remove(key);

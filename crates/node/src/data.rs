@@ -17,15 +17,15 @@ use reshard_wire::message::{
     StoreResponse, Subject, Tier,
 };
 
-use crate::{Node, needs::Needs, readers};
+use crate::{Node, clients::Visit, needs::Needs, readers};
 
 /// The pairs of a scope and a subject that the leader has vetted, by their hashes. What an id or a hash belongs to
 /// doesn't change, so a node asks once for a writer group, and not once for each version or parcel.
 pub(crate) type Vetted = Recent<(), 1024>;
 
-pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()> {
+pub(crate) async fn serve(node: &Node, mut connection: Connection, visit: &Visit) -> Result<()> {
     connection.set_patience(PEER_PATIENCE);
-    let (visit, level) = (node.clients.visit(&connection), node.session.feature_level());
+    let level = node.session.feature_level();
     while let Some(request) = connection.next_known_request(Err::<(), _>).await? {
         let checked = visit.check(*level.borrow());
         if let Err(error) = checked {
@@ -39,6 +39,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()>
             Ok(()) => {}
             // The peer then looks its name up again.
             Err(Failure::Refused(error)) if is_astray => {
+                connection.dismiss();
                 return connection.send(&Err::<(), _>(error)).await;
             }
             Err(Failure::Refused(error)) => connection.send(&Err::<(), _>(error)).await?,

@@ -302,7 +302,7 @@ struct Node {
     catalog: Option<CatalogServer>,
     pulse: Arc<Pulse>,
     vetted: data::Vetted,
-    clients: clients::Clients,
+    clients: Arc<clients::Clients>,
 }
 
 /// A node, and what its process has besides.

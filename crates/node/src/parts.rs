@@ -101,8 +101,8 @@ impl Embedded {
         self.0.stager.damage_kept(random)
     }
 
-    /// Serves a connection on the data or the catalog lane, until it ends.
+    /// Serves a connection on the data or the catalog lane.
     pub async fn serve(self, connection: Connection) -> Result<()> {
-        server::serve_lane(&self.0, connection).await
+        server::serve_calls(self.0, connection, ()).await
     }
 }

@@ -1,10 +1,14 @@
 //! Keeping file descriptors in reserve, so that a crowd of clients can't take those that the catalog, the store's files
 //! and the other nodes need. A leader with none would go on leading, and answer nobody.
 
+use std::sync::Arc;
+
 use reshard_base::{Error, Result, timing::PATIENCE};
 use reshard_net::{Connection, Lane, MAX_CONNECTIONS, Role, share_of_files};
 use reshard_session::{CatalogCall, CatalogReply};
 use reshard_wire::{limits::MAX_WORLD_SIZE, message::DataRequest};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
 
 /// The share of the descriptors up to which the host's own clients are served. They can do without their node.
 const FOR_LOCAL_CLIENTS: f64 = 5.0 / 8.0;
@@ -32,17 +36,33 @@ pub(crate) fn admits(connection: &Connection, share_in_use: f64) -> bool {
     }
 }
 
-/// Answers the first request with the reason, and hangs up.
-pub(crate) async fn turn_away(mut connection: Connection, address: &str) -> Result<()> {
+/// Answers the first requests with the reason, and hangs up.
+pub(crate) async fn turn_away(connection: Connection, address: &str) -> Result<()> {
     let error = Error::unavailable(format!(
         "the node at {address} has too many open files; raise its limit, as with `ulimit -n` or LimitNOFILE"
     ));
-    connection.set_patience(PATIENCE);
-    if connection.lane() == Lane::Catalog {
-        connection.recv::<CatalogCall>().await?;
-        connection.send(&CatalogReply::unstamped(Err(error), Vec::new())).await
-    } else {
-        connection.recv::<DataRequest>().await?;
-        connection.send(&Err::<(), _>(error)).await
+    match connection.lane() {
+        Lane::Catalog => {
+            refuse::<CatalogCall>(connection, CatalogReply::unstamped(Err(error), Vec::new())).await
+        }
+        _ => refuse::<DataRequest>(connection, Err::<(), _>(error)).await,
     }
+}
+
+/// Gives one answer to each call that comes soon, and has the client leave the connection.
+pub(crate) async fn refuse<Request: DeserializeOwned + Send + 'static>(
+    connection: Connection,
+    answer: impl Serialize + Send + Sync + 'static,
+) -> Result<()> {
+    let answer = Arc::new(answer);
+    let start = |mut call: Connection| {
+        let answer = answer.clone();
+        tokio::spawn(async move {
+            call.set_patience(PATIENCE);
+            call.recv::<Request>().await?;
+            call.dismiss();
+            call.send(&*answer).await
+        });
+    };
+    timeout(PATIENCE, connection.each_call(start)).await.unwrap_or(Ok(()))
 }

@@ -8,7 +8,7 @@ use reshard_session::{CatalogCall, CatalogReply};
 use reshard_wire::message::CatalogResponse;
 use tokio::runtime::Handle;
 
-use crate::{Node, catalog::CurrentVoter, crowd::Crowd, data, reserve, waiting};
+use crate::{Node, catalog::CurrentVoter, clients::Visit, crowd::Crowd, data, reserve, waiting};
 
 /// The pause after accepting has failed.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -47,14 +47,13 @@ pub(crate) async fn accept(
                 Lane::Data | Lane::Operator => lanes.data,
             };
             Some(runtime.spawn(async move {
-                let _member = member;
-                serve(&node, voter, greeted, files_in_use).await.inspect_err(log)
+                serve(node, voter, greeted, files_in_use, member).await.inspect_err(log)
             }))
         });
     }
 }
 
-/// Peers hang up to cancel, so a broken connection is nothing to report.
+/// A call that its peer has cancelled ends like a broken connection, so that is nothing to report.
 fn log(error: &Error) {
     match error.is_transient() {
         true => tracing::debug!(%error, "a connection ended"),
@@ -63,10 +62,11 @@ fn log(error: &Error) {
 }
 
 async fn serve(
-    node: &Node,
+    node: Arc<Node>,
     voter: Option<Arc<CurrentVoter>>,
     greeted: Greeted,
     files_in_use: f64,
+    member: impl Send + Sync + 'static,
 ) -> Result<()> {
     let connection = greeted.establish().await?;
     if !reserve::admits(&connection, files_in_use) {
@@ -76,13 +76,27 @@ async fn serve(
         (Lane::Raft, Some(voter)) => voter.get().serve(connection).await,
         // Its log may have promised what a witness would not tell, so to the other voters it is down.
         (Lane::Raft, None) if node.pulse.lacks_its_voter() => {}
-        _ => serve_lane(node, connection).await?,
+        _ => serve_calls(node, connection, member).await?,
     }
     Ok(())
 }
 
-/// Serves any connection that isn't for this node's own Raft.
-pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Result<()> {
+/// Serves any connection that isn't for this node's own Raft, with a task for each call. `kept` lasts as long as all do.
+pub(crate) async fn serve_calls(
+    node: Arc<Node>,
+    connection: Connection,
+    kept: impl Send + Sync + 'static,
+) -> Result<()> {
+    let (environment, visit) =
+        (node.session.environment.here(), Arc::new((node.clients.visit(&connection), kept)));
+    let start = |call| {
+        let (node, visit) = (node.clone(), visit.clone());
+        environment.spawn(Box::pin(async move { serve_call(&node, call, &visit.0).await.inspect_err(log) }));
+    };
+    connection.each_call(start).await
+}
+
+async fn serve_call(node: &Node, mut connection: Connection, visit: &Visit) -> Result<()> {
     let seen = || node.session.sighting().borrow().clone();
     // If all voters have moved, only their calls say where to.
     let called_by = |voter| {
@@ -91,12 +105,12 @@ pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Resul
         }
     };
     match (connection.lane(), &node.catalog) {
-        (Lane::Data, _) => data::serve(node, connection).await?,
+        (Lane::Data, _) => data::serve(node, connection, visit).await?,
         (Lane::Operator, _) => {
             let folder = node.folder.clone().ok_or_else(|| Error::invalid("this node has no folder"));
             waiting::obey(connection, move |order| folder?.obey(&order)).await?;
         }
-        (Lane::Catalog, Some(catalog)) => catalog.serve(connection, &node.clients).await?,
+        (Lane::Catalog, Some(catalog)) => catalog.serve(connection, visit).await?,
         (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, node.peer.id, seen, called_by).await?,
         (Lane::Catalog, None) => {
             while connection.next_known_request::<CatalogCall, _>(CatalogReply::refusal).await?.is_some() {

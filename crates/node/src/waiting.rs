@@ -132,9 +132,7 @@ async fn take_orders(
                     obey(connection, move |order| allowed.and_then(|()| format(order))).await
                 }
                 Lane::Catalog => {
-                    let mut connection = greeted.establish().await?;
-                    connection.recv::<CatalogCall>().await?;
-                    connection.send(&reply).await
+                    crate::reserve::refuse::<CatalogCall>(greeted.establish().await?, reply).await
                 }
                 Lane::Raft | Lane::Data => Ok(()),
             }

@@ -14,7 +14,7 @@ use reshard_base::{
     Error, ErrorCode, ErrorKind, FeatureLevel, Result, Sighting, Stamp,
     timing::{ATTEND_PATIENCE, CLIENTS_RECONNECT_WITHIN, KEEPALIVE, PATIENCE},
 };
-use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
+use reshard_net::{Address, Connection, Endpoint, Lane, Load, RoundTrip};
 use reshard_wire::message::{CatalogRequest, CatalogResponse, PeerRequest, PeerResponse};
 use tokio::{
     sync::watch,
@@ -149,7 +149,7 @@ pub fn patience_for(request: &CatalogRequest) -> Duration {
     if is_long { ATTEND_PATIENCE } else { PATIENCE }
 }
 
-/// Makes one exchange on the catalog's lane, and returns the connection to the pool.
+/// Makes one exchange on the catalog's lane.
 pub async fn call_voter(mut connection: Connection, call: &CatalogCall<'_>) -> Result<CatalogReply> {
     let reply = connection.call(call).await?;
     connection.recycle();
@@ -213,7 +213,7 @@ impl Session {
             // A new leader has all nodes' handshakes to make, and one that is given up only lengthens their queue.
             let patience = patience + self.pace().spread() * failures.min(1);
             let voter = Address::Tcp(address.clone());
-            let connect = Box::pin(self.endpoint.connect(&voter, Lane::Catalog, patience));
+            let connect = Box::pin(self.endpoint.call(&voter, Lane::Catalog, Load::MESSAGES, patience));
             let connected = self.unless_succeeded(&address, patience, connect).await;
             let is_sent = connected.is_ok();
             let answer = match connected {
@@ -279,7 +279,7 @@ impl Session {
         (self.environment.random_u64() % 1000) as f64 / 1000.0
     }
 
-    /// Pauses after a failure. A node's calls leave the search to its heartbeat, and the urgent ones then take its connection.
+    /// Pauses after a failure. A node's calls leave the search to its heartbeat, and the urgent ones then go first.
     async fn await_turn(&self, manner: Manner, pause: Duration) {
         let (share, spread) = (self.random_share(), self.pace().spread());
         let pause = sleep(pause.mul_f64(0.5 + share));
@@ -325,7 +325,6 @@ impl Session {
         request: &CatalogRequest,
     ) -> Result<Result<CatalogResponse>> {
         *self.bearings.round_trip.lock() = connection.round_trip();
-        self.keep_spares(connection.peer(), Lane::Catalog);
         let errand = match around {
             Some(leader) => {
                 self.probe_leader();
@@ -417,7 +416,8 @@ impl Session {
         for store in stores {
             let (endpoint, search) = (self.endpoint.clone(), self.bearings.search.clone());
             self.environment.spawn(async move {
-                let connected = endpoint.connect(&Address::Tcp(store), Lane::Data, PATIENCE).await;
+                let connected =
+                    endpoint.call(&Address::Tcp(store), Lane::Data, Load::MESSAGES, PATIENCE).await;
                 let Ok(connection) = connected else { return };
                 if let Ok(PeerResponse::Voters(voters, _)) =
                     PeerCall::over(connection).ask(&PeerRequest::Voters).await
@@ -513,7 +513,8 @@ async fn follow_voters(session: Weak<Session>, node: Option<Address>) {
 }
 
 pub(super) async fn probe(endpoint: &Endpoint, address: &str) -> Result<CatalogReply> {
-    let connection = endpoint.connect(&Address::Tcp(address.into()), Lane::Catalog, PATIENCE).await?;
+    let connection =
+        endpoint.call(&Address::Tcp(address.into()), Lane::Catalog, Load::MESSAGES, PATIENCE).await?;
     call_voter(connection, &CatalogCall::new(Stamp::default(), Errand::Ask(Cow::Owned(CatalogRequest::Ping))))
         .await
 }

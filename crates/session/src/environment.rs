@@ -63,6 +63,11 @@ impl Environment {
         Self { process, runtime: Handle::current() }
     }
 
+    /// The same process, with the caller's runtime.
+    pub fn here(&self) -> Self {
+        Self::new(self.process.clone())
+    }
+
     /// Starts a task.
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
         self.runtime.spawn(supervised(self.process.clone(), task))

@@ -48,6 +48,7 @@ pub use recent::Recent;
 pub use repeats::Repeaters;
 pub use reporter::Heard;
 use reshard_base::{Error, Hash, Result, timing::PATIENCE};
+pub use reshard_net::Load;
 use reshard_net::{Address, Connection, Endpoint, Lane, RoundTrip};
 use reshard_plan::Layout;
 use reshard_wire::{
@@ -201,21 +202,17 @@ impl Session {
     }
 
     /// What to tell a store at another site in a request.
-    pub fn crossing(&self, store: &Address) -> Crossing {
-        self.keep_spares(store, Lane::Data);
+    pub fn crossing(&self) -> Crossing {
         Crossing {
             site: self.place().and_then(|place| place.site.clone()),
             takes_coded: self.environment.may_code(),
         }
     }
 
-    /// In a node that is far from the leader, sees to it that the next request to a peer there finds a connection open.
-    pub fn keep_spares(&self, address: &Address, lane: Lane) {
-        if self.own.is_some()
-            && self.round_trip().is_long()
-            && let Some(dial) = self.endpoint.spares_for(address, lane)
-        {
-            self.environment.spawn(dial);
+    /// In a node that is far from the leader, sees to it that the next request to a store there finds a connection open.
+    pub fn prepare_call(&self, store: &Address) {
+        if self.own.is_some() && self.round_trip().is_long() {
+            self.endpoint.prepare(store, Lane::Data);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshard_base::Result;
-use reshard_net::{Address, Connection, Lane, RoundTrip, Traffic};
+use reshard_net::{Address, Connection, Lane, Load, RoundTrip, Traffic};
 use reshard_wire::message::Request;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -36,7 +36,18 @@ impl PeerCall {
         callee: Callee<'_>,
         patience: Duration,
     ) -> Result<Self> {
-        let connection = session.endpoint.connect(address, Lane::Data, patience).await?;
+        Self::open_for(session, address, callee, Load::MESSAGES, patience).await
+    }
+
+    /// [`Self::open`] for a call that moves tensors, and takes its turn by how many.
+    pub async fn open_for(
+        session: &Session,
+        address: &Address,
+        callee: Callee<'_>,
+        load: Load,
+        patience: Duration,
+    ) -> Result<Self> {
+        let connection = session.endpoint.call(address, Lane::Data, load, patience).await?;
         match callee {
             Callee::Store => connection.trusted_with(None),
             Callee::SourceOf(model) => connection.trusted_with(Some(model)),
@@ -112,7 +123,7 @@ impl PeerCall {
         self.0.visit_payload(len, visit).await
     }
 
-    /// Lets the node send only about so many bytes ahead of what is read.
+    /// Lets the node send only about so many bytes ahead of what is read. It comes before the request.
     pub fn limit_window(&mut self, bytes: usize) {
         self.0.limit_window(bytes);
     }
@@ -137,6 +148,6 @@ impl PeerCall {
         self.0.recycle();
     }
 
-    /// Has the node stop. A connection carries one call, so this closes it.
+    /// Has the node stop. The call's stream ends with a frame that says so, and its connection stays.
     pub fn cancel(self) {}
 }

@@ -9,7 +9,7 @@ use reshard_base::{
     Error, Result, Stamp,
     timing::{KEEPALIVE, PATIENCE, QUIET_SHARE_OF_PATIENCE},
 };
-use reshard_net::{Address, Lane};
+use reshard_net::{Address, Lane, Load};
 use reshard_wire::message::CatalogResponse;
 use tokio::time::sleep;
 
@@ -52,7 +52,8 @@ impl Session {
 
     /// A voter's word isn't enough, since it may be cut off itself. The successor must answer as a leader.
     async fn ask_for_successor(&self, voter: String, quiet: &str) -> Option<String> {
-        let connection = self.endpoint.connect(&Address::Tcp(voter), Lane::Catalog, PATIENCE).await.ok()?;
+        let connection =
+            self.endpoint.call(&Address::Tcp(voter), Lane::Catalog, Load::MESSAGES, PATIENCE).await.ok()?;
         let call = CatalogCall::new(Stamp::default(), Errand::Successor { of: quiet.to_owned() });
         let Ok(CatalogResponse::Elsewhere(Some(leader))) = call_voter(connection, &call).await.ok()?.response
         else {

@@ -18,9 +18,11 @@ async fn call(answers: &[Result<CatalogResponse>]) -> (Result<CatalogResponse, E
     let (session, mut attempts) = (Session::new(Endpoint::new(&url).unwrap(), true, None), Vec::new());
     let voter = async {
         let greeted = listener.accept().await.unwrap().greet().await.unwrap();
-        let mut connection = greeted.establish().await.unwrap();
-        while let Some(CatalogCall { errand: Errand::Ask(request), .. }) =
-            connection.next_request().await.unwrap()
+        let (start, mut calls) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(greeted.establish().await.unwrap().each_call(move |call| _ = start.send(call)));
+        while let Some(mut connection) = calls.recv().await
+            && let Some(CatalogCall { errand: Errand::Ask(request), .. }) =
+                connection.next_request().await.unwrap()
         {
             let answer = match *request {
                 CatalogRequest::Revert { request, .. } => {

@@ -340,6 +340,7 @@ impl Stagings {
             goal: Goal {
                 model: self.model.clone(),
                 layout: layout.hash(),
+                model_bytes: layout.bytes(),
                 publish: slots.publish,
                 base: None,
             },

@@ -33,7 +33,7 @@ fn requests() -> [DataRequest; 5] {
             tier: Tier::Store,
             is_optional: false,
             crossing: None,
-            goal: Goal { model: "m".into(), layout: hash, publish: id.publish, base: None },
+            goal: Goal { model: "m".into(), model_bytes: 0, layout: hash, publish: id.publish, base: None },
             orders: FromIterator::from_iter([Order {
                 extent: Located {
                     index: 0,

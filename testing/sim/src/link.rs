@@ -1,5 +1,6 @@
 //! Connections in memory, under the product's frames, keepalives and patience. Each write travels as a whole, except
-//! that a link with a rate takes payload one turn's worth at a time.
+//! that a link with a rate takes payload one turn's worth at a time. Faults befall the messages and payloads inside a
+//! shared connection's frames, as they do those on a connection of their own.
 
 use std::{
     cell::{Cell, RefCell},
@@ -11,7 +12,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use reshard_net::{Lane, Link, RoundTrip};
+use reshard_net::{Frame, HEADER_BYTES as FRAME_HEADER_BYTES, Lane, Link, RoundTrip};
 use send_wrapper::SendWrapper;
 use tokio::{
     io::Interest,
@@ -30,6 +31,16 @@ const CLIENT: usize = 0;
 const HEADER_BYTES: usize = size_of::<u32>();
 /// For how long after a request the client's writes are part of its duplicate.
 const DUPLICATED_FOR_MS: u64 = 100;
+
+/// What kind of connection a wire is.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Way {
+    Unix,
+    /// Over TCP, for one call at a time.
+    Own,
+    /// Over TCP, for streams.
+    Shared,
+}
 
 struct Segment {
     arrives: Instant,
@@ -72,13 +83,16 @@ pub struct Wire {
     id: u64,
     lane: Lane,
     is_unix: bool,
+    is_shared: bool,
+    /// The stream of the last data frame that each side has begun, and how much of that is yet to be written.
+    unfinished: [Cell<(u32, usize)>; 2],
     owners: [Rc<Process>; 2],
     inbound: [RefCell<Inbound>; 2],
     closed: [Cell<bool>; 2],
     /// When each side's last write has passed the links on its way.
     passed: [Cell<Instant>; 2],
-    /// The client's writes that are to be sent once more.
-    duplicate: RefCell<Option<Vec<u8>>>,
+    /// A stream, and the client's writes on it that are to be sent once more.
+    duplicate: RefCell<Option<(u32, Vec<u8>)>>,
 }
 
 /// One side of a [`Wire`].
@@ -90,10 +104,22 @@ pub struct End {
 }
 
 impl Wire {
-    pub fn lay(id: u64, owners: [Rc<Process>; 2], lane: Lane, is_unix: bool) -> [End; 2] {
-        let (inbound, closed, duplicate) = Default::default();
+    pub fn lay(id: u64, owners: [Rc<Process>; 2], lane: Lane, way: Way) -> [End; 2] {
+        let (inbound, closed, duplicate, unfinished) = Default::default();
+        let (is_unix, is_shared) = (way == Way::Unix, way == Way::Shared);
         let passed = [Instant::now(); 2].map(Cell::new);
-        let wire = Rc::new(Self { id, lane, is_unix, owners, inbound, closed, passed, duplicate });
+        let wire = Rc::new(Self {
+            id,
+            lane,
+            is_unix,
+            is_shared,
+            unfinished,
+            owners,
+            inbound,
+            closed,
+            passed,
+            duplicate,
+        });
         world().network.wires.borrow_mut().insert(id, wire.clone());
         let timer = || Box::pin(sleep_until(Instant::now()));
         [0, 1].map(|side| End {
@@ -141,17 +167,49 @@ impl Wire {
         !world().network.carries(self.owners[1 - side].machine, self.owners[side].machine)
     }
 
-    fn send(self: &Rc<Self>, side: usize, mut bytes: Vec<u8>, fd: Option<OwnedFd>) {
-        if self.closed[side].get() || self.inbound[1 - side].borrow().ends.is_some() {
-            return;
+    /// Sends the start of a write, with at most `room` bytes of payload, and gives its length.
+    fn send(self: &Rc<Self>, side: usize, mut bytes: Vec<u8>, room: usize, fd: Option<OwnedFd>) -> usize {
+        let (mut stream, mut left) =
+            if self.is_shared { self.unfinished[side].get() } else { (0, bytes.len()) };
+        let (mut start, continues) = (0, self.is_shared && left > 0);
+        while left == 0 && start < bytes.len() {
+            let (id, frame) = Frame::decode(*bytes[start..].first_chunk().unwrap()).unwrap();
+            (stream, left) = (id, if let Frame::Data { len, .. } = frame { len } else { 0 });
+            start += FRAME_HEADER_BYTES;
         }
+        let message_bytes = if continues { 0 } else { frame_len(&bytes[start..]) };
+        let count = left.min(message_bytes.saturating_add(room));
+        self.unfinished[side].set((stream, left - count));
+        bytes.truncate(start + count);
+        bytes.shrink_to_fit();
+        let len = bytes.len();
+        let is_open = !self.closed[side].get() && self.inbound[1 - side].borrow().ends.is_none();
+        if len > 0
+            && is_open
+            && (count == 0
+                || self.befall(side, stream, bytes[start..].split_at_mut(message_bytes), fd.is_some()))
+        {
+            self.push(1 - side, bytes, fd);
+        }
+        len
+    }
+
+    /// Shows a message with its header, and a payload, to the taps and the faults. It tells whether they are to arrive.
+    fn befall(
+        self: &Rc<Self>,
+        side: usize,
+        stream: u32,
+        (head, payload): (&mut [u8], &mut [u8]),
+        has_fd: bool,
+    ) -> bool {
         let network = &world().network;
-        let payload_start = frame_len(&bytes);
-        if let (Lane::Catalog, Some(frames)) = (self.lane, &mut *network.catalog_frames.borrow_mut()) {
-            let ([caller, voter], message) = (self.way(CLIENT), bytes[HEADER_BYTES..].to_vec());
-            frames.push(network::Frame { wire: self.id, caller, voter, is_call: side == CLIENT, message });
+        if let (Lane::Catalog, Some(frames)) = (self.lane, &mut *network.catalog_frames.borrow_mut())
+            && let Some(message) = head.get(HEADER_BYTES..)
+        {
+            let ([caller, voter], wire, message) = (self.way(CLIENT), (self.id, stream), message.to_vec());
+            frames.push(network::Frame { wire, caller, voter, is_call: side == CLIENT, message });
         }
-        if let Some(message) = bytes.get(HEADER_BYTES..payload_start).filter(|message| !message.is_empty()) {
+        if let Some(message) = head.get(HEADER_BYTES..).filter(|message| !message.is_empty()) {
             let tap = &self.owners[CLIENT].tap;
             match (side, self.lane) {
                 (CLIENT, Lane::Data) if self.owners[CLIENT].is_node && !self.is_unix => {
@@ -168,27 +226,31 @@ impl Wire {
                 && self.duplicate.borrow().is_none()
                 && mishap(network.duplication)
             {
-                self.duplicate.replace(Some(Vec::new()));
+                self.duplicate.replace(Some((stream, Vec::new())));
                 world().background.spawn(self.clone().send_duplicate());
             }
         }
-        let is_keepalive = bytes == [0; HEADER_BYTES];
+        let is_keepalive = head == [0; HEADER_BYTES];
         if !self.is_unix && !is_keepalive && mishap(network.loss) {
             note("message lost", self.id);
             let reset =
                 |inbound: &RefCell<Inbound>| inbound.borrow_mut().end(Instant::now() + some_ms(0..3000));
-            return self.inbound.iter().for_each(reset);
+            self.inbound.iter().for_each(reset);
+            return false;
         }
-        if let Some(duplicate) = self.duplicate.borrow_mut().as_mut().filter(|_| side == CLIENT) {
-            duplicate.extend(&bytes);
+        if let Some((_, copy)) =
+            self.duplicate.borrow_mut().as_mut().filter(|it| side == CLIENT && it.0 == stream)
+        {
+            copy.extend(head.iter().chain(&*payload));
         }
-        if payload_start < bytes.len() && fd.is_none() {
+        // The catalog's lane has only messages, which may be longer than a frame.
+        if !payload.is_empty() && !has_fd && self.lane == Lane::Data {
             if side != CLIENT && self.owners[side].machine >= world().store_count() {
                 note("parcel relayed", self.id);
             }
-            network.tamper(&mut bytes[payload_start..]);
+            network.tamper(payload);
         }
-        self.push(1 - side, bytes, fd);
+        true
     }
 
     fn push(&self, to: usize, bytes: Vec<u8>, fd: Option<OwnedFd>) {
@@ -203,11 +265,11 @@ impl Wire {
     /// A try that its client had given up on may arrive long after the next one.
     async fn send_duplicate(self: Rc<Self>) {
         sleep_ms(0..DUPLICATED_FOR_MS).await;
-        let bytes = self.duplicate.take().filter(|bytes| !bytes.is_empty());
+        let bytes = self.duplicate.take().map(|(_, bytes)| bytes).filter(|bytes| !bytes.is_empty());
         sleep_ms(0..MAX_DELAY_MS / 2).await;
         let [from, to] = self.owners.each_ref().map(|owner| owner.machine);
         let Some(bytes) = bytes.filter(|_| world().network.carries(from, to)) else { return };
-        let Some(end) = network::connect(&Process::new(from), to, self.lane, false) else { return };
+        let Some(end) = network::connect(&Process::new(from), to, self.lane, Way::Own) else { return };
         note("duplicate", (from, to));
         end.wire.push(1, bytes, None);
         sleep_ms(0..if chance(0.5) { 10 } else { 200 }).await;
@@ -299,19 +361,17 @@ impl Link for End {
     }
 
     fn try_write(&self, slices: &[IoSlice<'_>], fd: Option<BorrowedFd<'_>>) -> io::Result<usize> {
-        let mut bytes = slices.iter().map(|slice| &slice[..]).collect::<Vec<_>>().concat();
-        let [from, to] = self.wire.way(self.side);
+        let bytes = slices.iter().map(|slice| &slice[..]).collect::<Vec<_>>().concat();
+        let ([from, to], is_empty) = (self.wire.way(self.side), bytes.is_empty());
         let room = if self.next_turn() > Instant::now() { 0 } else { world().geography.turn_bytes(from, to) };
-        let count = bytes.len().min(frame_len(&bytes).saturating_add(room));
-        if count == 0 && !bytes.is_empty() {
-            return Err(ErrorKind::WouldBlock.into());
+        match self.wire.send(self.side, bytes, room, fd.map(|fd| fd.try_clone_to_owned()).transpose()?) {
+            0 if !is_empty => Err(ErrorKind::WouldBlock.into()),
+            count => Ok(count),
         }
-        bytes.truncate(count);
-        bytes.shrink_to_fit();
-        if count > 0 {
-            self.wire.send(self.side, bytes, fd.map(|fd| fd.try_clone_to_owned()).transpose()?);
-        }
-        Ok(count)
+    }
+
+    fn is_resending(&self) -> bool {
+        (0..2).any(|side| self.wire.is_cut_towards(side))
     }
 
     fn take_fd(&mut self) -> Option<OwnedFd> {

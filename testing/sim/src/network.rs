@@ -4,6 +4,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
     path::PathBuf,
+    pin::Pin,
     rc::Rc,
     time::Duration,
 };
@@ -15,7 +16,7 @@ use send_wrapper::SendWrapper;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    link::{End, Wire},
+    link::{End, Way, Wire},
     process::Process,
     world::{below, mishap, note, sleep_ms, some_ms, until, world},
 };
@@ -28,7 +29,8 @@ const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 /// A message or a keepalive on the catalog's lane.
 #[cfg_attr(not(test), expect(dead_code, reason = "only tests record them"))]
 pub struct Frame {
-    pub wire: u64,
+    /// Its connection and its stream.
+    pub wire: (u64, u32),
     /// The machines at its ends.
     pub caller: usize,
     pub voter: usize,
@@ -127,23 +129,32 @@ pub fn flip_a_bit(bytes: &mut [u8]) {
 pub struct Dialler(pub SendWrapper<Rc<Process>>);
 
 impl Transport for Dialler {
-    fn dial<'a>(&'a self, to: &'a Address, lane: Lane, patience: Duration) -> Dialling<'a> {
+    fn dial<'a>(&'a self, to: &'a Address, lane: Lane, is_shared: bool, patience: Duration) -> Dialling<'a> {
         Box::pin(SendWrapper::new(async move {
             let machine = match to {
                 Address::Unix(_) => Some(self.0.machine),
                 Address::Tcp(name) => (0..world().machines.len()).find(|machine| address(*machine) == *name),
             };
             let machine = machine.ok_or_else(|| Error::unavailable("no such address"))?;
-            let dialled = timeout(patience, dial(&self.0, machine, lane, matches!(to, Address::Unix(_))));
+            let way = match to {
+                Address::Unix(_) => Way::Unix,
+                Address::Tcp(_) if is_shared => Way::Shared,
+                Address::Tcp(_) => Way::Own,
+            };
+            let dialled = timeout(patience, dial(&self.0, machine, lane, way));
             let end = dialled.await.map_err(|_| Error::unavailable("the peer is silent"))??;
             Ok(Box::new(end) as Box<dyn Link>)
         }))
     }
+
+    fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+        self.0.environment().spawn(task);
+    }
 }
 
 /// Like a handshake, it needs both directions and a node that isn't paused.
-async fn dial(client: &Rc<Process>, machine: usize, lane: Lane, is_unix: bool) -> Result<End> {
-    let world = world();
+async fn dial(client: &Rc<Process>, machine: usize, lane: Lane, way: Way) -> Result<End> {
+    let (world, is_unix) = (world(), way == Way::Unix);
     if !is_unix {
         sleep(
             world.network.delay()
@@ -157,18 +168,23 @@ async fn dial(client: &Rc<Process>, machine: usize, lane: Lane, is_unix: bool) -
         // A machine that is down may refuse, or say nothing.
         sleep_ms(0..if mishap(0.5) { 3000 } else { 1 }).await;
     }
-    connect(client, machine, lane, is_unix).ok_or_else(|| Error::unavailable("the connection was refused"))
+    connect(client, machine, lane, way).ok_or_else(|| Error::unavailable("the connection was refused"))
 }
 
 /// Gives the client's end of a new connection, if the machine's node is up.
-pub fn connect(client: &Rc<Process>, machine: usize, lane: Lane, is_unix: bool) -> Option<End> {
-    let world = world();
+pub fn connect(client: &Rc<Process>, machine: usize, lane: Lane, way: Way) -> Option<End> {
+    let (world, is_unix) = (world(), way == Way::Unix);
     let node = world.node(machine)?;
     world.network.dialled.update(|count| count + 1);
     let [near, far] =
-        Wire::lay(world.network.dialled.get(), [client.clone(), node.process.clone()], lane, is_unix);
+        Wire::lay(world.network.dialled.get(), [client.clone(), node.process.clone()], lane, way);
     let peer = if is_unix { Address::Unix(socket()) } else { Address::Tcp(address(client.machine)) };
-    let served = Box::pin(node.product.clone().serve(node.session.endpoint.adopt(Box::new(far), peer, lane)));
+    let served = Box::pin(node.product.clone().serve(node.session.endpoint.adopt(
+        Box::new(far),
+        peer,
+        lane,
+        way == Way::Shared,
+    )));
     node.process.environment().spawn(served);
     Some(near)
 }

@@ -7,7 +7,7 @@ use std::{
 
 use reshard_base::{Context, Error, ErrorCode, ErrorKind, NodeId, Result, timing::PATIENCE};
 use reshard_plan::{Sum, Summed};
-use reshard_session::{Callee, PeerCall, expect};
+use reshard_session::{Callee, Load, PeerCall, expect};
 use reshard_transfer::put::{Kept, Parent, Role};
 use reshard_wire::{
     Durability, ExtentId, Peer,
@@ -99,8 +99,10 @@ impl Offer {
         patience: Duration,
     ) -> Result<Kept> {
         let (began, address) = (Instant::now(), self.rank.address_of(store));
-        let mut call = PeerCall::open(&self.rank.session, &address, Callee::Store, patience).await?;
         let delta = self.delta().filter(|_| base.is_some());
+        let load = if delta.is_some() { Load::patches } else { Load::whole }(self.rank.layout.bytes());
+        let mut call =
+            PeerCall::open_for(&self.rank.session, &address, Callee::Store, load, patience).await?;
         // Patience grows only once every store has been tried, and then a slow disk is better than none.
         let (turn, insists) = (self.turn, patience > PATIENCE);
         let offer =

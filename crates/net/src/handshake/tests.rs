@@ -20,7 +20,8 @@ async fn outcome(
     prove: impl FnOnce(&Transcript) -> Proof,
 ) -> Result<Access> {
     let client = async {
-        let hello = opening(&Hello { lane: Lane::Data, wants_tls: false, nonce: [7; 32] }).unwrap();
+        let hello =
+            opening(&Hello { lane: Lane::Data, wants_tls: false, nonce: [7; 32], is_shared: false }).unwrap();
         client.write(&hello, &[], None).await.unwrap();
         let welcome = read_opening::<Welcome>(&mut client).await.unwrap().bytes;
         let transcript = Transcript { hello, welcome, tls_binding: None };
@@ -209,7 +210,8 @@ fn golden_messages_are_still_read() {
 #[tokio::test]
 async fn a_client_that_has_hung_up_costs_no_handshake() {
     let ((server, _), (mut client, stream)) = (cluster(false), unix_pair());
-    let hello = opening(&Hello { lane: Lane::Catalog, wants_tls: false, nonce: [7; 32] }).unwrap();
+    let hello =
+        opening(&Hello { lane: Lane::Catalog, wants_tls: false, nonce: [7; 32], is_shared: false }).unwrap();
     client.write(&hello, &[], None).await.unwrap();
     drop(client);
     assert_eq!(serve(stream, &server).await.err(), Some(Error::unavailable("it has hung up")));

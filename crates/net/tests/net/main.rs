@@ -7,6 +7,7 @@ mod lending;
 mod listening;
 mod refusals;
 mod scopes;
+mod streams;
 mod support;
 mod waiting;
 mod wire;

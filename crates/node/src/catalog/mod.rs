@@ -50,7 +50,7 @@ use reshard_wire::{
 };
 use tokio::sync::{mpsc, oneshot};
 
-use crate::clients::Clients;
+use crate::clients::Visit;
 
 /// How many stores a caller is told of, for the day that all voters have moved.
 const STORES_NAMED: usize = 4;
@@ -119,7 +119,7 @@ pub(crate) struct CatalogServer {
     address: String,
     session: Arc<Session>,
     routes: Arc<passing::Routes>,
-    /// Holds at most one request and one hang-up for each connection.
+    /// Holds at most one request and one hang-up for each call.
     inputs: mpsc::UnboundedSender<Input>,
     backlog: backlog::Backlog,
     calls: AtomicU64,
@@ -205,8 +205,7 @@ impl CatalogServer {
         stats.log_entries = self.voter.log_entries();
     }
 
-    pub async fn serve(&self, mut connection: Connection, clients: &Clients) -> Result<()> {
-        let visit = clients.visit(&connection);
+    pub async fn serve(&self, mut connection: Connection, visit: &Visit) -> Result<()> {
         loop {
             let before = frame_bytes(connection.frame_bytes());
             let Some(CatalogCall {

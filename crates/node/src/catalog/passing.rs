@@ -8,7 +8,7 @@ use reshard_base::{
     timing::{ATTEND_PATIENCE, PATIENCE},
     wire::{decode, encode},
 };
-use reshard_net::{Address, Lane};
+use reshard_net::{Address, Lane, Load};
 use reshard_raft::Leadership;
 use reshard_session::expect;
 use reshard_session::{Callee, CatalogCall, CatalogReply, Errand, Session, Signed, call_voter, patience_for};
@@ -49,7 +49,8 @@ impl Routes {
         let Some(voter) = self.detours.lock().get(address).cloned() else {
             return self.ask_directly(address, &request).await;
         };
-        let connection = self.session.endpoint.connect(&Address::Tcp(voter), Lane::Catalog, PATIENCE).await?;
+        let connection =
+            self.session.endpoint.call(&Address::Tcp(voter), Lane::Catalog, Load::MESSAGES, PATIENCE).await?;
         let errand = Errand::AskNode { address: address.to_owned(), request: Box::new(request.into()) };
         let reply = call_voter(connection, &CatalogCall::new(Stamp::default(), errand)).await?;
         decode(&expect!(reply.response?, CatalogResponse::Answer(bytes) => bytes)?, "a node's answer")
@@ -100,8 +101,11 @@ impl CatalogServer {
             // The leader may be of a later release, and know a request that this voter doesn't.
             let patience =
                 decode(&signed.request, "a request").map_or(ATTEND_PATIENCE, |it| patience_for(&it));
-            let connection =
-                self.session.endpoint.connect(&Address::Tcp(leader.into()), Lane::Catalog, patience).await?;
+            let connection = self
+                .session
+                .endpoint
+                .call(&Address::Tcp(leader.into()), Lane::Catalog, Load::MESSAGES, patience)
+                .await?;
             let errand = Errand::PassedOn { by: self.address.clone(), from, signed };
             call_voter(connection, &CatalogCall::new(seen, errand)).await
         };

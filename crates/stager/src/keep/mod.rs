@@ -234,7 +234,13 @@ impl Keep {
     pub fn note_staged(&self, publish: PublishId, layout: &Arc<Layout>, manifest: &Manifest) {
         let mut newest = self.newest.lock();
         if newest.as_ref().is_none_or(|newest| newest.goal.publish < publish) {
-            let goal = Goal { model: self.model.clone(), layout: layout.hash(), publish, base: None };
+            let goal = Goal {
+                model: self.model.clone(),
+                layout: layout.hash(),
+                publish,
+                base: None,
+                model_bytes: layout.bytes(),
+            };
             *newest =
                 Some(Arc::new(upkeep::Newest { goal, layout: layout.clone(), manifest: manifest.clone() }));
             self.upkeep.send_replace(());

@@ -41,6 +41,7 @@ impl Survivors {
             goal: Goal {
                 model: model.into(),
                 layout: layout.hash(),
+                model_bytes: layout.bytes(),
                 publish: resolved.version.publish,
                 base: None,
             },

@@ -197,6 +197,7 @@ impl Stagings {
             Some(basis) => Ok(Goal {
                 model: self.model.clone(),
                 layout: layout.hash(),
+                model_bytes: layout.bytes(),
                 publish,
                 base: Some(basis.base_for(publish, layout.hash())),
             }),

@@ -219,6 +219,7 @@ async fn pull_each<T>(
     let goal = Goal {
         model: model.to_owned(),
         layout: layout.hash(),
+        model_bytes: layout.bytes(),
         publish: resolved.version.publish,
         base: None,
     };

@@ -8,7 +8,7 @@ use reshard_base::{
     timing::{PATIENCE, SOURCE_ANSWERS_WITHIN},
 };
 use reshard_plan::CHUNK_BYTES;
-use reshard_session::{Callee, PeerCall, Session, expect};
+use reshard_session::{Callee, Load, PeerCall, Session, expect};
 use reshard_transfer::fetch::{Fetch, Source};
 use reshard_wire::{
     Seal,
@@ -120,11 +120,16 @@ impl<'a> Sources<'a> {
     /// Asks these sources in turn, for as long as the caller wants more answers.
     pub fn ask_each(&self, sources: &[&str], request: StoreRequest) -> Fetch<'a, (PeerCall, StoreResponse)> {
         let (&Self { session, copying, purpose, .. }, last_resort) = (self, self.last_resort());
-        let yields = purpose == Purpose::Repair && matches!(request, StoreRequest::ReadExtent { .. });
+        let is_whole = matches!(request, StoreRequest::ReadExtent { .. });
+        let (yields, load) = (
+            is_whole && purpose == Purpose::Repair,
+            if is_whole { Load::BACKGROUND } else { Load::MESSAGES },
+        );
         let sources =
             sources.iter().filter_map(|source| self.answering.iter().find(|it| *it == source)).copied();
         let begin = move |source: &'a str, request: StoreRequest| async move {
-            let opened = session.call_peer(source, Callee::Store, 2 * PATIENCE).await;
+            let opened =
+                PeerCall::open_for(session, &session.way_to(source), Callee::Store, load, 2 * PATIENCE).await;
             let mut call = opened.map_err(|error| Error::unavailable(error.message))?;
             if yields && let Some(bytes) = copying.window(call.round_trip().least) {
                 call.limit_window(bytes);

@@ -7,7 +7,7 @@ use reshard_base::{
     timing::{FAR_PATIENCE, PATIENCE},
 };
 use reshard_net::Address;
-use reshard_session::{Callee, PeerCall, Session, unexpected_answer};
+use reshard_session::{Callee, Load, PeerCall, Session, unexpected_answer};
 use reshard_wire::{
     PublishId,
     message::{Ask, Goal, Head, Order, PeerRequest, PeerResponse, Tier},
@@ -93,9 +93,10 @@ impl<'a> Asker<'a> {
         let callee = if tier == Tier::Store { Callee::Store } else { Callee::SourceOf(&goal.model) };
         let way = socket.cloned().unwrap_or_else(|| session.way_to(address));
         let unless_quiet = UnlessQuiet { session, rival };
-        let opened = unless_quiet.sign(PeerCall::open(session, &way, callee, patience)).await?;
+        let load = if goal.base.is_some() { Load::patches } else { Load::whole }(goal.model_bytes);
+        let opened = unless_quiet.sign(PeerCall::open_for(session, &way, callee, load, patience)).await?;
         let Some(mut call) = opened else { return Ok(None) };
-        let (crossing, is_answered) = (is_far.then(|| session.crossing(&way)), vec![false; orders.len()]);
+        let (crossing, is_answered) = (is_far.then(|| session.crossing()), vec![false; orders.len()]);
         let orders = orders.into_iter().collect();
         call.send(&PeerRequest::Ask(Ask { tier, is_optional, goal: goal.clone(), orders, crossing })).await?;
         let (publish, heads) = (goal.publish, Default::default());

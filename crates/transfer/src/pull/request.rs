@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshard_base::{Context, Error, Result, timing::FAR_PATIENCE};
-use reshard_net::{Address, Lane};
+use reshard_net::Address;
 use reshard_session::Effort;
 use reshard_wire::{
     Located,
@@ -171,7 +171,7 @@ impl<S: Sink> Request<S> {
         if answers.as_ref().is_some_and(|answers| answers.is_far) {
             // The next version may name another holder first.
             let holders = self.parcels.iter().flat_map(|(_, extent)| &*extent.sources);
-            holders.for_each(|holder| session.keep_spares(&Address::Tcp(holder.address.clone()), Lane::Data));
+            holders.for_each(|holder| session.prepare_call(&Address::Tcp(holder.address.clone())));
         }
         Ok(answers)
     }

@@ -63,6 +63,9 @@ pub struct Goal {
     pub publish: PublishId,
     /// The publish that the asker has. Without one, all bytes come whole.
     pub base: Option<PublishId>,
+    /// The model's size, which ranks the asker's calls. It isn't sent.
+    #[serde(skip)]
+    pub model_bytes: u64,
 }
 
 impl Goal {

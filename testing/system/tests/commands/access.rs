@@ -259,6 +259,7 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
         crossing: None,
         goal: Goal {
             model: "m".into(),
+            model_bytes: 0,
             layout: info.version.layout,
             publish: info.version.publish,
             base: None,

@@ -44,7 +44,10 @@ async fn stale_courier(rig: &Rig, answer: Resolved) -> String {
     let endpoint = Endpoint::new(rig.url().unwrap()).unwrap();
     let listener = endpoint.listen(&Address::Tcp(address.clone())).await.unwrap();
     tokio::spawn(async move {
-        let mut connection = listener.accept().await?.greet().await?.establish().await?;
+        let (start, mut calls) = tokio::sync::mpsc::unbounded_channel();
+        let shared = listener.accept().await?.greet().await?.establish().await?;
+        tokio::spawn(shared.each_call(move |call| _ = start.send(call)));
+        let mut connection = calls.recv().await.unwrap();
         connection.next_request::<DataRequest>().await?;
         let bytes = encode(&CatalogResponse::Resolved(answer)).into();
         connection.send(&Ok::<_, Error>(PeerResponse::Answer(bytes))).await

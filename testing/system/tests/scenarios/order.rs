@@ -95,6 +95,7 @@ async fn a_relay_gives_no_parcel_to_a_host_with_another_order() {
             crossing: None,
             goal: Goal {
                 model: MODEL.into(),
+                model_bytes: 0,
                 layout: info.version.layout,
                 publish: info.version.publish,
                 base: None,

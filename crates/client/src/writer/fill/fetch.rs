@@ -122,7 +122,7 @@ impl Fetcher {
     }
 
     fn goal(&self, layout: Hash, publish: PublishId) -> Goal {
-        Goal { model: self.model.clone(), layout, publish, base: None }
+        Goal { model: self.model.clone(), layout, publish, base: None, model_bytes: self.rank.layout.bytes() }
     }
 
     /// The holders that seem to work, best first.

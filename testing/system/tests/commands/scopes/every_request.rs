@@ -379,7 +379,7 @@ fn peer_requests(known: &Known) -> Vec<PeerRequest> {
     let name = ParcelName { digest, demand: known.view.hash(), order: Hash::default(), index: 0 };
     for tier in [Tier::Store, Tier::Keeper, Tier::Owner, Tier::Relay] {
         for (model, publish) in [(OTHER, publish), (OWN, publish), (OTHER, own)] {
-            let goal = Goal { model: model.into(), layout, publish, base: None };
+            let goal = Goal { model: model.into(), model_bytes: 0, layout, publish, base: None };
             let forms = [Form::Uncut, Form::Packed(name, Gather::of_range(0..1))];
             let orders =
                 forms.map(|form| Order { extent: known.extent.clone().into(), form }).into_iter().collect();

@@ -1,0 +1,122 @@
+//! One end of a shared connection, against a peer that writes and reads its frames one by one.
+
+use std::future::poll_fn;
+
+use super::{frame::MAX_BODY_BYTES, receiving::FIRST_WINDOW_BYTES, *};
+use crate::{Link, testing::remote_pair};
+
+const OPEN: Frame = Frame::Open { rank: 0, window_kib: u16::MAX };
+
+fn data(id: u32, len: usize) -> Vec<u8> {
+    [&Frame::Data { len, is_crowded: false }.encode(id)[..], &vec![0; len]].concat()
+}
+
+/// Drives a server that takes its streams and never reads them.
+async fn hoard(wire: Stream) -> io::Error {
+    let (mut driver, mut streams) = (Driver::new(wire, false), Vec::new());
+    loop {
+        match poll_fn(|context| driver.poll_drive(context)).await {
+            Ok(stream) => streams.push(stream),
+            Err(error) => return error,
+        }
+    }
+}
+
+async fn read_frame(peer: &mut Stream) -> (u32, Frame) {
+    let mut header = [0; HEADER_BYTES];
+    peer.read_exact(&mut header).await.unwrap();
+    let (id, frame) = Frame::decode(header).unwrap();
+    if let Frame::Data { len, .. } = frame {
+        peer.visit(len, |_| ()).await.unwrap();
+    }
+    (id, frame)
+}
+
+#[tokio::test]
+async fn a_bad_frame_ends_the_connection() {
+    let opened = |rest: &[u8]| [&OPEN.encode(1), rest].concat();
+    for (bytes, words) in [
+        (vec![0; HEADER_BYTES], "unknown frame"),
+        (opened(&data(1, 0)), "a frame of 0 bytes"),
+        (opened(&data(1, MAX_BODY_BYTES + 1)), "the limit is 1 to 262144"),
+        (opened(&[data(1, FIRST_WINDOW_BYTES), data(1, 1)].concat()), "more than a stream's window"),
+        (opened(&OPEN.encode(1)), "out of place"),
+        (Frame::Dismiss.encode(0).to_vec(), "out of place"),
+        (Frame::Ping.encode(0).repeat(4 << 20), "reads none of the answers"),
+    ] {
+        let (mut peer, wire) = remote_pair();
+        let (_, error) = tokio::join!(peer.write(&bytes, &[], None), hoard(wire));
+        assert!(error.to_string().contains(words), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_stream_past_the_limit_is_cancelled() {
+    let (mut peer, wire) = remote_pair();
+    tokio::spawn(hoard(wire));
+    let opens = Vec::from_iter((0..=MAX_STREAMS as u32).map(|id| OPEN.encode(id)));
+    peer.write(opens.as_flattened(), &Frame::Ping.encode(0), None).await.unwrap();
+    assert_eq!(read_frame(&mut peer).await, (MAX_STREAMS as u32, Frame::Cancel));
+    assert_eq!(read_frame(&mut peer).await, (0, Frame::Pong));
+}
+
+/// A client whose driver runs, and its peer.
+fn client() -> (Arc<Mux>, Stream) {
+    let (peer, wire) = remote_pair();
+    let mut driver = Driver::new(wire, true);
+    let mux = driver.mux.clone();
+    tokio::spawn(poll_fn(move |context| driver.poll_drive(context)));
+    (mux, peer)
+}
+
+fn open(mux: &Arc<Mux>, load: Load) -> Option<CallStream> {
+    mux.open(load).map(|id| CallStream::new(mux.clone(), id, None))
+}
+
+#[tokio::test]
+async fn what_queues_leaves_by_rank_and_a_cancel_takes_it_back() {
+    let (mux, mut peer) = client();
+    let write = |load, len| {
+        let stream = open(&mux, load).unwrap();
+        stream.try_write(&[io::IoSlice::new(&vec![0; len])], None).unwrap();
+        stream
+    };
+    let mut fillers = vec![open(&mux, Load::BACKGROUND).unwrap()];
+    while mux.state.lock().is_clear() {
+        fillers.push(write(Load::BACKGROUND, 60_000));
+    }
+    let (large, small) = (1 << 40, 1 << 20);
+    let loads = [Load::whole(large), Load::MESSAGES, Load::patches(large), Load::whole(small)];
+    let [_whole, cancelled, _patches, _small] = loads.map(|load| write(load, 2000));
+    cancelled.discard_unsent_on_close();
+    drop(cancelled);
+    let (first, mut order) = (fillers.len() as u32 + 1, Vec::new());
+    mux.state.lock().sender.frames = 1;
+    while order.len() < 3 {
+        match read_frame(&mut peer).await {
+            (id, Frame::Data { is_crowded, .. }) if id >= first => order.push((id - first, is_crowded)),
+            _ => {}
+        }
+    }
+    assert_eq!(order, [(3, true), (2, true), (0, false)]);
+}
+
+#[tokio::test]
+async fn a_stalled_peer_keeps_its_connection_for_a_while_and_for_good_once_it_answers() {
+    for answers in [false, true] {
+        let (mux, mut peer) = client();
+        open(&mux, Load::MESSAGES).unwrap().try_write(&[io::IoSlice::new(&[1])], None).unwrap();
+        while read_frame(&mut peer).await.1 != Frame::Ping {}
+        let age = |by| *mux.state.lock().silent_since.as_mut().unwrap() = Instant::now() - by;
+        age(Duration::ZERO);
+        assert!(open(&mux, Load::MESSAGES).is_some());
+        age(STALLED_AFTER);
+        if answers {
+            peer.write(&Frame::Pong.encode(0), &[], None).await.unwrap();
+            while mux.state.lock().silent_since.is_some() {
+                tokio::task::yield_now().await;
+            }
+        }
+        assert_eq!(open(&mux, Load::MESSAGES).is_some(), answers);
+    }
+}
