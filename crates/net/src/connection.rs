@@ -15,8 +15,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
-    Access, Address, Lane, RoundTrip, Traffic, burden::Burden, coding::BlockDecoder, pool::ConnectionPool,
-    stream::Stream, trust::Trust,
+    Access, Address, Lane, Load, RoundTrip, Traffic, burden::Burden, coding::BlockDecoder, mux::Urgency,
+    pool::ConnectionPool, stream::Stream, trust::Trust,
 };
 
 /// The longest message. Payloads don't count.
@@ -35,7 +35,7 @@ const MIN_LOAN_BYTES: usize = 128 << 10;
 /// Which end this is.
 pub(crate) enum Side {
     Client { pool: Weak<ConnectionPool> },
-    Server { _slot: Option<OwnedSemaphorePermit>, burden: Option<Burden> },
+    Server { _slot: Option<OwnedSemaphorePermit>, burden: Option<Burden>, urgency: Arc<Urgency>, load: Load },
 }
 
 #[derive(Clone, Copy, PartialEq)]

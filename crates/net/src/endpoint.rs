@@ -11,7 +11,7 @@ use crate::{
     credential::Grant,
     handshake,
     listener::SERVER_PATIENCE,
-    mux::Lines,
+    mux::{Lines, Urgency},
     names::ResolvedNames,
     pool::ConnectionPool,
     socket::{Meter, Socket},
@@ -28,6 +28,7 @@ pub(crate) struct Shared {
     pub trust: Arc<Trust>,
     pub meter: Arc<Meter>,
     pub burdens: Arc<Burdens>,
+    pub urgency: Arc<Urgency>,
     pool: Arc<ConnectionPool>,
     lines: Arc<Lines>,
     names: Arc<ResolvedNames>,
@@ -44,6 +45,7 @@ impl Shared {
             trust: Arc::new(Trust::new(url.credential().grant.terms.cluster)),
             meter: Arc::default(),
             burdens: Arc::default(),
+            urgency: Arc::default(),
             pool: Arc::default(),
             lines: Arc::default(),
             names: Arc::default(),
@@ -82,7 +84,7 @@ impl Endpoint {
             peer,
             access,
             lane,
-            Side::Server { _slot: None, burden: None },
+            Side::Server { _slot: None, burden: None, urgency: self.0.urgency.clone(), load: Load::MESSAGES },
             self.0.trust.clone(),
         )
     }
@@ -106,6 +108,7 @@ impl Endpoint {
         if let Address::Unix(_) = address {
             return self.connect(address, lane, patience).await;
         }
+        self.0.urgency.note(load);
         let opened = Box::pin(self.0.lines.open(self, (address, lane), load, patience)).await;
         let (link, access, protocol) = opened.context(|| format!("cannot connect to {address}"))?;
         let (mut stream, side) =

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    Address, Connection, Door, Lane, Lobby, Role, Seat,
+    Address, Connection, Door, Lane, Load, Lobby, Role, Seat,
     connection::Side,
     endpoint::Shared,
     fork::SocketFd,
@@ -195,7 +195,7 @@ impl Greeted {
             peer,
             terms,
             lane,
-            Side::Server { _slot: Some(slot), burden },
+            Side::Server { _slot: Some(slot), burden, urgency: shared.urgency.clone(), load: Load::MESSAGES },
             shared.trust.clone(),
         ))
     }

@@ -1,4 +1,4 @@
-//! Sending a joiner's parcels so that they yield to a sync.
+//! Sending parcels so that they give way: a joiner's to a sync, whole bytes to patches, and a large model's to a small one's.
 //!
 //! A link sends in the order in which it was given bytes. So bulk is given to it in slices, each once an earlier one has
 //! left. Patches, and the host's own requests, then find a short queue, and the next slice waits behind them.

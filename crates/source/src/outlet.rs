@@ -33,6 +33,8 @@ const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
 /// The turns in which one role sends its parcels.
 pub struct Outlet {
     turns: Turns,
+    /// Those of the calls that give way, for which no other call must wait.
+    late_turns: Turns,
     bulk: crate::bulk::Bulk,
     sent_bytes: AtomicU64,
     counts_own_host: bool,
@@ -54,6 +56,7 @@ impl Outlet {
     fn new(turns: usize, counts_own_host: bool) -> Self {
         Self {
             turns: Turns::new(turns),
+            late_turns: Turns::new(turns),
             bulk: Default::default(),
             sent_bytes: AtomicU64::new(0),
             counts_own_host,
@@ -87,7 +90,9 @@ impl Outlet {
     }
 
     /// Sends a parcel when its turn comes.
-    async fn send_one(&self, connection: &mut Connection, place: u32, parcel: Parcel) -> Served {
+    async fn send_one(&self, connection: &mut Connection, place: u32, mut parcel: Parcel) -> Served {
+        let gives_way = !parcel.is_far && connection.gives_way();
+        parcel.is_bulk |= gives_way;
         // Loopback has no queue, and patches are too short to fill one. Bytes for another site queue at that site's link.
         if connection.is_loopback()
             || parcel.is_far
@@ -95,7 +100,8 @@ impl Outlet {
         {
             return self.write(connection, place, parcel).await;
         }
-        let turn = working(connection, async { Ok(self.turns.take().await) }).await?;
+        let turns = if gives_way { &self.late_turns } else { &self.turns };
+        let turn = working(connection, async { Ok(turns.take().await) }).await?;
         let mut send = pin!(async {
             self.write(connection, place, parcel).await?;
             let (began, expected) = (Instant::now(), *self.drain_time.lock());
@@ -113,13 +119,16 @@ impl Outlet {
         let Parcel { head, body, is_pooled, is_coded, is_bulk, permit, .. } = parcel;
         let response = Ok::<_, Error>(PeerResponse::Parcels { heads: vec![(order, head)], is_coded });
         let mut write = pin!(async {
+            if is_bulk && !connection.is_loopback() {
+                connection.send(&response).await?;
+                for part in body {
+                    self.bulk.send(connection, &part).await?;
+                }
+                return Ok(());
+            }
             let mut rest = body.into_iter();
             let first = &rest.next().unwrap_or_default();
             match is_pooled {
-                _ if is_bulk && !connection.is_loopback() => {
-                    connection.send(&response).await?;
-                    self.bulk.send(connection, first).await?;
-                }
                 true => connection.lend(&response, first).await?,
                 false => connection.send_with(&response, first).await?,
             }

@@ -21,16 +21,23 @@ impl Connection {
             return Ok(());
         }
         let Self { stream, peer, peer_access, lane, side, trust, .. } = self;
-        let (_slot, burden) = match side {
-            Side::Server { _slot, burden } => (_slot, burden.map(Arc::new)),
-            Side::Client { .. } => (None, None),
+        let Side::Server { _slot, burden, urgency, .. } = side else {
+            panic!("a client has no calls to serve")
         };
+        let burden = burden.map(Arc::new);
         let (protocol, introduction) = (stream.protocol, stream.introduction.clone());
         let mut driver = Driver::new(stream, false);
         let call = |link: CallStream| {
+            let (load, urgency) = (link.load(), urgency.clone());
+            urgency.note(load);
             let mut stream = Stream::new(Box::new(link), SERVER_PATIENCE);
             (stream.protocol, stream.introduction) = (protocol, introduction.clone());
-            let side = Side::Server { _slot: None, burden: burden.as_ref().map(|burden| burden.of_stream()) };
+            let side = Side::Server {
+                _slot: None,
+                burden: burden.as_ref().map(|burden| burden.of_stream()),
+                urgency,
+                load,
+            };
             Self::new(stream, peer.clone(), peer_access.clone(), lane, side, trust.clone())
         };
         let serve = async {
@@ -53,6 +60,11 @@ impl Connection {
                 false => Err(Error::unavailable(format!("{peer}: {error}"))),
             },
         }
+    }
+
+    /// Whether the server's answer must leave room on the host's link, since the process has more urgent calls.
+    pub fn gives_way(&self) -> bool {
+        matches!(&self.side, Side::Server { urgency, load, .. } if !self.is_loopback() && urgency.note(*load))
     }
 
     /// Has the client open another connection for its next calls. It hears that with the next answer.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::{io::Interest, time::Instant};
 
 use super::{
-    Frame, Mux,
+    Frame, Load, Mux,
     lines::Ticket,
     receiving::{MIN_WINDOW_BYTES, Sink},
     sending::Leaving,
@@ -36,6 +36,11 @@ impl CallStream {
     pub(super) fn new(mux: Arc<Mux>, id: u32, ticket: Option<Ticket>) -> Self {
         let leaving = Leaving::Closed.into();
         Self { mux, id, began: Instant::now(), leaving, ahead: (0, 0), moves_ahead: 0, _ticket: ticket }
+    }
+
+    /// What the client has said that the call moves.
+    pub fn load(&self) -> Load {
+        Load { rank: self.mux.state.lock().slot(self.id).outflow.rank }
     }
 
     fn of_socket<T: Default>(&self, ask: impl FnOnce(&dyn Link) -> T) -> T {

@@ -1,5 +1,12 @@
 //! What a call moves, which decides its place among the others.
 
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Calls give way for this long after a more urgent one, since a link's queue must be short before the next one comes.
+const GIVES_WAY_FOR: Duration = Duration::from_secs(10);
 /// The first ranks of large models' patches, and of their whole bytes.
 const PATCHES: u8 = 64;
 const WHOLE: u8 = 128;
@@ -44,5 +51,36 @@ impl Load {
 
     pub(super) fn is_heavy(self) -> bool {
         self >= Self::patches(HEAVY_PATCHES_BYTES)
+    }
+}
+
+/// When a process has last made or served a call for a small model, and one for a large model's patches.
+#[derive(Default)]
+pub(crate) struct Urgency(Mutex<[Option<Instant>; 2]>);
+
+impl Urgency {
+    /// Notes a call, and tells whether it must leave room on the host's link for more urgent ones.
+    pub fn note(&self, load: Load) -> bool {
+        if load == Load::MESSAGES {
+            return false;
+        }
+        let (class, mut last) = (usize::from(load.is_large()) + usize::from(load.is_whole()), self.0.lock());
+        last.get_mut(class).into_iter().for_each(|last| *last = Some(Instant::now()));
+        last[..class].iter().flatten().any(|last| last.elapsed() < GIVES_WAY_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_gives_way_only_after_a_more_urgent_one() {
+        let (urgency, [small, patches, whole]) =
+            (Urgency::default(), [Load::whole(1 << 20), Load::patches(1 << 30), Load::whole(1 << 30)]);
+        let calls = [Load::MESSAGES, whole, whole, patches, patches, whole, small, small, patches];
+        assert_eq!(calls.map(|load| urgency.note(load) as u8), [0, 0, 0, 0, 0, 1, 0, 0, 1]);
+        tokio::time::sleep(GIVES_WAY_FOR).await;
+        assert!(!urgency.note(whole));
     }
 }

@@ -27,6 +27,7 @@ pub(crate) use call::CallStream;
 pub use frame::{Frame, HEADER_BYTES};
 pub(crate) use lines::Lines;
 pub use load::Load;
+pub(crate) use load::Urgency;
 use parking_lot::Mutex;
 use receiving::{Inflow, Receiver};
 use reshard_base::{Creator, timing::PATIENCE};

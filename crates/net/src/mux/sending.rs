@@ -38,7 +38,7 @@ const SLOW: Duration = Duration::from_millis(8);
 
 /// One stream's way out.
 pub(super) struct Outflow {
-    rank: u8,
+    pub rank: u8,
     /// What it may still send.
     credit: usize,
     /// Its writes that wait for the socket, how much of the first has left, and how much of all has not.
