@@ -63,8 +63,8 @@ pub struct Goal {
     pub publish: PublishId,
     /// The publish that the asker has. Without one, all bytes come whole.
     pub base: Option<PublishId>,
-    /// The model's size, which ranks the asker's calls. It isn't sent.
-    #[serde(skip)]
+    /// The model's size, which ranks the asker's calls, and those that are made for it.
+    #[serde(rename = "b")]
     pub model_bytes: u64,
 }
 
