@@ -26,6 +26,8 @@ pub(crate) const MAX_SLICE: Duration = Duration::from_secs(365 * 24 * 3600);
 const DRAINED_BYTES: u64 = 20 << 10;
 /// Draining is noticed late by at most its time, so far or expected, over this, or a tick of the timer.
 const DRAIN_POLLS: u32 = 8;
+/// A wait of no time would hold a simulated clock still.
+const LEAST_DRAIN_POLL: Duration = Duration::from_micros(1);
 /// No idle network inside a site takes this long.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(10);
 
@@ -243,7 +245,7 @@ impl<L: Link + ?Sized> Patient<L> {
     pub async fn drained(&self, expected: Duration) {
         let began = Instant::now();
         while self.queued_bytes().is_ok_and(|(_, unacknowledged)| unacknowledged > DRAINED_BYTES) {
-            sleep(began.elapsed().max(expected) / DRAIN_POLLS).await;
+            sleep((began.elapsed().max(expected) / DRAIN_POLLS).max(LEAST_DRAIN_POLL)).await;
         }
     }
 }

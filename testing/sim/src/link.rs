@@ -206,8 +206,8 @@ impl Wire {
         if let (Lane::Catalog, Some(frames)) = (self.lane, &mut *network.catalog_frames.borrow_mut())
             && let Some(message) = head.get(HEADER_BYTES..)
         {
-            let ([caller, voter], wire, message) = (self.way(CLIENT), (self.id, stream), message.to_vec());
-            frames.push(network::Frame { wire, caller, voter, is_call: side == CLIENT, message });
+            let ([caller, voter], wire, message) = (self.way(CLIENT), self.id, message.to_vec());
+            frames.push(network::Frame { wire, stream, caller, voter, is_call: side == CLIENT, message });
         }
         if let Some(message) = head.get(HEADER_BYTES..).filter(|message| !message.is_empty()) {
             let tap = &self.owners[CLIENT].tap;

@@ -29,8 +29,8 @@ const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 /// A message or a keepalive on the catalog's lane.
 #[cfg_attr(not(test), expect(dead_code, reason = "only tests record them"))]
 pub struct Frame {
-    /// Its connection and its stream.
-    pub wire: (u64, u32),
+    pub wire: u64,
+    pub stream: u32,
     /// The machines at its ends.
     pub caller: usize,
     pub voter: usize,

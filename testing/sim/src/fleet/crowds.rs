@@ -41,13 +41,13 @@ fn exchanges(frames: &[Frame]) -> Vec<(CatalogRequest, CatalogResponse)> {
     for frame in frames.iter().filter(|frame| !frame.message.is_empty()) {
         if !frame.is_call {
             let reply: CatalogReply = decode(&frame.message, "a reply").unwrap();
-            exchanges.extend(asked.remove(&frame.wire).zip(reply.response.ok()));
+            exchanges.extend(asked.remove(&(frame.wire, frame.stream)).zip(reply.response.ok()));
         } else if let Errand::Ask(request) = decode::<CatalogCall>(&frame.message, "a call").unwrap().errand {
             let request = match request.into_owned() {
                 CatalogRequest::ByHash(inner) => decode(&inner, "a request").unwrap(),
                 request => request,
             };
-            asked.insert(frame.wire, request);
+            asked.insert((frame.wire, frame.stream), request);
         }
     }
     exchanges
