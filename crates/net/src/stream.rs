@@ -14,7 +14,7 @@ use crate::link::{Link, Patient};
 /// The read buffer of an idle connection. Without TLS, longer reads bypass it.
 const SMALL_BUFFER_BYTES: usize = 4 << 10;
 /// How much TLS moves per system call: many records, yet few enough to stay in a core's cache.
-const TLS_BATCH_BYTES: usize = 256 << 10;
+pub(crate) const TLS_BATCH_BYTES: usize = 256 << 10;
 
 /// The longest TLS record, with its header and tag.
 const MAX_RECORD_BYTES: usize = 17 << 10;

@@ -6,7 +6,7 @@ use std::io;
 /// The bytes before a frame's body.
 pub const HEADER_BYTES: usize = 8;
 /// The longest body.
-pub(super) const MAX_BODY_BYTES: usize = 256 << 10;
+pub(super) const MAX_BODY_BYTES: usize = 1 << 20;
 /// The most that one frame can grant.
 pub(super) const MAX_CREDIT_BYTES: usize = (1 << 24) - 1;
 

@@ -200,6 +200,7 @@ impl Mux {
         state
             .streams
             .insert(state.last_id, Slot { inflow, outflow: Outflow::of_requests(load), ending: None });
+        state.shorten_grace();
         Some(state.last_id)
     }
 }

@@ -34,8 +34,10 @@ pub(super) const MIN_WINDOW_BYTES: usize = 32 << 10;
 const WIDENING_BYTES: usize = 64 << 20;
 /// A shorter frame is cheaper to copy than to hand over.
 const MIN_DIRECT_BYTES: usize = 32 << 10;
-/// How long a frame waits in the socket for its stream. That is the longest for which one stream holds up the others.
+/// How long a frame waits in the socket for its stream. It holds up the others for that long.
 const GRACE: Duration = Duration::from_millis(4);
+/// The same while no other stream is known. A task that only waits for a core would otherwise have its bytes copied.
+const GRACE_ALONE: Duration = Duration::from_millis(40);
 /// After so many reads, other tasks get a turn.
 const READS_IN_A_ROW: usize = 256;
 
@@ -193,10 +195,20 @@ impl State {
         }
     }
 
+    /// Follows the opening of a client's stream, which may have ended another's time alone.
+    pub(super) fn shorten_grace(&mut self) {
+        if self.streams.len() == 2 && std::mem::take(&mut self.receiver.is_grace_watched) {
+            self.driver.wake_by_ref();
+        }
+    }
+
     /// Has a frame put aside once it has waited for too long.
     pub(super) fn watch_grace(&mut self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) {
         while !self.receiver.is_grace_watched || timer.as_mut().poll(context).is_ready() {
-            let due = self.receiver.offered.map(|since| since + GRACE);
+            let due = self
+                .receiver
+                .offered
+                .map(|since| since + if self.streams.len() > 1 { GRACE } else { GRACE_ALONE });
             let later = due.filter(|due| *due > Instant::now());
             self.receiver.is_grace_watched = later.is_some();
             let Some(later) = later else {

@@ -18,7 +18,7 @@ use super::{
     receiving::{FIRST_WINDOW_BYTES, MIN_WINDOW_BYTES},
     wake,
 };
-use crate::stream::Stream;
+use crate::stream::{Stream, TLS_BATCH_BYTES};
 
 /// A stream queues no further write once it has this much in the queue.
 const MAX_QUEUED_BYTES: usize = 128 << 10;
@@ -95,6 +95,7 @@ pub(super) struct Sender {
     full_since: Option<Instant>,
     /// How much the kernel may hold unsent.
     slice_bytes: usize,
+    max_body_bytes: usize,
     pub frames: u64,
     bytes: u64,
     last_frame_bytes: usize,
@@ -114,6 +115,7 @@ impl Sender {
             waiting,
             full_since,
             slice_bytes,
+            max_body_bytes: if wire.is_encrypted() { TLS_BATCH_BYTES } else { MAX_BODY_BYTES },
             frames,
             bytes,
             last_frame_bytes,
@@ -127,7 +129,7 @@ impl Sender {
     }
 
     fn body_bytes(&self) -> usize {
-        self.slice_bytes.min(MAX_BODY_BYTES)
+        self.slice_bytes.min(self.max_body_bytes)
     }
 
     fn found_room(&mut self, wire: &Stream) {

@@ -38,7 +38,7 @@ async fn a_bad_frame_ends_the_connection() {
     for (bytes, words) in [
         (vec![0; HEADER_BYTES], "unknown frame"),
         (opened(&data(1, 0)), "a frame of 0 bytes"),
-        (opened(&data(1, MAX_BODY_BYTES + 1)), "the limit is 1 to 262144"),
+        (opened(&data(1, MAX_BODY_BYTES + 1)), "the limit is 1 to 1048576"),
         (opened(&[data(1, FIRST_WINDOW_BYTES), data(1, 1)].concat()), "more than a stream's window"),
         (opened(&OPEN.encode(1)), "out of place"),
         (Frame::Dismiss.encode(0).to_vec(), "out of place"),
