@@ -103,9 +103,12 @@ def measure(options: argparse.Namespace, store: reshard.Store, root: Path) -> di
         try:
             before, peak, cpu = megabytes(ranks, "RssAnon"), megabytes(ranks, "VmHWM"), cpu_s(ranks)
             with store.follow("policy", replica.url, pin="live", name="live") as follower:
+                start = time.monotonic()
                 follower.wait(1, timeout=1200)
-                joining = follower.status().last_update
-                found = {"join_stage_s": joining.stage_s, "join_pause_s": joining.pause_s}
+                found = {"join_s": time.monotonic() - start}
+                # A follower has no figures for a load that it has stopped waiting for.
+                if joining := follower.status().last_update:
+                    found["join_pause_s"] = joining.pause_s
                 found["join_cpu_s"], rounds = cpu_s(ranks) - cpu, []
                 for _ in range(options.rounds + 1):
                     nudge(trainer, by=0.002)

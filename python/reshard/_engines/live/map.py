@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import gc
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
@@ -68,8 +69,8 @@ class Map:
         }
         for part in parts_of(tape, forms, self._storages):
             self._add(tape, part, given)
-        self._copy_from(buffers)
-        self._fixed = {name: [_bytes(it) for it in self._own.get(name, ())] for name in fixed}
+        self._own = {name: self._own.get(name, []) for name in fixed}
+        self._fixed = {name: [_bytes(it) for it in own] for name, own in self._own.items()}
         busy = {*self._copies, *self._replays, *fixed}
         names = (info.tensors[it.name].alias_of or it.name for it in self.shards)
         #: The shards whose changes need any work, by their places.
@@ -103,10 +104,6 @@ class Map:
         if diverged:
             raise Diverged(diverged)
 
-    def _copy_from(self, buffers: Iterable[Shard]) -> None:
-        for name, given in by_tensor(self._info, buffers).items() if self.is_in_place else ():
-            fill(self._own.get(name, ()), given)
-
     def copy_to(self, buffers: Iterable[Shard]) -> None:
         """Give them all that the engine needs of the version in the shards."""
         own = by_tensor(self._info, self.shards)
@@ -114,23 +111,22 @@ class Map:
             fill(given, own.get(name, ()))
 
     def _add(self, tape: Tape, part: Part, buffers: dict[str, list[Shard]]) -> None:
+        @functools.cache
+        def flat(memory: int, dtype: torch.dtype) -> torch.Tensor:
+            return tensor_on(self._storages[part.memories[memory]], dtype, 0, [0], [1])
+
         for at, name in enumerate(part.names):
-            tensor, copies = self._info.tensors[name], part.flow.kept.get(at, [])
-            own = None
-            if self.is_in_place and (home := part.flow.homes.get(at)) is not None:
-                storages = (self._storages[part.memories[memory]] for memory, _ in home[0])
-                own = [
-                    Shard(
-                        name,
-                        tensor_on(it, dtype_of(tensor), box.place, box.size, box.strides),
-                        box.offset,
-                        tensor.shape,
-                    )
-                    for it, (_, box) in zip(storages, home[0], strict=True)
-                ]
-                copies = home[1]
-            if own is None:
-                own = apart(buffers.get(name, ()))
+            tensor = self._info.tensors[name]
+            if self.is_in_place and at in part.flow.homes:
+                (boxes, copies), dtype = part.flow.homes[at], dtype_of(tensor)
+                arrays = (
+                    (it, flat(memory, dtype).as_strided(it.size, it.strides, it.place))
+                    for memory, it in boxes
+                )
+                own = [Shard(name, array, it.offset, tensor.shape) for it, array in arrays]
+                fill(own, buffers.get(name, ()))
+            else:
+                own, copies = apart(buffers.get(name, ())), part.flow.kept.get(at, [])
                 self.buffered.append(name)
             self._own[name] = own
             self.shards += own if self.is_in_place else ()

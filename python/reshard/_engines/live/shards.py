@@ -27,19 +27,21 @@ def apart(shards: Sequence[Shard]) -> list[Shard]:
     """Those of a tensor's shards that are not within another."""
     kept: list[Shard] = []
     for it in sorted(shards, key=lambda it: -it.array.numel()):
-        if not any(_shared(it, other) == _box(it) for other in kept):
+        if not any(_shared(_box(it), _box(other)) == _box(it) for other in kept):
             kept.append(it)
-    if any(all(_shared(it, other)) for at, it in enumerate(kept) for other in kept[:at]):
+    if any(all(_shared(_box(it), _box(other))) for at, it in enumerate(kept) for other in kept[:at]):
         raise Unfollowable(f"it reads parts of {kept[0].name!r} that overlap")
     return kept
 
 
 def fill(shards: Iterable[Shard], given: Sequence[Shard]) -> None:
     """Copy to some shards of a tensor whatever others have of them."""
+    boxes = list(map(_box, given))
     for to in shards:
-        for read in given:
-            if read is not to and all(both := _shared(to, read)):
-                _part(to, both).copy_(_part(read, both))
+        own = _box(to)
+        for read, box in zip(given, boxes, strict=True):
+            if read is not to and all(both := _shared(own, box)):
+                _part(to.array, own, both).copy_(_part(read.array, box, both))
 
 
 def reads_of(
@@ -63,11 +65,13 @@ def _box(it: Shard) -> list[range]:
     return [range(start, start + count) for start, count in zip(starts, it.array.shape, strict=True)]
 
 
-def _shared(a: Shard, b: Shard) -> list[range]:
-    return [range(max(x.start, y.start), min(x.stop, y.stop)) for x, y in zip(_box(a), _box(b), strict=True)]
+def _shared(a: list[range], b: list[range]) -> list[range]:
+    return [range(max(x.start, y.start), min(x.stop, y.stop)) for x, y in zip(a, b, strict=True)]
 
 
-def _part(it: Shard, box: list[range]) -> torch.Tensor:
-    index = (slice(x.start - own.start, x.stop - own.start) for x, own in zip(box, _box(it), strict=True))
-    part: torch.Tensor = it.array[tuple(index)]
-    return part
+def _part(array: torch.Tensor, own: list[range], box: list[range]) -> torch.Tensor:
+    if box == own:
+        return array
+    strides = array.stride()
+    start = sum((x.start - y.start) * stride for x, y, stride in zip(box, own, strides, strict=True))
+    return array.as_strided(list(map(len, box)), strides, array.storage_offset() + start)

@@ -5,12 +5,13 @@ Every move of a load is one of these, so following a load costs the same for any
 
 from __future__ import annotations
 
+import functools
 import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeAlias
 
-from reshard._torch.tensors.origins import Uneven
+from reshard._torch.tensors.origins import CACHED_AXES, Uneven
 
 #: A count, and the strides of what is read and of what is written.
 Dim: TypeAlias = tuple[int, int, int]
@@ -77,8 +78,13 @@ def between(
     size: int, shape: Sequence[int], read: tuple[int, Sequence[int]], to: tuple[int, Sequence[int]]
 ) -> Copy:
     """The copy between two views of one shape, each an offset and strides in elements of this size."""
-    dims = ((count, a * size, b * size) for count, a, b in zip(shape, read[1], to[1], strict=True) if b)
-    return copy_of(read[0] * size, to[0] * size, ((size, 1, 1), *dims))
+    return Copy(read[0] * size, to[0] * size, _dims(size, tuple(shape), tuple(read[1]), tuple(to[1])))
+
+
+@functools.lru_cache(CACHED_AXES)
+def _dims(size: int, shape: tuple[int, ...], read: tuple[int, ...], to: tuple[int, ...]) -> tuple[Dim, ...]:
+    dims = ((count, a * size, b * size) for count, a, b in zip(shape, read, to, strict=True) if b)
+    return copy_of(0, 0, ((size, 1, 1), *dims)).dims
 
 
 def strides_of(shape: Sequence[int]) -> tuple[int, ...]:

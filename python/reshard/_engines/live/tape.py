@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import re
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -167,7 +168,7 @@ class Tape(TorchDispatchMode):
                 targets.append((len(views), it))
                 views.append(self._view(it))
         is_guard = any(True for _ in leaves(result, bool | int | float | complex))
-        if COLLECTIVE.search(str(function)):
+        if _is_collective(function):
             self.failure = f"it calls {function} on weights, which ranks would have to replay together"
         elif not (targets or is_guard) and function.namespace != "aten":
             self.failure = f"{function} takes weights where they can't be followed"
@@ -220,6 +221,11 @@ class _Escapes(TorchFunctionMode):
             else:
                 self._tape.failure = f"it takes weights out of torch, by {function.__name__}"
         return function(*args, **(kwargs or {}))
+
+
+@functools.cache
+def _is_collective(function: Any) -> bool:
+    return bool(COLLECTIVE.search(str(function)))
 
 
 def leaves(tree: Any, kind: Any) -> Iterator[Any]:
