@@ -94,6 +94,7 @@ class Load:
 
         #: One for each of the copies.
         self._places: list[_Place] = []
+        self._boxes: list[tuple[ParamMeta, Bounds]] = []
         self._head = TiedHead.of(model, config, info, get_tp_group())
         self._experts = Experts(model, config, info)
 
@@ -105,7 +106,6 @@ class Load:
         self._stand_ins = head_from_embedding(model, config, info, known)
         for name, stored in self._stand_ins.items():
             metas.append(ParamMeta(name, dtype_of(info.tensors[stored]), info.tensors[stored].shape))
-        self._names = [it.name for it in metas]
         needed = [it for it in metas if it.name not in self._offered]
         with self._experts.expected(), _frozen.hidden(model, self.frozen):
             plan, addresses = _plan(model, needed, void)
@@ -113,6 +113,7 @@ class Load:
                 it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None
             }
             reads = reads_of(model, config, [it for it in metas if it.name not in planned], known, self._load)
+        self._unplanned = [it.name for it in metas if it.name not in planned]
         all_reads = {name: _planned_reads(plan, it) for name, it in planned.items()} | reads
         check_reads(info, {name: it.boxes for name, it in all_reads.items()}, {*expected, *self._offered})
         check_loaded(info.tensors, all_reads, f"version {info.version}")
@@ -199,8 +200,15 @@ class Load:
         """For all ranks at once, which have just loaded this version. `had` is as for `live.learn`."""
 
         def load(tensor: Callable[[str], torch.Tensor]) -> None:
+            self._follow_moves()
+            for (view, _), (meta, box) in zip(self._copies.pairs, self._boxes, strict=True):
+                read = tensor(self._stored(meta.name))
+                if box != tuple((0, it) for it in meta.shape):
+                    read = read[tuple(slice(*it) for it in box)]
+                view.copy_(read if read.shape == view.shape else read.reshape(view.shape))
             _reload.mark_loaded(self._model, self._written)
-            self._load((name, tensor(self._stored(name))) for name in self._names)
+            if self._unplanned:
+                self._load((name, tensor(self._stored(name))) for name in self._unplanned)
 
         self.map = learn(
             self._model,
@@ -219,6 +227,7 @@ class Load:
                 self._head.go_beside(self.map.shards)
             self.shards = [*self.map.shards, *(self._head.shards if self._head else ())]
             self._buffers, self._copies, self._sliced, self._whole = [], Copies([]), [], {}
+            self._places, self._boxes, self._unplanned = [], [], []
 
     def _reload(self, write: Callable[[], object]) -> None:
         with self.reloading():
@@ -272,7 +281,7 @@ class Load:
         device: torch.device,
         is_all: bool,
     ) -> Copies:
-        boxes, lives = [], []
+        boxes, lives = self._boxes, []
         for meta in metas:
             for write, (box, live) in zip(
                 plan.entries[meta.name].writes, plan.get_dest(meta.name), strict=True

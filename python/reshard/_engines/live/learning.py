@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
+import gc
 import logging
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -59,7 +61,10 @@ def learn(
     for _ in range(2):
         made, reason, is_final = None, None, False
         try:
-            made = Map(_recorded(info, buffers, load, fixed), model, info, buffers, fixed, in_place=in_place)
+            with _uncollected():
+                made = Map(
+                    _recorded(info, buffers, load, fixed), model, info, buffers, fixed, in_place=in_place
+                )
             made.write(None)
             found = digests(reachable(model))
             if wrong := [path for path, it in own.items() if found.get(path) != it]:
@@ -80,6 +85,16 @@ def learn(
     log.warning(_FALLS_BACK, reason or reasons[0])
     restore()
     return None
+
+
+@contextlib.contextmanager
+def _uncollected() -> Iterator[None]:
+    """Python would look for cycles in the growing tape again and again."""
+    with contextlib.ExitStack() as stack:
+        if gc.isenabled():
+            stack.callback(gc.enable)
+        gc.disable()
+        yield
 
 
 def _recorded(info: reshard.Info, buffers: Sequence[Shard], load: Load, fixed: Collection[str]) -> Tape:

@@ -16,7 +16,7 @@ from reshard._torch.tensors.dtypes import dtype_of
 from .flow import Part, parts_of
 from .reachable import Addresses, reachable
 from .replay import Reads, Replay, chains_of
-from .shards import apart, by_tensor, fill, reads_of
+from .shards import alone, apart, by_tensor, fill, reads_of
 from .strided import Copy
 from .tape import Tape, Unfollowable
 from .views import ends_of, tensor_on
@@ -127,6 +127,7 @@ class Map:
                 fill(own, buffers.get(name, ()))
             else:
                 own, copies = apart(buffers.get(name, ())), part.flow.kept.get(at, [])
+                own = list(map(alone, own)) if self.is_in_place else own
                 self.buffered.append(name)
             self._own[name] = own
             self.shards += own if self.is_in_place else ()

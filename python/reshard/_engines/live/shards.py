@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 import torch
 
@@ -32,6 +33,12 @@ def apart(shards: Sequence[Shard]) -> list[Shard]:
     if any(all(_shared(_box(it), _box(other))) for at, it in enumerate(kept) for other in kept[:at]):
         raise Unfollowable(f"it reads parts of {kept[0].name!r} that overlap")
     return kept
+
+
+def alone(shard: Shard) -> Shard:
+    """The same in memory of its own, so that it keeps no other buffer alive."""
+    is_shared = shard.array.untyped_storage().nbytes() > shard.array.nbytes
+    return replace(shard, array=shard.array.clone()) if is_shared else shard
 
 
 def fill(shards: Iterable[Shard], given: Sequence[Shard]) -> None:
