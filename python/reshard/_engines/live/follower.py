@@ -105,6 +105,9 @@ class LiveFollower(Follower):
             _native.trim_heap()
 
     def _take_next(self) -> None:
+        # It opens straight after the pause, even if it stages nothing ahead: the version may soon be gone.
+        with self._changed:
+            self._changed.wait_for(lambda: self._frozen_at is None or self._closed)
         self._open()
         super()._take_next()
 
