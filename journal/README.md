@@ -201,7 +201,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [own-code-of-a-version](own-code-of-a-version.md) | An engine takes only remote code that its checkpoint has, and the trainer lists that code's defaults. | Superseded by [equal-settings](equal-settings.md). The code is gone. |
 | [base-digests](base-digests.md) | An adapter's base is named by exact digests that add up over shards. | |
 | [equal-settings](equal-settings.md) | A version's settings and code equal the engine's, or its operator allows them by name and value. | |
-| [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core. |
+| [vllm-staging](vllm-staging.md) | A thread keeps host buffers at the newest version while vLLM serves. | [vllm-core](vllm-core.md) adds the engine's core, and [live-weights](live-weights.md) keeps those buffers only for the first version. |
+| [live-weights](live-weights.md) | A recorded and checked load lets a reader patch an engine where it computes. | |
 | [rehearsed-loads](rehearsed-loads.md) | Where vLLM has no load plan, a rehearsal of its loader finds a rank's boxes. | |
 | [sglang](sglang.md) | SGLang's HTTP server takes its ranks through an update in steps, and a rehearsal refuses what doesn't fit. | |
 | [jax](jax.md) | A JAX worker patches host arrays, and makes a new tree from them. | |

@@ -101,11 +101,13 @@ def _recorded(info: reshard.Info, buffers: Sequence[Shard], load: Load, fixed: C
     tape, noise, real = Tape(), _Noise(info), by_tensor(info, buffers if fixed else ())
 
     def tensor(name: str) -> torch.Tensor:
-        it = info.tensors[info.tensors[name].alias_of or name]
-        made = noise.like(it)
-        if it.name in fixed:
-            fill([Shard(it.name, made := made.clone())], real[it.name])
-        return tape.source(it.name, made)
+        it = info.tensors[name]
+        it = info.tensors[it.alias_of] if it.alias_of else it
+        with torch._C.DisableTorchFunction(), torch._C._DisableTorchDispatch():
+            made = noise.like(it)
+            if it.name in fixed:
+                fill([Shard(it.name, made := made.clone())], real[it.name])
+            return tape.source(it.name, made)
 
     with torch.no_grad(), tape:
         load(tensor)

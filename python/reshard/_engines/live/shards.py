@@ -2,17 +2,23 @@
 
 from __future__ import annotations
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from typing import TypeAlias
 
 import torch
 
 import reshard
 from reshard import Shard
+from reshard._torch.tensors.origins import CACHED_AXES
 
 from .strided import Copy, between, composed, strides_of
 from .tape import Unfollowable
+
+#: A shard's offset, size and strides.
+_Layout: TypeAlias = tuple[tuple[int, ...], tuple[int, ...], tuple[int, ...]]
 
 
 def by_tensor(info: reshard.Info, shards: Iterable[Shard]) -> dict[str, list[Shard]]:
@@ -28,10 +34,11 @@ def apart(shards: Sequence[Shard]) -> list[Shard]:
     """Those of a tensor's shards that are not within another."""
     kept: list[Shard] = []
     for it in sorted(shards, key=lambda it: -it.array.numel()):
-        if not any(_shared(_box(it), _box(other)) == _box(it) for other in kept):
+        shared = [both[0] for other in kept if (both := _overlap(_layout(it), _layout(other)))]
+        if not shared:
             kept.append(it)
-    if any(all(_shared(_box(it), _box(other))) for at, it in enumerate(kept) for other in kept[:at]):
-        raise Unfollowable(f"it reads parts of {kept[0].name!r} that overlap")
+        elif it.array.shape not in shared:
+            raise Unfollowable(f"it reads parts of {it.name!r} that overlap")
     return kept
 
 
@@ -43,12 +50,11 @@ def alone(shard: Shard) -> Shard:
 
 def fill(shards: Iterable[Shard], given: Sequence[Shard]) -> None:
     """Copy to some shards of a tensor whatever others have of them."""
-    boxes = list(map(_box, given))
     for to in shards:
-        own = _box(to)
-        for read, box in zip(given, boxes, strict=True):
-            if read is not to and all(both := _shared(own, box)):
-                _part(to.array, own, both).copy_(_part(read.array, box, both))
+        for read in given:
+            if read is not to and (both := _overlap(_layout(to), _layout(read))):
+                size, (to_start, read_start) = both
+                _part(to.array, size, to_start).copy_(_part(read.array, size, read_start))
 
 
 def reads_of(
@@ -67,18 +73,26 @@ def reads_of(
     return found
 
 
-def _box(it: Shard) -> list[range]:
-    starts = it.offset or [0] * it.array.ndim
-    return [range(start, start + count) for start, count in zip(starts, it.array.shape, strict=True)]
+def _part(array: torch.Tensor, size: tuple[int, ...], start: int) -> torch.Tensor:
+    return (
+        array
+        if array.shape == size
+        else array.as_strided(size, array.stride(), array.storage_offset() + start)
+    )
 
 
-def _shared(a: list[range], b: list[range]) -> list[range]:
-    return [range(max(x.start, y.start), min(x.stop, y.stop)) for x, y in zip(a, b, strict=True)]
+def _layout(it: Shard) -> _Layout:
+    return tuple(it.offset or [0] * it.array.ndim), it.array.shape, it.array.stride()
 
 
-def _part(array: torch.Tensor, own: list[range], box: list[range]) -> torch.Tensor:
-    if box == own:
-        return array
-    strides = array.stride()
-    start = sum((x.start - y.start) * stride for x, y, stride in zip(box, own, strides, strict=True))
-    return array.as_strided(list(map(len, box)), strides, array.storage_offset() + start)
+@functools.lru_cache(CACHED_AXES)
+def _overlap(*layouts: _Layout) -> tuple[tuple[int, ...], list[int]] | None:
+    """The size of what two shards share, and how far that is from the first element of each."""
+    (a, m, _), (b, n, _) = layouts
+    corner = list(map(max, a, b))
+    size = tuple(min(p + i, q + j) - start for p, i, q, j, start in zip(a, m, b, n, corner, strict=True))
+    starts = [
+        sum((start - own) * stride for start, own, stride in zip(corner, offset, strides, strict=True))
+        for offset, _, strides in layouts
+    ]
+    return (size, starts) if min(size, default=1) > 0 else None

@@ -16,7 +16,7 @@ from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_mod
 from reshard._torch.streams.slices import written_by
 
 from .moves import COPIES, moves_of
-from .strided import Copy
+from .strided import Copy, between
 from .views import View
 
 #: They use nothing of a tensor but its shape.
@@ -76,6 +76,9 @@ class Call(NamedTuple):
     value: Any = None
 
 
+_COPY = Call(torch.ops.aten.copy_.default, (Slot(0), Slot(1)), {}, {}, {})
+
+
 class Tape(TorchDispatchMode):
     """In its block it records this thread's operations.
 
@@ -132,10 +135,24 @@ class Tape(TorchDispatchMode):
         if name in SHAPE_ONLY or (function.is_view and name not in COPIES):
             return function(*args, **kwargs)
         with torch._C.DisableTorchFunction():
+            if name == "copy_" and self._is_plain_copy(*args[:2]):
+                return self._record_copy(function, *args)
             tensors = list(leaves((args, kwargs), torch.Tensor))
             if any(map(self.knows, tensors)) and not any(it.is_meta for it in tensors):
                 return self._record(function, name, args, kwargs)
         return function(*args, **kwargs)
+
+    def _is_plain_copy(self, to: torch.Tensor, read: Any) -> bool:
+        is_alike = isinstance(read, torch.Tensor) and (to.dtype, to.shape) == (read.dtype, read.shape)
+        return is_alike and not to.is_meta and self.knows(read)
+
+    def _record_copy(self, function: Any, to: torch.Tensor, read: torch.Tensor, *rest: Any) -> Any:
+        """A shorter way to what `_record` would note. Most of a load is these."""
+        new, old = views = self._view(to), self._view(read)
+        copy = between(to.itemsize, new.shape, (old.offset, old.strides), (new.offset, new.strides))
+        self.steps.append(Step(views, (1,), (0,), ((1, copy),), False))
+        self.calls.append(_COPY)
+        return function(to, read, *rest)
 
     def _record(self, function: Any, name: str, args: Any, kwargs: Any) -> Any:
         written = [args[0]] if name == "copy_" else written_by(function, args, kwargs)
@@ -157,8 +174,6 @@ class Tape(TorchDispatchMode):
         own_args, own_kwargs = mapped(noted, (args, kwargs))
         views = [self._view(it) for it in given]
         reads = tuple(at for at, it in enumerate(given) if id(it) not in outs)
-        if name == "copy_" and args[0] is args[1]:
-            return args[0]
         result = function(*args, **kwargs)
         old = {it.untyped_storage() for it in leaves((args, kwargs), torch.Tensor)}
         results, targets = {}, [(at, it) for at, it in enumerate(given) if id(it) in writes]
