@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import threading
 import time
+from collections.abc import Callable
 from typing import Any
 
 from sglang.srt.runtime_context import get_memory
@@ -81,6 +82,8 @@ class Rank:
         info = yield from aside(lambda: _describe(store, update))
         if (load := self._load) is None or not self._goes_on(load, info):
             self._check_writable()
+            if reason := self._served.obstacle():
+                raise reshard.InvalidArgument(reason)
             load = Load(self._served, info)
         self._planned = info, load
         return hex(load.spare)
@@ -100,7 +103,7 @@ class Rank:
             yield from aside(load.make_buffers)
             shards = load.shards
             reader = yield from aside(lambda: store._unlisted_reader(update.model, shards))
-            self._follower = Follower(reader, info.version, "nothing", logger)
+            self._follower = Follower(reader, info.version, "nothing", logger, self._look_ahead())
             if (assume := update.assume) is not None:
                 files = self._served.runner.model_config
                 yield from aside(lambda: start_from(reader, shards, assume, files.model_path, files.revision))
@@ -184,15 +187,15 @@ class Rank:
             load.reload()
         follower.write()
         if load.is_in_place and self._session is not None:
-            ((model, _), store), shards, first = self._session, load.shards, [follower]
-
-            def open_reader() -> reshard.Reader:
-                while first:
-                    first.pop().close()
-                return store._unlisted_reader(model, shards)
-
-            self._follower = LiveFollower(open_reader, info, follower.ahead, logger)
+            (model, _), store = self._session
+            open_reader = functools.partial(store._unlisted_reader, model, load.shards)
+            self._follower = LiveFollower.after(follower, open_reader, info, logger, self._look_ahead())
             self._follower.thaw()
+
+    def _look_ahead(self) -> Callable[[reshard.Info], None]:
+        assert self._session is not None
+        (model, _), store = self._session
+        return functools.partial(self._served.settings.look_ahead, store, model)
 
     def _drop_in_place(self) -> None:
         """A follower writes only when asked, so it needn't have ended before the model changes."""
@@ -225,8 +228,6 @@ class Rank:
             raise reshard.InvalidArgument(
                 "a KV cache in FlexKV or behind an external linker outlives its weights; serve without it"
             )
-        if reason := self._served.obstacle():
-            raise reshard.InvalidArgument(reason)
 
     def _list(self, loaded: tuple[str, int, str] | None) -> None:
         self._loaded = loaded
