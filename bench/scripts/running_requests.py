@@ -34,14 +34,18 @@ Token = tuple[float, str]
 
 
 def stream(engine: str, url: str, prompt: list[int], tokens: list[Token]) -> None:
-    route = "v1/completions"
+    """The tokens get their versions at the end, since only vLLM's last chunk names them."""
     body = {"model": "it"} if engine == "sglang" else {"return_weight_versions": True}
     body |= {"prompt": prompt, "max_tokens": ANSWER_TOKENS, "ignore_eos": True, "stream": True}
-    for line in requests.post(f"{url}/{route}", json=body, stream=True).iter_lines():
-        if line.startswith(b"data: {"):
-            chunk = json.loads(line.removeprefix(b"data: "))
-            if spans := (chunk.get("metadata") or chunk["choices"][0]).get("weight_versions"):
-                tokens.append((time.perf_counter(), spans[-1]["version"]))
+    body["stream_options"] = {"include_usage": True, "continuous_usage_stats": True}
+    counts, spans = [], []
+    for line in requests.post(f"{url}/v1/completions", json=body, stream=True).iter_lines():
+        if line.startswith(b"data: {") and (chunk := json.loads(line.removeprefix(b"data: ")))["choices"]:
+            spans = (chunk.get("metadata") or chunk["choices"][0]).get("weight_versions") or spans
+            counts.append(chunk["usage"]["completion_tokens"])
+            tokens.append((time.perf_counter(), ""))
+    labels = (next(it["version"] for it in spans if count <= it["end"]) for count in counts)
+    tokens[:] = [(at, label) for (at, _), label in zip(tokens, labels, strict=True)]
 
 
 @contextlib.contextmanager
@@ -54,6 +58,7 @@ def streaming(engine: str, url: str, count: int) -> Iterator[list[list[Token]]]:
     for it in threads:
         it.start()
     while min(map(len, streams)) < STEPS_BEFORE:
+        assert all(it.is_alive() for it in threads), "a stream has ended early"
         time.sleep(0.01)
     yield streams
     for it in threads:

@@ -28,7 +28,7 @@ def register() -> None:
         ("tokenizer_manager.TokenizerManager.init_communicators", _serving.attach, HookType.AFTER),
         ("scheduler_components.pause_state.PauseState.take_inputs", _pauses.add_requests, HookType.BEFORE),
         ("scheduler.Scheduler.pause_generation", _pauses.pause, HookType.AROUND),
-        ("scheduler.Scheduler._retract_batches", _running.count_dropped, HookType.BEFORE),
+        ("scheduler.Scheduler._retract_batches", _running.count_dropped, HookType.AROUND),
         ("scheduler.Scheduler.continue_generation", _pauses.resume, HookType.AROUND),
         ("scheduler.Scheduler._maybe_namespace_elastic_radix_cache", _running.name_weights, HookType.AFTER),
         ("scheduler.Scheduler._get_new_batch_prefill_raw", _running.admit, HookType.AROUND),

@@ -132,11 +132,9 @@ class Rank:
             raise reshard.Conflict("the engine is paused, so its requests can't finish; continue it")
         return len(begun)
 
-    def pause(self, _running: str) -> int:
-        """SGLang's own request for that has come just before. Return the tokens whose KV cache it dropped."""
+    def pause(self, _running: str) -> None:
+        """SGLang's own request for that has come just before."""
         self._paused_at = time.monotonic()
-        dropped, self.requests.dropped_tokens = self.requests.dropped_tokens, 0
-        return dropped if self._scheduler.ipc_channels.send_to_tokenizer.socket is not None else 0
 
     def resume(self) -> None:
         self.reported, self._paused_at, self.requests.is_finishing = self._loaded, None, False
@@ -146,13 +144,18 @@ class Rank:
         if self._paused_at is not None and time.monotonic() > self._paused_at + ABANDONED_S:
             self.reported = None
 
-    def clear(self, fields: list[Any]) -> None:
-        """This comes before the load, so that a failure leaves old caches only beside old weights."""
+    def clear(self, fields: list[Any]) -> int:
+        """This comes before the load, so that a failure leaves old caches only beside old weights.
+
+        One rank of each engine returns the tokens whose KV cache the pause has dropped.
+        """
         self._ready(update := Update(*fields))
         if update.running == "keep":
             self.requests.keep()
         else:
             self.requests.flush()
+        dropped, self.requests.dropped_tokens = self.requests.dropped_tokens, 0
+        return dropped if self._scheduler.ipc_channels.send_to_tokenizer.socket is not None else 0
 
     def load(self, fields: list[Any]) -> None:
         load, follower, info = self._ready(update := Update(*fields))

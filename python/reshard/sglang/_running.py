@@ -69,6 +69,8 @@ class Requests:
             if not any(step.result is it for it in self.taken):
                 scheduler.process_batch_result(step.batch, step.result)
                 self.taken.append(step.result)
+        # A request in mid-prefill has no token that could name the old weights, so it begins again.
+        scheduler._retract_batches([])
         old, self.suffix = self.suffix, f"|weights={secrets.token_hex(8)}"
         for it in self._all():
             if not it.kv.holds_kv:
@@ -82,10 +84,12 @@ class Requests:
         return bool(self._scheduler.enable_hicache_storage or self._scheduler.enable_lmcache)
 
 
-def count_dropped(scheduler: Any, *_: Any, **__: Any) -> None:
-    """Before a pause sends the running requests back to the queue."""
+def count_dropped(theirs: Callable[..., None], scheduler: Any, batches: Any) -> None:
+    """Around the sending of requests back to the queue."""
     requests = scheduler.reshard.rank.requests
-    requests.dropped_tokens = requests.computed_tokens()
+    before = requests.computed_tokens()
+    theirs(scheduler, batches)
+    requests.dropped_tokens += before - requests.computed_tokens()
 
 
 def name_weights(_: None, scheduler: Any, req: Any) -> None:

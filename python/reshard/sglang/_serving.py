@@ -84,8 +84,8 @@ class Replica:
         try:
             if update.running == "finish":
                 await self._finish(Deadline(update.timeout, 0))
-            recomputed: int = sum(await self._on_all_ranks("pause", update.running))
-            await self._on_all_ranks("clear", list(update))
+            await self._on_all_ranks("pause", update.running)
+            recomputed: int = sum(await self._on_all_ranks("clear", list(update)))
             if self._manager.mm_processor is not None:
                 self._manager.mm_processor.clear_preprocess_cache()
             try:

@@ -275,10 +275,8 @@ class Updates:
                 "they run; pause the server for the update, as with /pause?mode=keep"
             )
         if self._running[0] == "keep":
-            _running.keep(self._core)
-        elif not (is_paused and self._paused_with_caches):
-            return _running.recompute(self._core)
-        return 0
+            return _running.keep(self._core)
+        return 0 if is_paused and self._paused_with_caches else _running.recompute(self._core)
 
     def _add_adapter(self, call: functools.partial[Any], request: Any) -> Any:
         """The prefix cache goes by name and path. A request that outlives a swap spoils the old path's.

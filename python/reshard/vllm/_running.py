@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -24,8 +25,8 @@ def recompute(core: Any) -> int:
     return tokens
 
 
-def keep(core: Any) -> None:
-    """Leave the running requests their KV cache, but let no other request find any of it."""
+def keep(core: Any) -> int:
+    """Leave the running requests their KV cache, which no other may find. Return the tokens that it drops."""
     scheduler = core.scheduler
     others = [*keeping_connectors(scheduler.get_kv_connector()), scheduler.aux_output_connector]
     if (other := next((it for it in others if it is not None), None)) is not None:
@@ -34,12 +35,19 @@ def keep(core: Any) -> None:
             "computed; use recompute or finish"
         )
     _end_steps(core)
+    # A request in mid-prefill has no token that could name the old weights, so it begins again.
+    unlabelled = [it for it in scheduler.running if not it.num_output_tokens]
+    dropped = sum(it.num_computed_tokens for it in unlabelled)
+    for request in reversed(unlabelled):
+        scheduler.running.remove(request)
+        scheduler._preempt_request(request, time.monotonic(), drop_stale_output=True)
     for pool in {it.block_pool for it in scheduler.kv_cache_manager.coordinator.single_type_managers}:
         pool.evict_blocks({it.block_id for it in pool.blocks if it.block_hash is not None})
     for request in scheduler.requests.values():
         if request.num_computed_tokens:
             _make_unique(request)
     core.reset_encoder_cache()
+    return dropped
 
 
 def _end_steps(core: Any) -> None:

@@ -27,6 +27,29 @@ def worst_error_with_kept_cache(answer, references) -> float:
     return max(errors)
 
 
+def check_a_load_in_mid_prefill(server, store, model: str, trainer: torch.nn.Module) -> None:
+    """The server must prefill a few tokens at a time. An answer that names one version is all its work."""
+    start, prompt = copy.deepcopy(trainer.state_dict()), list(range(3, 483))
+    with (
+        Publisher(store, model, trainer, names="checkpoint") as publisher,
+        store.follow(model, server.url, running="keep") as follower,
+        ThreadPoolExecutor() as pool,
+    ):
+        follower.wait(publisher.publish().wait(saved=False))
+        for _ in range(20):
+            trainer.load_state_dict(start)
+            nudge(trainer, by=0.1)
+            asking = pool.submit(server.sample, prompt := prompt[::-1], 8)
+            follower.wait(version := publisher.publish().wait(saved=False))
+            tokens, values, spans = asking.result()
+            if follower.status().last_update.recomputed_tokens:
+                break
+        assert follower.status().last_update.recomputed_tokens > 0
+    assert [it["version"] for it in spans] == [str(version)]
+    answer = prompt, tokens, values, [version] * 8
+    assert worst_error(answer, {version: copy.deepcopy(trainer).float()}) < TOLERANCE
+
+
 def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> None:
     references, start = {}, copy.deepcopy(trainer.state_dict())
 
@@ -53,6 +76,7 @@ def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> 
             versions = [int(it["version"]) for it in spans for _ in range(it["start"], it["end"])]
             if versions[0] < cost.version and (running == "finish" or len(spans) > 1):
                 break
+            assert worst_error((PROMPT, tokens, values, versions), references) < TOLERANCE
 
     answer = PROMPT, tokens, values, versions
     as_recomputed, as_kept = worst_error(answer, references), worst_error_with_kept_cache(answer, references)

@@ -4,6 +4,7 @@ import pytest
 
 from reshard.torch import Publisher
 
+from . import running
 from .assuming import check_assuming
 from .models import llama, mixture, nudge, save
 from .sglang_server import has_fallen_back, serving
@@ -13,7 +14,11 @@ PROMPT = [5, 17, 400, 23, 999]
 LAYOUTS = {
     "tensors": (mixture, 1, ["--tp-size=2"]),
     # SGLang keeps a head on every stage.
-    "pipeline": (lambda seed: llama(seed, tie_word_embeddings=False), 1.15, ["--pp-size=2"]),
+    "pipeline": (
+        lambda seed: llama(seed, tie_word_embeddings=False),
+        1.15,
+        ["--pp-size=2", "--chunked-prefill-size=8"],
+    ),
     "data": (llama, 2, ["--dp-size=2", "--tokenizer-worker-num=2"]),
 }
 
@@ -46,4 +51,6 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(
 
         follower.close()
         check_assuming(store, f"{model}-next", server, trainer, size / 10)
+        if layout == "pipeline":
+            running.check_a_load_in_mid_prefill(server, store, f"{model}-kept", make(0).bfloat16())
     assert not has_fallen_back(capfd)
