@@ -246,7 +246,9 @@ pub const GAP_FILLED_WITHIN: Duration = Duration::from_secs(45);
 pub const SAVING_YIELDS_AT_MOST: Duration = Duration::from_secs(5);
 /// The longest that it gives way to a relaunched trainer's fill besides. That needs the same disk and cores.
 pub const SAVING_YIELDS_TO_FILLS_AT_MOST: Duration = Duration::from_secs(10);
-/// A version that has waited this long to be saved is a problem in the status.
+/// The longest that the saving of a version which nothing waits for is put off.
+pub const SAVING_PUT_OFF_AT_MOST: Duration = Duration::from_secs(300);
+/// A version whose saving has been due for this long is a problem in the status.
 pub const SAVING_OVERDUE_AFTER: Duration = Duration::from_secs(300);
 /// The longest that a store may take to repair one extent for the leader.
 pub const REPAIR_DEADLINE: Duration = Duration::from_secs(180);

@@ -60,6 +60,11 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// Whether one of the next so many versions that are saved is due.
+    pub(super) fn has_turn_within(&self, versions: usize) -> bool {
+        self.settings.every > 0 && self.saved_since_turn as usize + versions >= self.settings.every as usize
+    }
+
     /// How far a version has come, if it was ever due.
     pub fn state(&self, number: u64) -> Option<ArchiveState> {
         match number {

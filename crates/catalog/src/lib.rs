@@ -43,6 +43,7 @@ pub use model::{Model, Version};
 use numbering::Numbering;
 pub use parked::Parked;
 use reshard_base::{Error, Hash, NodeId, Result, Scope};
+pub use saving::trail_share;
 pub use scopes::no_layout;
 use serde::{Deserialize, Serialize};
 pub use size::past_its_share;

@@ -23,6 +23,16 @@ fn maker_of(Version { info, .. }: &Version) -> PublishId {
     if info.reverted_to.is_some() { PublishId::default() } else { info.publish }
 }
 
+/// What these versions of one model take of the trail that it may have, by their number or by their bytes.
+pub fn trail_share<'a>(versions: impl Iterator<Item = &'a Version>) -> f64 {
+    let (mut count, mut by_bytes) = (0.0, 0.0);
+    for Version { info, extents, .. } in versions {
+        count += 1.0;
+        by_bytes += info.stored_bytes().unwrap_or(0) as f64 / max_unsaved_bytes(info.bytes, extents.len());
+    }
+    f64::max(count / MAX_UNSAVED_VERSIONS as f64, by_bytes)
+}
+
 /// A model's versions that aren't saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Saving {
@@ -137,10 +147,19 @@ impl Model {
 
     /// How far saving trails the commits, as a share of how far it may. From 1 on, a version is saved by its commit.
     pub fn trail_share(&self) -> f64 {
-        let share = |it: &Version| {
-            it.info.stored_bytes().unwrap_or(0) as f64 / max_unsaved_bytes(it.info.bytes, it.extents.len())
-        };
-        (self.unsaved().len() as f64 / MAX_UNSAVED_VERSIONS as f64).max(self.unsaved().map(share).sum())
+        trail_share(self.unsaved())
+    }
+
+    /// Whether a pin, the archive or a removed version's room waits for the unsaved versions, or their writer is gone.
+    pub fn awaits_saving(&self) -> bool {
+        let Some(oldest) = self.unsaved().next() else { return false };
+        let beneath = self.with_those_beneath(oldest.info.number).next().unwrap_or(0);
+        let is_awaited =
+            |number: &u64| self.saving.pins_for(*number).next().is_some() || self.is_restored(*number);
+        self.group != Some(oldest.info.publish.group)
+            || self.saving.unsaved.keys().any(is_awaited)
+            || self.archive.as_ref().is_some_and(|it| it.has_turn_within(self.saving.unsaved.len()))
+            || self.versions.range(beneath..).any(|(_, version)| version.removed)
     }
 
     /// Whether a version is unsaved, or the next one is. Stores may need its files to save that, even if it was removed.

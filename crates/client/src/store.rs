@@ -367,6 +367,12 @@ impl Store {
             .await
     }
 
+    /// Has the saving of a model's versions begin now, for a caller that will look and not wait.
+    #[doc(hidden)]
+    pub async fn start_saving(&self, model: &str, timeout: Duration) -> Result<()> {
+        self.await_saved(SaveQuery { only_starts: true, ..SaveQuery::new(model, 0, None) }, timeout).await
+    }
+
     pub(crate) async fn await_saved(&self, query: SaveQuery, timeout: Duration) -> Result<()> {
         let what = || format!("waiting for version {} of model {:?} to be saved", query.version, query.model);
         let request = CatalogRequest::AwaitSaved(query.clone());

@@ -367,6 +367,7 @@ impl State {
             }
             Receipt(receipt) => {
                 self.timeline.note_receipt(step, &receipt);
+                self.saves.note_receipt(step, &receipt);
                 let group = step.catalog.groups.get(&receipt.publish.group);
                 self.publishes.receive(step, call, receipt)?;
                 if let Some(group) = group {
@@ -381,6 +382,7 @@ impl State {
             | ReleaseSilent { .. }
             | Release(_) => self.holds.request(step, call, request, scope)?,
             MakeRoom { group, lack } => {
+                self.saves.start_all(step, &self.nodes);
                 self.room.make(step, (&self.nodes, &self.holds, &self.archiving), (call, group, &scope), lack)
             }
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
@@ -393,6 +395,7 @@ impl State {
                 self.watchers.request(step, &self.publishes, call, request)?
             }
             Revert { request, model, selector } => {
+                self.saves.start(step, &self.nodes, &model);
                 let wish = reverting::Wish { request, model, goal: reverting::Goal::Version(selector) };
                 self.reverts.begin(step, &self.nodes, &self.repair, call, wish);
             }
@@ -424,7 +427,7 @@ impl State {
             }
             // Any leader that has a version tells the truth about its saving.
             AwaitSaved(query) if query.publish.is_some_and(|it| step.catalog.name_of(it).is_some()) => {
-                self.saves.wait(step, call, query)
+                self.saves.wait(step, &self.nodes, call, query)
             }
             // A layout is named by its hash, so any copy is right. Only its absence needs a quorum.
             Layout(hash) if step.catalog.layouts.contains_key(&hash) => {
@@ -578,7 +581,7 @@ impl State {
         match (pending, event) {
             (Pending::Nothing, _) => {}
             (Pending::Read(call, request, scope), _) => match *request {
-                CatalogRequest::AwaitSaved(query) => self.saves.wait(step, call, query),
+                CatalogRequest::AwaitSaved(query) => self.saves.wait(step, &self.nodes, call, query),
                 CatalogRequest::Verify { model, version, pin } => {
                     let subject = verifying::Subject { model, version, pin };
                     self.verifications.begin(step, (&self.nodes, &self.repair), call, subject)
@@ -678,12 +681,12 @@ impl State {
         self.reverts.settle(step, &self.nodes, &self.repair);
         let models = match reach {
             Reach::Publish(publish, model) => {
-                self.publishes.settle(step, publish..=publish);
+                self.settle_publishes(step, publish..=publish);
                 vec![model]
             }
             Reach::Models(models) => models,
             Reach::All => {
-                self.publishes.settle(step, ..);
+                self.settle_publishes(step, ..);
                 self.watchers.answer(step, &self.publishes);
                 return self.saves.advance(step, &self.nodes);
             }
@@ -692,6 +695,11 @@ impl State {
             self.watchers.answer_model(step, &self.publishes, &model);
             self.saves.advance_model(step, &self.nodes, &model);
         }
+    }
+
+    fn settle_publishes(&mut self, step: &mut Step, among: impl std::ops::RangeBounds<PublishId>) {
+        self.publishes
+            .settle(step, among, |step, publish| self.saves.lets_answer(step, &self.nodes, publish));
     }
 
     fn hangup(&mut self, step: &mut Step, call: Call) {
@@ -723,7 +731,7 @@ impl State {
         self.openings.tick(step, &self.nodes);
         self.presence.tick(step, &self.nodes, &self.publishes, &self.repair.levelling);
         self.watchers.tick(step, &self.publishes);
-        self.publishes.settle(step, ..);
+        self.settle_publishes(step, ..);
         self.publishes.pass_laggards_by(step);
         self.holds.tick(step);
         self.fleets.tick(step, &self.holds);

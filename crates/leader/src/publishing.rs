@@ -361,11 +361,19 @@ impl Publishes {
         }
     }
 
-    /// Tells the ranks of each of these publishes that has an outcome.
-    pub fn settle(&mut self, step: &mut Step, among: impl RangeBounds<PublishId>) {
+    /// Tells the ranks of each of these publishes that has an outcome. They hear of a commit once it `may_be_told`.
+    pub fn settle(
+        &mut self,
+        step: &mut Step,
+        among: impl RangeBounds<PublishId>,
+        mut may_be_told: impl FnMut(&Step, PublishId) -> bool,
+    ) {
         let is_settled = |id: &PublishId, publish: &mut OpenPublish| {
             note_scan(1);
             let Some(response) = outcome(step.catalog, *id) else { return false };
+            if response.is_ok() && !may_be_told(step, *id) {
+                return false;
+            }
             for call in publish.calls.keys().chain(publish.alignment.calls.keys()) {
                 step.reply(*call, response.clone());
             }

@@ -162,6 +162,11 @@ impl Repair {
         waiting + self.running.values().filter(|job| job.need == Need::Levelling).count()
     }
 
+    /// Whether any copy is missing or misplaced. A holder that is only some deltas behind doesn't count.
+    pub fn has_copies_to_make(&self) -> bool {
+        self.waiting.values().any(|(_, need)| *need != Need::Gap)
+    }
+
     pub fn is_copying(&self, extent: ExtentId) -> bool {
         self.running.contains_key(&extent)
     }

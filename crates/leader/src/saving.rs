@@ -1,239 +1,109 @@
 //! Having the stores read committed versions back, and logging each as saved or as lost.
 //!
-//! Each model has one round at a time. A round asks every holder once, for all the versions that were unsaved at its start.
-//! A version is saved only if all its holders pass it in the same round. After a failure the next round asks them all
-//! again, which costs little, since a store reads a version back only once. Repair does any mending meanwhile.
-//!
-//! A round goes on without a store that lags. That store's answer counts for the round during which it comes.
+//! That happens in a [`round`]. [`due`] says when one begins, and [`pace`] what happens if they can't keep up.
+
+mod due;
+mod pace;
+mod round;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     ops::{Range, RangeBounds},
-    sync::Arc,
-    time::Duration,
 };
 
 use reshard_base::{
     NodeId, Result, Scope,
-    timing::{NODE_DEAD_AFTER, STORE_LOST_AFTER},
+    metered::{Metered, note_scan},
 };
-
-use super::{
-    Action, Call, Pending, Step, Ticket,
-    absences::Urge,
-    crowded::{Crowded, no_copy_of},
-    nodes::Nodes,
-    repair::Repair,
-};
-use reshard_base::metered::{Metered, note_scan};
-use reshard_catalog::{Catalog, Command, Model, Version};
+use reshard_catalog::{Catalog, Model, Version};
 use reshard_wire::{
-    ExtentId, Peer, Placed, PublishId, Time, UnsavedStatus, VersionState,
-    message::{CatalogResponse, Pass, SaveQuery, UnsavedPart},
+    ExtentId, PublishId, UnsavedStatus,
+    limits::SAVED_AT_ONCE_AFTER_A_WAIT,
+    message::{CatalogResponse, Receipt, SaveQuery},
 };
 
-/// The pause between two rounds, unless a version has been committed since the first began.
-const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// A round goes on without a store that takes this much longer than [`LAG_FACTOR`] times the longest pass of any other.
-const LAGS_AFTER: Duration = reshard_base::timing::SAVING_YIELDS_AT_MOST;
-const LAG_FACTOR: u32 = 4;
-/// How long a failed pass counts. A store that repair has replaced gets no other pass with which to clear itself.
-const FAILURE_COUNTS_FOR: Duration = STORE_LOST_AFTER;
+use self::{
+    due::Outlook,
+    pace::{Pace, RESERVE_FROM_SHARE},
+    round::Saver,
+};
+use super::{Call, Step, Ticket, absences::Urge, crowded::Crowded, nodes::Nodes, repair::Repair};
 
-/// One version in a round.
-#[derive(Debug)]
-struct Candidate {
-    extents: Arc<[Placed]>,
-    /// The holders that have yet to pass it.
-    unpassed: BTreeSet<NodeId>,
-}
-
+/// What this leader knows of an open writer group's saving, also while all its versions are saved.
 #[derive(Debug, Default)]
-struct Round {
-    began: Time,
-    awaited: BTreeMap<Ticket, NodeId>,
-    answers: usize,
-    candidates: BTreeMap<PublishId, Candidate>,
-    /// The holders that have said that they have no sound copy of an extent.
-    denials: BTreeMap<ExtentId, BTreeSet<NodeId>>,
-}
-
-impl Round {
-    /// The versions of which every holder has read back what it has.
-    fn fully_answered(&self) -> BTreeSet<PublishId> {
-        let denied = self.denials.iter().flat_map(|(it, stores)| stores.iter().map(|id| (it.publish, *id)));
-        let denied = BTreeSet::from_iter(denied);
-        let is_answered = |(publish, it): &(&PublishId, &Candidate)| {
-            it.unpassed.iter().all(|id| denied.contains(&(**publish, *id)))
-        };
-        self.candidates.iter().filter(is_answered).map(|(publish, _)| *publish).collect()
-    }
-}
-
-/// The saving of one model's versions, while it has unsaved ones.
-#[derive(Debug, Default)]
-struct Saver {
-    /// When this leader first saw each unsaved version.
-    seen: BTreeMap<PublishId, Time>,
-    /// Those whose entry is on its way through the log.
-    decided: BTreeSet<PublishId>,
-    /// The round that runs, or else the last.
-    round: Round,
-    /// [`Round::fully_answered`] of the round before that.
-    answered: BTreeSet<PublishId>,
-    /// The stores that have yet to answer an earlier round, each with the versions as that round had them.
-    laggards: BTreeMap<NodeId, BTreeMap<PublishId, Arc<[Placed]>>>,
-    /// Since when each store has failed every pass, and when it last did.
-    failing: BTreeMap<NodeId, (Time, Time)>,
-    /// The stores whose failures a restart has excused. The next restart excuses none, until the store has answered.
-    excused: BTreeSet<NodeId>,
-    longest_pass: Duration,
-}
-
-impl Saver {
-    fn advance(&mut self, step: &mut Step, nodes: &Nodes, name: &str, model: &Model) {
-        let since = |publish| (publish, self.seen.get(&publish).copied().unwrap_or(step.now));
-        self.seen = model.unsaved().map(|version| since(version.info.publish)).collect();
-        self.decided.retain(|publish| self.seen.contains_key(publish));
-        self.failing.retain(|id, (since, last)| {
-            step.now < *last + FAILURE_COUNTS_FOR
-                && !(nodes.has_started_since(*id, *since) && self.excused.insert(*id))
-        });
-        let round = &mut self.round;
-        let is_late = step.now > round.began + LAGS_AFTER + self.longest_pass * LAG_FACTOR;
-        if is_late && round.answers >= round.awaited.len() {
-            for store in std::mem::take(&mut round.awaited).into_values() {
-                let asked = round.candidates.iter().map(|(publish, it)| (*publish, it.extents.clone()));
-                self.laggards.insert(store, asked.collect());
-            }
-        }
-        let due = Vec::from_iter(model.unsaved().filter(|it| !self.decided.contains(&it.info.publish)));
-        let has_news = due.iter().any(|version| !round.candidates.contains_key(&version.info.publish));
-        if round.awaited.is_empty() && !due.is_empty() && (has_news || step.now >= round.began + RETRY_AFTER)
-        {
-            self.answered = self.round.fully_answered();
-            self.round = self.start_round(step, nodes, name, &due);
-        }
-    }
-
-    fn start_round(&self, step: &mut Step, nodes: &Nodes, name: &str, versions: &[&Version]) -> Round {
-        let mut round = Round { began: step.now, ..Round::default() };
-        let mut passes = BTreeMap::<NodeId, Vec<UnsavedPart>>::new();
-        for Version { info, extents, .. } in versions {
-            let (publish, durability) = (info.publish, info.durability);
-            let mut by_holder = BTreeMap::<NodeId, Vec<_>>::new();
-            for (index, placed) in (0..).zip(extents.iter()) {
-                placed
-                    .holders
-                    .iter()
-                    .for_each(|id| by_holder.entry(*id).or_default().push((index, placed.digest)));
-            }
-            let unpassed = by_holder.keys().copied().collect();
-            round.candidates.insert(publish, Candidate { extents: extents.clone(), unpassed });
-            for (holder, extents) in by_holder {
-                passes.entry(holder).or_default().push(UnsavedPart { publish, extents, durability });
-            }
-        }
-        passes.retain(|id, _| !self.laggards.contains_key(id) && nodes.silence(step, *id) <= NODE_DEAD_AFTER);
-        for (id, parts) in passes {
-            let store = Peer { id, address: step.catalog.address(id) };
-            let pass = Pass { is_awaited: true, retain: step.catalog.models[name].settings.retain };
-            let read_back = |ticket| Action::ReadBack { ticket, store, parts, pass };
-            round.awaited.insert(step.start(Pending::ReadBack(name.to_owned(), id), read_back), id);
-        }
-        round
-    }
-
-    fn note_answer(&mut self, now: Time, ticket: Ticket, store: NodeId, failed: Result<Vec<ExtentId>>) {
-        let asked_earlier = self.laggards.remove(&store);
-        let (belongs, round) = (self.round.awaited.remove(&ticket).is_some(), &mut self.round);
-        let Ok(failed) = failed else {
-            self.failing.entry(store).or_insert((now, now)).1 = now;
-            return;
-        };
-        self.failing.remove(&store);
-        self.excused.remove(&store);
-        if belongs {
-            round.answers += 1;
-            self.longest_pass = self.longest_pass.max(now.saturating_sub(round.began));
-        } else if asked_earlier.is_none() {
-            return;
-        }
-        for (publish, candidate) in &mut round.candidates {
-            // Repair may have given a laggard more of the version since it was asked.
-            let was_asked = |then: &Arc<[Placed]>| {
-                let mut extents = then.iter().zip(candidate.extents.iter());
-                extents.all(|(then, now)| then.holders.contains(&store) || !now.holders.contains(&store))
-            };
-            if asked_earlier.as_ref().is_none_or(|asked| asked.get(publish).is_some_and(was_asked))
-                && failed.iter().all(|extent| extent.publish != *publish)
-            {
-                candidate.unpassed.remove(&store);
-            }
-        }
-        failed.into_iter().for_each(|extent| _ = round.denials.entry(extent).or_default().insert(store));
-    }
-
-    /// Saves the versions that every holder has passed, unless one is known to have lost a copy since.
-    fn save_passed(&mut self, step: &mut Step, nodes: &Nodes, model: &str) {
-        let has_passed = |&(&publish, candidate): &(&PublishId, &Candidate)| {
-            let is_safe = |(index, placed): (u32, &Placed)| {
-                let has_it = |id: &NodeId| {
-                    nodes.silence(step, *id) <= NODE_DEAD_AFTER
-                        && !nodes.lacks(*id, ExtentId { publish, index })
-                };
-                placed.holders.iter().all(has_it) && step.is_well_placed(model, placed.holders)
-            };
-            candidate.unpassed.is_empty()
-                && !self.decided.contains(&publish)
-                && (0..).zip(candidate.extents.iter()).all(is_safe)
-        };
-        let passed = Vec::from_iter(self.round.candidates.iter().filter(has_passed).map(|(id, _)| *id));
-        if !passed.is_empty() {
-            self.decided.extend(&passed);
-            step.propose(Pending::Nothing, Command::Save(passed));
-        }
-    }
-
-    /// An inventory may be older than the commit, so a loss also takes the word of each holder that hasn't been replaced.
-    fn lose_hopeless(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair) {
-        let Round { candidates, denials, .. } = &self.round;
-        for (&publish, _) in candidates.iter().filter(|(_, candidate)| !candidate.unpassed.is_empty()) {
-            let is_unsaved = |version: &&Version| version.info.state == VersionState::Committed;
-            let Some(version) = step.catalog.version_of(publish).filter(is_unsaved) else { continue };
-            let is_hopeless = |&(index, placed): &(u32, &Placed)| {
-                let extent = ExtentId { publish, index };
-                let denies = |id| denials.get(&extent).is_some_and(|stores| stores.contains(id));
-                placed.holders.iter().all(|id| denies(id) || nodes.is_replaced(step, *id))
-                    && !repair.is_copying(extent)
-                    && repair.is_beyond_repair(step, nodes, extent)
-            };
-            if let Some((index, _)) = (0..).zip(version.extents.iter()).find(is_hopeless)
-                && self.decided.insert(publish)
-            {
-                step.propose(Pending::Nothing, Command::Lose { publish, reason: no_copy_of(index) });
-            }
-        }
-    }
-
-    fn is_an_obstacle(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
-        nodes.silence(step, store) > NODE_DEAD_AFTER
-            || self.laggards.contains_key(&store)
-            || self.failing.get(&store).is_some_and(|(since, _)| step.now > *since + NODE_DEAD_AFTER)
-    }
+struct Writer {
+    /// The last sequence that is saved at once. The first two are, since nothing can say yet whether a caller will wait.
+    at_once_through: u64,
+    /// Whether this leader has seen an unsaved version of it. The first may have been waited for under another leader.
+    is_known: bool,
+    pace: Pace,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Saves {
     savers: Metered<String, Saver>,
     waiting: Metered<SaveQuery, Vec<Call>>,
+    /// By group.
+    writers: Metered<u64, Writer>,
+    outlook: Outlook,
     crowded: Crowded,
 }
 
 impl Saves {
-    pub fn wait(&mut self, step: &mut Step, call: Call, query: SaveQuery) {
+    pub fn wait(&mut self, step: &mut Step, nodes: &Nodes, call: Call, query: SaveQuery) {
+        if query.only_starts {
+            self.start(step, nodes, &query.model);
+            return step.reply(call, Ok(CatalogResponse::Done));
+        }
         self.waiting.entry(query.clone()).or_default().push(call);
         self.answer(step, &query..=&query);
+        let Some(model) = step.catalog.models.get(&query.model) else { return };
+        // A writer says in its receipts whether it is likely to wait again.
+        if let Some(group) = model.group.filter(|_| query.publish.is_none()) {
+            let next = PublishId { group, sequence: step.catalog.groups[&group].committed };
+            self.expect_waits(next, SAVED_AT_ONCE_AFTER_A_WAIT);
+        }
+        self.advance_saver(step, nodes, &query.model, model);
+    }
+
+    pub fn note_receipt(&mut self, step: &Step, Receipt { publish, closing, .. }: &Receipt) {
+        if let Some(closing) = closing.as_ref().filter(|it| it.awaited_publishes > 0)
+            && step.catalog.outcome(*publish) == Ok(None)
+        {
+            self.expect_waits(*publish, closing.awaited_publishes);
+        }
+    }
+
+    /// Has so many publishes saved at once, from this one on, and all before.
+    fn expect_waits(&mut self, from: PublishId, publishes: u8) {
+        let through = &mut self.writers.entry(from.group).or_default().at_once_through;
+        *through = from.sequence.saturating_add(u64::from(publishes) - 1).max(*through);
+    }
+
+    /// Has the versions that the model has now saved at once.
+    pub fn start(&mut self, step: &mut Step, nodes: &Nodes, name: &str) {
+        if let Some(model) = step.catalog.models.get(name)
+            && let Some(newest) = model.unsaved().next_back()
+        {
+            self.expect_waits(newest.info.publish, 1);
+            self.advance_saver(step, nodes, name, model);
+        }
+    }
+
+    /// The same for all models, whose saving frees room.
+    pub fn start_all(&mut self, step: &mut Step, nodes: &Nodes) {
+        Vec::from_iter(self.savers.keys().cloned()).iter().for_each(|name| self.start(step, nodes, name));
+    }
+
+    /// Whether the ranks may hear of this commit now. If so, they count as told.
+    pub fn lets_answer(&mut self, step: &Step, nodes: &Nodes, publish: PublishId) -> bool {
+        let known = step.catalog.model_of(publish).zip(self.writers.get_mut(&publish.group));
+        known.is_none_or(|(name, writer)| {
+            let model = &step.catalog.models[name];
+            let is_in_reserve = model.trail_share() > RESERVE_FROM_SHARE;
+            let reading = self.savers.get(name).and_then(|it| it.reading_for(step, nodes, is_in_reserve));
+            writer.pace.lets_answer(step.now, model, reading)
+        })
     }
 
     pub fn hangup(&mut self, call: Call) {
@@ -256,17 +126,37 @@ impl Saves {
     }
 
     fn advance_saver(&mut self, step: &mut Step, nodes: &Nodes, name: &str, model: &Model) {
-        // A round outlasts its versions, so that no store gets a second pass while it is busy with one.
-        let is_idle = |saver: &Saver| saver.round.awaited.is_empty() && saver.laggards.is_empty();
         if model.unsaved().len() > 0 {
-            self.savers.entry(name.to_owned()).or_default().advance(step, nodes, name, model);
-        } else if self.savers.get(name).is_some_and(is_idle) {
+            let needed = self.last_needed(step, name, model);
+            self.savers.entry(name.to_owned()).or_default().advance(step, nodes, (name, model), needed);
+        } else if self.savers.get(name).is_some_and(Saver::is_idle) {
             self.savers.remove(name);
         }
     }
 
+    /// The model's newest unsaved version that something waits for, or soon may.
+    fn last_needed(&mut self, step: &Step, name: &str, model: &Model) -> Option<PublishId> {
+        let newest = model.unsaved().next_back()?.info.publish;
+        if model.awaits_saving() || self.outlook.presses(step, model) {
+            return Some(newest);
+        }
+        let writer = self.writers.entry(newest.group).or_default();
+        if !std::mem::replace(&mut writer.is_known, true) {
+            writer.at_once_through = writer.at_once_through.max(newest.sequence).max(1);
+        }
+        let awaited = self.waiting.range(queries_about(name)).next_back().map(|(query, _)| query.version);
+        let is_needed = |Version { info, .. }: &&Version| {
+            info.publish.sequence <= writer.at_once_through || Some(info.number) <= awaited
+        };
+        model.unsaved().rfind(is_needed).map(|version| version.info.publish)
+    }
+
     pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair) {
-        for saver in self.savers.values_mut().filter(|saver| saver.round.awaited.is_empty()) {
+        let groups = &step.catalog.groups;
+        self.writers.retain(|id, _| groups.get(id).is_some_and(|group| group.ended.is_none()));
+        self.outlook =
+            if self.savers.is_empty() { Outlook::default() } else { Outlook::of(step, nodes, repair) };
+        for saver in self.savers.values_mut().filter(|saver| !saver.is_reading()) {
             saver.lose_hopeless(step, nodes, repair);
         }
         self.crowded.tick(step, nodes, repair);
@@ -283,9 +173,13 @@ impl Saves {
         failed: Result<Vec<ExtentId>>,
     ) {
         let Some(saver) = self.savers.get_mut(model) else { return };
-        saver.note_answer(step.now, ticket, store, failed);
+        if let Some(took) = saver.note_answer(step.now, ticket, store, failed)
+            && let Some(writer) = step.catalog.models[model].group.and_then(|it| self.writers.get_mut(&it))
+        {
+            writer.pace.last_pass = took;
+        }
         saver.save_passed(step, nodes, model);
-        if saver.round.awaited.is_empty() {
+        if !saver.is_reading() {
             saver.lose_hopeless(step, nodes, repair);
             self.advance_model(step, nodes, model);
         }
@@ -307,7 +201,7 @@ impl Saves {
 
     /// The stores that read back far more slowly than the others.
     pub fn laggards(&self) -> BTreeSet<NodeId> {
-        self.savers.values().flat_map(|saver| saver.laggards.keys().copied()).collect()
+        self.savers.values().flat_map(Saver::laggards).collect()
     }
 
     /// The stores that keep an awaited version from being saved, since they are down, fail, or read far too slowly.
@@ -328,14 +222,17 @@ impl Saves {
     pub fn status(&self, step: &Step, scope: &Scope, cramped: &BTreeSet<PublishId>) -> Vec<UnsavedStatus> {
         let status = |(model, version): (&str, &Version)| {
             let (saver, publish) = (self.savers.get(model), version.info.publish);
-            let since = saver.and_then(|saver| saver.seen.get(&publish));
-            let waited = step.now.saturating_sub(since.copied().unwrap_or(step.now));
+            let since = saver.and_then(|saver| saver.dates.due_since(publish));
+            let waited = step.now.saturating_sub(since.unwrap_or(step.now));
+            let is_newest = step.catalog.models[model].latest == version.info.number;
+            let gap =
+                self.writers.get(&publish.group).filter(|_| is_newest).and_then(|it| it.pace.gap(step.now));
             UnsavedStatus {
                 model: model.into(),
                 version: version.info.number,
                 waited_ms: waited.as_millis() as u64,
-                is_put_off: false,
-                paced_ms: None,
+                is_put_off: since.is_none(),
+                paced_ms: gap.map(|gap| gap.as_millis() as u64),
                 waits_for_room: cramped.contains(&publish)
                     && saver.is_some_and(|it| it.answered.contains(&publish)),
             }

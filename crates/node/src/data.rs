@@ -79,9 +79,10 @@ async fn serve_as_store(node: &Node, connection: &mut Connection, request: Store
             reply(connection, if is_proven { StoreResponse::Done } else { StoreResponse::Unproven }, &[])
                 .await
         }
-        ReadBack { store: id, parts, .. } => {
+        ReadBack { store: id, parts, pass } => {
             let failed =
-                working(connection, Box::pin(store(node, Some(id))?.verifier.read_back_all(&parts))).await?;
+                working(connection, Box::pin(store(node, Some(id))?.verifier.read_back_all(&parts, pass)))
+                    .await?;
             reply(connection, StoreResponse::Unsound(failed), &[]).await
         }
         Forecast { store: id, deletions } => {

@@ -11,6 +11,7 @@ use reshard_source::Resident;
 use reshard_wire::{Durability, PublishId};
 
 use super::{
+    compactor::NewBase,
     copy::ExtentCopy,
     fault::Fault,
     file::{Files, Wanted, chunk_len},
@@ -142,42 +143,55 @@ impl Rebuilder<'_> {
     }
 
     /// Checks that the head, and each delta from this publish on, gives the bytes of its own seal, and marks those.
-    pub fn prove(&self, files: &Files, seals_from: PublishId) -> Result<(), Fault> {
-        let (head, mut buffer) = (self.chain.head(), files.chunk_buffer()?);
-        for chunk in 0..(head.seal.len as usize).div_ceil(CHUNK_BYTES) {
-            let bytes = &mut buffer[..chunk_len(&head.seal, chunk)];
-            self.read_start(chunk, bytes)?;
-            if !self.gives_seals(seals_from, chunk, bytes) {
-                self.fill_step_by_step(chunk, bytes)?;
-            }
-        }
-        self.mark_rebuilt(seals_from);
-        Ok(())
-    }
-
-    /// [`Self::prove`] on the chunks that `read_back` lends as it checks the base's file, so that the disk gives them once.
+    ///
+    /// It works on the chunks that `read_back` lends as it checks the base's file, so that the disk gives them once. It
+    /// returns the `base`, if it has filled that on the way.
     pub fn prove_while(
         &self,
         files: &Files,
         seals_from: PublishId,
+        mut base: Option<NewBase>,
         read_back: impl FnOnce(&mut dyn FnMut(usize, &mut [u8])) -> Result<(), Fault>,
-    ) -> Result<(), Fault> {
+    ) -> Result<Option<NewBase>, Fault> {
         let mut right_chunks = 0;
         read_back(&mut |chunk, bytes| {
-            right_chunks += usize::from(self.start.is_none() && self.gives_seals(seals_from, chunk, bytes));
+            let is_right = self.start.is_none() && self.gives_seals(seals_from, chunk, bytes, base.as_mut());
+            right_chunks += usize::from(is_right);
         })?;
-        if right_chunks != self.chain.head().seal.sums.len() {
-            return self.prove(files, seals_from);
+        let seal = &self.chain.head().seal;
+        if right_chunks != seal.sums.len() {
+            base.take_if(|base| self.deltas.iter().all(|(copy, _)| !Arc::ptr_eq(copy, &base.of)));
+            let mut buffer = files.chunk_buffer()?;
+            for chunk in 0..seal.sums.len() {
+                let bytes = &mut buffer[..chunk_len(seal, chunk)];
+                self.read_start(chunk, bytes)?;
+                if !self.gives_seals(seals_from, chunk, bytes, base.as_mut()) {
+                    base = None;
+                    self.fill_step_by_step(chunk, bytes)?;
+                }
+            }
         }
         self.mark_rebuilt(seals_from);
-        Ok(())
+        Ok(base)
     }
 
     /// Patches a chunk of the start with each delta in turn.
-    fn gives_seals(&self, seals_from: PublishId, chunk: usize, bytes: &mut [u8]) -> bool {
+    fn gives_seals(
+        &self,
+        seals_from: PublishId,
+        chunk: usize,
+        bytes: &mut [u8],
+        mut base: Option<&mut NewBase>,
+    ) -> bool {
         self.deltas.iter().all(|(copy, delta)| {
-            delta.patch(chunk, bytes).is_ok()
-                && (!self.is_to_be_proven(copy, seals_from) || copy.seal.matches(chunk, bytes))
+            let base = base.take_if(|base| Arc::ptr_eq(copy, &base.of));
+            let is_checked = base.is_some() || self.is_to_be_proven(copy, seals_from);
+            let is_right =
+                delta.patch(chunk, bytes).is_ok() && (!is_checked || copy.seal.matches(chunk, bytes));
+            if let Some(base) = base {
+                base.bytes[chunk * CHUNK_BYTES..][..bytes.len()].copy_from_slice(bytes);
+            }
+            is_right
         })
     }
 

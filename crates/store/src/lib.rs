@@ -195,7 +195,7 @@ impl Store {
         self.server.trim();
         let frees = !dead.is_empty() || !surplus.extents.is_empty();
         self.chains.index.lock().free(dead, surplus, open_groups.clone());
-        frees.then(|| self.compactor.note_frees());
+        frees.then(|| self.compactor.resume());
         self.chains.open_groups.send_replace(open_groups);
     }
 

@@ -37,6 +37,14 @@ impl Schedule {
         (since <= Instant::now()).then_some((since, lane))
     }
 
+    /// A copy that has been read back for another reason begins its gap again. One that is due keeps its turn.
+    pub fn note_read_back(&mut self) {
+        let now = Instant::now();
+        if self.due > now {
+            (self.last, self.due) = (now, now + self.gap);
+        }
+    }
+
     pub fn advance(&mut self) {
         self.gap = (2 * self.gap).min(MAX_GAP);
         (self.last, self.is_new) = (Instant::now(), false);

@@ -16,8 +16,9 @@ pub const MAX_READERS: usize = 1 << 16;
 pub const MAX_HOLDS_PER_MODEL: u64 = 1 << 17;
 /// The highest version number. It fits a signed 64-bit integer, as most languages want.
 pub const MAX_VERSION: u64 = i64::MAX as u64;
-/// The most versions of a model that wait to be saved. It outlasts two passes of reading and a repair.
-pub const MAX_UNSAVED_VERSIONS: usize = 16;
+/// The most versions of a model that wait to be saved. A quarter of them may be put off, and the rest outlasts two passes
+/// of reading and a repair.
+pub const MAX_UNSAVED_VERSIONS: usize = 32;
 /// So many of a model's publishes are saved at once, after a caller has waited for a version that was committed already.
 pub const SAVED_AT_ONCE_AFTER_A_WAIT: u8 = 16;
 /// The most versions of a model that stay only because they wait to be archived.

@@ -25,10 +25,13 @@ const USABLE: f64 = 7.0 / 8.0;
 const VERSIONS_STAGED: f64 = 3.0;
 /// What a keeper needs for each byte of its extents, with their deltas.
 const KEPT_BYTES_PER_BYTE: f64 = 1.5;
+/// How many times its size a model's unsaved versions may take.
+const MAX_UNSAVED_MODELS: f64 = 2.0;
 
-/// The most that one copy of a model's unsaved versions may take: as much as the model, and the files' headers.
+/// The most that one copy of a model's unsaved versions may take, with the files' headers.
 pub fn max_unsaved_bytes(model_bytes: u64, extents: usize) -> f64 {
-    model_bytes as f64 * FILE_BYTES_PER_BYTE + (MAX_UNSAVED_VERSIONS * extents) as f64 * BYTES_PER_FILE
+    MAX_UNSAVED_MODELS * model_bytes as f64 * FILE_BYTES_PER_BYTE
+        + (MAX_UNSAVED_VERSIONS * extents) as f64 * BYTES_PER_FILE
 }
 
 /// The most that so many files take, with these bytes between them.
@@ -79,7 +82,8 @@ impl Job {
         let wholes = (1.0 + UPSETS + (versions - 1.0) * self.delta_share()).min(versions);
         // Versions that are saved by their commit, as dense ones are, leave no trail.
         let unsaved = if self.delta_share() < 1.0 { MAX_UNSAVED_VERSIONS as f64 } else { 0.0 };
-        let (versions, wholes) = (versions + unsaved, wholes + (unsaved * self.delta_share()).min(1.0));
+        let (versions, wholes) =
+            (versions + unsaved, wholes + (unsaved * self.delta_share()).min(MAX_UNSAVED_MODELS));
         let (versions, wholes) = (versions + self.backlog().0, wholes + self.backlog().1);
         let extent_bytes = self.model_bytes as f64 / f64::from(self.extents.max(1));
         let bytes =

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Error, Result, timing::SAVING_PUT_OFF_AT_MOST};
 use reshard_client::{Store, VersionState};
 use tokio::{
     task::JoinHandle,
@@ -31,6 +31,13 @@ impl Crew<'_> {
 
     /// Adds the savings that have ended to the report. After the last version it waits for all.
     pub async fn report_savings(&self, report: &mut Report, is_last: bool) -> Result<()> {
+        if is_last {
+            let timeout = self.job.timeout();
+            self.own
+                .cluster
+                .admin(async move |store: Store| store.start_saving(MODEL, timeout).await)
+                .await?;
+        }
         let ended = Vec::from_iter(
             self.savings.0.borrow_mut().extract_if(.., |_, task| is_last || task.is_finished()),
         );
@@ -43,17 +50,22 @@ impl Crew<'_> {
     }
 }
 
-/// It looks and doesn't wait, because the leader copies chains sooner for a caller that waits. A trainer is no such caller.
+/// It looks and doesn't wait, because the leader saves at once, and copies chains sooner, for a caller that waits. A trainer is no such caller.
 async fn look_until_saved(store: Store, version: u64, timeout: Duration) -> Result<u64> {
     let began = Instant::now();
-    while began.elapsed() < timeout {
-        let mut listed = store.models(timeout).await?.into_iter().flat_map(|model| model.versions);
-        match listed.find(|it| it.number == version).map(|it| it.state) {
+    while began.elapsed() < SAVING_PUT_OFF_AT_MOST + timeout {
+        let listed =
+            Vec::from_iter(store.models(timeout).await?.into_iter().flat_map(|model| model.versions));
+        match listed.iter().find(|it| it.number == version).map(|it| it.state) {
             Some(VersionState::Saved) => return Ok(now_ns()),
             Some(VersionState::Committed) => sleep(LEAST_PAUSE.max(began.elapsed() / 20)).await,
-            // It is lost, or retention has deleted it since its saving. The catalog says which at once.
+            // Retention has deleted it since its saving.
+            None if listed.last().is_some_and(|it| it.number > version && it.lost_count == 0) => {
+                return Ok(now_ns());
+            }
+            // It may be lost. The catalog says at once whether it is.
             _ => return store.wait_saved(MODEL, version, timeout).await.map(|()| now_ns()),
         }
     }
-    Err(Error::timeout(format!("it is still unsaved after {} s", timeout.as_secs())))
+    Err(Error::timeout(format!("it is still unsaved after {} s", began.elapsed().as_secs())))
 }

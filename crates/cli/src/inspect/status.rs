@@ -117,6 +117,9 @@ pub async fn once_saved(
     let began = Instant::now();
     let name = |it: &UnsavedStatus| (it.model.clone(), it.version);
     let awaited = BTreeSet::from_iter(status.unsaved.iter().map(name));
+    for model in BTreeSet::from_iter(status.unsaved.iter().map(|it| &it.model)) {
+        store.start_saving(model, client.timeout()).await?;
+    }
     loop {
         let left = Vec::from_iter(
             status.unsaved.iter().filter(|it| matters(it) && awaited.contains(&name(it))).cloned(),

@@ -1,6 +1,6 @@
 //! Reading committed versions back.
 
-use reshard_wire::message::UnsavedPart;
+use reshard_wire::message::{Pass, UnsavedPart};
 
 use super::*;
 use crate::server::Asker;
@@ -24,7 +24,8 @@ impl Rig {
             durability: Durability::Disk,
         };
         let parts = Vec::from_iter(sequences.into_iter().map(state).map(part));
-        let failed = self.store.verifier.read_back_all(&parts).await.unwrap();
+        let failed =
+            self.store.verifier.read_back_all(&parts, Pass { is_awaited: true, retain: 4 }).await.unwrap();
         failed.iter().rev().map(|extent| extent.publish.sequence).collect()
     }
 }

@@ -6,10 +6,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use reshard_wire::chain::{Link, State};
+use reshard_wire::{
+    ExtentId, PublishId,
+    chain::{Link, State},
+    message::Pass,
+};
 
 use crate::{
-    chain::{CHAIN_LENGTH, Chain, RECENT_DELTAS},
+    chain::{CHAIN_LENGTH, Chain, MAX_CHAIN_LENGTH, RECENT_DELTAS},
     copy::ExtentCopy,
     header::COUNT_MODULUS,
     index::Index,
@@ -22,11 +26,49 @@ const MIN_CHAIN_LENGTH: u32 = 8;
 /// 2³² over the golden ratio. Its multiples spread evenly, whichever indices a store holds.
 const GOLDEN: u32 = 0x9e37_79b9;
 
-fn is_mark(link: &Link) -> bool {
-    let deltas_per_extent = (link.seal.len / link.len.max(1)).clamp(MIN_CHAIN_LENGTH, CHAIN_LENGTH);
-    let period = 1 << deltas_per_extent.ilog2();
+/// A fold is overdue once the chain has gone on for one part in this many of the way to its next mark.
+const OVERDUE_AFTER_ONE_IN: u32 = 4;
+
+/// How many deltas like this one lie between two marks.
+fn period(link: &Link) -> u32 {
+    1 << (link.seal.len / link.len.max(1)).clamp(MIN_CHAIN_LENGTH, CHAIN_LENGTH).ilog2()
+}
+
+fn is_mark_of(period: u32, link: &Link) -> bool {
     let phase = link.seal.id.index.wrapping_mul(GOLDEN) >> (u32::BITS - CHAIN_LENGTH.ilog2());
     link.count.wrapping_add(phase).is_multiple_of(period)
+}
+
+fn is_mark(link: &Link) -> bool {
+    is_mark_of(period(link), link)
+}
+
+/// Whether the chain takes no further delta until it is folded. A chain that has missed its fold is full at a later mark,
+/// so that each publish finds only a few chains full.
+pub(super) fn is_full(chain: &Chain) -> bool {
+    let is_at_a_mark = chain.head().link.as_ref().is_some_and(|link| is_mark_of(CHAIN_LENGTH, link));
+    chain.deltas.len() >= MAX_CHAIN_LENGTH || is_at_a_mark && chain.deltas.len() > CHAIN_LENGTH as usize
+}
+
+/// The state that a pass which reads this chain back makes a base of, if any is due. It is the oldest that retention keeps
+/// once the head is saved, so that the old base goes as soon as that is logged.
+pub(super) fn due_in_pass(index: &Index, chain: &Chain, pass: Pass) -> Option<Arc<ExtentCopy>> {
+    let id = chain.head().seal.id;
+    let is_later_listed = |steps: &usize| {
+        let sequence = id.publish.sequence.wrapping_add(*steps as u64);
+        index.is_listed(ExtentId { publish: PublishId { sequence, ..id.publish }, ..id })
+    };
+    let kept = (pass.retain.saturating_sub(1) as usize).clamp(1, RECENT_DELTAS);
+    let later = (1..=kept).take_while(is_later_listed).count();
+    let folded = &chain.deltas[..chain.deltas.len().checked_sub(kept - later)?];
+    let is_due = |(after, link): (u32, &Link)| {
+        is_mark(link) && (!pass.is_awaited || after >= period(link) / OVERDUE_AFTER_ONE_IN)
+    };
+    (0..)
+        .zip(folded.iter().rev().filter_map(|delta| delta.link.as_ref()))
+        .any(is_due)
+        .then(|| folded.last())?
+        .cloned()
 }
 
 pub(super) fn has_mark(deltas: &[Arc<ExtentCopy>]) -> bool {
@@ -52,11 +94,11 @@ impl Fold {
         Some(Self::of(index, index.chain(state)?))
     }
 
-    /// The fold that keeps the chain of `head` short, if it has a mark or is `longest` deltas long.
+    /// The fold that keeps the chain of `head` short, if it has a mark or is at its limit.
     ///
     /// The new base is the oldest recent state that is still listed, so that one base serves all retained versions.
     /// It is never the head, whose publish may not be committed.
-    pub fn for_length(index: &Index, head: State, longest: usize) -> Option<Self> {
+    pub fn for_length(index: &Index, head: State) -> Option<Self> {
         let mut chain = index.chain(head)?;
         let length = chain.deltas.len();
         let is_listed: Vec<_> = chain.copies().map(|copy| index.is_listed(copy.seal.id)).collect();
@@ -66,7 +108,7 @@ impl Fold {
         let fold = Self::of(index, chain);
         // Above a pinned version the new base is one more, and a store that is tight needs the room for deltas.
         let is_affordable = !index.is_tight() || fold.gain_bytes() > 0;
-        (has_mark(&fold.chain.deltas) && is_affordable || length >= longest).then_some(fold)
+        (has_mark(&fold.chain.deltas) && is_affordable || length >= MAX_CHAIN_LENGTH).then_some(fold)
     }
 
     /// Every fold that frees more than it writes.
@@ -101,7 +143,7 @@ impl Fold {
 #[cfg(test)]
 mod tests {
     use reshard_base::Hash;
-    use reshard_wire::{ExtentId, Seal};
+    use reshard_wire::Seal;
 
     use super::*;
 

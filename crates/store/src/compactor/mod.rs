@@ -1,18 +1,22 @@
 //! Compaction: writing a recent state of a chain whole, so that what came before can go. [`fold`] picks the state.
+//!
+//! Mostly the pass that saves a chain's versions writes its new base, since it has just rebuilt that. The background task
+//! takes what such a pass leaves, and the chains of a store that reads nothing back.
 
 mod fold;
 mod room;
 mod stop;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
-use reshard_wire::{ExtentId, chain::State};
+use reshard_memory::Buffer;
+use reshard_wire::{ExtentId, Seal, chain::State, message::Pass};
 use tokio::sync::Notify;
 
 use self::{
-    fold::{Fold, has_mark},
+    fold::{Fold, due_in_pass, has_mark, is_full},
     room::Room,
 };
 use crate::{
@@ -33,14 +37,40 @@ const SHARE_ONE_IN: u32 = 3;
 /// The longest that it gives way to live traffic, for each extent.
 const YIELDS_AT_MOST: Duration = Duration::from_secs(1);
 
+/// The newest head of each chain, by writer group and extent. An older one would only add a second base.
+#[derive(Default)]
+struct Heads(BTreeMap<(u64, u32), State>);
+
+impl Heads {
+    fn insert(&mut self, head: State) {
+        let known = self.0.entry((head.id.publish.group, head.id.index)).or_insert(head);
+        *known = head.max(*known);
+    }
+
+    fn remove(&mut self, head: State) {
+        self.0.remove(&(head.id.publish.group, head.id.index));
+    }
+
+    fn take(&mut self) -> Vec<State> {
+        std::mem::take(&mut self.0).into_values().collect()
+    }
+}
+
+/// A base that a pass rebuilds on its way.
+pub(crate) struct NewBase {
+    /// The delta that leads to it.
+    pub of: Arc<ExtentCopy>,
+    pub bytes: Buffer,
+}
+
 pub(crate) struct Compactor {
     chains: Arc<Chains>,
     cache: Arc<Cache>,
     /// The heads of the chains that have a mark.
-    due: Mutex<BTreeSet<State>>,
+    due: Mutex<Heads>,
     wake: Notify,
-    /// Those that couldn't be folded. They wait for their next delta, or for something to be freed.
-    stuck: Mutex<BTreeSet<State>>,
+    /// Those that a pass has left, or that couldn't be folded. They wait for their next delta, or for something to be freed.
+    put_off: Mutex<Heads>,
     /// One chain is folded at a time, which bounds the memory and the reserve of disk that folding takes.
     turn: tokio::sync::Mutex<()>,
     /// The same among threads, since a write that finds the disk full folds on its own.
@@ -58,14 +88,43 @@ impl Part for Compactor {
 
 impl Compactor {
     pub fn new(chains: Arc<Chains>, cache: Arc<Cache>) -> Arc<Self> {
-        let (due, wake, stuck, turn, disk_turn, room) = Default::default();
+        let (due, wake, put_off, turn, disk_turn, room) = Default::default();
         let share = Share::new(SHARE_ONE_IN, YIELDS_AT_MOST);
-        Arc::new(Self { chains, cache, due, wake, stuck, turn, disk_turn, share, room })
+        Arc::new(Self { chains, cache, due, wake, put_off, turn, disk_turn, share, room })
     }
 
-    pub fn note_growth(&self, chain: &Chain) {
-        if has_mark(&chain.deltas) {
+    /// Takes a new delta's chain. If a pass `will_read` it, that pass sees to its marks.
+    pub fn note_growth(&self, chain: &Chain, will_read: bool) {
+        if will_read {
+            self.resume();
+        } else if has_mark(&chain.deltas) {
             self.note_due(chain);
+        }
+    }
+
+    /// Takes a chain that has been read back. If it is still due, it is folded once its saving has freed the old versions.
+    pub fn note_read_back(&self, head: State) {
+        if self.chains.index.lock().chain(head).is_some_and(|chain| has_mark(&chain.deltas)) {
+            self.put_off.lock().insert(head);
+        }
+    }
+
+    /// The base that this pass is to write as it reads the chain back. The old one stays until the saving is logged, so
+    /// a store with little room leaves the fold until then.
+    pub fn base_due_in(&self, pass: Pass, chain: &Chain) -> Option<NewBase> {
+        let of = due_in_pass(&self.chains.index.lock(), chain, pass)?;
+        if !chain.head().is_on_disk() || !self.can_spare(file_bytes(of.seal.len as usize)) {
+            return None;
+        }
+        [&self.due, &self.put_off].iter().for_each(|heads| heads.lock().remove(chain.head().state()));
+        Some(NewBase { bytes: self.cache.reading.extent_buffer(&of.seal).ok()?, of })
+    }
+
+    /// Keeps a base that a pass has rebuilt. The chain is sound without it, so a failure only leaves the fold for later.
+    pub fn keep_rebuilt(&self, NewBase { of, bytes }: NewBase) {
+        let written = self.write_and_read_back(&of.seal, &bytes[..of.seal.len as usize], 0);
+        if let Err(Fault::Failed(error)) = written.and_then(|base| self.keep_base(base)) {
+            tracing::warn!(%error, "can't compact the chain of {}, and will try again", of.seal.id);
         }
     }
 
@@ -81,10 +140,11 @@ impl Compactor {
         self.wake.notify_one();
     }
 
-    pub fn note_frees(&self) {
-        let mut stuck = std::mem::take(&mut *self.stuck.lock());
-        if !stuck.is_empty() {
-            self.due.lock().append(&mut stuck);
+    /// Takes up the folds that were put off.
+    pub fn resume(&self) {
+        let put_off = self.put_off.lock().take();
+        for head in put_off {
+            self.due.lock().insert(head);
             self.wake.notify_one();
         }
     }
@@ -95,19 +155,20 @@ impl Compactor {
         loop {
             self.wake.notified().await;
             self.chains.traffic.lull_or(YIELDS_AT_MOST).await;
-            let due = std::mem::take(&mut *self.due.lock());
             let mut failed: Option<(ExtentId, Error)> = None;
-            for head in due.into_iter().rev() {
+            // One at a time, since a pass may fold the others meanwhile.
+            let next = || self.due.lock().0.pop_last();
+            while let Some((_, head)) = next() {
                 let is_due = self.is_due(head);
                 if !is_due && self.waits_for_frees(head) {
-                    self.stuck.lock().insert(head);
+                    self.put_off.lock().insert(head);
                 }
                 // Damage is counted and logged where it is found.
                 if is_due
                     && let Err(Fault::Failed(error)) =
                         share.run(&self.chains.traffic, self.compact(head)).await
                 {
-                    self.stuck.lock().insert(head);
+                    self.put_off.lock().insert(head);
                     failed = Some((head.id, error));
                 }
             }
@@ -120,7 +181,7 @@ impl Compactor {
     /// Once a later delta has come and this one's version is freed, the later one speaks for the chain.
     fn is_due(&self, head: State) -> bool {
         let index = self.chains.index.lock();
-        index.is_listed(head.id) && Fold::for_length(&index, head, MAX_CHAIN_LENGTH).is_some()
+        index.is_listed(head.id) && Fold::for_length(&index, head).is_some()
     }
 
     /// A store that is tight puts off a fold that would free nothing yet. No later delta may come to bring it up again.
@@ -131,16 +192,14 @@ impl Compactor {
 
     /// Comes before any new delta on `head`. It fails if the chain is at its limit and can't be folded.
     pub(crate) async fn fold_if_full(self: &Arc<Self>, head: State) -> Result<(), Fault> {
-        let length = self.chains.index.lock().chain(head).map_or(0, |chain| chain.deltas.len());
-        if length < MAX_CHAIN_LENGTH {
-            return Ok(());
-        }
-        self.compact(head).await
+        let full = self.chains.index.lock().chain(head).filter(is_full);
+        let Some(length) = full.map(|chain| chain.deltas.len()) else { return Ok(()) };
+        self.compact(head).await.or_else(|fault| if length < MAX_CHAIN_LENGTH { Ok(()) } else { Err(fault) })
     }
 
     /// Folds the chain that ends in `head`, if it is due.
     pub(crate) async fn compact(self: &Arc<Self>, head: State) -> Result<(), Fault> {
-        self.fold(|index| Fold::for_length(index, head, MAX_CHAIN_LENGTH)).await.map(drop)
+        self.fold(|index| Fold::for_length(index, head)).await.map(drop)
     }
 
     /// Carries out the fold that `pick` finds once its turn has come, and tells whether there was one.
@@ -217,12 +276,22 @@ impl Compactor {
         Ok(())
     }
 
-    /// Writes a chain's head as a whole file, and reads it back, since the old files go on its word.
+    /// Rebuilds a chain's head as a whole file.
     fn write_base(&self, chain: &Chain, credit_bytes: u64) -> Result<Arc<ExtentCopy>, Fault> {
         let seal = &chain.head().seal;
         let mut buffer = self.cache.reading.extent_buffer(seal)?;
         let bytes = &mut buffer[..seal.len as usize];
         chain.read(&self.chains.index, Wanted::Once, |rebuilder| rebuilder.fill(0, bytes))?;
+        self.write_and_read_back(seal, bytes, credit_bytes)
+    }
+
+    /// The old files go on a new base's word, so it counts only once the disk has given it back.
+    fn write_and_read_back(
+        &self,
+        seal: &Seal,
+        bytes: &[u8],
+        credit_bytes: u64,
+    ) -> Result<Arc<ExtentCopy>, Fault> {
         let file = self.chains.files.write(&Header::of_extent(seal), bytes, credit_bytes)?;
         if let Err(fault) = file.verify(seal) {
             file.never_reuse();

@@ -122,6 +122,13 @@ impl Compactor {
         rounds.iter().map(room_after).collect()
     }
 
+    /// Whether the disk could keep so many more bytes for a while, and not be short of room.
+    pub(super) fn can_spare(&self, bytes: u64) -> bool {
+        let [disk, _] = *self.room.accounts.lock();
+        let needed_bytes = bytes + disk.wanted_bytes + disk.capacity_bytes() / SHORT_BELOW_ONE_IN;
+        self.chains.files.free_bytes().is_ok_and(|free_bytes| free_bytes >= needed_bytes)
+    }
+
     /// After each heartbeat, folds chains until the next publishes fit.
     pub(crate) async fn keep_room(self: Arc<Self>) {
         let mut open_groups = self.chains.open_groups.subscribe();

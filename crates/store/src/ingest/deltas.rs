@@ -179,7 +179,7 @@ impl Ingest {
                     self.chains.id, state.id
                 )),
             })?;
-        self.compactor.note_growth(&chain);
+        self.compactor.note_growth(&chain, self.verifier.awaits_proof(&chain));
         Ok(())
     }
 }

@@ -8,7 +8,11 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use reshard_base::{Error, Hash, Result};
-use reshard_wire::{Durability, ExtentId, PublishId, chain::State, message::Occasion};
+use reshard_wire::{
+    Durability, ExtentId, PublishId,
+    chain::State,
+    message::{Occasion, Pass},
+};
 use tokio::time::Instant;
 
 use super::{Check, Verifier};
@@ -25,6 +29,8 @@ pub(super) struct Proof {
     pub seals_from: PublishId,
     /// Whether it waits for a read that is stuck, unless the disk hangs. Only an open publish can go to another store.
     pub is_patient: bool,
+    /// The pass that it is a part of. That writes the chain's new base, if one is due.
+    pub pass: Option<Pass>,
 }
 
 impl Verifier {
@@ -67,9 +73,11 @@ impl Verifier {
             true => !is_new && chain.copies().any(|copy| !copy.is_on_disk()),
         });
         let heads = Vec::from_iter(chains.into_iter().map(|chain| chain.head().state()));
-        let proof = Proof { check: Check::Since(since), seals_from: publish, is_patient: !is_new };
-        let proofs = stream::iter(heads).map(|state| self.prove(state, proof));
+        let proof =
+            Proof { check: Check::Since(since), seals_from: publish, is_patient: !is_new, pass: None };
+        let proofs = stream::iter(heads.clone()).map(|state| self.prove(state, proof));
         proofs.buffer_unordered(CHAINS_AT_ONCE).try_collect::<()>().await?;
+        heads.into_iter().filter(|_| is_new).for_each(|head| self.compactor.note_read_back(head));
         self.vouch_for_all(&states, durability).map(|_| true)
     }
 
@@ -138,11 +146,13 @@ impl Verifier {
         if !are_sound || head.link.is_none() || head.was_rebuilt.load(Relaxed) {
             return Ok(self.verify_all(std::iter::once(base), proof.check)? && are_sound);
         }
-        chain.read(&self.chains.index, Wanted::Again, |rebuilder| {
-            rebuilder.prove_while(&self.chains.files, proof.seals_from, |visit| {
+        let due = proof.pass.and_then(|pass| self.compactor.base_due_in(pass, chain));
+        let rebuilt = chain.read(&self.chains.index, Wanted::Again, |rebuilder| {
+            rebuilder.prove_while(&self.chains.files, proof.seals_from, due, |visit| {
                 if proof.check.covers(base) { self.read_back(base, visit) } else { Ok(()) }
             })
         })?;
+        rebuilt.into_iter().for_each(|base| self.compactor.keep_rebuilt(base));
         Ok(true)
     }
 }

@@ -51,6 +51,7 @@ pub struct Verifier {
     trusts_disk: AtomicBool,
     /// The chains that are being read back for a version.
     proofs: Gates<State>,
+    passes: pass::Passes,
     scrub_deadline: scrub::Deadline,
 }
 
@@ -62,8 +63,8 @@ impl Part for Verifier {
 
 impl Verifier {
     pub(crate) fn new(chains: Arc<Chains>, cache: Arc<Cache>, compactor: Arc<Compactor>) -> Arc<Self> {
-        let (trusts_disk, proofs, scrub_deadline) = Default::default();
-        Arc::new(Self { chains, cache, compactor, trusts_disk, proofs, scrub_deadline })
+        let (trusts_disk, proofs, passes, scrub_deadline) = Default::default();
+        Arc::new(Self { chains, cache, compactor, trusts_disk, proofs, passes, scrub_deadline })
     }
 
     /// Gives a state's chain once all of it is checked and as durable as asked.
@@ -143,6 +144,7 @@ impl Verifier {
             None => file.verify_and_lend(&copy.seal, visit),
         })?;
         *copy.proven.lock() = began;
+        copy.scrub.lock().note_read_back();
         let mut index = self.chains.index.lock();
         if !copy.checked.swap(true, Relaxed) {
             index.note_check();

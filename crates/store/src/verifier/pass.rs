@@ -1,23 +1,26 @@
 //! One pass of reading, after which committed versions can be saved.
 //!
 //! The versions of an extent mostly share a chain. The newest goes first, and its proof covers those beneath it, so each
-//! file is read once however many versions wait.
+//! file is read once however many versions wait. That reading also counts as the files' scrub, and gives the bytes of a new
+//! base if the chain is due for one.
 
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use reshard_base::{
-    Result,
+    Error, Result,
     timing::{SAVING_YIELDS_AT_MOST, SAVING_YIELDS_TO_FILLS_AT_MOST},
 };
 use reshard_wire::{
-    Durability, ExtentId, PublishId, chain::State, limits::MAX_UNSAVED_VERSIONS, message::UnsavedPart,
+    Durability, ExtentId, PublishId,
+    chain::State,
+    message::{Pass, UnsavedPart},
 };
 use tokio::time::Instant;
 
@@ -30,7 +33,7 @@ use crate::{chain::Chain, fault::Fault};
 /// A pass gives way to syncs for as long in all as it would take to read its files at this rate, and as long to fills.
 const YIELDS_AT_BYTES_PER_SECOND: f64 = 400e6;
 /// A pass stops giving way to syncs once the writers are this many publishes ahead of it, since they would soon wait for it.
-const HURRIES_AT_PUBLISHES: u64 = MAX_UNSAVED_VERSIONS as u64 / 2;
+const HURRIES_AT_PUBLISHES: u64 = 8;
 
 /// The unsaved states of one extent, the newest first.
 type States = Vec<(State, Durability)>;
@@ -42,9 +45,32 @@ struct Allowance {
     for_fills: Duration,
 }
 
+/// The newest publish of each writer group's running pass. A later pass covers all that is left of an earlier one, and
+/// ends it, so that a caller who begins to wait waits for one pass.
+#[derive(Default)]
+pub(super) struct Passes(Mutex<BTreeMap<u64, Weak<PublishId>>>);
+
+impl Passes {
+    fn begin(&self, newest: PublishId) -> Arc<PublishId> {
+        let (mut running, own) = (self.0.lock(), Arc::new(newest));
+        running.retain(|group, it| it.upgrade().is_some_and(|it| *group != newest.group || *it > newest));
+        running.entry(newest.group).or_insert_with(|| Arc::downgrade(&own));
+        own
+    }
+
+    fn check_running(&self, own: &Arc<PublishId>) -> Result<()> {
+        match self.0.lock().get(&own.group).and_then(Weak::upgrade) {
+            Some(latest) if !Arc::ptr_eq(&latest, own) => {
+                Err(Error::unavailable("a later pass has taken over"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Verifier {
     /// Reads back what these extents rest on, and gives those of which this store has no sound copy.
-    pub async fn read_back_all(self: &Arc<Self>, parts: &[UnsavedPart]) -> Result<Vec<ExtentId>> {
+    pub async fn read_back_all(self: &Arc<Self>, parts: &[UnsavedPart], pass: Pass) -> Result<Vec<ExtentId>> {
         self.chains.check_fit()?;
         let mut by_index = BTreeMap::<u32, States>::new();
         for UnsavedPart { publish, extents, durability } in parts {
@@ -54,8 +80,13 @@ impl Verifier {
             }
         }
         by_index.values_mut().for_each(|states| states.sort_by_key(|(state, _)| Reverse(state.id)));
-        let Some(oldest) = parts.iter().map(|part| part.publish).min() else { return Ok(Vec::new()) };
-        let proof = Proof { check: Check::Since(Instant::now()), seals_from: oldest, is_patient: true };
+        let publishes = || parts.iter().map(|part| part.publish);
+        let Some((seals_from, newest)) = publishes().min().zip(publishes().max()) else {
+            return Ok(Vec::new());
+        };
+        let proof =
+            Proof { check: Check::Since(Instant::now()), seals_from, is_patient: true, pass: Some(pass) };
+        let running = &self.passes.begin(newest);
 
         let bytes: u64 = by_index.values().map(|states| self.bytes_to_read(states)).sum();
         let allowance = Duration::from_secs_f64(bytes as f64 / YIELDS_AT_BYTES_PER_SECOND);
@@ -67,9 +98,13 @@ impl Verifier {
             self.give_way(&states, allowance).await;
             states
         });
-        let proofs = turns.map(|states| self.prove_all(states, proof));
+        let proofs = turns.map(|states| async move {
+            self.passes.check_running(running)?;
+            self.prove_all(states, proof).await
+        });
         proofs.buffer_unordered(CHAINS_AT_ONCE).boxed().try_collect::<()>().await?;
         parts.iter().for_each(|part| self.chains.index.lock().note_confirmed(part.publish));
+        by_index.values().for_each(|states| self.compactor.note_read_back(states[0].0));
         let all = Vec::from_iter(by_index.into_values().flatten());
         self.unsound(&all).await
     }
@@ -80,7 +115,7 @@ impl Verifier {
     }
 
     /// A whole extent rests on nothing, and was written and synced by its own publish or later.
-    pub(super) fn awaits_proof(&self, chain: &Chain) -> bool {
+    pub(crate) fn awaits_proof(&self, chain: &Chain) -> bool {
         !self.trusts_disk.load(Relaxed) && !chain.deltas.is_empty() && !chain.head().was_rebuilt.load(Relaxed)
     }
 
@@ -91,7 +126,7 @@ impl Verifier {
 
     /// Waits for the end of a fill or a sync in flight, while some of the pass's `allowance` is left.
     async fn give_way(&self, states: &States, allowance: &Mutex<Allowance>) {
-        let Some((State { id, .. }, _)) = states.iter().rfind(|(it, _)| self.unproven(*it).is_some()) else {
+        let Some((State { id, .. }, _)) = states.iter().find(|(it, _)| self.unproven(*it).is_some()) else {
             return;
         };
         let publish =
@@ -108,8 +143,10 @@ impl Verifier {
         allowance.lock().for_fills = left.for_fills.saturating_sub(began.elapsed());
     }
 
-    async fn prove_all(self: &Arc<Self>, states: States, proof: Proof) -> Result<()> {
+    async fn prove_all(self: &Arc<Self>, states: States, mut proof: Proof) -> Result<()> {
         for (state, durability) in states {
+            // Only the newest state's chain is worth a new base.
+            let proof = Proof { pass: proof.pass.take(), ..proof };
             let prove = async {
                 if self.unproven(state).is_some() {
                     self.prove(state, proof).await?;

@@ -209,7 +209,17 @@ impl ClusterStatus {
 impl std::fmt::Display for crate::UnsavedStatus {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let (Self { model, version, .. }, seconds) = (self, self.waited_ms / 1000);
-        write!(formatter, "version {version} of model {model:?} has waited {seconds} s to be saved")
+        write!(formatter, "version {version} of model {model:?} ")?;
+        match self.is_put_off {
+            true => write!(formatter, "will be saved with later ones, since nothing waits for it")?,
+            false => write!(formatter, "has waited {seconds} s to be saved")?,
+        }
+        let Some(seconds) = self.paced_ms.map(|ms| ms as f64 / 1000.0) else { return Ok(()) };
+        write!(
+            formatter,
+            "; the stores' disks can't save versions as fast as they come, so publishes are slowed to one in {seconds:.2} s; \
+             add stores, or use faster disks"
+        )
     }
 }
 
