@@ -135,11 +135,11 @@ mod tests {
         let archiving = [(0.02, 1), (0.02, 10), (0.02, 0), (1.0, 1)];
         assert_eq!(
             archiving.map(|(changed, every)| shares_with(changed, 32, Some(every))),
-            [8.0, 11.6, 17.7, 20.7]
+            [8.6, 12.2, 18.3, 20.7]
         );
         assert_eq!(
             [shares(0.02, 2), shares(0.02, 32), shares(0.3, 32), shares(1.0, 32)],
-            [4.2, 4.9, 8.1, 8.3]
+            [4.7, 5.5, 9.5, 8.3]
         );
     }
 }

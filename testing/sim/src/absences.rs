@@ -344,9 +344,9 @@ impl Job {
     async fn fill_the_trail(&mut self) {
         faults::crash(self.holders[0], false);
         self.sync(7).await;
-        // Repair begins at the next version, and gives way to those that follow at once.
+        // Repair begins once the trail is half full, and gives way to the versions that follow at once.
         let mut most = 0.0;
-        for _ in 0..12 {
+        for _ in 0..28 {
             self.commit().await;
             most = world().log.borrow().catalog.models[MODEL].trail_share().max(most);
         }

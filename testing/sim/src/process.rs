@@ -10,6 +10,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
+use futures::future::OptionFuture;
 use futures::{FutureExt, future::BoxFuture};
 use reshard_base::{Error, Result};
 use reshard_client::Store;
@@ -158,9 +159,20 @@ impl reshard_session::Process for Surroundings {
         let process = Rc::clone(&self.0);
         self.0.spawn(async move {
             sleep_ms(0..if mishap(0.002) { 3000 } else { 40 }).await;
+            let machine = &world().machines[process.machine];
+            let rate = machine.disk_bytes_per_s.get().filter(|_| process.is_node);
+            let moved_bytes = || machine.disk.borrow().read_bytes + machine.disk.borrow().written_bytes;
+            let (_turn, before) =
+                (OptionFuture::from(rate.map(|_| machine.disk_turn.lock())).await, moved_bytes());
             work();
             if process.is_node {
                 faults::maybe_crash_in_write(process.machine);
+            }
+            if let Some(rate) = rate {
+                tokio::time::sleep(std::time::Duration::from_secs_f64(
+                    moved_bytes().saturating_sub(before) as f64 / rate as f64,
+                ))
+                .await;
             }
         });
     }

@@ -76,6 +76,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "late-readers",
     "llama70b",
     "limping-leader",
+    "long-run",
     "lost-rack",
     "many-groups",
     "moe",

@@ -55,12 +55,15 @@ pub(super) struct Dates(BTreeMap<PublishId, (Time, Option<Time>)>);
 impl Dates {
     /// Follows the model's versions. Those that were put off come due together.
     pub fn update(&mut self, now: Time, model: &Model, is_needed: bool) {
+        // A stand-in keeps its delta until the version is saved, and fewer stores have what that rests on.
+        let is_exposed =
+            model.unsaved().any(|it| !self.0.contains_key(&it.info.publish) && it.has_stand_ins());
         let dates = |publish| (publish, self.0.get(&publish).copied().unwrap_or((now, None)));
         self.0 = model.unsaved().map(|version| dates(version.info.publish)).collect();
         let put_off = model.unsaved().filter(|version| self.due_since(version.info.publish).is_none());
         let is_old =
             |(seen, due): &(Time, Option<Time>)| due.is_none() && now >= *seen + SAVING_PUT_OFF_AT_MOST;
-        if is_needed || trail_share(put_off) >= DUE_AT_SHARE || self.0.values().any(is_old) {
+        if is_needed || is_exposed || trail_share(put_off) >= DUE_AT_SHARE || self.0.values().any(is_old) {
             self.0.values_mut().for_each(|(_, due)| _ = due.get_or_insert(now));
         }
     }

@@ -6,6 +6,7 @@ mod archives;
 mod catalog;
 mod chains;
 mod commits;
+mod due_saving;
 mod fleets;
 mod forces;
 mod formats;

@@ -211,12 +211,12 @@ fn a_revert_waits_for_the_racks_and_for_a_third_copy() {
 fn a_writer_that_reaches_only_one_rack_does_not_lengthen_a_full_trail() {
     let rig = &mut committed_among(&beats(&["a", "a", "b"]), 2);
     rig.catalog.apply(Command::RaiseLevel { to: reshard_wire::FeatureLevel::SECOND }).unwrap();
-    for sequence in (1..30).flat_map(|sequence| [sequence; 2]) {
+    for sequence in (1..46).flat_map(|sequence| [sequence; 2]) {
         rig.send(closing(PublishId { sequence, ..FIRST }, 0, [1, 2], Default::default()));
         rig.confirm_all();
     }
     assert_eq!(rig.catalog.unsaved().count(), MAX_UNSAVED_VERSIONS);
-    assert_eq!(rig.catalog.is_saved(MODEL, 30, None), Ok(false));
+    assert_eq!(rig.catalog.is_saved(MODEL, 46, None), Ok(false));
 }
 
 #[test]

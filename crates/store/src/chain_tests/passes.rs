@@ -18,15 +18,18 @@ impl Rig {
 
     /// Gives the versions that fail.
     async fn pass(&self, sequences: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        self.pass_as(true, sequences).await.unwrap()
+    }
+
+    async fn pass_as(&self, is_awaited: bool, sequences: impl IntoIterator<Item = u64>) -> Result<Vec<u64>> {
         let part = |State { id, digest }| UnsavedPart {
             publish: id.publish,
             extents: vec![(0, digest)],
             durability: Durability::Disk,
         };
         let parts = Vec::from_iter(sequences.into_iter().map(state).map(part));
-        let failed =
-            self.store.verifier.read_back_all(&parts, Pass { is_awaited: true, retain: 4 }).await.unwrap();
-        failed.iter().rev().map(|extent| extent.publish.sequence).collect()
+        let failed = self.store.verifier.read_back_all(&parts, Pass { is_awaited, retain: 4 }).await?;
+        Ok(failed.iter().rev().map(|extent| extent.publish.sequence).collect())
     }
 }
 
@@ -124,4 +127,69 @@ async fn a_pass_gives_way_to_a_sync_but_ends_on_a_store_that_is_never_idle() {
         took.push(began.elapsed().as_millis());
     }
     assert_eq!(took, [0, 1]);
+}
+
+/// Its chain has a mark at the 32nd delta.
+async fn idle_with_chain(last: u64) -> Rig {
+    let rig = Rig::with_chain(last).await.restart();
+    rig.store.verifier.settle(state(last), Durability::Disk, Check::Unchecked).await.unwrap();
+    rig
+}
+
+#[tokio::test]
+async fn a_pass_writes_the_base_that_is_due_unless_a_caller_waits_and_it_is_not_overdue() {
+    for (last, is_awaited, base) in [(34, false, 0), (35, false, 32), (42, true, 0), (43, true, 40)] {
+        let rig = idle_with_chain(last).await;
+        assert_eq!(rig.pass_as(is_awaited, last - 7..=last).await.unwrap(), [0; 0]);
+        assert_eq!(rig.base_of(last).state(), state(base));
+        // The saving may never be logged, and then the last saved version is all that counts.
+        let rig = rig.restart();
+        assert_eq!(
+            [rig.read(last - 8).await, rig.read(last).await],
+            [Some(bytes(last - 8)), Some(bytes(last))]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_base_that_a_pass_fails_to_write_or_to_read_back_frees_nothing_and_fails_no_version() {
+    for lies in [false, true] {
+        let rig = idle_with_chain(36).await;
+        if lies { &rig.lies } else { &rig.is_full }.store(true, Relaxed);
+        assert_eq!(rig.pass_as(false, 29..=36).await.unwrap(), [0; 0]);
+        rig.free(0..33);
+        assert_eq!((rig.base_of(36).state(), rig.read(36).await), (state(0), Some(bytes(36))));
+    }
+}
+
+#[tokio::test]
+async fn a_pass_makes_no_base_above_a_wrong_delta() {
+    let rig = idle_with_chain(30).await;
+    // The second delta undoes the mistake of the first.
+    rig.add(31, &bytes(50)).await;
+    rig.add_between(0, 32, [&bytes(50), &bytes(32)], Durability::Disk).await;
+    for sequence in 33..=36 {
+        rig.add(sequence, &bytes(sequence)).await;
+    }
+    assert_eq!(rig.pass_as(false, 30..=36).await.unwrap(), Vec::from_iter(31..=36));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_pass_ends_the_one_that_it_covers() {
+    let rig = idle_with_chain(3).await;
+    rig.store.chains.traffic.note();
+    let (first, second) = tokio::join!(biased; rig.pass_as(false, 1..=2), rig.pass_as(true, 1..=3));
+    assert_eq!((first.is_err(), second.unwrap()), (true, vec![]));
+}
+
+#[tokio::test]
+async fn a_chain_that_has_missed_its_fold_is_full_at_its_next_mark() {
+    // The second extent's marks are at 13 and 45.
+    for (last, length) in [(44, 44), (45, chain::RECENT_DELTAS)] {
+        let rig = Rig::open(tempfile::tempdir().unwrap(), true);
+        rig.add_chain_of(1, last, Durability::Disk).await;
+        let head = State::of(&seal_of(1, last));
+        rig.store.compactor.fold_if_full(head).await.unwrap();
+        assert_eq!(rig.store.chains.index.lock().chain(head).unwrap().deltas.len(), length);
+    }
 }

@@ -6,6 +6,8 @@ mod crowds;
 mod keepers;
 #[cfg(test)]
 mod links;
+#[cfg(test)]
+mod long_runs;
 mod outages;
 #[cfg(test)]
 mod pauses;
