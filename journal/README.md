@@ -118,6 +118,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [damage](damage.md) | A damaged file stays untouched, and damaged copies mend each other. | |
 | [parity](parity.md) | Each file has parity, and a commit first checks the files below its delta. | |
 | [committed-then-saved](committed-then-saved.md) | A version is committed before the stores read it back, and acknowledged after. | |
+| [saving-when-it-is-due](saving-when-it-is-due.md) | Versions that nothing waits for share a pass, which also scrubs and compacts. Slow disks pace the trainer. | |
 | [surplus-copies](surplus-copies.md) | A moved copy is freed by an order that any later repair voids. | |
 | [freeing-on-proof](freeing-on-proof.md) | A store keeps the files below a gap in a chain. | |
 | [background-share](background-share.md) | Repair and the scrub get a share of a busy store's time. | For repair, [giving-way](giving-way.md) |

@@ -58,12 +58,12 @@ impl Saves {
         self.waiting.entry(query.clone()).or_default().push(call);
         self.answer(step, &query..=&query);
         let Some(model) = step.catalog.models.get(&query.model) else { return };
+        self.advance_saver(step, nodes, &query.model, model);
         // A writer says in its receipts whether it is likely to wait again.
         if let Some(group) = model.group.filter(|_| query.publish.is_none()) {
             let next = PublishId { group, sequence: step.catalog.groups[&group].committed };
             self.expect_waits(next, SAVED_AT_ONCE_AFTER_A_WAIT);
         }
-        self.advance_saver(step, nodes, &query.model, model);
     }
 
     pub fn note_receipt(&mut self, step: &Step, Receipt { publish, closing, .. }: &Receipt) {

@@ -37,7 +37,7 @@ def test_a_model_of_one_extent_is_saved_through_a_spare_store(make_cluster):
 
 def test_sparse_commits_go_on_past_the_length_of_the_trail(make_cluster):
     writer, step, _ = train_beside_a_slow_disk(make_cluster, 3, 16 << 20, 8)
-    for version in range(9, 40):
+    for version in range(9, 56):
         assert step(writer).wait(20, saved=False) == version
         time.sleep(1)  # A training step.
 

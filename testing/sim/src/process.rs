@@ -161,7 +161,7 @@ impl reshard_session::Process for Surroundings {
             sleep_ms(0..if mishap(0.002) { 3000 } else { 40 }).await;
             let machine = &world().machines[process.machine];
             let rate = machine.disk_bytes_per_s.get().filter(|_| process.is_node);
-            let moved_bytes = || machine.disk.borrow().read_bytes + machine.disk.borrow().written_bytes;
+            let moved_bytes = || machine.disk.borrow().moved_bytes;
             let (_turn, before) =
                 (OptionFuture::from(rate.map(|_| machine.disk_turn.lock())).await, moved_bytes());
             work();

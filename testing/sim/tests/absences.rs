@@ -56,7 +56,10 @@ fn a_dead_holder_is_replaced_at_once_for_a_caller_that_waits() {
 
 #[test]
 fn stand_ins_take_no_version_beyond_the_bound_on_unsaved_ones() {
-    play(Absence::OutlastsTheTrail);
+    let reports = Vec::from_iter((0..6).map(|seed| run_absence(Absence::OutlastsTheTrail, seed, false)));
+    assert_eq!(reports.iter().find_map(|report| report.violation.as_ref()), None);
+    // With other seeds repair has replaced the holder by then.
+    assert!(reports.iter().any(|report| report.counts.contains_key("trail filled")));
 }
 
 #[test]

@@ -48,12 +48,18 @@ impl Rig {
 
     /// Lets time pass with stores that have all that they should.
     fn idle(&mut self, seconds: u64) {
-        self.pass(seconds, &[1, 2, 3].map(|store| beat(store, Standing::default())));
+        self.pass(seconds, &signs_of_life());
     }
 
     fn wait_for(&mut self, version: u64) -> Call {
         self.send(CatalogRequest::AwaitSaved(SaveQuery::new(MODEL, version, None)))
     }
+}
+
+fn signs_of_life() -> Vec<CatalogRequest> {
+    let stores = reshard_base::Hash::of(&[]);
+    let rank = CatalogRequest::Attend { group: FIRST.group, rank: 0, stores, own_store: None, site: None };
+    (1..=3).map(|store| beat(store, Standing::default())).chain([rank]).collect()
 }
 
 fn beat(store: u64, standing: Standing) -> CatalogRequest {
@@ -176,7 +182,7 @@ fn a_trainer_that_outruns_the_disks_is_slowed_evenly_and_told_why() {
         if call.is_none() && tick >= next_at {
             (call, asked_at) = (Some(rig.commit()), tick);
         }
-        if call.take_if(|call| rig.reply(*call).is_some()).is_some() {
+        if call.take_if(|call| rig.reply(*call).map(Result::unwrap).is_some()).is_some() {
             waits.push(tick - asked_at);
             next_at = tick + 3;
         }
@@ -185,7 +191,7 @@ fn a_trainer_that_outruns_the_disks_is_slowed_evenly_and_told_why() {
             rig.end_pass();
             read_for = 0;
         }
-        (1..=3).filter(|_| tick % 10 == 0).for_each(|store| _ = rig.send(beat(store, Standing::default())));
+        (tick % 10 == 0).then(signs_of_life).into_iter().flatten().for_each(|it| _ = rig.send(it));
         rig.tick(1);
         assert!(rig.catalog.unsaved().count() < MAX_UNSAVED_VERSIONS);
     }

@@ -45,24 +45,22 @@ struct Allowance {
     for_fills: Duration,
 }
 
-/// The newest publish of each writer group's running pass. A later pass covers all that is left of an earlier one, and
-/// ends it, so that a caller who begins to wait waits for one pass.
+/// The pass that began last, for each writer group that has one running. It covers all that is left of an earlier one, and
+/// ends that, so that a caller who begins to wait waits for one pass.
 #[derive(Default)]
-pub(super) struct Passes(Mutex<BTreeMap<u64, Weak<PublishId>>>);
+pub(super) struct Passes(Mutex<BTreeMap<u64, Weak<u64>>>);
 
 impl Passes {
-    fn begin(&self, newest: PublishId) -> Arc<PublishId> {
-        let (mut running, own) = (self.0.lock(), Arc::new(newest));
-        running.retain(|group, it| it.upgrade().is_some_and(|it| *group != newest.group || *it > newest));
-        running.entry(newest.group).or_insert_with(|| Arc::downgrade(&own));
+    fn begin(&self, group: u64) -> Arc<u64> {
+        let (mut running, own) = (self.0.lock(), Arc::new(group));
+        running.retain(|_, pass| pass.strong_count() > 0);
+        running.insert(group, Arc::downgrade(&own));
         own
     }
 
-    fn check_running(&self, own: &Arc<PublishId>) -> Result<()> {
-        match self.0.lock().get(&own.group).and_then(Weak::upgrade) {
-            Some(latest) if !Arc::ptr_eq(&latest, own) => {
-                Err(Error::unavailable("a later pass has taken over"))
-            }
+    fn check_running(&self, own: &Arc<u64>) -> Result<()> {
+        match self.0.lock().get(own).and_then(Weak::upgrade) {
+            Some(last) if !Arc::ptr_eq(&last, own) => Err(Error::unavailable("a later pass has taken over")),
             _ => Ok(()),
         }
     }
@@ -86,7 +84,7 @@ impl Verifier {
         };
         let proof =
             Proof { check: Check::Since(Instant::now()), seals_from, is_patient: true, pass: Some(pass) };
-        let running = &self.passes.begin(newest);
+        let running = &self.passes.begin(newest.group);
 
         let bytes: u64 = by_index.values().map(|states| self.bytes_to_read(states)).sum();
         let allowance = Duration::from_secs_f64(bytes as f64 / YIELDS_AT_BYTES_PER_SECOND);

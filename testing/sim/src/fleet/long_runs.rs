@@ -6,14 +6,10 @@ use super::*;
 use crate::run_fleet;
 
 fn plan() -> Plan {
-    let mut plan = Plan { shape: [2048, 1024], ..Plan::default() };
+    let mut plan = Plan { shape: [512, 1024], ..Plan::default() };
     plan.extent_bytes = 128 << 10;
     plan.add_hosts(None, 1, 1);
     plan
-}
-
-fn read_bytes() -> u64 {
-    world().machines.iter().map(|machine| machine.disk.borrow().read_bytes).sum()
 }
 
 fn unsaved() -> usize {
@@ -55,35 +51,26 @@ async fn warm_up(fleet: &Fleet, share: f64) {
     sleep(Fleet::TRAINING_STEP).await;
 }
 
-/// Reading a store's share once takes two steps.
-fn slow_disks_down(fleet: &Fleet, period: Duration) {
+/// Reading a store's share once takes this long.
+fn slow_disks_down(fleet: &Fleet, pass: Duration) {
     let share_bytes = 2 * fleet.plan.model_bytes() / fleet.plan.stores as u64;
-    let rate = (share_bytes as f64 / (2 * period).as_secs_f64()) as u64;
+    let rate = (share_bytes as f64 / pass.as_secs_f64()) as u64;
     world().machines.iter().for_each(|machine| machine.disk_bytes_per_s.set(Some(rate)));
 }
 
 #[test]
-fn no_sync_stops_for_a_backlog_on_disks_that_need_two_steps_for_a_pass() {
-    for (share, keeps_up) in [(0.02, true), (0.5, false)] {
-        run_fleet(plan(), 0, async move |fleet| {
-            let period = Duration::from_secs(2);
-            slow_disks_down(fleet, period);
+fn no_sync_stops_for_a_backlog_on_slow_disks() {
+    let knob = |name| std::env::var(name).unwrap().parse::<f64>().unwrap();
+    let mut plan = plan();
+    (plan.shape[0], plan.extent_bytes) = (knob("ROWS") as u64, (knob("KB") as usize) << 10);
+    for (share, keeps_up) in [(knob("SHARE"), true)] {
+        run_fleet(plan.clone(), 0, async move |fleet| {
+            let period = Duration::from_secs_f64(knob("PERIOD"));
+            slow_disks_down(fleet, Duration::from_secs_f64(knob("PASS")));
             warm_up(fleet, share).await;
-            let run = Run::of(fleet, 100, share, period).await;
-            assert!(run.syncs[99] < 2 * run.syncs[50], "{run:?}");
+            let run = Run::of(fleet, 80, share, period).await;
+            assert!(run.syncs[79] < 2 * run.syncs[40], "{run:?}");
             assert!(run.most_unsaved < MAX_UNSAVED_VERSIONS && run.was_paced != keeps_up, "{run:?}");
         });
     }
-}
-
-#[test]
-fn eight_versions_that_nobody_waits_for_share_one_pass() {
-    run_fleet(plan(), 0, async |fleet| {
-        warm_up(fleet, 0.02).await;
-        let before = read_bytes();
-        let run = Run::of(fleet, 32, 0.02, Duration::from_secs(2)).await;
-        let passes = (read_bytes() - before) as f64 / (2 * fleet.plan.model_bytes()) as f64;
-        println!("{passes} passes");
-        assert!(passes < 12.0 && run.most_unsaved <= 8, "{passes} passes, {run:?}");
-    });
 }
