@@ -18,6 +18,7 @@
 
 mod absences;
 mod disk;
+mod disk_rate;
 mod drills;
 mod far_sites;
 mod faults;

@@ -157,23 +157,18 @@ impl reshard_session::Process for Surroundings {
 
     fn start_blocking(&self, _: &Handle, work: Box<dyn FnOnce() + Send>) {
         let process = Rc::clone(&self.0);
+        let queue = world().machines[process.machine].disk_rate.queue();
         self.0.spawn(async move {
             sleep_ms(0..if mishap(0.002) { 3000 } else { 40 }).await;
-            let machine = &world().machines[process.machine];
-            let rate = machine.disk_bytes_per_s.get().filter(|_| process.is_node);
-            let moved_bytes = || machine.disk.borrow().moved_bytes;
-            let (_turn, before) =
-                (OptionFuture::from(rate.map(|_| machine.disk_turn.lock())).await, moved_bytes());
+            let (world, _turn) = (world(), OptionFuture::from(queue.as_ref().map(|it| it.lock())).await);
+            let machine = &world.machines[process.machine];
+            let before = machine.disk.borrow().moved_bytes;
             work();
             if process.is_node {
                 faults::maybe_crash_in_write(process.machine);
             }
-            if let Some(rate) = rate {
-                tokio::time::sleep(std::time::Duration::from_secs_f64(
-                    moved_bytes().saturating_sub(before) as f64 / rate as f64,
-                ))
-                .await;
-            }
+            let bytes = machine.disk.borrow().moved_bytes.saturating_sub(before);
+            machine.disk_rate.pay_for(bytes).await;
         });
     }
 

@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     Plan, Report, Violation,
     disk::Disk,
+    disk_rate::DiskRate,
     far_sites::Setting,
     geography::Geography,
     judge::Judge,
@@ -68,9 +69,7 @@ pub struct Machine {
     pub disk: Rc<RefCell<Disk>>,
     /// The `--disk` of its node's next start.
     pub disk_limit_bytes: Cell<u64>,
-    /// Its disk's rate, if that has a limit. Its node's blocking work then takes turns, each as long as its bytes need.
-    pub disk_bytes_per_s: Cell<Option<u64>>,
-    pub disk_turn: tokio::sync::Mutex<()>,
+    pub disk_rate: DiskRate,
     /// `None` while it is down.
     pub node: RefCell<Option<Rc<Node>>>,
     /// Where its node's socket would be. The claims on holds are real files there.
@@ -132,8 +131,7 @@ impl World {
             job,
             disk: Rc::new(RefCell::new(Disk::new(NodeId(random.u64(..))))),
             disk_limit_bytes: Cell::new(u64::MAX),
-            disk_bytes_per_s: Cell::default(),
-            disk_turn: Default::default(),
+            disk_rate: DiskRate::default(),
             socket_folder: tempfile::tempdir().expect("a folder can be made"),
             workers: RefCell::default(),
             node: RefCell::default(),

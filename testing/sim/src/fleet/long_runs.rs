@@ -55,7 +55,7 @@ async fn warm_up(fleet: &Fleet, share: f64) {
 fn slow_disks_down(fleet: &Fleet, pass: Duration) {
     let share_bytes = 2 * fleet.plan.model_bytes() / fleet.plan.stores as u64;
     let rate = (share_bytes as f64 / pass.as_secs_f64()) as u64;
-    world().machines.iter().for_each(|machine| machine.disk_bytes_per_s.set(Some(rate)));
+    world().machines.iter().for_each(|machine| machine.disk_rate.bytes_per_s.set(Some(rate)));
 }
 
 #[test]
