@@ -30,7 +30,7 @@ so such a pass does fold a chain that is a quarter of a period past its mark. A 
 
 **Chains are full at different times.** One that has missed its fold is full at its next mark, so a put finds a 32nd of the chains full and never all.
 
-**Disks that can't keep up slow every publish.** The gap between two answers is the last pass's time, or the running one's if that is longer, over the versions that fit in three eighths of the trail. Beyond three quarters it widens with what is left.
+**Disks that can't keep up slow every publish.** The gap between two answers is the last pass's time, or the running one's if that is longer, over the versions that fit in three eighths of the trail. Beyond three quarters it is half as wide again.
 The leader holds back the *answer* and not the commit. By arithmetic, a held commit puts two gaps into each sync of a trainer that doesn't wait, and a held answer one. A few late stores slow nobody until the trail is three quarters full, and silent ones never.
 
 **The limits that moved.**
@@ -51,5 +51,7 @@ RESULTS
 ## What went wrong
 
 - The first rule let a version with a stand-in wait like any other. Four stories of the simulation then found stand-ins that stayed for five minutes. Such a version is now due at once.
+- The gap first grew without bound as the trail filled. The first overloaded pass, whose length nobody knows, then ended in a sync of 12.7 s in the simulation, where the steady ones took 4.2 s.
+- The simulation's first slow disk served whole chains in turn, and so made every put wait for seconds. Tasks now share it in slices.
 - The benchmark asked whether a deleted version had been saved. That is a late wait, so it would have turned off what it measured.
 - Folding at the head of the pass would spare the next pass three deltas. It was dropped unbuilt: a retained version's delta would go with the old chain, and readers of a closed writer would read whole.

@@ -13,7 +13,9 @@ use super::due::DUE_AT_SHARE;
 
 /// The share of the trail that the versions which come during one pass may take. Two such lots leave a reserve.
 const SHARE_PER_PASS: f64 = 0.375;
-/// From here on the trail is in its reserve, and the pace falls with what is left.
+/// The same while the trail is in that reserve, as after a pass that took far longer than the last.
+const SHARE_PER_PASS_IN_RESERVE: f64 = 0.25;
+/// From here on the trail is in its reserve.
 pub(super) const RESERVE_FROM_SHARE: f64 = 2.0 * SHARE_PER_PASS;
 
 #[derive(Debug, Default)]
@@ -49,6 +51,11 @@ fn gap(model: &Model, pass: Duration) -> Duration {
         return Duration::ZERO;
     }
     let newest = trail_share(model.unsaved().rev().take(1));
-    let reserve_left = ((1.0 - model.trail_share()) / (1.0 - RESERVE_FROM_SHARE)).min(1.0);
-    pass.mul_f64(newest / (SHARE_PER_PASS * reserve_left).max(newest))
+    let share_per_pass = match model.trail_share() {
+        ..=RESERVE_FROM_SHARE => SHARE_PER_PASS,
+        ..1.0 => SHARE_PER_PASS_IN_RESERVE,
+        // The next publish would be read back before its commit, beside the pass.
+        _ => 0.0,
+    };
+    pass.mul_f64(newest / share_per_pass.max(newest))
 }

@@ -1,46 +1,49 @@
 //! What saving and compaction cost a trainer that goes on and on, and never waits for them.
 
-use reshard_wire::limits::MAX_UNSAVED_VERSIONS;
-
 use super::*;
 use crate::run_fleet;
 
+const STEP: Duration = Duration::from_secs(2);
+
 fn plan() -> Plan {
-    let mut plan = Plan { shape: [512, 1024], ..Plan::default() };
-    plan.extent_bytes = 128 << 10;
+    let mut plan = Plan { shape: [512, 1024], extent_bytes: 128 << 10, ..Plan::default() };
     plan.add_hosts(None, 1, 1);
     plan
 }
 
-fn unsaved() -> usize {
-    world().log.borrow().catalog.unsaved().count()
+fn median(times: &[Duration]) -> Duration {
+    let mut times = times.to_vec();
+    times.sort();
+    times[times.len() / 2]
 }
 
 /// What a run showed after its first two versions.
 #[derive(Debug, Default)]
 struct Run {
-    /// From each publish until the reader had it and the trainer knew of its commit, the shortest first.
+    /// From each publish until the reader had it and the trainer knew of its commit.
     syncs: Vec<Duration>,
-    most_unsaved: usize,
     was_paced: bool,
 }
 
 impl Run {
-    /// Publishes every `period`, or as soon after that as it can.
-    async fn of(fleet: &Fleet, versions: usize, share: f64, period: Duration) -> Self {
+    /// Publishes every [`STEP`], or as soon after that as it can.
+    async fn of(fleet: &Fleet, versions: usize, share: f64) -> Self {
         let mut run = Self::default();
         for _ in 0..versions {
             let began = now();
             join(fleet.read([0], Selector::After(fleet.newest())), fleet.publish(share)).await;
             run.syncs.push(now() - began);
-            run.most_unsaved = run.most_unsaved.max(unsaved());
+            assert!(world().log.borrow().catalog.models[Fleet::MODEL].trail_share() < 1.0, "{run:?}");
             let status = fleet.admin.status(TIMEOUT).await.unwrap();
             run.was_paced |= status.unsaved.iter().any(|it| it.to_string().contains("disks can't save"));
-            sleep(period.saturating_sub(now() - began)).await;
+            sleep(STEP.saturating_sub(now() - began)).await;
         }
         println!("{run:?}");
-        run.syncs.sort();
         run
+    }
+
+    fn worst(&self) -> Duration {
+        self.syncs.iter().copied().max().unwrap()
     }
 }
 
@@ -59,18 +62,21 @@ fn slow_disks_down(fleet: &Fleet, pass: Duration) {
 }
 
 #[test]
-fn no_sync_stops_for_a_backlog_on_slow_disks() {
-    let knob = |name| std::env::var(name).unwrap().parse::<f64>().unwrap();
-    let mut plan = plan();
-    (plan.shape[0], plan.extent_bytes) = (knob("ROWS") as u64, (knob("KB") as usize) << 10);
-    for (share, keeps_up) in [(knob("SHARE"), true)] {
-        run_fleet(plan.clone(), 0, async move |fleet| {
-            let period = Duration::from_secs_f64(knob("PERIOD"));
-            slow_disks_down(fleet, Duration::from_secs_f64(knob("PASS")));
-            warm_up(fleet, share).await;
-            let run = Run::of(fleet, 80, share, period).await;
-            assert!(run.syncs[79] < 2 * run.syncs[40], "{run:?}");
-            assert!(run.most_unsaved < MAX_UNSAVED_VERSIONS && run.was_paced != keeps_up, "{run:?}");
-        });
-    }
+fn no_sync_stands_out_on_disks_that_are_slow_and_keep_up() {
+    run_fleet(plan(), 0, async |fleet| {
+        slow_disks_down(fleet, STEP / 2);
+        warm_up(fleet, 0.02).await;
+        let run = Run::of(fleet, 72, 0.02).await;
+        assert!(run.worst() < 2 * median(&run.syncs) && !run.was_paced, "{run:?}");
+    });
+}
+
+#[test]
+fn disks_that_cannot_keep_up_slow_every_publish_and_stop_none() {
+    run_fleet(plan(), 0, async |fleet| {
+        slow_disks_down(fleet, STEP * 3 / 2);
+        warm_up(fleet, 0.5).await;
+        let run = Run::of(fleet, 44, 0.5).await;
+        assert!(run.worst() < 2 * median(&run.syncs[32..]) && run.was_paced, "{run:?}");
+    });
 }
