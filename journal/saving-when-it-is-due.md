@@ -46,7 +46,28 @@ Quotas never counted versions that wait for saving. A removed version, a refused
 
 ## What it gains
 
-RESULTS
+Four stores and eight ranks ran as processes on three cores of an overloaded machine, once for each row, so trust the bytes more than the times. Every read was checked.
+
+A build with extents of 512 KiB capped each disk at 8 MB/s, so that reading a share took 2.1 s. The model had 32 MiB, and a step came every second, 144 times. The cap doesn't count reads of deltas. A range is over runs of 24 versions.
+
+| Changed | Code | Median sync, s | Worst sync, s | Versions a second | Disks, in models |
+|---|---|---|---|---|---|
+| 2% | Before | 0.33 to 0.47 | 8.0 | 0.7 to 1.0 | 4.4 to 5.9 |
+| 10% | Before | 0.36 to 0.69 | 11.4 | 0.6 to 1.0 | 5.5 to 8.9 |
+| 10% | After | 0.36 to 0.41 | 0.56 | 1.0 | 5.5 to 5.6 |
+| 50% | Before | 0.55 to 0.95 | 26.2 | 0.4 to 1.0 | 6.4 to 15.4 |
+| 50% | After | 0.51 to 1.12 | 1.32 | 1.0 | 6.3 to 9.2 |
+
+At 50% those disks are at their limit, and the second half of the run shared its cores with a test suite. Its slower syncs may be from either.
+
+With no cap, 128 MiB and 2% changed, all stores read this much for each version:
+
+| A step every | Before, MB | Shared passes, MB |
+|---|---|---|
+| 30 s, 40 versions | 455 | 107 |
+| 90 s, 14 versions | 445 | 189 |
+
+Their processor time fell only from 1.31 to 1.00 s and from 2.23 to 2.03 s. At this size most of it is spent idle, and with `--trust-disk` a step of 30 s took 0.83 s.
 
 ## What went wrong
 

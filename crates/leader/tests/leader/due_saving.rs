@@ -98,7 +98,8 @@ fn a_pass_starts_at_once_for_all_that_needs_it() {
     let send = |rig: &mut Rig, request| _ = rig.send(request);
     let apply = |rig: &mut Rig, command| _ = rig.catalog.apply(command).unwrap();
     let others = || [1, 2].map(|store| beat(store, Standing::default()));
-    let causes: [(&str, &dyn Fn(&mut Rig)); 12] = [
+    type Cause<'a> = &'a dyn Fn(&mut Rig);
+    let causes: [(&str, Cause); 12] = [
         ("a wait", &|rig| _ = rig.wait_for(3)),
         ("a writer's wait", &|rig| _ = rig.commit_with(PublishOptions::default(), 1)),
         ("a check", &|rig| {
