@@ -75,6 +75,7 @@ def test_it_passes_while_third_copies_wait_for_room(make_cluster):
         weights[::8] = random.integers(0, 256, weights[::8].size, np.uint8)
         commit = writer.publish()
         commit.wait(saved=False, timeout=PATIENCE)
+        may_restart()  # Has the saving begin.
         until(is_settled, "the version to be saved, or its third copy to be refused")
     until(lambda: "has no room for third copies" in cluster.cli("status").stdout, "the store to be named")
     assert not cluster.is_healthy()
