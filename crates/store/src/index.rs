@@ -312,6 +312,11 @@ impl Index {
         self.confirmed.insert(publish);
     }
 
+    /// The listed extents of the publishes that a leader has asked this process about.
+    pub fn confirmed(&self) -> impl DoubleEndedIterator<Item = ExtentId> {
+        self.listed().filter(|id| self.confirmed.contains(&id.publish))
+    }
+
     /// Notes that a file has passed its first check, which may make its ancestors needless.
     pub fn note_check(&mut self) {
         self.may_have_garbage = true;

@@ -37,11 +37,17 @@ impl Schedule {
         (since <= Instant::now()).then_some((since, lane))
     }
 
-    /// A copy that has been read back for another reason begins its gap again. One that is due keeps its turn.
-    pub fn note_read_back(&mut self) {
+    /// Whether the copy can wait for a pass that is going to read it. A new one has its first scrub all the same.
+    pub fn may_await_a_pass(&self) -> bool {
+        !self.is_new && Instant::now() < self.last + MAX_GAP_IN_CHAIN
+    }
+
+    /// Counts a pass's reading as the scrub that is due, or else begins the gap again.
+    pub fn note_pass(&mut self) {
         let now = Instant::now();
-        if self.due > now {
-            (self.last, self.due) = (now, now + self.gap);
+        match self.due > now {
+            true => (self.last, self.due) = (now, now + self.gap),
+            false => self.advance(),
         }
     }
 

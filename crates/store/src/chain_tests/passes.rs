@@ -193,3 +193,18 @@ async fn a_chain_that_has_missed_its_fold_is_full_at_its_next_mark() {
         assert_eq!(rig.store.chains.index.lock().chain(head).unwrap().deltas.len(), length);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_leaves_a_chain_to_the_pass_that_is_to_come_but_not_for_ever() {
+    for is_committed in [false, true] {
+        let rig = Rig::with_chain(2).await;
+        assert!(!is_committed || !rig.is_proven(2).await);
+        let base = rig.base_of(2);
+        sleep(Duration::from_secs(40)).await;
+        rig.harm_base();
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(base.quarantined.load(Relaxed), !is_committed);
+        sleep(Duration::from_secs(600)).await;
+        assert!(base.quarantined.load(Relaxed));
+    }
+}

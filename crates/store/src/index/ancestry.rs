@@ -50,7 +50,7 @@ impl Index {
     /// comes first, since older ones may have been deleted since the last heartbeat.
     pub fn committed_copies(&self) -> Vec<Arc<ExtentCopy>> {
         let newest = BTreeMap::from_iter(self.confirmed.iter().map(|it| (it.group, it.sequence)));
-        let mut heads = Vec::from_iter(self.listed().rev().filter(|id| self.confirmed.contains(&id.publish)));
+        let mut heads = Vec::from_iter(self.confirmed().rev());
         heads.sort_by_key(|id| newest[&id.publish.group].wrapping_sub(id.publish.sequence));
         let (mut copies, mut seen) = (Vec::new(), BTreeSet::new());
         for head in heads {

@@ -152,6 +152,7 @@ impl Verifier {
                 if proof.check.covers(base) { self.read_back(base, visit) } else { Ok(()) }
             })
         })?;
+        chain.copies().for_each(|copy| copy.scrub.lock().note_pass());
         rebuilt.into_iter().for_each(|base| self.compactor.keep_rebuilt(base));
         Ok(true)
     }

@@ -144,7 +144,6 @@ impl Verifier {
             None => file.verify_and_lend(&copy.seal, visit),
         })?;
         *copy.proven.lock() = began;
-        copy.scrub.lock().note_read_back();
         let mut index = self.chains.index.lock();
         if !copy.checked.swap(true, Relaxed) {
             index.note_check();

@@ -8,6 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use reshard_wire::ExtentId;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Verifier;
@@ -103,17 +104,40 @@ impl Verifier {
         let copies =
             if self.chains.files.health.failure().is_some() { Vec::new() } else { self.chains.copies() };
         let parents: BTreeSet<_> = copies.iter().filter_map(|copy| copy.parent()).collect();
-        let mut bytes_per_s = 0.0;
+        let (mut bytes_per_s, mut due) = (0.0, Vec::new());
         for copy in &copies {
             let is_in_chain = copy.link.is_some() || parents.contains(&copy.state());
             let gap = if is_in_chain { MAX_GAP_IN_CHAIN } else { MAX_GAP };
             bytes_per_s += copy.bytes() as f64 * f64::from(SHARE_ONE_IN) / gap.as_secs_f64();
             if let Some((since, lane)) = copy.scrub.lock().due(is_in_chain) {
+                due.push((since, lane, copy));
+            }
+        }
+        let awaiting = if due.is_empty() { BTreeSet::new() } else { self.awaiting_a_pass() };
+        for (since, lane, copy) in due {
+            let awaits_a_pass = awaiting.contains(&(copy.seal.id, copy.link.is_some()));
+            if !(awaits_a_pass && copy.checked.load(Relaxed) && copy.scrub.lock().may_await_a_pass()) {
                 queues[lane as usize].due.push((since, Arc::downgrade(copy)));
             }
         }
         queues.iter_mut().for_each(|queue| queue.due.sort_by_key(|(since, _)| Reverse(*since)));
         BYTES_PER_S.max(bytes_per_s)
+    }
+
+    /// The copies that saving will read back within five minutes, each by its extent and whether it is a delta.
+    fn awaiting_a_pass(&self) -> BTreeSet<(ExtentId, bool)> {
+        let (index, mut found) = (self.chains.index.lock(), BTreeSet::new());
+        if self.trusts_disk.load(Relaxed) {
+            return found;
+        }
+        for id in index.confirmed().rev() {
+            let head = index.sound(id).next().filter(|it| !it.was_rebuilt.load(Relaxed));
+            let chain = head.filter(|_| !found.contains(&(id, true))).and_then(|it| index.chain(it.state()));
+            if let Some(chain) = chain.filter(|chain| self.awaits_proof(chain)) {
+                found.extend(chain.copies().map(|copy| (copy.seal.id, copy.link.is_some())));
+            }
+        }
+        found
     }
 
     async fn scrub_copy(
