@@ -110,7 +110,7 @@ pub use placed::Placed;
 pub use plan::{Parcel, Plan};
 pub use replicas::ReplicaSums;
 pub use shard::Shard;
-pub use snapshot::{Load, SnapshotPlan, Updated};
+pub use snapshot::{Load, Screen, SnapshotPlan, Update, Updated};
 pub use sorting::{CellSums, Seams, Sorting};
 pub use stencil::Stencil;
 pub use sums::Sum;

@@ -1,9 +1,17 @@
 //! The writer's copy: from its arrays to its snapshot.
 
 mod flat;
+mod packer;
+mod pass;
+mod screen;
+mod stretch;
 mod update;
 
-pub use self::{flat::Load, update::Updated};
+pub use self::{
+    flat::Load,
+    screen::Screen,
+    update::{Update, Updated},
+};
 use reshard_base::{Error, Hash, Result};
 
 use crate::{
@@ -25,7 +33,9 @@ pub struct SnapshotPlan {
     rank: u32,
     forms: Forms,
     bundles: Vec<Bundle>,
-    stretches: Vec<update::Stretch>,
+    stretches: Vec<stretch::Stretch>,
+    /// The runs of floats of one format.
+    floats: Vec<(std::ops::Range<u64>, screen::Format)>,
     replicas: Replicas,
     bytes: u64,
 }
@@ -77,7 +87,8 @@ impl SnapshotPlan {
             Bundle { stored_dtype: class.dtype, members, batches: vec![batch] }
         };
         let bundles: Vec<_> = blocks.into_iter().map(bundle).collect();
-        let stretches = update::stretches(&bundles);
+        let stretches = stretch::stretches(&bundles);
+        let floats = screen::floats(&bundles, &stretches);
         Ok(Self {
             id: PlanId::default(),
             layout: layout.hash(),
@@ -85,6 +96,7 @@ impl SnapshotPlan {
             forms: Forms::of(shards),
             bundles,
             stretches,
+            floats,
             replicas,
             bytes,
         })
@@ -97,8 +109,7 @@ impl SnapshotPlan {
 
     /// The index of each shard that the rank owns, with where its bytes are in the snapshot, in the snapshot's order.
     pub fn places(&self) -> impl Iterator<Item = (usize, std::ops::Range<u64>)> {
-        let shard = |it: &update::Stretch| self.bundles[it.bundle as usize].members[it.member as usize].shard;
-        self.stretches.iter().map(move |stretch| (shard(stretch) as usize, stretch.bytes.clone()))
+        self.stretches.iter().map(|stretch| (self.source_of(stretch).0 as usize, stretch.bytes.clone()))
     }
 
     /// Copies the boxes that this rank owns to the start of `snapshot`. On an error it writes nothing.

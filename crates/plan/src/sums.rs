@@ -178,11 +178,6 @@ impl Sum {
     /// # Panics
     /// If they reach past the longest extent.
     pub fn of_bytes(bytes: &[u8], offset: usize) -> Self {
-        Self::of_bytes_prefetching(bytes, offset, None)
-    }
-
-    /// [`Self::of_bytes`] for bytes that are in the cache. Meanwhile it asks for as many from `next` on.
-    pub(crate) fn of_bytes_prefetching(bytes: &[u8], offset: usize, next: Option<*const u8>) -> Self {
         thread_local! {
             static SUMMER: RefCell<Summer> = RefCell::default();
         }
@@ -191,11 +186,7 @@ impl Sum {
             return Self::default();
         }
         let run = Boxes::in_buffer(Buffer::of(bytes), bytes.len(), iter::empty(), iter::once(0), [0]);
-        SUMMER.with_borrow_mut(|summer| {
-            summer
-                .prefetch_at(next.map(|next| next.addr().wrapping_sub(bytes.as_ptr().addr()).cast_signed()));
-            summer.sum(&run, iter::empty(), iter::once(offset as u32))
-        })
+        SUMMER.with_borrow_mut(|summer| summer.sum(&run, iter::empty(), iter::once(offset as u32)))
     }
 
     /// The sum that the same bytes have when they lie so much further on, even past the longest extent.

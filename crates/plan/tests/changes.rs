@@ -263,7 +263,7 @@ fn an_update_leaves_the_arrays_bytes_however_much_changed() {
             }
         }
         let (sources, mut old) = (Sources::contiguous(arrays.iter().map(Vec::as_slice)), snapshot.clone());
-        let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
+        let updated = plan.update(&layout, 0, &sources, &mut snapshot, reshard_plan::Update::DELTA).unwrap();
         assert!(snapshot == [&arrays[2][..], &arrays[1], &arrays[0]].concat(), "{percent}%");
         assert_eq!(updated.sums, reshard_plan::Checksums::of(&snapshot));
         assert_eq!(updated.sums.chunks, snapshot.chunks(CHUNK_BYTES).map(checksum).collect::<Vec<_>>());
@@ -292,7 +292,7 @@ fn an_update_gives_the_old_checksums_whichever_sections_are_sparse() {
         }
         let old_sums = Vec::from_iter(snapshot.chunks(CHUNK_BYTES).map(checksum));
         let sources = Sources::contiguous(arrays.iter().map(Vec::as_slice));
-        let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
+        let updated = plan.update(&layout, 0, &sources, &mut snapshot, reshard_plan::Update::DELTA).unwrap();
         assert!(updated.delta.is_some());
         assert_eq!((updated.old_sums, updated.sums), (old_sums, reshard_plan::Checksums::of(&snapshot)));
     }
@@ -305,7 +305,9 @@ fn a_refused_update_writes_nothing() {
     let sources = Sources::contiguous(arrays.iter().map(Vec::as_slice));
     let short = Sources::contiguous([&arrays[0][1..], &arrays[1], &arrays[2]]);
     let mut refusal = |extent, sources, skipped| {
-        plan.update(&layout, extent, sources, &mut snapshot[skipped..], false).unwrap_err().message
+        plan.update(&layout, extent, sources, &mut snapshot[skipped..], reshard_plan::Update::COPY)
+            .unwrap_err()
+            .message
     };
     assert!(refusal(0, &short, 0).contains("tensor \"a\": its array has 1000 bytes"));
     assert!(refusal(1, &sources, 0).contains("not in the snapshot of rank 0"));
@@ -329,7 +331,8 @@ fn arrays_that_are_written_during_an_update_give_a_delta_that_fits_the_snapshot(
         let (mut snapshot, is_done) = (vec![0; plan.bytes() as usize], AtomicBool::new(false));
         let update = || {
             let mut old = snapshot.clone();
-            let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
+            let updated =
+                plan.update(&layout, 0, &sources, &mut snapshot, reshard_plan::Update::DELTA).unwrap();
             Delta::parse(&updated.delta.unwrap().bytes).unwrap().patch(0, &mut old).unwrap();
             assert!(old == snapshot && updated.sums.chunks == [checksum(&snapshot)], "{dtype} as {stored}");
         };

@@ -6,7 +6,7 @@ use reshard_client::{
     Compared, DeviceSnapshot, DeviceSource, Error, HostMemory, Inlet, RankLayout, Result, Sources,
     WriterMemory,
 };
-use reshard_plan::ReplicaSums;
+use reshard_plan::{ReplicaSums, Update};
 
 use crate::device::TorchDevice;
 
@@ -51,10 +51,10 @@ impl WriterMemory for Snapshot {
         &mut self,
         source: &Source,
         extents: &[u32],
-        wants_deltas: bool,
+        update: Update,
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()> {
-        matched!((self, source), |memory, arrays| memory.compare(arrays, extents, wants_deltas, ready))
+        matched!((self, source), |memory, arrays| memory.compare(arrays, extents, update, ready))
     }
 
     fn replica_sums(&self, source: &Source) -> Result<ReplicaSums> {

@@ -75,6 +75,10 @@ impl Writer {
         (claim.to_string(), has_taken_over)
     }
 
+    fn refuse_divergence(&self) {
+        self.tell(client::Writer::refuse_divergence);
+    }
+
     fn vouch(&self) {
         self.tell(client::Writer::vouch);
     }

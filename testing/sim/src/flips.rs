@@ -7,7 +7,7 @@ use reshard_client::{
     Compared, HostMemory, Inlet, Pages, RankLayout, Result, Sources, Sum, WholeBytes, WriterMemory,
 };
 use reshard_memory::Memory;
-use reshard_plan::{ReplicaSums, Summed, Updated};
+use reshard_plan::{ReplicaSums, Summed, Update, Updated};
 
 use crate::{
     Promise,
@@ -51,11 +51,11 @@ impl WriterMemory for Flipping {
         &mut self,
         arrays: &Sources<'_>,
         extents: &[u32],
-        wants_deltas: bool,
+        update: Update,
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()> {
         let flips = self.flips;
-        self.memory.compare(arrays, extents, wants_deltas, &|compared| ready(flips.strike(compared)))
+        self.memory.compare(arrays, extents, update, &|compared| ready(flips.strike(compared)))
     }
 
     fn replica_sums(&self, arrays: &Sources<'_>) -> Result<ReplicaSums> {

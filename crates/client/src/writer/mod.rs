@@ -53,7 +53,7 @@ use reshard_wire::{
 };
 pub use seat::StepLog;
 use seat::{Place, Seat};
-use snapshot::Snapshot;
+use snapshot::{Habits, Snapshot};
 use steps::Given;
 pub(crate) use succession::LastWriters;
 use tokio::{
@@ -158,10 +158,22 @@ impl<Memory: WriterMemory> Writer<Memory> {
         let memory =
             make_memory(RankLayout { layout, rank: options.rank, hosts: rank.hosts, shards, environment })
                 .await?;
-        let fill = Fill::start(&rank, &launch, memory.inlet());
-        let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), store.session().delta, fill);
+        let filling = (rank.clone(), launch.clone(), memory.inlet());
+        let start_fill =
+            Box::new(move |extents| Fill::start(&filling.0, &filling.1, extents, filling.2.clone()));
+        let habits = Habits { deltas: store.session().delta, screens: false };
+        let snapshot = Snapshot::new(memory, rank.layout.extents_of(rank.rank), habits, start_fill);
         let has_launch = options.launch.is_some();
         Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, has_launch, vouched: false })
+    }
+
+    /// From now on, a publish fails if it has a NaN, or if a finite weight has become infinite. The error has the code
+    /// [`Diverged`](reshard_base::ErrorCode::Diverged), and names the tensor. Call it before the first publish.
+    ///
+    /// It keeps a diverged step from the readers, for under 3% of a sparse publish's time. A writer starts without it
+    /// because it stores any bits, so call it for weights that are served. See `journal/diverged-steps.md`.
+    pub fn refuse_divergence(&mut self) {
+        self.snapshot.habits.screens = true;
     }
 
     /// Makes the next publish's step a mere label, which may repeat, fall or be left out. The group's count of its

@@ -3,14 +3,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    pin::pin,
+    pin::{Pin, pin},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::FusedFuture};
 use parking_lot::Mutex;
 use reshard_base::Result;
-use reshard_plan::{Checksums, ReplicaSums, Updated};
+use reshard_plan::{Checksums, ReplicaSums, Update, Updated};
 use reshard_wire::Footprint;
 
 use super::{
@@ -22,8 +22,8 @@ use super::{
 impl Packed {
     /// `before` has the checksums that the extent was last given, if it had any.
     fn new(Compared { index, updated, whole }: Compared, before: Option<Checksums>, deltas: bool) -> Self {
-        let Updated { sums, delta, old_sums, lanes, changed } = updated;
-        let difference = match (before, delta) {
+        let Updated { sums, delta, old_sums, lanes, changed, .. } = updated;
+        let difference = match (before, delta.filter(|_| deltas)) {
             (Some(from), Some(delta)) if from.chunks == old_sums => Difference::Delta { from, delta },
             // That delta would lead every reader that has the true old bytes to wrong new ones.
             (Some(_), Some(_)) => {
@@ -41,19 +41,34 @@ impl Packed {
     }
 }
 
+/// What a rank does in every publish.
+#[derive(Clone, Copy)]
+pub(super) struct Habits {
+    pub deltas: bool,
+    /// Whether it refuses a step that has diverged.
+    pub screens: bool,
+}
+
+/// Starts to fill these extents from the model's newest version, if there is one.
+pub(super) type StartFill = Box<dyn Fn(Vec<u32>) -> Option<Fill> + Send + Sync>;
+
 /// A rank's one copy of its boxes. Each publish is compared with it, and brings it up to date.
 pub(super) struct Snapshot<Memory> {
     memory: Memory,
     extents: Range<u32>,
-    deltas: bool,
+    pub habits: Habits,
     /// The checksums of each extent that has been filled or compared, unless its last comparison didn't finish.
     sums: BTreeMap<u32, Checksums>,
     fill: Option<Fill>,
+    start_fill: StartFill,
+    /// While it is `Some`, it takes the extents that have an infinity and had no old bytes, which aren't handed on.
+    unjudged: Option<Mutex<BTreeSet<u32>>>,
 }
 
 impl<Memory: WriterMemory> Snapshot<Memory> {
-    pub fn new(memory: Memory, extents: Range<u32>, deltas: bool, fill: Option<Fill>) -> Self {
-        Self { memory, extents, deltas, sums: BTreeMap::new(), fill }
+    pub fn new(memory: Memory, extents: Range<u32>, habits: Habits, start_fill: StartFill) -> Self {
+        let fill = habits.deltas.then(|| start_fill(extents.clone().collect())).flatten();
+        Self { memory, extents, habits, sums: BTreeMap::new(), fill, start_fill, unjudged: None }
     }
 
     /// Refuses arrays that don't fit their shards.
@@ -63,19 +78,42 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
 
     /// Makes the snapshot equal to the arrays, and hands each extent to `ready` as soon as it is.
     ///
-    /// While the snapshot is being filled, it compares each extent as that arrives. It stops the fill when `impatience`
-    /// ends, or if a sample of the extents gives no delta, as after a trainer has started on other weights.
+    /// Only the newest version can tell whether an infinity is new. So an extent that has one, and had no old bytes, is
+    /// filled and compared again.
     pub async fn update(
         &mut self,
         arrays: &Memory::Arrays<'_>,
         impatience: impl Future,
         ready: impl Fn(Packed) + Sync,
     ) -> Result<ReplicaSums> {
-        let (mut left, mut impatience) = (BTreeSet::from_iter(self.extents.clone()), pin!(impatience.fuse()));
-        let mut sluice = Sluice::new(ready);
+        let (mut sluice, mut impatience) = (Sluice::new(ready), pin!(impatience.fuse()));
+        self.unjudged = Some(Mutex::default());
+        self.compare_as_filled(arrays, self.extents.clone().collect(), impatience.as_mut(), &mut sluice)
+            .await?;
+        let unjudged = self.unjudged.take().unwrap_or_default().into_inner();
+        if !unjudged.is_empty() {
+            self.sums.retain(|index, _| !unjudged.contains(index));
+            self.fill =
+                (self.start_fill)(Vec::from_iter(unjudged.clone())).filter(|_| !impatience.is_terminated());
+            self.compare_as_filled(arrays, unjudged, impatience.as_mut(), &mut sluice).await?;
+        }
+        sluice.drain(impatience).await;
+        self.memory.replica_sums(arrays)
+    }
+
+    /// While the snapshot is being filled, it compares each extent as that arrives. It stops the fill when `impatience`
+    /// ends. It stops the first also if a sample of the extents gives no delta, as after a trainer has started on other
+    /// weights.
+    async fn compare_as_filled(
+        &mut self,
+        arrays: &Memory::Arrays<'_>,
+        mut left: BTreeSet<u32>,
+        mut impatience: Pin<&mut impl Future>,
+        sluice: &mut Sluice<impl Fn(Packed) + Sync>,
+    ) -> Result<()> {
         if let Some(mut fill) = self.fill.take() {
             let (mut compared, mut deltas) = (0, 0);
-            while !left.is_empty() && (deltas > 0 || compared < fill.sample) {
+            while !left.is_empty() && (deltas > 0 || compared < fill.sample || self.unjudged.is_none()) {
                 let filled = tokio::select! {
                     biased;
                     true = sluice.release_one() => continue,
@@ -87,14 +125,12 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
                 }
                 let extents = BTreeSet::from_iter(filled.iter().map(|filled| filled.index));
                 left.retain(|index| !extents.contains(index));
-                compared += self.note_filled(filled, &mut sluice);
+                compared += self.note_filled(filled, sluice);
                 deltas += self.compare(arrays, extents, &|packed| sluice.pass(packed))?;
             }
-            self.note_filled(fill.stop(), &mut sluice);
+            self.note_filled(fill.stop(), sluice);
         }
-        self.compare(arrays, left, &|packed| sluice.pass(packed))?;
-        sluice.drain(impatience).await;
-        self.memory.replica_sums(arrays)
+        self.compare(arrays, left, &|packed| sluice.pass(packed)).map(drop)
     }
 
     /// Counts those that have got their bytes.
@@ -114,17 +150,26 @@ impl<Memory: WriterMemory> Snapshot<Memory> {
         extents: BTreeSet<u32>,
         ready: &(impl Fn(Packed) + Sync),
     ) -> Result<usize> {
-        let (deltas, count) = (self.deltas, AtomicUsize::new(0));
+        let (Habits { deltas, screens }, count) = (self.habits, AtomicUsize::new(0));
         let (known, unknown): (Vec<_>, Vec<_>) =
-            extents.into_iter().partition(|index| deltas && self.sums.contains_key(index));
-        for (extents, wants_deltas) in [(unknown, false), (known, true)] {
+            extents.into_iter().partition(|index| self.sums.contains_key(index));
+        for (extents, has_old) in [(unknown, false), (known, true)] {
             if extents.is_empty() {
                 continue;
             }
             let sums = extents.iter().filter_map(|index| self.sums.remove_entry(index));
             let sums = Mutex::new(BTreeMap::from_iter(sums));
-            self.memory.compare(arrays, &extents, wants_deltas, &|compared| {
+            // A device looks at its old bytes only for a delta.
+            let update =
+                Update { has_old, wants_delta: has_old && (deltas || self.unjudged.is_none()), screens };
+            self.memory.compare(arrays, &extents, update, &|compared| {
                 let before = sums.lock().insert(compared.index, compared.updated.sums.clone());
+                if let Some(unjudged) =
+                    self.unjudged.as_ref().filter(|_| compared.updated.has_unjudged_infinity)
+                {
+                    unjudged.lock().insert(compared.index);
+                    return;
+                }
                 let packed = Packed::new(compared, before, deltas);
                 count.fetch_add(matches!(packed.difference, Difference::Delta { .. }).into(), Relaxed);
                 ready(packed);
@@ -172,13 +217,14 @@ mod tests {
             &mut self,
             &new: &u8,
             extents: &[u32],
-            wants_deltas: bool,
+            update: Update,
             ready: &(dyn Fn(Compared) + Sync),
         ) -> Result<()> {
             let old = std::mem::replace(&mut self.0, new);
             let (sums, old_sums, delta) =
-                (sums_of(new), vec![old.into()], wants_deltas.then(|| Summed::new(vec![old, new])));
-            let updated = Updated { sums, delta, old_sums, lanes: 1, changed: None };
+                (sums_of(new), vec![old.into()], update.wants_delta.then(|| Summed::new(vec![old, new])));
+            let updated =
+                Updated { sums, delta, old_sums, lanes: 1, changed: None, has_unjudged_infinity: false };
             ready(Compared {
                 index: extents[0],
                 updated,
@@ -198,7 +244,7 @@ mod tests {
     }
 
     fn snapshot(deltas: bool) -> Snapshot<Byte> {
-        Snapshot::new(Byte(0), 0..1, deltas, None)
+        Snapshot::new(Byte(0), 0..1, Habits { deltas, screens: false }, Box::new(|_| None))
     }
 
     fn update(
@@ -246,7 +292,8 @@ mod tests {
         let ((sender, filled), began) = (mpsc::unbounded_channel(), Instant::now());
         let fill = |index| _ = sender.send(Filled { index, sums: Some(sums_of(sum)), origin: None });
         fill(0);
-        let mut snapshot = Snapshot::new(Byte(1), 0..3, true, Some(Fill::of(filled)));
+        let mut snapshot =
+            Snapshot { memory: Byte(1), extents: 0..3, fill: Some(Fill::of(filled)), ..snapshot(true) };
         let ready = |packed: Packed| _ = (packed.index == 0).then(|| fill(1));
         snapshot.update(&1, sleep(Duration::from_secs(9)), ready).await.unwrap();
         assert_eq!(snapshot.sums.len(), 3);

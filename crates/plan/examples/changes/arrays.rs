@@ -67,8 +67,8 @@ impl Form {
                 plan.run(&new, &mut snapshot).unwrap();
                 black_box(snapshot.chunks(CHUNK_BYTES).map(checksum).collect::<Vec<_>>());
             });
-            let copying = seconds(|| update(&mut snapshot, &old, false));
-            let comparing = seconds(|| update(&mut snapshot, &new, true));
+            let copying = seconds(|| update(&mut snapshot, &old, Update::COPY));
+            let comparing = seconds(|| update(&mut snapshot, &new, Update::DELTA));
             crate::lower(&mut best, [whole, copying, comparing]);
         }
         let [whole, copying, comparing] = best.map(|seconds| seconds * 1e9 / plan.bytes() as f64);

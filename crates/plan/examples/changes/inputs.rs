@@ -30,9 +30,9 @@ impl Input {
         let (random, width) = (&mut Rng::with_seed(1), dtype.size());
         let mut old = vec![0; SYNTHETIC_BYTES];
         random.fill(&mut old);
-        // The top bits say "the middle of the range", so that no step wraps around.
+        // The top bits say "the middle of the range", so that no step wraps around, and no number is NaN.
         if kind != "random" {
-            old.iter_mut().skip(width - 1).step_by(width).for_each(|top| *top = *top / 2 + 64);
+            old.iter_mut().skip(width - 1).step_by(width).for_each(|top| *top = *top / 16 + 56);
         }
         let mut new = old.clone();
         for run in new.chunks_mut(if kind == "rows" { ROW_LANES * width } else { width }) {

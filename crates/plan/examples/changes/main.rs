@@ -130,7 +130,12 @@ impl<'a> Race<'a> {
 
     fn writer(&self) {
         let sources = Sources::contiguous([&self.input.new[..]]);
-        for (name, compare) in [("update, copying", false), ("update, comparing", true)] {
+        for (name, compare) in [
+            ("update, copying", Update::COPY),
+            ("update, copying and screening", Update { screens: true, ..Update::COPY }),
+            ("update, comparing", Update::DELTA),
+            ("update, comparing and screening", Update { screens: true, ..Update::DELTA }),
+        ] {
             assert!(self.time(name, |index, old, _| {
                 black_box(self.plan.update(&self.layout, index as u32, &sources, old, compare).unwrap());
             }));

@@ -5,17 +5,14 @@ use std::ops::Range;
 use reshard_base::{Checksum, checksum};
 
 use super::{
-    Changes, Delta, Lanes, SECTION_BYTES,
+    Changes, Delta, Lanes, Listed, SECTION_BYTES,
     delta::{Chunk, write_header},
-    passes::{are_equal, value, with_width},
+    passes::{are_equal, value},
     section::SectionCodec,
 };
 use crate::{
     CHUNK_BYTES, Summed,
-    kernel::{
-        checksum_difference, extend_checksum,
-        vectors::{Level, Vectors, with_vectors},
-    },
+    kernel::vectors::{Level, Vectors, with_vectors},
 };
 
 /// An extent goes whole if its delta would take more of its length than this. Such a delta costs twice the processor
@@ -115,13 +112,6 @@ impl Sample {
     }
 }
 
-/// The checksums of one chunk's two states, as far as its sections have been proved.
-#[derive(Default)]
-pub(crate) struct ChunkSums {
-    pub old: u64,
-    pub new: u64,
-}
-
 /// Takes every section of an extent in order, and gives its delta.
 pub(crate) struct Encoder {
     codec: SectionCodec,
@@ -137,6 +127,8 @@ pub(crate) struct Encoder {
     chunks: Vec<(usize, usize, u64)>,
     lanes: Lanes,
     max_len: usize,
+    /// Scratch memory for a list's indices.
+    indices: Vec<u32>,
 }
 
 impl Encoder {
@@ -153,18 +145,28 @@ impl Encoder {
             chunks: Vec::new(),
             lanes: lanes.clone(),
             max_len: max_len(lanes),
+            indices: Vec::new(),
         }
     }
 
     /// Encodes the section at `start`, and returns where its code begins in `sections`, unless the delta has
     /// turned out to be too long.
     pub(super) fn add(&mut self, start: usize, width: usize, old: &[u8], new: &[u8]) -> Option<usize> {
+        self.add_code(start, |codec, out| codec.encode(width, old, new, out))
+    }
+
+    /// `encode` appends a section's code, and returns its number of changes.
+    fn add_code(
+        &mut self,
+        start: usize,
+        encode: impl FnOnce(&mut SectionCodec, &mut Vec<u8>) -> usize,
+    ) -> Option<usize> {
         if start / CHUNK_BYTES != self.chunk {
             self.end_chunk();
             self.chunk = start / CHUNK_BYTES;
         }
         let code_start = self.sections.len();
-        let changes = self.codec.encode(width, old, new, &mut self.sections);
+        let changes = encode(&mut self.codec, &mut self.sections);
         self.chunk_changes += changes;
         self.checksum.update(&self.sections[code_start..]);
         (self.delta.len() + self.sections.len() <= self.max_len).then_some(code_start)
@@ -191,27 +193,29 @@ impl Encoder {
 
     /// Encodes the section at `start`, decodes that into `old`, and says whether the result is `new`. If not,
     /// or if the delta has turned out to be too long, `old` holds anything and there can be no delta.
-    ///
-    /// A section that is proved is added to `sums`. The new checksum is always read from the bytes. Where few lanes have
-    /// changed, the old one follows from it and from those lanes, since the proof shows that no others differed.
-    pub fn add_and_prove(
-        &mut self,
-        start: usize,
-        width: usize,
-        old: &mut [u8],
-        new: &[u8],
-        sums: &mut ChunkSums,
-    ) -> bool {
+    pub fn add_and_prove(&mut self, start: usize, width: usize, old: &mut [u8], new: &[u8]) -> bool {
         let Some(code_start) = self.add(start, width, old, new) else { return false };
-        let derive = |lanes| with_width!(width, checksum_difference(sums.old ^ sums.new, lanes, old, new));
-        let difference = self.codec.few_changed().and_then(derive);
-        let difference = difference.ok_or_else(|| extend_checksum(sums.old, old));
-        let is_proved = self.prove(code_start, width, old, new);
-        if is_proved {
-            sums.new = extend_checksum(sums.new, old);
-            sums.old = difference.map_or_else(|read| read, |difference| sums.new ^ difference);
-        }
-        is_proved
+        self.prove(code_start, width, old, new)
+    }
+
+    /// Encodes the sparse section at `start`, and says whether the code gives back exactly the changes that have led to
+    /// its new state. If not, or if the delta has turned out to be too long, there can be no delta.
+    pub fn add_listed_and_prove(&mut self, start: usize, listed: &Listed) -> bool {
+        let Some((lanes, steps)) = listed.proved() else { return false };
+        let mut indices = std::mem::take(&mut self.indices);
+        indices.clear();
+        indices.extend(lanes.iter().map(|&lane| u32::from(lane)));
+        let code_start = self.add_code(start, |codec, out| {
+            codec.lists.encode(&indices, steps, out);
+            lanes.len()
+        });
+        self.indices = indices;
+        code_start.is_some_and(|at| self.codec.lists.decodes_to(&self.sections[at..], lanes, steps))
+    }
+
+    /// Whether the last section had too many changes for a list, as the next one then probably has.
+    pub fn was_dense(&self) -> bool {
+        self.codec.was_dense
     }
 
     /// Whether the last section's code turns `old` into `new`. The comparison shares no code with the search for
@@ -258,8 +262,7 @@ mod tests {
             let (lanes, mut old) = (Lanes::uniform(2, old.len()), old.clone());
             let mut encoder = Encoder::new(&lanes);
             for (at, width) in lanes.sections(0..old.len()) {
-                let sums = &mut ChunkSums::default();
-                assert!(encoder.add_and_prove(at.start, width, &mut old[at.clone()], &new[at], sums));
+                assert!(encoder.add_and_prove(at.start, width, &mut old[at.clone()], &new[at]));
             }
             encoder
         };

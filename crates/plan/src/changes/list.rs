@@ -74,6 +74,26 @@ impl ListCodec {
             Ok(())
         })
     }
+
+    /// Whether `code` is exactly the list of these changes.
+    pub(super) fn decodes_to(&mut self, mut code: &[u8], lanes: &[u16], steps: &[i64]) -> bool {
+        with_vectors!(self.level, |vectors| {
+            let Ok(mut list) = ListReader::new(&mut code, MAX_EXTENT_BYTES) else { return false };
+            let (mut wrong_lanes, mut wrong_steps) = (u32::from(list.unread != lanes.len()), 0);
+            for (lanes, steps) in lanes.chunks(BLOCK).zip(steps.chunks(BLOCK)) {
+                let Ok(Some((indices, own_steps))) = list.next_block(vectors, &mut self.blocks) else {
+                    return false;
+                };
+                for at in 0..lanes.len().min(indices.len()) {
+                    wrong_lanes |= indices[at] ^ u32::from(lanes[at]);
+                }
+                for at in 0..steps.len().min(own_steps.len()) {
+                    wrong_steps |= own_steps[at] ^ steps[at];
+                }
+            }
+            wrong_lanes == 0 && wrong_steps == 0 && code.is_empty()
+        })
+    }
 }
 
 #[inline(always)]

@@ -14,6 +14,7 @@ mod ladder;
 mod lanes;
 mod layer;
 mod list;
+mod listed;
 mod merged;
 pub(crate) mod passes;
 mod section;
@@ -23,11 +24,12 @@ mod value;
 
 pub use delta::Delta;
 pub use encoder::encode;
-pub(crate) use encoder::{ChunkSums, Encoder, Sample};
+pub(crate) use encoder::{Encoder, Sample};
 pub use lanes::Lanes;
 pub(crate) use layer::{Decoded, Indexed, Layer, MAX_LAYERS};
 pub use list::{Changes, ListCodec};
 pub(crate) use list::{read_number, write_number};
+pub(crate) use listed::Listed;
 pub(crate) use section::SectionCodec;
 
 /// A delta has a code for each this many bytes of one width. Both states of a section fit a core's own cache,

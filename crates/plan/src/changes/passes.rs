@@ -112,14 +112,17 @@ fn prefetch_next<const WIDTH: usize>(group: &LaneGroup<WIDTH>) {
     }
 }
 
-/// [`prefetch_next`] for a sparse section, whose two passes are so short that each asks for only one `half`.
+/// The largest of the lanes, with some bits flipped and only some kept.
 #[inline(always)]
-pub(super) fn prefetch_half_of_next(section: &[u8], width: usize, half: usize, group: usize) {
-    let start = section.len() + (half * SECTION_BYTES + group * GROUP * width) / 2;
-    prefetch(section.as_ptr().wrapping_add(start));
-    if width > 2 {
-        prefetch(section.as_ptr().wrapping_add(start + LINE_BYTES));
-    }
+pub(crate) fn largest<const WIDTH: usize>(bytes: &[u8], flipped: u32, kept: u32) -> u32 {
+    let lanes = bytes.as_chunks::<WIDTH>().0;
+    with_integer!(WIDTH, |Lane| {
+        let mut largest: Lane = 0;
+        for lane in lanes {
+            largest = largest.max((Lane::from_le_bytes(*array(lane)) ^ flipped as Lane) & kept as Lane);
+        }
+        largest as u32
+    })
 }
 
 /// Whether two sections are equal.
@@ -138,19 +141,19 @@ pub(super) fn are_equal(first: &[u8], second: &[u8]) -> bool {
 
 /// Marks the lanes that differ, and returns their number.
 #[inline(always)]
-pub(super) fn find<const WIDTH: usize>(
+pub(crate) fn find<const WIDTH: usize>(
     vectors: impl Vectors,
     old: &[u8],
     new: &[u8],
     marks: &mut [u64],
 ) -> usize {
-    let (mut count, section) = (0, old);
+    let mut count = 0;
     compare_groups::<WIDTH>(
         old,
         new,
         #[inline(always)]
         |group, old, new| {
-            prefetch_half_of_next(section, WIDTH, 0, group);
+            prefetch_next(old);
             marks[group] = vectors.differing(old, new);
             count += marks[group].count_ones() as usize;
         },

@@ -30,6 +30,11 @@ const MIN_MASKED_CHANGES: usize = 128;
 /// Longer steps stay in a list, which is shorter than layers are, until one lane in this many has one.
 const LAYERS_ONE_IN: usize = 4;
 
+/// A section of so many lanes is a list if it has fewer changes than this.
+pub(super) fn list_limit(lanes: usize) -> usize {
+    (lanes / MASKS_ONE_IN).max(MIN_MASKED_CHANGES)
+}
+
 /// The scratch memory for comparing and patching sections.
 #[derive(Default)]
 pub(crate) struct SectionCodec {
@@ -40,10 +45,8 @@ pub(crate) struct SectionCodec {
     /// A bit for each lane that is to be listed, and the indices of those lanes.
     listed: Vec<u64>,
     found: Vec<u16>,
-    /// How many of `found` the last section had, if those were all its changes.
-    all_found: Option<usize>,
     /// Whether the last section had too many changes for a list. It spares the next a pass, and changes no byte.
-    was_dense: bool,
+    pub(super) was_dense: bool,
 }
 
 impl SectionCodec {
@@ -58,15 +61,13 @@ impl SectionCodec {
     pub(super) fn encode(&mut self, width: usize, old: &[u8], new: &[u8], out: &mut Vec<u8>) -> usize {
         assert!(old.len() == new.len() && old.len() <= SECTION_BYTES);
         let (level, lanes) = (self.lists.level, old.len() / width);
-        let enough = (lanes / MASKS_ONE_IN).max(MIN_MASKED_CHANGES);
+        let enough = list_limit(lanes);
         self.listed.resize(lanes.div_ceil(GROUP), 0);
-        self.all_found = None;
         let listed = &mut self.listed[..];
         if !self.was_dense {
             let count =
                 with_vectors!(level, |vectors| with_width!(width, passes::find(vectors, old, new, listed)));
             if count < enough {
-                self.all_found = Some(count);
                 self.encode_listed(width, count, old, new, out);
                 return count;
             }
@@ -93,11 +94,6 @@ impl SectionCodec {
         count
     }
 
-    /// The lanes that differed in the section that was last encoded, if they were few.
-    pub(super) fn few_changed(&self) -> Option<&[u16]> {
-        self.all_found.map(|count| &self.found[..count])
-    }
-
     fn encode_layers(&mut self, width: usize, old: &[u8], new: &[u8], out: &mut Vec<u8>) {
         write_number(LAYERS, out);
         self.decoded.clear();
@@ -116,15 +112,11 @@ impl SectionCodec {
             self.found.resize(room, 0);
         }
         let (blocks, listed, found) = (&mut *self.lists.blocks, &self.listed[..], &mut self.found[..]);
-        let is_sparse = self.all_found.is_some();
         write_number(count, out);
         with_vectors!(self.lists.level, |vectors| {
             // A branch on each word pays only if nearly all are empty.
             let (is_rare, mut done) = (8 * count < listed.len(), 0);
             for group in 0..listed.len() {
-                if is_sparse {
-                    passes::prefetch_half_of_next(old, width, 1, group);
-                }
                 if !is_rare || listed[group] != 0 {
                     done += vectors.list_few(listed[group], (group * GROUP) as u16, &mut found[done..]);
                 }

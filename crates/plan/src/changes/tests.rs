@@ -110,3 +110,21 @@ fn a_list_that_misses_or_adds_a_change_fails_its_proof() {
         assert_eq!(encoder.prove(list_start, 2, &mut old.clone(), &new), is_proved);
     }
 }
+
+#[test]
+fn a_code_of_other_changes_fails_its_proof() {
+    let (lanes, steps) = (Vec::from_iter((0..300).map(|at| 3 * at)), vec![-2; 300]);
+    for mut codec in codecs().into_iter().map(|codec| codec.lists) {
+        let mut code = Vec::new();
+        codec.encode(&Vec::from_iter(lanes.iter().map(|&lane| u32::from(lane))), &steps, &mut code);
+        assert!(codec.decodes_to(&code, &lanes, &steps));
+        assert!(!codec.decodes_to(&code, &lanes[..256], &steps[..256]));
+        assert!(!codec.decodes_to(&[&code[..], &[0]].concat(), &lanes, &steps));
+        for at in [0, 127, 299] {
+            let (mut other_lanes, mut other_steps) = (lanes.clone(), steps.clone());
+            (other_lanes[at], other_steps[at]) = (lanes[at] + 1, 2);
+            assert!(!codec.decodes_to(&code, &other_lanes, &steps));
+            assert!(!codec.decodes_to(&code, &lanes, &other_steps));
+        }
+    }
+}

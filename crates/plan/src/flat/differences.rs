@@ -8,8 +8,9 @@ use std::ops::Range;
 use reshard_base::{Error, Result};
 
 use crate::{
-    CHUNK_BYTES, Checksums, Delta, Lanes, Sum, Updated,
-    changes::{ChunkSums, Encoder, SECTION_BYTES},
+    CHUNK_BYTES, Checksums, Delta, Lanes, Screen, Sum, Updated,
+    changes::{Encoder, SECTION_BYTES},
+    kernel::extend_checksum,
 };
 
 /// A listed lane's index has 16 bits within a block of this many lanes.
@@ -136,11 +137,13 @@ pub enum Change {
 }
 
 impl Change {
-    /// Encodes an extent that had the checksums `old`, and whose bytes in the arrays have the sum `linear`.
+    /// Encodes an extent that had the checksums `old`, and whose bytes in the arrays have the sum `linear`. Unless it is
+    /// unproved, all of its changes have passed the screen.
     pub fn of<'a>(
         lanes: &Lanes,
         (old, linear): (&Checksums, Sum),
         found: impl Iterator<Item = (&'a Run, Differences<'a>)>,
+        mut screen: Option<&mut Screen<'_>>,
     ) -> Result<Self> {
         let of_run = |(run, found): (&'a Run, Differences<'a>)| {
             lanes.sections(run.bytes.clone()).map(move |(bytes, _)| found.section(run, bytes))
@@ -148,11 +151,11 @@ impl Change {
         let sections: Option<Vec<_>> = found.flat_map(of_run).collect();
         let sections =
             sections.ok_or_else(|| Error::unavailable("a device gave lists of the wrong length"))?;
-        let (mut encoder, mut chunks) = (Encoder::new(lanes), old.chunks.clone());
+        let (mut encoder, mut chunks) = (Some(Encoder::new(lanes)), old.chunks.clone());
         let (mut before, mut after) = (Vec::new(), Vec::new());
         let by_chunk = sections.chunk_by(|a, b| a.bytes.start / CHUNK_BYTES == b.bytes.start / CHUNK_BYTES);
         for chunk in by_chunk.filter(|chunk| chunk.iter().any(|section| !section.new.is_empty())) {
-            let mut sparse = ChunkSums::default();
+            let (mut old_checksum, mut new_checksum) = (0, 0);
             for section in chunk {
                 if section
                     .spread(section.old, &mut before)
@@ -161,26 +164,35 @@ impl Change {
                 {
                     return Ok(Self::Unproved);
                 }
-                if !encoder.add_and_prove(
-                    section.bytes.start,
-                    section.width,
-                    &mut before,
-                    &after,
-                    &mut sparse,
-                ) {
+                if let Some(screen) = screen.as_mut().filter(|_| !section.new.is_empty()) {
+                    screen.check(section.bytes.start, Some(&before), &after)?;
+                }
+                encoder.take_if(|encoder| {
+                    old_checksum = extend_checksum(old_checksum, &before);
+                    new_checksum = extend_checksum(new_checksum, &after);
+                    !encoder.add_and_prove(section.bytes.start, section.width, &mut before, &after)
+                });
+                if encoder.is_none() && screen.is_none() {
                     return Ok(Self::dense(&sections));
                 }
             }
-            chunks[chunk[0].bytes.start / CHUNK_BYTES] ^= sparse.old ^ sparse.new;
+            chunks[chunk[0].bytes.start / CHUNK_BYTES] ^= old_checksum ^ new_checksum;
         }
         let sums = Checksums::new(chunks, linear);
-        let Some(delta) = encoder.finish() else { return Ok(Self::dense(&sections)) };
+        let Some(delta) = encoder.and_then(Encoder::finish) else { return Ok(Self::dense(&sections)) };
         let parsed = Delta::parse(&delta.bytes)?;
         if old.linear + parsed.value()? != linear || old.guard != Checksums::guard_of(&old.chunks) {
             return Ok(Self::Unproved);
         }
         let (changed, old_sums, lanes) = (Some(parsed.changes()), old.chunks.clone(), lanes.count() as u64);
-        Ok(Self::Delta(Updated { sums, delta: Some(delta), old_sums, lanes, changed }))
+        Ok(Self::Delta(Updated {
+            sums,
+            delta: Some(delta),
+            old_sums,
+            lanes,
+            changed,
+            has_unjudged_infinity: false,
+        }))
     }
 
     fn dense(sections: &[Section<'_>]) -> Self {

@@ -36,6 +36,15 @@ pub(super) fn converter(from: DType, to: DType) -> Convert {
 
 fn fastest<A: Float, B: Float>() -> Convert {
     #[cfg(target_arch = "x86_64")]
+    if super::vectors::Avx512::detect().is_some() {
+        #[target_feature(enable = "avx512f,avx512bw,avx512vl,f16c")]
+        unsafe fn widest<A: Float, B: Float>(from: *const u8, to: *mut u8, count: usize) {
+            // SAFETY: the caller's promise is the same.
+            unsafe { convert::<A, B>(from, to, count) }
+        }
+        return widest::<A, B>;
+    }
+    #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("f16c") {
         #[target_feature(enable = "avx2,f16c")]
         unsafe fn wide<A: Float, B: Float>(from: *const u8, to: *mut u8, count: usize) {
@@ -51,19 +60,32 @@ fn fastest<A: Float, B: Float>() -> Convert {
 /// `from` and `to` must be valid for `count` elements of their types.
 #[inline(always)]
 unsafe fn convert<A: Float, B: Float>(from: *const u8, to: *mut u8, count: usize) {
-    // SAFETY: the caller passes a range within `count`, and any bits are a valid float.
-    let block = |start: usize, len: usize| unsafe {
-        let (mut source, mut wide, mut target) = ([A::default(); BLOCK], [0.0; BLOCK], [B::default(); BLOCK]);
-        from.add(start * size_of::<A>())
-            .copy_to_nonoverlapping(source.as_mut_ptr().cast(), len * size_of::<A>());
+    let whole = count - count % BLOCK;
+    // SAFETY: each block is within `count`.
+    unsafe {
+        for start in (0..whole / BLOCK).map(|block| block * BLOCK) {
+            convert_block::<A, B>(from.add(start * size_of::<A>()), to.add(start * size_of::<B>()), BLOCK);
+        }
+        if whole < count {
+            convert_block::<A, B>(
+                from.add(whole * size_of::<A>()),
+                to.add(whole * size_of::<B>()),
+                count - whole,
+            );
+        }
+    }
+}
+
+/// [`convert`] for at most a [`BLOCK`].
+#[inline(always)]
+unsafe fn convert_block<A: Float, B: Float>(from: *const u8, to: *mut u8, len: usize) {
+    let (mut source, mut wide, mut target) = ([A::default(); BLOCK], [0.0; BLOCK], [B::default(); BLOCK]);
+    // SAFETY: the caller vouches for the elements, and any bits are a valid float.
+    unsafe {
+        from.copy_to_nonoverlapping(source.as_mut_ptr().cast(), len * size_of::<A>());
         A::widen(&source[..len], &mut wide[..len]);
         B::narrow(&wide[..len], &mut target[..len]);
-        to.add(start * size_of::<B>()).copy_from_nonoverlapping(target.as_ptr().cast(), len * size_of::<B>());
-    };
-    let whole = count - count % BLOCK;
-    (0..whole).step_by(BLOCK).for_each(|start| block(start, BLOCK));
-    if whole < count {
-        block(whole, count - whole);
+        to.copy_from_nonoverlapping(target.as_ptr().cast(), len * size_of::<B>());
     }
 }
 

@@ -1,6 +1,8 @@
 //! The strided copy kernel.
 
 #[cfg(target_arch = "x86_64")]
+mod squares;
+#[cfg(target_arch = "x86_64")]
 mod streamed;
 
 use smallvec::SmallVec;
@@ -269,9 +271,17 @@ unsafe fn copy_transposed(run: impl Run, inner: Axis, outer: Axis, at: Pointers)
     };
     for rows in tiles(outer) {
         for columns in tiles(inner) {
-            for row in rows.clone().map(|row| at.at(outer.step(row))) {
-                // SAFETY: the indices are within the axes that the caller vouches for.
-                columns.clone().for_each(|column| unsafe { run.copy(row.at(inner.step(column))) });
+            let corner = at.at(outer.step(rows.start)).at(inner.step(columns.start));
+            let (inner, outer) =
+                (Axis { count: columns.len(), ..inner }, Axis { count: rows.len(), ..outer });
+            // SAFETY: the indices are within the axes that the caller vouches for.
+            unsafe {
+                let [done_columns, done_rows] = run.copy_squares(inner, outer, corner);
+                for row in if done_columns == inner.count { done_rows } else { 0 }..outer.count {
+                    let (start, first) =
+                        (corner.at(outer.step(row)), if row < done_rows { done_columns } else { 0 });
+                    (first..inner.count).for_each(|column| run.copy(start.at(inner.step(column))));
+                }
             }
         }
     }
@@ -290,6 +300,15 @@ trait Run: Copy {
         // SAFETY: the caller's promise is the same.
         unsafe { self.copy(at) }
     }
+
+    /// Copies some of a transposed box's first runs along both axes, in a quicker way, and returns how many.
+    ///
+    /// # Safety
+    /// As for [`Run::copy`], at each step of the axes.
+    #[inline(always)]
+    unsafe fn copy_squares(self, _inner: Axis, _outer: Axis, _at: Pointers) -> [usize; 2] {
+        [0; 2]
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -300,6 +319,13 @@ impl<const N: usize> Run for Exact<N> {
     unsafe fn copy(self, at: Pointers) {
         // SAFETY: the run has `N` bytes.
         unsafe { at.from.copy_to_nonoverlapping(at.to, N) }
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    unsafe fn copy_squares(self, inner: Axis, outer: Axis, at: Pointers) -> [usize; 2] {
+        // SAFETY: the caller's promise is the same.
+        if N <= 4 { unsafe { squares::copy::<N>(inner, outer, at) } } else { [0; 2] }
     }
 }
 

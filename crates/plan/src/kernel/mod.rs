@@ -14,6 +14,7 @@ mod crc;
 mod device;
 mod fused;
 mod placing;
+mod scan;
 mod sum;
 pub(crate) mod vectors;
 
@@ -22,9 +23,10 @@ pub(crate) use self::{
     arrays::{Forms, Held},
     boxes::{Boxes, Buffer, Packing},
     cast::cast,
-    crc::{checksum_difference, extend_checksum},
     fused::Additions,
+    crc::extend_checksum,
     placing::Placer,
+    scan::{AHEAD_BYTES, Marks, Scanner, TILE_BYTES, Tile},
     sum::Summer,
 };
 pub use self::{
@@ -32,6 +34,14 @@ pub use self::{
     copy::copy_past_cache,
     device::{DeviceArrays, DeviceSources},
 };
+
+/// Asks for the cache lines of `len` bytes from an address on, which may be any.
+#[inline(always)]
+pub(crate) fn prefetch_bytes(start: *const u8, len: usize) {
+    for line in 0..len.div_ceil(64) {
+        prefetch(start.wrapping_add(64 * line));
+    }
+}
 
 /// Asks for the cache line at an address, which may be any.
 #[inline(always)]

@@ -67,11 +67,6 @@ impl Summer {
         summer
     }
 
-    /// Has later sums ask for the memory at this distance from their boxes, in the place of the boxes themselves.
-    pub fn prefetch_at(&mut self, distance: Option<isize>) {
-        self.table.wanted_next = distance;
-    }
-
     /// Sums the boxes, given each axis's stride in the extent, and where each box starts there.
     pub fn sum(
         &mut self,

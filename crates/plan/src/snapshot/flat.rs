@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use reshard_base::Result;
 
-use super::{SnapshotPlan, update::overlapping};
+use super::{SnapshotPlan, stretch::overlapping};
 use crate::{
     DType, DeviceSources, Layout, PlanId, ReplicaSums, Sum,
     flat::{FillBatcher, MAX_WORD_BYTES, PackBatcher, Sink, SumBatcher, Totals},

@@ -39,13 +39,13 @@ fn check_update(layout: &Layout, plan: &SnapshotPlan, extent: u32, sources: &Sou
     let chunks = expected.chunks(CHUNK_BYTES).map(reshard_base::checksum).collect();
     let sums = reshard_plan::Checksums::new(chunks, reshard_plan::Sum::of_bytes(expected, 0));
     let mut bytes = vec![0xee; expected.len()];
-    let copied = plan.update(layout, extent, sources, &mut bytes, false).unwrap();
+    let copied = plan.update(layout, extent, sources, &mut bytes, reshard_plan::Update::COPY).unwrap();
     assert_eq!((&copied.sums, copied.delta), (&sums, None));
     assert!(bytes == expected);
 
     let changes = bytes.iter_mut().skip(19).step_by(37).map(|byte| *byte ^= 0x81).count();
     let mut old = bytes.clone();
-    let updated = plan.update(layout, extent, sources, &mut bytes, true).unwrap();
+    let updated = plan.update(layout, extent, sources, &mut bytes, reshard_plan::Update::DELTA).unwrap();
     assert!(updated.sums == sums && bytes == expected);
     // A delta's headers would be most of a tiny extent.
     let Some(delta) = updated.delta else { return assert!(expected.len() < 40, "few bytes changed") };

@@ -7,7 +7,7 @@ use reshard_client::{
     WriterOptions,
 };
 use reshard_memory::Memory;
-use reshard_plan::ReplicaSums;
+use reshard_plan::{ReplicaSums, Update};
 
 use crate::{
     common::{
@@ -46,10 +46,10 @@ impl WriterMemory for Faulty<HostMemory> {
         &mut self,
         arrays: &Sources<'_>,
         extents: &[u32],
-        wants_deltas: bool,
+        update: Update,
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()> {
-        self.0.compare(arrays, extents, wants_deltas, ready)
+        self.0.compare(arrays, extents, update, ready)
     }
 
     fn replica_sums(&self, arrays: &Sources<'_>) -> Result<ReplicaSums> {

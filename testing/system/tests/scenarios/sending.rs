@@ -17,7 +17,7 @@ use reshard_client::{
     WriterOptions,
 };
 use reshard_net::Endpoint;
-use reshard_plan::ReplicaSums;
+use reshard_plan::{ReplicaSums, Update};
 use reshard_session::{Lease, Session};
 use reshard_wire::Manifest;
 
@@ -280,11 +280,11 @@ impl WriterMemory for Distant<HostMemory> {
         &mut self,
         arrays: &Sources<'_>,
         extents: &[u32],
-        wants_deltas: bool,
+        update: Update,
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()> {
         let distant = |it: Compared| Compared { whole: Box::new(Distant(it.whole, self.1.clone())), ..it };
-        self.0.compare(arrays, extents, wants_deltas, &|compared| ready(distant(compared)))
+        self.0.compare(arrays, extents, update, &|compared| ready(distant(compared)))
     }
 
     fn replica_sums(&self, arrays: &Sources<'_>) -> Result<ReplicaSums> {

@@ -7,7 +7,7 @@ mod fetch;
 mod origin;
 mod sluice;
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
@@ -56,11 +56,15 @@ pub(super) struct Fill {
 }
 
 impl Fill {
-    /// It is `None` if there is nothing to fill from.
-    pub fn start(rank: &Arc<Rank>, launch: &Launch, inlet: Arc<dyn Inlet>) -> Option<Self> {
-        let extents = rank.layout.extents_of(rank.rank);
-        let has_chains = rank.outlook.lock().parent(extents.start).is_some();
-        if !rank.session.delta || extents.is_empty() || !has_chains && rank.in_other_layout.is_none() {
+    /// Fills some of the rank's extents. It is `None` if there is nothing to fill them from.
+    pub fn start(
+        rank: &Arc<Rank>,
+        launch: &Launch,
+        extents: Vec<u32>,
+        inlet: Arc<dyn Inlet>,
+    ) -> Option<Self> {
+        let has_chains = rank.outlook.lock().parent(*extents.first()?).is_some();
+        if !has_chains && rank.in_other_layout.is_none() {
             return None;
         }
         let sample = (extents.len() / AT_ONCE_ONE_IN).clamp(MIN_AT_ONCE, MAX_AT_ONCE);
@@ -71,7 +75,7 @@ impl Fill {
             fetcher: Fetcher::new(rank.clone(), &launch.model),
             origin: rank.in_other_layout.map(|number| Origin::new(rank.clone(), launch.clone(), number)),
             gate: gate.clone(),
-            waiting: Mutex::new(spread(extents, sample).into_iter()),
+            waiting: Mutex::new(spread(&extents, sample).into_iter()),
         });
         let mut workers = JoinSet::new();
         for _ in 0..sample {
@@ -195,17 +199,15 @@ impl Filler {
 }
 
 /// The extents, in an order whose first `sample` lie evenly among all.
-fn spread(extents: Range<u32>, sample: usize) -> Vec<u32> {
-    let (first, stride) = (extents.start, extents.len().div_ceil(sample) as u32);
-    let mut order = Vec::from_iter(extents);
-    order.sort_by_key(|index| (index - first) % stride);
-    order
+fn spread(extents: &[u32], sample: usize) -> Vec<u32> {
+    let stride = extents.len().div_ceil(sample);
+    (0..stride).flat_map(|first| extents[first..].iter().step_by(stride).copied()).collect()
 }
 
 #[cfg(test)]
 mod tests {
     #[test]
     fn the_first_extents_lie_evenly_among_all() {
-        assert_eq!(super::spread(10..17, 3), [10, 13, 16, 11, 14, 12, 15]);
+        assert_eq!(super::spread(&Vec::from_iter(10..17), 3), [10, 13, 16, 11, 14, 12, 15]);
     }
 }

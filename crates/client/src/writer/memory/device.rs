@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use reshard_base::{Error, Result};
 use reshard_memory::Memory;
 use reshard_plan::{
-    Checksums, DeviceSources, Layout, Load, PlanId, ReplicaSums, SnapshotPlan, Sum, Updated,
+    Checksums, DeviceSources, Layout, Load, PlanId, ReplicaSums, SnapshotPlan, Sum, Update, Updated,
     flat::{Batch, Change, Differences, Run},
 };
 use reshard_session::Environment;
@@ -177,10 +177,11 @@ impl<D: Comparer> DeviceSnapshot<D> {
         Ok(Self { layout, plan, extents: Arc::new(Extents { device, environment, all }) })
     }
 
-    fn update(&self, source: &DeviceSource<D>, index: u32, wants_delta: bool) -> Result<Compared> {
+    fn update(&self, source: &DeviceSource<D>, index: u32, update: Update) -> Result<Compared> {
         let (extent, lanes, device) = (&self.extents.all[&index], self.layout.lanes(index), &source.device);
         let mut sums = extent.sums.lock();
-        let old = sums.take().filter(|_| wants_delta);
+        let old = sums.take().filter(|_| update.wants_delta);
+        let mut screen = update.screens.then(|| self.plan.screen(&self.layout, index));
         let runs = if old.is_some() { Run::all(&lanes, device.scratch_bytes()) } else { Vec::new() };
         let (linear, found) = {
             let mut programs = source.programs(&self.plan);
@@ -196,25 +197,39 @@ impl<D: Comparer> DeviceSnapshot<D> {
             let [ends, places, old, new] = fields.each_ref().map(AsRef::as_ref);
             Differences { ends, places, old, new }
         });
-        let changed =
-            match old.map(|old| Change::of(&lanes, (&old, linear), runs.iter().zip(found))).transpose()? {
-                Some(Change::Delta(updated)) => {
-                    *sums = Some(updated.sums.clone());
-                    return Ok(Compared { index, updated, whole: Box::new((self.extents.clone(), index)) });
-                }
-                Some(Change::Dense(changed)) => Some(changed),
-                Some(Change::Unproved) => {
-                    tracing::warn!(
-                        "the snapshot of extent {index} was damaged on its device, so it is sent whole"
-                    );
-                    None
-                }
-                None => None,
-            };
+        let change =
+            old.map(|old| Change::of(&lanes, (&old, linear), runs.iter().zip(found), screen.as_mut()));
+        let changed = match change.transpose()? {
+            Some(Change::Delta(updated)) => {
+                *sums = Some(updated.sums.clone());
+                return Ok(Compared { index, updated, whole: Box::new((self.extents.clone(), index)) });
+            }
+            Some(Change::Dense(changed)) => Some(changed),
+            Some(Change::Unproved) => {
+                tracing::warn!(
+                    "the snapshot of extent {index} was damaged on its device, so it is sent whole"
+                );
+                None
+            }
+            None => None,
+        };
         let (pages, new) = self.extents.download(extent, linear)?;
+        // Of a dense extent, the changes have been screened.
+        let mut has_unjudged_infinity = false;
+        if update.screens && changed.is_none() {
+            let mut screen = self.plan.screen(&self.layout, index);
+            screen.check(0, None, pages.memory())?;
+            has_unjudged_infinity = screen.has_unjudged_infinity();
+        }
         *sums = Some(new.clone());
-        let updated =
-            Updated { sums: new, delta: None, old_sums: Vec::new(), lanes: lanes.count() as u64, changed };
+        let updated = Updated {
+            sums: new,
+            delta: None,
+            old_sums: Vec::new(),
+            lanes: lanes.count() as u64,
+            changed,
+            has_unjudged_infinity,
+        };
         Ok(Compared { index, updated, whole: Box::new(pages) })
     }
 }
@@ -230,13 +245,11 @@ impl<D: Comparer> WriterMemory for DeviceSnapshot<D> {
         &mut self,
         source: &DeviceSource<D>,
         extents: &[u32],
-        wants_deltas: bool,
+        update: Update,
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()> {
         let threads = self.extents.environment.threads().min(extents.len()).clamp(1, MAX_THREADS);
-        for_each_on_threads(threads, extents.iter(), |&index| {
-            self.update(source, index, wants_deltas).map(ready)
-        })
+        for_each_on_threads(threads, extents.iter(), |&index| self.update(source, index, update).map(ready))
     }
 
     fn replica_sums(&self, source: &DeviceSource<D>) -> Result<ReplicaSums> {

@@ -6,7 +6,7 @@ use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_memory::Memory;
-use reshard_plan::{Layout, MAX_EXTENT_BYTES, ReplicaSums, SnapshotPlan, Sources};
+use reshard_plan::{Layout, MAX_EXTENT_BYTES, ReplicaSums, SnapshotPlan, Sources, Update};
 
 use super::{Compared, Inlet, RankLayout, WholeBytes, WriterMemory, pages::Pages};
 
@@ -74,13 +74,13 @@ impl WriterMemory for HostMemory {
         &mut self,
         arrays: &Sources<'_>,
         extents: &[u32],
-        wants_deltas: bool,
+        update: Update,
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()> {
         let (layout, plan) = (&*self.layout, &self.plan);
         for_each_on_threads(self.threads.min(extents.len()), extents.iter(), |&index| {
             let pages = &mut *self.extents.0[&index].lock();
-            let updated = plan.update(layout, index, arrays, Pages::make_mut(pages)?, wants_deltas)?;
+            let updated = plan.update(layout, index, arrays, Pages::make_mut(pages)?, update)?;
             ready(Compared { index, updated, whole: Box::new(pages.clone()) });
             Ok(())
         })

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use reshard_base::Result;
-use reshard_plan::{Layout, ReplicaSums, Shard, Updated};
+use reshard_plan::{Layout, ReplicaSums, Shard, Update, Updated};
 use reshard_session::Environment;
 
 use self::pages::Pages;
@@ -43,13 +43,13 @@ pub trait WriterMemory: Send {
     /// A publish that overtakes the snapshot's filling makes several calls.
     ///
     /// It hands each to `ready` once, as early as it can, in any order and from any thread. It makes deltas only if
-    /// `wants_deltas`, which implies that each has been compared or filled before. It has finished reading the arrays
-    /// when it returns.
+    /// `update` wants them, and then each has been compared or filled before. It has finished reading the arrays when
+    /// it returns.
     fn compare(
         &mut self,
         arrays: &Self::Arrays<'_>,
         extents: &[u32],
-        wants_deltas: bool,
+        update: Update,
         ready: &(dyn Fn(Compared) + Sync),
     ) -> Result<()>;
 

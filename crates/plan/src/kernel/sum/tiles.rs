@@ -103,8 +103,6 @@ struct Seam {
 #[derive(Default)]
 pub(super) struct Table {
     pub level: Level,
-    /// If the tiles are in the cache already, how far from each lies other memory to ask for while it is summed.
-    pub wanted_next: Option<isize>,
     shape: Shape,
     /// The rows that it has keys for, and those that a tile may have.
     keyed_rows: u32,
@@ -228,10 +226,7 @@ impl Table {
             ((self.shape.run as usize).div_ceil(WORD_BYTES), self.shape.run as usize / LINE_BYTES);
         for (index, tile) in tiles.iter().enumerate() {
             let mut at = tile.corner.memory;
-            let mut soon = match self.wanted_next {
-                Some(distance) => at.wrapping_offset(distance),
-                None => tiles.get(index + ahead).unwrap_or(tile).corner.memory,
-            };
+            let mut soon = tiles.get(index + ahead).unwrap_or(tile).corner.memory;
             if let Some(far) = tiles.get(index + PAGE_WALK_TILES) {
                 let last_row = far.corner.memory.wrapping_offset((far.rows - 1) as isize * stride);
                 prefetch(far.corner.memory);

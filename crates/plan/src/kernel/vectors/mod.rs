@@ -8,7 +8,7 @@
 mod x86;
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) use x86::{Avx2, Avx512};
+pub(crate) use x86::{Avx2, Avx512, WideAvx2};
 
 /// The number of lanes or bytes that one word of bits stands for.
 pub(crate) const GROUP: usize = u64::BITS as usize;

@@ -28,12 +28,25 @@ macro_rules! proof {
 
 proof! {
     /// What Intel's processors have had since Haswell, and AMD's since Zen.
-    Avx2: "avx2" "bmi1" "bmi2" "lzcnt" "popcnt"
+    Avx2: "avx2" "bmi1" "bmi2" "lzcnt" "popcnt" "pclmulqdq"
 }
 proof! {
     /// What Intel's servers have had since Ice Lake, and AMD's since Zen 4.
     Avx512: "avx512f" "avx512bw" "avx512cd" "avx512dq" "avx512vl" "avx512vbmi" "avx512vbmi2"
-        "avx512vnni" "bmi1" "bmi2" "lzcnt" "popcnt"
+        "avx512vnni" "bmi1" "bmi2" "lzcnt" "popcnt" "vpclmulqdq"
+}
+proof! {
+    /// [`Avx2`] with products without carries of 256 bits, as Zen 3 has.
+    WideAvx2: "avx2" "bmi1" "bmi2" "lzcnt" "popcnt" "vpclmulqdq"
+}
+
+impl WideAvx2 {
+    /// Calls `work` where these instructions may be used.
+    #[inline(always)]
+    pub fn enable<T>(self, work: impl FnOnce() -> T) -> T {
+        // SAFETY: `self` proves the features.
+        unsafe { Self::call(work) }
+    }
 }
 
 /// For each byte, the places of its ones as the bytes of a word.
