@@ -51,6 +51,9 @@ const CASES: &[Case] = &[
         ..REAL
     },
     Case { name: "0.02%", changed: 0.0002, ..REAL },
+    // A replica on one host.
+    Case { name: "8 columns", tensors: 200, grids: &[&[1, 8]], ..REAL },
+    Case { name: "8 rows", tensors: 200, shape: &[512, 4096], writers: 2, grids: &[&[8, 1]], ..REAL },
     Case { name: "0.1%", changed: 0.001, ..REAL },
     Case { name: "3.5%", changed: 0.035, ..REAL },
     Case { name: "10%", changed: 0.1, ..REAL },

@@ -4,6 +4,7 @@ mod layers;
 mod lists;
 mod merge;
 mod table;
+mod wide;
 mod window;
 
 use std::ops::Range;
@@ -16,7 +17,7 @@ use self::{
 };
 use crate::{
     Delta, Lanes, Stencil, Sum,
-    changes::{Decoded, SectionCodec},
+    changes::{Changes, Decoded, SectionCodec},
     cut,
     gather::Piece,
     sums::DigitKeys,
@@ -42,6 +43,8 @@ pub struct Cutter {
     hop: Sum,
     lists: ListCutter,
     keys: DigitKeys,
+    /// Every cut borrows this list, which so stays in the cache.
+    joined: Changes,
     cuts: [Decoded; BATCH_STENCILS],
 }
 
@@ -115,7 +118,7 @@ impl Cutter {
         let stencils: Vec<_> = order.iter().map(|&at| stencils[at]).collect();
         let mut values = self.sums_of_unmerged(&stencils)?;
 
-        let Self { codec, lanes, loaded, lists, keys, cuts, .. } = self;
+        let Self { codec, lanes, loaded, lists, keys, joined, cuts, .. } = self;
         let (found, is_summed) = (lists.find(&loaded.list, lanes, &stencils)?, self.unmerged.is_empty());
         let mut places = vec![0..0; stencils.len()];
         for first in (0..stencils.len()).step_by(BATCH_STENCILS) {
@@ -127,10 +130,12 @@ impl Cutter {
             layers::run(codec.lists.level, keys, loaded, lanes, &mut Vec::from_iter(tasks));
             for (at, cut) in (first..stencils.len()).zip(&mut *cuts) {
                 let listed = found[at].iter().filter(|_| is_summed).map(Cursor::sum).sum();
-                lists.collect(&found[at], &mut cut.list);
+                lists.collect(&found[at], joined);
+                std::mem::swap(&mut cut.list, joined);
                 cut.trim();
                 let start = out.len();
                 cut::write(codec, cut, self.hop + values[at] + listed, out);
+                std::mem::swap(&mut cut.list, joined);
                 places[order[at]] = start..out.len();
             }
         }
@@ -226,6 +231,48 @@ mod tests {
                 cuts.iter().all(|cut| cut.len() > 1000 && *cut == cuts[0]),
                 "one in {one_in}, {hops} hops"
             );
+        }
+    }
+
+    /// Wide columns, with long and short rows and hot stretches, are walked through. The changes are listed plainly too.
+    #[test]
+    fn wide_runs_give_their_changes_and_their_sum() {
+        const LANES: usize = 600_000;
+        for (seed, width) in (0..12).zip([1, 2, 4].into_iter().cycle()) {
+            let (mut random, old) = (fastrand::Rng::with_seed(seed), vec![0x80; LANES * width]);
+            let (mut new, lanes) = (old.clone(), Lanes::uniform(width, old.len()));
+            (0..LANES / 100).for_each(|_| new[random.usize(..old.len())] = 3);
+            new[random.usize(..LANES / 2)..][..5000].fill(0x81);
+            let mut cutter = Cutter::default();
+            cutter.load(&Delta::parse(&changes::encode(&lanes, &old, &new).unwrap()).unwrap()).unwrap();
+            let run = [500, 9000, 150_000][seed as usize / 4] * width;
+            let rows = old.len() / (3 * run);
+            let stencil = |first: usize| {
+                let (mut stencil, [rows, run]) = (Stencil::default(), [rows, run].map(|it| it as u64));
+                stencil.gathers[2 - width.ilog2() as usize].push(Piece::new(
+                    first as u64,
+                    &[rows, run],
+                    &[3 * run, 1],
+                ));
+                stencil
+            };
+            let (firsts, mut all) = ([0, run, run + width, 2 * run], Vec::new());
+            let stencils = firsts.map(stencil);
+            for (at, place) in cutter.cut_all(&stencils.each_ref(), &mut all).unwrap().into_iter().enumerate()
+            {
+                let runs = || (0..rows).map(|row| firsts[at] + row * 3 * run).map(|start| start..start + run);
+                let sum = |state: &[u8]| {
+                    runs().map(|run| Sum::of_bytes(&state[run.clone()], run.start)).sum::<Sum>()
+                };
+                let [old_packed, new_packed] =
+                    [&old, &new].map(|it| Vec::from_iter(runs().flat_map(|run| it[run].to_vec())));
+                let (mut expected, mut cut) = (Changes::default(), Decoded::default());
+                let delta =
+                    changes::encode(&Lanes::uniform(width, rows * run), &old_packed, &new_packed).unwrap();
+                Delta::parse(&delta).unwrap().decode(&mut expected).unwrap();
+                let value = cut::read(&mut cutter.codec, &all[place], &stencils[at], &mut cut).unwrap();
+                assert!(cut.list == expected && value == sum(&new) - sum(&old), "seed {seed}, stencil {at}");
+            }
         }
     }
 

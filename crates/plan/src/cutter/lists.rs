@@ -6,14 +6,16 @@ use reshard_base::{Error, Result};
 
 use super::{
     table::Table,
+    wide::Walker,
     window::{Runs, Taken, Window},
 };
 use crate::{
     Lanes, Stencil, Sum,
-    changes::Changes,
+    changes::{Changes, passes::with_width},
+    divisor::Divisor,
     gather::Piece,
     kernel::{
-        prefetch,
+        prefetch, prefetch_bytes,
         vectors::{Level, Vectors, with_vectors},
     },
     sums::Steps,
@@ -21,6 +23,10 @@ use crate::{
 
 /// How much of an extent is indexed at a time.
 pub(super) const WINDOW_BYTES: u32 = 256 << 10;
+/// Runs are walked through if they have so many changes on average.
+const WIDE_RUN_CHANGES: u64 = 3;
+/// Shorter runs aren't worth counting.
+const MIN_WIDE_RUN_BYTES: u32 = 128;
 /// While a cut is joined, so many cache lines are asked for of what was found so many windows later.
 const PREFETCH_LINES: usize = 4;
 const PREFETCH_WINDOWS: usize = 4;
@@ -30,6 +36,7 @@ const PREFETCH_WINDOWS: usize = 4;
 pub(super) struct ListCutter {
     pub table: Table,
     pub window: Window,
+    walker: Walker,
     taken: Taken,
 }
 
@@ -41,11 +48,15 @@ pub(super) struct Cursor<'a> {
     /// The piece's length, and how much of it is done.
     pub len: u32,
     pub done: u32,
-    /// The change of the sum of what windows have done, and of what a table has.
+    /// Whether its runs have enough changes to be walked through.
+    pub is_wide: bool,
+    /// The change of the sum of what windows have done, and of the rest.
     sum: Steps,
-    pub column_sum: Sum,
+    pub reduced_sum: Sum,
     /// What it has taken from each window, as ranges of [`Taken::changes`].
     pub found: Vec<Range<usize>>,
+    /// If a table has dealt those out, they still have their offsets in the extent, in rows of this stride.
+    pub dealt_stride: Option<u32>,
 }
 
 impl ListCutter {
@@ -57,7 +68,7 @@ impl ListCutter {
         stencils: &[&'a Stencil],
     ) -> Result<Vec<Vec<Cursor<'a>>>> {
         let pieces = stencils.iter().flat_map(|stencil| stencil.pieces());
-        let mut cursors: Vec<_> = pieces.map(|(width, piece)| Cursor::new(width, piece)).collect();
+        let mut cursors: Vec<_> = pieces.map(|(width, piece)| Cursor::new(width, piece, all)).collect();
         self.taken.count = 0;
         if !all.is_empty() && self.sweep(all, lanes, &mut cursors).is_none() {
             return Err(Error::invalid("the index of a delta disagrees with its changes"));
@@ -82,13 +93,29 @@ impl ListCutter {
         for start in (0..extent_len).step_by(WINDOW_BYTES as usize) {
             let end = extent_len.min(start + WINDOW_BYTES);
             active.extend(std::iter::from_fn(|| waiting.next_if(|cursor| cursor.piece.offset < end)));
-            if !active.is_empty() {
-                self.window.fill(all, start..end, shift);
+            if active.is_empty() {
+                continue;
+            }
+            let before = |offset| all.indices.partition_point(|&index| index < offset);
+            let ranks = before(start)..before(end);
+            let changes = (&all.indices[ranks.clone()], &all.steps[ranks]);
+            if active.iter().any(|cursor| !cursor.is_wide) {
+                self.window.fill(changes, start..end, shift);
+            } else {
+                // Walkers jump about in them.
+                prefetch_bytes(changes.0.as_ptr().cast(), size_of_val(changes.0));
+                prefetch_bytes(changes.1.as_ptr().cast(), size_of_val(changes.1));
             }
             for cursor in &mut active {
                 let first = self.taken.count;
                 while let Some(runs) = cursor.next_runs(end) {
-                    cursor.sum += self.window.take(runs, &mut self.taken)?;
+                    if cursor.is_wide {
+                        let (walker, taken) = (&mut self.walker, &mut self.taken);
+                        cursor.reduced_sum +=
+                            with_width!(cursor.width, Walker::take(walker, changes, runs, taken))?;
+                    } else {
+                        cursor.sum += self.window.take(runs, &mut self.taken)?;
+                    }
                 }
                 if first < self.taken.count {
                     cursor.found.push(first..self.taken.count);
@@ -104,7 +131,7 @@ impl ListCutter {
         let count = cursors.iter().flat_map(|cursor| &cursor.found).map(Range::len).sum();
         cut.indices.resize(count, 0);
         cut.steps.resize(count, 0);
-        let (mut at, mut first_lane) = (0, 0);
+        let (mut at, mut first_lane) = (0, 0u32);
         for cursor in cursors {
             let shift = cursor.width.ilog2();
             for (number, found) in cursor.found.iter().enumerate() {
@@ -116,8 +143,17 @@ impl ListCutter {
                 let (indices, steps) =
                     (&mut cut.indices[at..][..found.len()], &mut cut.steps[at..][..found.len()]);
                 for index in 0..found.len() {
-                    indices[index] = first_lane + (found[index].offset() >> shift);
-                    steps[index] = found[index].step();
+                    (indices[index], steps[index]) = (found[index].offset(), found[index].step());
+                }
+                if let Some(stride) = cursor.dealt_stride.map(Divisor::new) {
+                    let Piece { offset: start, run, .. } = *cursor.piece;
+                    for offset in &mut *indices {
+                        let (row, rest) = stride.divide(offset.wrapping_sub(start));
+                        *offset = row.wrapping_mul(run).wrapping_add(rest);
+                    }
+                }
+                for index in indices {
+                    *index = first_lane.wrapping_add(*index >> shift);
                 }
                 at += found.len();
             }
@@ -127,14 +163,29 @@ impl ListCutter {
 }
 
 impl<'a> Cursor<'a> {
-    fn new(width: u32, piece: &'a Piece) -> Self {
-        let (sum, column_sum) = Default::default();
-        Self { piece, width, len: piece.len() as u32, done: 0, sum, column_sum, found: Vec::new() }
+    fn new(width: u32, piece: &'a Piece, all: &Changes) -> Self {
+        let before = |offset| all.indices.partition_point(|&index| u64::from(index) < offset) as u64;
+        let (start, end) = (u64::from(piece.offset), piece.end());
+        let is_wide = piece.loops.is_empty()
+            || piece.run >= MIN_WIDE_RUN_BYTES
+                && (before(end) - before(start)) * u64::from(piece.run) >= WIDE_RUN_CHANGES * (end - start);
+        let (sum, reduced_sum) = Default::default();
+        Self {
+            piece,
+            width,
+            len: piece.len() as u32,
+            done: 0,
+            is_wide,
+            sum,
+            reduced_sum,
+            found: Vec::new(),
+            dealt_stride: None,
+        }
     }
 
     /// What the changes in its piece add to the sum.
     pub fn sum(&self) -> Sum {
-        self.sum.sum() + self.column_sum
+        self.sum.sum() + self.reduced_sum
     }
 
     /// Advances over as many evenly spaced runs as lie before `end`, or else over a part of one run.

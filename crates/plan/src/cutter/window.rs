@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use crate::{
     MAX_EXTENT_BYTES,
-    changes::Changes,
     kernel::vectors::{Level, Vectors, with_vectors},
     sums::Steps,
 };
@@ -86,16 +85,14 @@ pub(super) struct Window {
 }
 
 impl Window {
-    /// Indexes those of `all` that lie in `bytes`. Every offset must be a multiple of `1 << shift`.
-    pub fn fill(&mut self, all: &Changes, bytes: Range<u32>, shift: u32) {
-        with_vectors!(self.level, |_vectors| self.fill_inlined(all, bytes, shift));
+    /// Indexes the changes that lie in `bytes`. Every offset must be a multiple of `1 << shift`.
+    pub fn fill(&mut self, changes: (&[u32], &[i64]), bytes: Range<u32>, shift: u32) {
+        with_vectors!(self.level, |_vectors| self.fill_inlined(changes, bytes, shift));
     }
 
     #[inline(always)]
-    fn fill_inlined(&mut self, all: &Changes, bytes: Range<u32>, shift: u32) {
-        let before = |offset| all.indices.partition_point(|&index| index < offset);
-        let range = before(bytes.start)..before(bytes.end);
-        let (offsets, steps) = (&all.indices[range.clone()], &all.steps[range]);
+    fn fill_inlined(&mut self, (offsets, steps): (&[u32], &[i64]), bytes: Range<u32>, shift: u32) {
+        let steps = &steps[..offsets.len()];
         (self.start, self.shift) = (bytes.start, shift);
         self.bitmap.clear();
         self.changes.resize(offsets.len() + EAGER_CHANGES, Change::default());

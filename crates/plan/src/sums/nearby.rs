@@ -31,10 +31,15 @@ impl Nearby {
         Self { keys, shift, start: 0, in_span: Steps::default(), earlier: Sum::default() }
     }
 
+    /// The keys of the first few lanes of `1 << shift` bytes.
+    pub fn sorted_keys(shift: u32) -> &'static [Key] {
+        &Self::new(shift).keys[..SORTED_SPAN_LANES]
+    }
+
     /// The sum of changes whose indices count lanes of `1 << shift` bytes.
     pub fn sum_sorted(shift: u32, changes: &Changes) -> Sum {
         let (lanes, steps) = (&changes.indices[..], &changes.steps[..changes.len()]);
-        let (keys, mut sum, mut at) = (&Self::new(shift).keys[..SORTED_SPAN_LANES], Sum::default(), 0);
+        let (keys, mut sum, mut at) = (Self::sorted_keys(shift), Sum::default(), 0);
         while at < lanes.len() {
             let (first, mut in_span) = (lanes[at], Steps::default());
             while at < lanes.len()
