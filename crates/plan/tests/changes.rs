@@ -349,3 +349,91 @@ fn arrays_that_are_written_during_an_update_give_a_delta_that_fits_the_snapshot(
         });
     }
 }
+
+/// They are longer than what is packed or asked for at a time, and end within a tile and within a square.
+#[test]
+fn large_transposed_and_cast_arrays_give_the_bytes_of_plain_ones() {
+    let (rows, columns, random) = (503, 601, &mut Rng::with_seed(1));
+    let same = [DType::U8, DType::BF16, DType::F32].map(|it| (it, it, true));
+    for (dtype, stored, is_transposed) in same.into_iter().chain([(DType::F32, DType::BF16, false)]) {
+        let (shape, width) = ([rows as u64, columns as u64], dtype.size());
+        let shards = [Shard { store_as: Some(stored), ..Shard::part("w", dtype, &shape, &[0, 0], &shape) }];
+        let layout = Layout::seal(&[Declaration::new(&shards, &[], 1).unwrap()]).unwrap();
+        let plan = SnapshotPlan::new(&layout, 0, &shards).unwrap();
+        let (mut array, mut snapshot) = (vec![0; rows * columns * width], vec![0; plan.bytes() as usize]);
+        let strides = if is_transposed { [width, rows * width] } else { [columns * width, width] };
+        for (update, one_in) in [(reshard_plan::Update::COPY, 1), (reshard_plan::Update::DELTA, 50)] {
+            // A cast of such numbers keeps their upper half.
+            for byte in &mut array {
+                *byte = if random.u8(..one_in) == 0 { random.u8(..64) } else { *byte };
+            }
+            let raw = RawArray { data: array.as_mut_ptr(), strides: strides.map(|it| it as isize).to_vec() };
+            // SAFETY: the array was made for this shard, and outlives the sources.
+            let sources = unsafe { Sources::strided(vec![raw]) };
+            let updated = plan.update(&layout, 0, &sources, &mut snapshot, update).unwrap();
+            let element = |at: usize| {
+                &array[at / columns * strides[0] + at % columns * strides[1]..][width - stored.size()..width]
+            };
+            assert!(snapshot.iter().eq((0..rows * columns).flat_map(element)), "{dtype} as {stored}");
+            assert_eq!(
+                (updated.sums, updated.delta.is_some()),
+                (reshard_plan::Checksums::of(&snapshot), update.wants_delta)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_screen_knows_the_nans_and_infinities_of_every_dtype() {
+    let cases: [(DType, u64, Option<u64>, u64); 10] = [
+        (DType::F64, f64::MAX.to_bits(), Some(f64::NEG_INFINITY.to_bits()), 0x7ff0_0000_0000_0001),
+        (DType::C64, 0x7f7f_ffff_7f7f_ffff, Some(0xff80_0000), 0x7fc0_0000 << 32),
+        (DType::F32, 0xff7f_ffff, Some(0x7f80_0000), 0xff80_0001),
+        (DType::BF16, 0x7f7f, Some(0xff80), 0x7f81),
+        (DType::F16, 0xfbff, Some(0x7c00), 0xfc01),
+        (DType::F8E5M2, 0x7b, Some(0xfc), 0x7d),
+        (DType::F8E4M3, 0xfe, None, 0xff),
+        (DType::F8E4M3Fnuz, 0xff, None, 0x80),
+        (DType::F8E5M2Fnuz, 0x7f, None, 0x80),
+        (DType::F8E8M0, 0xfe, None, 0xff),
+    ];
+    for (dtype, largest, infinity, nan) in cases {
+        let integer = [DType::U8, DType::U16, DType::U32, DType::U64][dtype.size().ilog2() as usize];
+        let shards = [("a", integer), ("b", dtype)]
+            .map(|(name, dtype)| Shard::part(name, dtype, &[9001], &[0], &[9001]));
+        let layout = Layout::seal(&[Declaration::new(&shards, &[], 1).unwrap()]).unwrap();
+        let plan = SnapshotPlan::new(&layout, 0, &shards).unwrap();
+        for (at, wants_delta) in [(0, true), (5000, true), (9000, true), (5000, false)] {
+            let mut snapshot = vec![0; plan.bytes() as usize];
+            let mut update = |bits: u64, has_old: bool| {
+                let (integers, mut floats) = (vec![0xff; 9001 * dtype.size()], vec![0; 9001 * dtype.size()]);
+                floats[at * dtype.size()..][..dtype.size()]
+                    .copy_from_slice(&bits.to_le_bytes()[..dtype.size()]);
+                let update =
+                    reshard_plan::Update { has_old, wants_delta: has_old && wants_delta, screens: true };
+                let updated = plan.update(
+                    &layout,
+                    0,
+                    &Sources::contiguous([&integers[..], &floats]),
+                    &mut snapshot,
+                    update,
+                );
+                updated.map(|it| it.has_unjudged_infinity).map_err(|error| error.message)
+            };
+            assert!(update(nan, false).unwrap_err().contains("\"b\" has a NaN"), "{dtype}");
+            if let Some(infinity) = infinity {
+                assert_eq!(
+                    [update(infinity, false), update(infinity, true)],
+                    [Ok(true), Ok(false)],
+                    "{dtype}"
+                );
+            }
+            assert_eq!([update(largest, false), update(largest, true)], [Ok(false), Ok(false)], "{dtype}");
+            assert!(
+                infinity.is_none_or(|bits| update(bits, true).unwrap_err().contains("now infinite")),
+                "{dtype}"
+            );
+            assert!(update(nan, true).unwrap_err().contains("\"b\" has a NaN"), "{dtype}");
+        }
+    }
+}

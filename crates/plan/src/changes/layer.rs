@@ -251,6 +251,12 @@ pub(crate) fn digit(step: i64, number: usize) -> u8 {
     ((step + BIAS) >> (8 * number)) as u8 ^ 0x80
 }
 
+/// [`digit`] for a lane of 1 or 2 bytes. Vectors hold twice as many such steps.
+#[inline(always)]
+pub(super) fn narrow_digit(step: i32, number: usize) -> u8 {
+    ((step + 0x80_8080) >> (8 * number as u32)) as u8 ^ 0x80
+}
+
 impl Filler<'_> {
     /// Adds the marks of up to a group of lanes. Their digits must be the next to be added.
     #[inline(always)]

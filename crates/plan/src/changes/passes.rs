@@ -2,7 +2,7 @@
 
 use super::{
     SECTION_BYTES,
-    layer::{Layer, MAX_LAYERS, digit},
+    layer::{Layer, MAX_LAYERS, digit, narrow_digit},
 };
 use crate::kernel::{
     prefetch,
@@ -231,7 +231,9 @@ pub(super) fn take_digit<const WIDTH: usize>(
                 |_, old, new| {
                     let mut digits = [0; GROUP];
                     for lane in 0..GROUP {
-                        digits[lane] = digit(value(new[lane]) - value(old[lane]), number);
+                        let step = value(new[lane]) - value(old[lane]);
+                        digits[lane] =
+                            if WIDTH < 4 { narrow_digit(step as i32, number) } else { digit(step, number) };
                     }
                     filler.add_group(vectors, vectors.test_any(&digits, u8::MAX), &digits);
                 },
@@ -247,20 +249,26 @@ pub(super) fn add_short_steps<const WIDTH: usize>(
     layer: &Layer,
     bytes: &mut [u8],
 ) -> bool {
-    let (marks, mut rank, mut is_in_range) = (layer.marks(), 0, true);
-    change_groups::<WIDTH>(
-        bytes,
-        #[inline(always)]
-        |group, lanes| {
-            let (old, digits) = (*lanes, vectors.expand(array(layer.digits_from(rank)), marks[group]));
-            for lane in 0..GROUP {
-                lanes[lane] = add_digit(old[lane], digits[lane], 1);
-                is_in_range &= leads(old[lane], digits[lane], lanes[lane]);
-            }
-            rank += marks[group].count_ones() as usize;
-        },
-    );
-    is_in_range
+    with_integer!(WIDTH, |Lane| {
+        let (marks, mut rank, mut strays) = (layer.marks(), 0, [0 as Lane; GROUP]);
+        change_groups::<WIDTH>(
+            bytes,
+            #[inline(always)]
+            |group, lanes| {
+                let digits = vectors.expand(array(layer.digits_from(rank)), marks[group]);
+                for lane in 0..GROUP {
+                    let (old, step) =
+                        (Lane::from_le_bytes(*array(&lanes[lane])), digits[lane].cast_signed() as Lane);
+                    let new = old.wrapping_add(step);
+                    lanes[lane] = *array(&new.to_le_bytes());
+                    // The top bit is set if the addition carries and the step isn't negative, or the other way round.
+                    strays[lane] |= (old & step | (old | step) & !new) ^ step;
+                }
+                rank += marks[group].count_ones() as usize;
+            },
+        );
+        strays.iter().fold(0, |all, stray| all | stray) >> (Lane::BITS - 1) == 0
+    })
 }
 
 /// Adds whole steps, and returns whether every lane stayed in its range.
@@ -275,6 +283,10 @@ pub(super) fn add_layers<const WIDTH: usize>(
         bytes,
         #[inline(always)]
         |group, lanes| {
+            if WIDTH < 4 {
+                all_values |= i64::from(add_narrow_steps(vectors, layers, group, &mut ranks, lanes));
+                return;
+            }
             let (steps, _) = next_steps(vectors, layers, group, &mut ranks);
             for lane in 0..GROUP {
                 let new = value(lanes[lane]) + steps[lane];
@@ -284,6 +296,31 @@ pub(super) fn add_layers<const WIDTH: usize>(
         },
     );
     all_values >> (8 * WIDTH) == 0
+}
+
+/// Adds a group's steps to lanes of 1 or 2 bytes, which have one layer more, and returns all bits of the results.
+#[inline(always)]
+fn add_narrow_steps<const WIDTH: usize>(
+    vectors: impl Vectors,
+    layers: &[Layer],
+    group: usize,
+    ranks: &mut [usize; MAX_LAYERS],
+    lanes: &mut LaneGroup<WIDTH>,
+) -> i32 {
+    assert!(layers.len() <= WIDTH + 1);
+    let (mut digits, mut all_values) = ([[0; GROUP]; 3], 0);
+    for number in 0..layers.len() {
+        let marks = layers[number].marks()[group];
+        digits[number] = vectors.expand(array(layers[number].digits_from(ranks[number])), marks);
+        ranks[number] += marks.count_ones() as usize;
+    }
+    for lane in 0..GROUP {
+        let part = |number: usize| i32::from(digits[number][lane].cast_signed()) << (8 * number);
+        let new = value(lanes[lane]) as i32 + part(0) + part(1) + part(2);
+        lanes[lane] = *array(&new.to_le_bytes());
+        all_values |= new;
+    }
+    all_values
 }
 
 /// The steps of a group's lanes, and marks for those that have one. `ranks` counts each layer's earlier digits.
