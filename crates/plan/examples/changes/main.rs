@@ -130,12 +130,22 @@ impl<'a> Race<'a> {
 
     fn writer(&self) {
         let sources = Sources::contiguous([&self.input.new[..]]);
+        let passes = |index: u32| {
+            let bytes = &self.input.new[self.extents[index as usize].clone()];
+            let old = &self.input.old[self.extents[index as usize].clone()];
+            self.plan.screen(&self.layout, index).check(0, Some(old), bytes).is_ok()
+        };
+        let is_finite = self.layout.extents_of(0).all(passes);
         for (name, compare) in [
             ("update, copying", Update::COPY),
             ("update, copying and screening", Update { screens: true, ..Update::COPY }),
             ("update, comparing", Update::DELTA),
             ("update, comparing and screening", Update { screens: true, ..Update::DELTA }),
         ] {
+            if compare.screens && !is_finite {
+                println!("{name:<36} is left out, since the input has diverged");
+                continue;
+            }
             assert!(self.time(name, |index, old, _| {
                 black_box(self.plan.update(&self.layout, index as u32, &sources, old, compare).unwrap());
             }));
