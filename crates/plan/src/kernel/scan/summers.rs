@@ -101,6 +101,7 @@ macro_rules! alike {
 }
 
 /// The upper 16 bits of each lane in 32, without the sign.
+#[inline(always)]
 const fn upper_bits(width: usize) -> i32 {
     if width == 2 { 0x7fff_7fff } else { 0x7fff_0000 }
 }

@@ -130,10 +130,11 @@ fn scan_lines<const WIDTH: usize, const COMPARES: bool, V: Summer, F: Folder>(
                 folder.fold(&mut folded[0], &old.as_chunks().0[line], std::mem::take(&mut registers[0]));
             }
         }
+        // SAFETY: arrays have no padding. Without link-time optimisation, `as_flattened` would be a call.
+        let copied = unsafe { transmute::<&[Line; STEP_LINES], &[u8; STEP_LINES * LINE_BYTES]>(&copied) };
         for within in 0..if COMPARES { STEP_LINES / WIDTH } else { 0 } {
             let group = step * (STEP_LINES / WIDTH) + within;
-            marks[group] =
-                vectors.differing::<WIDTH>(lanes(old, group), lanes(copied.as_flattened(), within));
+            marks[group] = vectors.differing::<WIDTH>(lanes(old, group), lanes(copied, within));
         }
     }
     for state in usize::from(!COMPARES)..2 {
