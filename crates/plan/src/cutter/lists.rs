@@ -12,7 +12,6 @@ use super::{
 use crate::{
     Lanes, Stencil, Sum,
     changes::{Changes, passes::with_width},
-    divisor::Divisor,
     gather::Piece,
     kernel::{
         prefetch, prefetch_bytes,
@@ -55,8 +54,6 @@ pub(super) struct Cursor<'a> {
     pub reduced_sum: Sum,
     /// What it has taken from each window, as ranges of [`Taken::changes`].
     pub found: Vec<Range<usize>>,
-    /// If a table has dealt those out, they still have their offsets in the extent, in rows of this stride.
-    pub dealt_stride: Option<u32>,
 }
 
 impl ListCutter {
@@ -131,7 +128,7 @@ impl ListCutter {
         let count = cursors.iter().flat_map(|cursor| &cursor.found).map(Range::len).sum();
         cut.indices.resize(count, 0);
         cut.steps.resize(count, 0);
-        let (mut at, mut first_lane) = (0, 0u32);
+        let (mut at, mut first_lane) = (0, 0);
         for cursor in cursors {
             let shift = cursor.width.ilog2();
             for (number, found) in cursor.found.iter().enumerate() {
@@ -143,17 +140,8 @@ impl ListCutter {
                 let (indices, steps) =
                     (&mut cut.indices[at..][..found.len()], &mut cut.steps[at..][..found.len()]);
                 for index in 0..found.len() {
-                    (indices[index], steps[index]) = (found[index].offset(), found[index].step());
-                }
-                if let Some(stride) = cursor.dealt_stride.map(Divisor::new) {
-                    let Piece { offset: start, run, .. } = *cursor.piece;
-                    for offset in &mut *indices {
-                        let (row, rest) = stride.divide(offset.wrapping_sub(start));
-                        *offset = row.wrapping_mul(run).wrapping_add(rest);
-                    }
-                }
-                for index in indices {
-                    *index = first_lane.wrapping_add(*index >> shift);
+                    indices[index] = first_lane + (found[index].offset() >> shift);
+                    steps[index] = found[index].step();
                 }
                 at += found.len();
             }
@@ -170,17 +158,7 @@ impl<'a> Cursor<'a> {
             || piece.run >= MIN_WIDE_RUN_BYTES
                 && (before(end) - before(start)) * u64::from(piece.run) >= WIDE_RUN_CHANGES * (end - start);
         let (sum, reduced_sum) = Default::default();
-        Self {
-            piece,
-            width,
-            len: piece.len() as u32,
-            done: 0,
-            is_wide,
-            sum,
-            reduced_sum,
-            found: Vec::new(),
-            dealt_stride: None,
-        }
+        Self { piece, width, len: piece.len() as u32, done: 0, is_wide, sum, reduced_sum, found: Vec::new() }
     }
 
     /// What the changes in its piece add to the sum.

@@ -31,7 +31,7 @@ const VISITS_PER_RUN: u64 = 4;
 /// The most pieces that may share a column. It bounds the search for a piece's layer.
 const MAX_LAYERS: u64 = 16;
 /// The owner of a column that no piece of a layer takes.
-const NOBODY: u16 = u16::MAX;
+const NOBODY: u32 = u32::MAX;
 
 /// Rows of lanes in an extent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +43,14 @@ struct Rows {
     start: u32,
 }
 
+/// Where one piece's changes go.
+struct Slot {
+    /// The place of its next change in [`Taken::changes`].
+    next: usize,
+    first_column: u32,
+    columns: u32,
+}
+
 /// It keeps its memory from one set of rows to the next.
 #[derive(Default)]
 pub(super) struct Table {
@@ -51,9 +59,8 @@ pub(super) struct Table {
     counts: Vec<u32>,
     sums: Vec<Steps>,
     /// The piece that takes each column, layer after layer. Pieces that overlap are in different layers.
-    owners: Vec<u16>,
-    /// For each piece, the place of its next change in [`Taken::changes`].
-    slots: Vec<usize>,
+    owners: Vec<u32>,
+    slots: Vec<Slot>,
 }
 
 impl Rows {
@@ -78,9 +85,9 @@ impl Rows {
         first..first + (cursor.piece.run >> self.shift) as usize
     }
 
-    /// Visits changes in batches, with their rows, columns, offsets and steps.
+    /// Visits changes in batches, with their rows, columns and steps.
     #[inline(always)]
-    fn locate(self, offsets: &[u32], steps: &[i64], mut visit: impl FnMut(&[u32], &[u32], &[u32], &[i64])) {
+    fn locate(self, offsets: &[u32], steps: &[i64], mut visit: impl FnMut(&[u32], &[u32], &[i64])) {
         let stride = Divisor::new(self.stride);
         let (mut rows, mut columns) = ([0; BATCH_CHANGES], [0; BATCH_CHANGES]);
         for first in (0..offsets.len()).step_by(BATCH_CHANGES) {
@@ -90,7 +97,7 @@ impl Rows {
                 let (row, rest) = stride.divide(offsets[at].wrapping_sub(self.start));
                 (rows[at], columns[at]) = (row, rest >> self.shift);
             }
-            visit(&rows[..len], &columns[..len], offsets, &steps[first..][..len]);
+            visit(&rows[..len], &columns[..len], &steps[first..][..len]);
         }
     }
 }
@@ -118,14 +125,11 @@ impl Table {
             let before = |offset| all.indices.partition_point(|&index| index < offset);
             let range = before(rows.start)..before(end);
             let (offsets, steps) = (&all.indices[range.clone()], &all.steps[range]);
-            if rows.columns() <= MAX_COLUMNS
-                && count < NOBODY.into()
-                && self.assign(rows, alike, offsets.len())
-            {
+            if rows.columns() <= MAX_COLUMNS && self.assign(rows, alike, offsets.len()) {
                 with_vectors!(level, |_vectors| self.add_up(rows, offsets, steps));
                 self.make_room(rows, alike, taken);
                 with_vectors!(level, |_vectors| self.deal(rows, offsets, steps, &mut taken.changes));
-                let is_full = |(slot, cursor): (&usize, &&mut Cursor<'_>)| *slot == cursor.found[0].end;
+                let is_full = |(slot, cursor): (&Slot, &&mut Cursor<'_>)| slot.next == cursor.found[0].end;
                 self.slots.iter().zip(&*alike).all(is_full).then_some(())?;
             }
         }
@@ -170,7 +174,7 @@ impl Table {
             offsets,
             steps,
             #[inline(always)]
-            |rows, columns, _, steps| {
+            |rows, columns, steps| {
                 for at in 0..steps.len() {
                     let column = columns[at] as usize;
                     counts[column] += 1;
@@ -191,8 +195,7 @@ impl Table {
             let next = taken.count;
             taken.count += self.counts[columns.clone()].iter().sum::<u32>() as usize;
             cursor.found.push(next..taken.count);
-            cursor.dealt_stride = Some(rows.stride);
-            self.slots.push(next);
+            self.slots.push(Slot { next, first_column: columns.start as u32, columns: columns.len() as u32 });
         }
         if taken.changes.len() < taken.count {
             taken.changes.resize(taken.count, Change::default());
@@ -201,37 +204,26 @@ impl Table {
 
     #[inline(always)]
     fn deal(&mut self, rows: Rows, offsets: &[u32], steps: &[i64], out: &mut [Change]) {
-        let (layers, slots) = (self.owners.chunks(rows.columns()), &mut self.slots[..]);
-        let mut changes = [Change::default(); BATCH_CHANGES];
+        let (layers, slots, shift) = (self.owners.chunks(rows.columns()), &mut self.slots[..], rows.shift);
         rows.locate(
             offsets,
             steps,
             #[inline(always)]
-            |_, columns, offsets, steps| {
-                let changes = &mut changes[..steps.len()];
-                for at in 0..steps.len() {
-                    changes[at] = Change::new(offsets[at], steps[at]);
+            |rows, columns, steps| {
+                for owners in layers.clone() {
+                    for at in 0..steps.len() {
+                        let Some(slot) = slots.get_mut(owners[columns[at] as usize] as usize) else {
+                            continue;
+                        };
+                        let (lane, next) =
+                            (rows[at] * slot.columns + columns[at] - slot.first_column, slot.next);
+                        slot.next = next + 1;
+                        prefetch(out.as_ptr().wrapping_add(next + PREFETCH_CHANGES).cast());
+                        out[next] = Change::new(lane << shift, steps[at]);
+                    }
                 }
-                layers.clone().for_each(|owners| deal_layer(owners, (columns, changes), slots, out));
             },
         );
-    }
-}
-
-/// On its own, it keeps all in registers.
-#[inline(never)]
-fn deal_layer(
-    owners: &[u16],
-    (columns, changes): (&[u32], &[Change]),
-    slots: &mut [usize],
-    out: &mut [Change],
-) {
-    for at in 0..columns.len().min(changes.len()) {
-        if let Some(slot) = slots.get_mut(usize::from(owners[columns[at] as usize])) {
-            let next = std::mem::replace(slot, *slot + 1);
-            prefetch(out.as_ptr().wrapping_add(next + PREFETCH_CHANGES).cast());
-            out[next] = changes[at];
-        }
     }
 }
 
