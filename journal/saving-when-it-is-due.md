@@ -40,7 +40,7 @@ The leader holds back the *answer* and not the commit. By arithmetic, a held com
 | Unsaved versions | 16, or one model | 32, or two models | At 50% changed one model is five versions, and passes that small spend the disk on bases. |
 | Repair stops waiting for a restart | At 8 unsaved | At 16 | Eight may be put off when the store stops. |
 | A version is overdue | 5 minutes after its commit | 5 minutes after it came due | Alerts on `unsaved_seconds` keep their meaning. |
-| The scrub | Read what a pass had just read | Begins its gap again | It was a tenth of the reading at a step every 90 s, by arithmetic. |
+| The scrub | Read what a pass had just read | Counts a pass as a scrub, and waits for one that is to come | See below. A new file still has its first scrub, and no gap exceeds 15 minutes. |
 
 Quotas never counted versions that wait for saving. A removed version, a refused publish and a store with less than a share of room each begin a pass, since saving frees room.
 
@@ -67,7 +67,10 @@ With no cap, 128 MiB and 2% changed, all stores read this much for each version:
 | 30 s, 40 versions | 455 | 107 |
 | 90 s, 14 versions | 445 | 189 |
 
-Their processor time fell only from 1.31 to 1.00 s and from 2.23 to 2.03 s. At this size most of it is spent idle, and with `--trust-disk` a step of 30 s took 0.83 s.
+That missed the goals of a sixth and a quarter. The passes explain only about 50 and 88 MB, and the rest is the scrub of young files: with `--trust-disk` the stores read 73 to 122 MB. So the scrub now leaves a chain to the pass that is to come.
+By arithmetic that gives 62 and 100 MB, but **it hasn't been measured**. The one run was starved of processor time, with syncs of up to 57 s, and read 183 and 400 MB. The likely cause is that stores which fall silent have everything saved at once.
+
+In the table's runs, the stores' processor time fell only from 1.31 to 1.00 s and from 2.23 to 2.03 s. At this size most of it is spent idle, and with `--trust-disk` a step of 30 s took 0.83 s.
 
 ## What went wrong
 
