@@ -6,6 +6,7 @@
 //! Each site has rosters of its own. So no host serves another site, waits for one, or is compared with one.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -23,6 +24,8 @@ use reshard_wire::{
 const MAX_TWINS: usize = 48;
 /// A fleet of more hosts than this is split into parts.
 const MAX_MEMBERS: usize = 2 * MAX_TWINS;
+/// The twins of a demand with more hosts than this are placed so that parts are even. Smaller groups even out by themselves.
+const FEW_TWINS: usize = MAX_TWINS / 4;
 /// But sets and parts are large enough that the stores are busy for at most one part in this many of a sync.
 const STORE_HEADROOM: usize = 3;
 /// A host becomes slow if its pull takes this many times the usual, and stays so until it is under the second.
@@ -42,7 +45,7 @@ fn pieces(members: usize, most: usize, hosts: usize, stores: usize) -> usize {
     members.div_ceil(most).next_power_of_two()
 }
 
-/// By hash, so that a host that comes or goes moves no other. Pieces needn't be equal: each is whole by itself.
+/// By hash, so that a host that comes or goes moves no other.
 fn piece_of(name: &[u8], pieces: usize) -> u8 {
     (usize::from(Hash::of(name).0[0]) % pieces) as u8
 }
@@ -58,16 +61,42 @@ struct Host {
 struct Shape {
     stores: usize,
     parts: usize,
-    /// How many sets of twins each demand has. One that isn't listed has one.
-    sets: BTreeMap<Hash, usize>,
+    /// The part of each of a demand's sets of twins. One that isn't listed has one set, in the part that its hash gives.
+    sets: BTreeMap<Hash, Vec<usize>>,
 }
 
 impl Shape {
+    /// `crowds` has the demands with many hosts: each with the number of its hosts, and of its sets.
+    ///
+    /// Each set goes where its hash says, or to the next part that has room. Sizes are rounded up to a power of two, so few
+    /// joins move anything, and the outcome depends only on who is there, so a new leader moves nothing.
+    fn new(stores: usize, parts: usize, crowds: impl Iterator<Item = (Hash, usize, usize)>) -> Self {
+        let weigh = |(demand, hosts, sets): (_, usize, usize)| {
+            (Reverse(hosts.div_ceil(FEW_TWINS * sets).next_power_of_two()), demand, sets)
+        };
+        let crowds = BTreeSet::from_iter(crowds.filter(|(.., sets)| parts > 1 || *sets > 1).map(weigh));
+        let room = crowds.iter().map(|(weight, _, sets)| weight.0 * sets).sum::<usize>().div_ceil(parts);
+        let mut loads = vec![0; parts];
+        let place = |(Reverse(weight), demand, sets): (Reverse<usize>, Hash, usize)| {
+            let place_set = |set| {
+                let in_turn =
+                    (0..parts).map(|step| (usize::from(piece_of(&demand.0, parts)) + set + step) % parts);
+                let part =
+                    in_turn.min_by_key(|part| room.max(loads[*part] + weight)).expect("there is a part");
+                loads[part] += weight;
+                part
+            };
+            (demand, (0..sets).map(place_set).collect())
+        };
+        Self { stores, parts, sets: crowds.into_iter().map(place).collect() }
+    }
+
     /// A host's part and its set. Twins stay in one part, or each part would take a copy of what they could have shared.
     fn place(&self, host: &Host) -> (usize, u8) {
         let demand = host.reading.interest.demand;
-        let set = self.sets.get(&demand).map_or(0, |sets| piece_of(host.address.as_bytes(), *sets));
-        ((usize::from(piece_of(&demand.0, self.parts)) + usize::from(set)) % self.parts, set)
+        let Some(parts) = self.sets.get(&demand) else { return (piece_of(&demand.0, self.parts).into(), 0) };
+        let set = piece_of(host.address.as_bytes(), parts.len());
+        (parts[usize::from(set)], set)
     }
 }
 
@@ -84,7 +113,7 @@ struct Part {
 struct Readers {
     hosts: Metered<NodeId, Host>,
     by_demand: MultiMap<Hash, NodeId>,
-    /// The demands that have over [`MAX_TWINS`] hosts.
+    /// The demands that have over [`FEW_TWINS`] hosts.
     crowded: BTreeSet<Hash>,
     shape: Shape,
     parts: Vec<Part>,
@@ -180,7 +209,7 @@ impl Readers {
         self.remove(node);
         let demand = host.reading.interest.demand;
         self.by_demand.insert(demand, node);
-        self.crowded.extend((self.by_demand.count(&demand) > MAX_TWINS).then_some(demand));
+        self.crowded.extend((self.by_demand.count(&demand) > FEW_TWINS).then_some(demand));
         self.hosts.insert(node, host);
         self.unplaced.insert(node);
         self.has_changed = true;
@@ -189,7 +218,7 @@ impl Readers {
     fn remove(&mut self, node: NodeId) {
         let Some(Host { address, reading }) = self.hosts.remove(&node) else { return };
         self.by_demand.remove(&reading.interest.demand, &node);
-        if self.by_demand.count(&reading.interest.demand) <= MAX_TWINS {
+        if self.by_demand.count(&reading.interest.demand) <= FEW_TWINS {
             self.crowded.remove(&reading.interest.demand);
         }
         self.unplaced.remove(&node);
@@ -246,11 +275,12 @@ impl Readers {
 
     /// Gives the new hosts their parts, or all hosts if the shape has changed.
     fn place_hosts(&mut self, all_hosts: usize, stores: usize) {
-        let sets =
-            |demand: &Hash| (*demand, pieces(self.by_demand.count(demand), MAX_TWINS, all_hosts, stores));
+        let crowd = |demand: &Hash| {
+            let hosts = self.by_demand.count(demand);
+            (*demand, hosts, pieces(hosts, MAX_TWINS, all_hosts, stores))
+        };
         let parts = pieces(self.hosts.len(), MAX_MEMBERS, all_hosts, stores);
-        let sets = self.crowded.iter().map(sets).filter(|(_, sets)| *sets > 1).collect();
-        let shape = Shape { stores, parts, sets };
+        let shape = Shape::new(stores, parts, self.crowded.iter().map(crowd));
         if shape != self.shape {
             (self.shape, self.parts) = (shape, (0..parts).map(|_| Part::default()).collect());
             self.unplaced = self.hosts.keys().copied().collect();
@@ -363,6 +393,14 @@ mod tests {
         );
         (0..160).for_each(|host| both.forget(NodeId(host), &at((host >= 128).then_some("far")), &KEY));
         assert!(both.sites.is_empty());
+    }
+
+    #[test]
+    fn parts_are_even_whatever_the_hashes_of_the_demands() {
+        for (hosts, demands) in [(128, 4), (256, 8), (512, 16), (1024, 64)] {
+            let sizes = BTreeSet::from_iter(rosters(hosts, demands, 128).iter().map(|it| it.members.len()));
+            assert_eq!(sizes, [64].into(), "{hosts} hosts");
+        }
     }
 
     #[test]

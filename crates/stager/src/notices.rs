@@ -86,12 +86,14 @@ impl Herald {
         let routes = match &self.peers {
             Some(peers) => {
                 let roster = peers.roster.borrow().clone();
-                let routes = peers.routes(roster, &layout, true, orders.key, &[], true).await;
-                routes.with_keepers(
-                    peers.keep.table(),
+                let (weights, place) = (
+                    Vec::from_iter(orders.parcels.iter().map(|wanted| wanted.bytes as u32)),
                     self.session.place().cloned().unwrap_or_default(),
-                    true,
-                )
+                );
+                let routes = peers.routes(roster, &layout, true, orders.key, &weights, true).await;
+                let mut routes = routes.with_keepers(peers.keep.table(), place, true);
+                routes.deal_by_keeper(&weights, (0..layout.extent_count()).map(|it| orders.parcels_of(it)));
+                routes
             }
             None => Routes::direct(true),
         };
@@ -99,7 +101,7 @@ impl Herald {
         let mut parcels: BTreeMap<_, Vec<u32>> =
             self.told.keys().map(|address| (address.clone(), vec![])).collect();
         for extent in manifest.located() {
-            for address in routes.cutters(&extent) {
+            for address in routes.cutters(orders.parcels_of(extent.index), &extent) {
                 parcels.entry(address.to_owned()).or_default().extend(orders.parcels_of(extent.index));
             }
         }

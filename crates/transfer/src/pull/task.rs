@@ -215,6 +215,8 @@ impl<S: Sink> Puller<S> {
             session.place().cloned().unwrap_or_default(),
             goal.leads_forward() && is_worth_sharing(layout),
         );
+        let extents = (0..layout.extent_count()).map(|extent| self.sink.parcels_of(extent));
+        self.routes.deal_by_keeper(&self.transfer.weights, extents);
         self.scheduler.set_ring(self.routes.ring());
         self.routes.me().inspect(|me| self.scheduler.set_own_address(me));
         Vec::from_iter(self.scheduler.missing()).into_iter().for_each(|parcel| self.route(parcel));

@@ -13,10 +13,20 @@ const GOLDEN: u32 = 0x9e37_79b9;
 ///
 /// Each relay's second sources walk the other twins, so that a slow relay's load spreads.
 pub fn deal(lens: &[u32], members: usize, asker: usize) -> Vec<[u32; 2]> {
+    deal_in_lanes(lens, members, asker, |_| 0)
+}
+
+/// The same, with the parcels of each lane side by side. If a lane has one source, few members ask that.
+pub fn deal_in_lanes(
+    lens: &[u32],
+    members: usize,
+    asker: usize,
+    lane: impl Fn(usize) -> u32,
+) -> Vec<[u32; 2]> {
     let (members, asker) = (members as u128, asker as u128);
     let total: u128 = lens.iter().copied().map(u128::from).sum();
     let mut line: Vec<usize> = (0..lens.len()).collect();
-    line.sort_unstable_by_key(|parcel| (*parcel as u32).wrapping_mul(GOLDEN));
+    line.sort_unstable_by_key(|parcel| (lane(*parcel), (*parcel as u32).wrapping_mul(GOLDEN)));
     let (mut sources, mut start) = (vec![[0; 2]; lens.len()], 0);
     for (place, parcel) in (0..).zip(line) {
         let len = u128::from(lens[parcel]);

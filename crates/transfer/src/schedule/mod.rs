@@ -8,6 +8,8 @@ mod far;
 mod last_keeper;
 mod loss;
 mod meter;
+#[cfg(test)]
+mod peer_tests;
 mod routes;
 mod scheduler;
 mod source;

@@ -2,15 +2,15 @@
 //!
 //! A route is a hint. Any source can serve any asker or say that it can't, so a stale roster costs time and no byte.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use reshard_base::Hash;
 use reshard_plan::{Fleet, Layout, Ownership, Profile, Twins};
 
-use super::{Windows, deal};
+use super::{Windows, deal::deal_in_lanes};
 use reshard_wire::{
     Located, Place,
-    message::{Keepers, Member, Roster, Tier},
+    message::{Keepers, Member, Roster, Tier, bucket_of},
 };
 
 /// The most requests for packed bytes that are out to stores. Twins share this, so that their first parcels arrive
@@ -23,6 +23,10 @@ const HOST_WINDOW: usize = 20;
 const PATCH_WINDOW: usize = 48;
 /// The most requests that are out to one source.
 const SOURCE_WINDOW: usize = 8;
+
+/// With more stores than this, each twin relays and owns one run of extents, which come from a few of them. With fewer, its
+/// share is spread over the model, so that no late writer's extents all wait for one link. See `journal/few-peers.md`.
+const FEW_STORES: u32 = 48;
 
 /// What tells a member's twins from other hosts.
 fn twin_key(roster: &Roster, member: &Member, takes_patches: bool) -> Option<(Hash, u8)> {
@@ -62,7 +66,34 @@ impl Owners {
             |extent| Some(place_of(roster, keepers.first(extent).filter(|_| keepers.serve(false))?)? as u32);
         let keepers = &Vec::from_iter((0..layout.extent_count()).map(keeper));
         let fleet = Fleet { sets: &sets, stores: roster.stores, parts: roster.parts, takes_patches, keepers };
-        Self(asker.map(|asker| fleet.owners(layout, asker)).unwrap_or_default())
+        let mut owners = Self(asker.map(|asker| fleet.owners(layout, asker)).unwrap_or_default());
+        if roster.stores > FEW_STORES {
+            sets.iter().for_each(|set| owners.gather_runs(&set.hosts, keepers, layout));
+        }
+        owners
+    }
+
+    /// Deals what some twins own anew, so that each has one run of it, and as many bytes as before. A keeper stays the owner
+    /// of its extents, since it takes them anyway.
+    fn gather_runs(&mut self, twins: &[u32], keepers: &[Option<u32>], layout: &Layout) {
+        let (mut owned, mut shares) = (Vec::new(), vec![0; twins.len()]);
+        for (extent, (ownership, keeper)) in (0..).zip(self.0.iter_mut().zip(keepers)) {
+            let Some(ownership) = ownership.as_mut().filter(|it| Some(it.first) != *keeper) else { continue };
+            let Ok(twin) = twins.binary_search(&ownership.first) else { continue };
+            shares[twin] += layout.extent(extent).len;
+            owned.push((ownership, layout.extent(extent).len));
+        }
+        let (mut twin, mut start, mut end) = (0, 0, shares[0]);
+        for (ownership, len) in owned {
+            while start + len / 2 >= end && twin + 1 < twins.len() {
+                twin += 1;
+                end += shares[twin];
+            }
+            let before = std::mem::replace(&mut ownership.first, twins[twin]);
+            ownership.second =
+                ownership.second.map(|second| if second == twins[twin] { before } else { second });
+            start += len;
+        }
     }
 }
 
@@ -78,6 +109,8 @@ pub struct Routes {
     relays: Vec<[usize; 2]>,
     /// If this host is joining, the same among the twins that are too. The others take a sparse version as patches.
     joining_relays: Vec<[usize; 2]>,
+    /// If most keepers are in other parts, the relays of the parcels that come from a keeper.
+    keepers_relays: Vec<[usize; 2]>,
     takes_patches: bool,
     /// Whether a delta is enough for this host, cut or uncut.
     has_base: bool,
@@ -121,17 +154,36 @@ impl Routes {
         if place.is_none() {
             twins.clear();
         }
-        let deal_to = |twins: &[usize]| -> Vec<_> {
-            let dealt =
-                twins.iter().position(|twin| *twin == me).map(|place| deal(weights, twins.len(), place));
-            dealt.into_iter().flatten().map(|places| places.map(|at| twins[at as usize])).collect()
-        };
-        let is_joining = |twin: &usize| roster.interests[roster.members[*twin].interest as usize].is_joining;
-        let (relays, joining_relays) =
-            (deal_to(&twins), deal_to(&Vec::from_iter(twins.iter().copied().filter(is_joining))));
         // The plan is for the host's whole demand. For a part of that, whole extents would mostly be taken in vain.
         let owners = if place.is_some() || takes_patches { owners } else { Arc::default() };
-        Self { roster, me, owners, twins, relays, joining_relays, ..Self::direct(takes_patches) }
+        let routes = Self { roster, me, owners, twins, ..Self::direct(takes_patches) };
+        let lane = |parcel: usize| if routes.roster.stores > FEW_STORES { parcel as u32 } else { 0 };
+        let deal = |members, place| deal_in_lanes(weights, members, place, lane);
+        let [relays, joining_relays] = routes.deal_to_all_and_joiners(deal);
+        Self { relays, joining_relays, ..routes }
+    }
+
+    /// In a fleet of several parts, has one twin ask each keeper for the others. `extents` lists each one's parcels.
+    pub fn deal_by_keeper(&mut self, weights: &[u32], extents: impl Iterator<Item = Range<u32>>) {
+        if self.roster.parts > 1 {
+            let mut lanes = vec![0; weights.len()];
+            for (extent, parcels) in (0..).zip(extents) {
+                let keeper = self.keepers.firsts.get(bucket_of(extent)).copied().unwrap_or(0);
+                parcels.for_each(|parcel| lanes[parcel as usize] = keeper.into());
+            }
+            let deal = |members, place| deal_in_lanes(weights, members, place, |parcel| lanes[parcel]);
+            [self.keepers_relays, self.joining_relays] = self.deal_to_all_and_joiners(deal);
+        }
+    }
+
+    /// The relays among all twins, and among those that are joining. There are none if this host isn't one of them.
+    fn deal_to_all_and_joiners(&self, deal: impl Fn(usize, usize) -> Vec<[u32; 2]>) -> [Vec<[usize; 2]>; 2] {
+        let Self { roster, twins, .. } = self;
+        let is_joining = |twin: &usize| roster.interests[roster.members[*twin].interest as usize].is_joining;
+        [twins, &Vec::from_iter(twins.iter().copied().filter(is_joining))].map(|twins| {
+            let dealt = twins.iter().position(|twin| *twin == self.me).map(|place| deal(twins.len(), place));
+            dealt.into_iter().flatten().map(|places| places.map(|at| twins[at as usize])).collect()
+        })
     }
 
     fn is_fit(&self, member: &usize) -> bool {
@@ -188,10 +240,16 @@ impl Routes {
         self.roster.members.get(self.me).map(|member| member.address.as_str())
     }
 
-    /// Everyone who may be asked to cut the extent, but for the holders that are asked after the first, or after two keepers.
-    pub fn cutters<'a>(&'a self, extent: &'a Located) -> impl Iterator<Item = &'a str> {
+    /// Everyone who may be asked to cut the extent's `parcels`, but for the holders that are asked after the first, or after
+    /// two keepers. In a large fleet it leaves out the stores and the other parts' keepers that this host doesn't ask first.
+    pub fn cutters<'a>(&'a self, parcels: Range<u32>, extent: &'a Located) -> impl Iterator<Item = &'a str> {
         let store = extent.addresses_for(self.has_base).next().filter(|_| !self.only_keepers_cross(extent));
-        self.hosts_for(extent).into_iter().flatten().map(|(_, host)| host).chain(store)
+        let is_large = self.roster.parts > 1 || self.roster.stores > FEW_STORES;
+        let is_asked_first = move |host: &str| {
+            parcels.clone().any(|it| self.of(it, extent).next().is_some_and(|it| it.1 == host))
+        };
+        let all = self.hosts_for(extent).into_iter().flatten().map(|(_, host)| host).chain(store);
+        all.filter(move |host| !is_large || place_of(&self.roster, host).is_some() || is_asked_first(host))
     }
 
     /// A parcel's sources, best first.
@@ -199,7 +257,10 @@ impl Routes {
         let address = |member: usize| self.roster.members[member].address.as_str();
         let has_keeper = self.asks_keepers_beside_stores || self.only_keepers_cross(extent);
         let relays = self.joining_relays.get(parcel as usize).filter(|_| extent.is_delta && has_keeper);
-        let relays = relays.or(self.relays.get(parcel as usize));
+        let [cutter, second] = self.hosts_for(extent);
+        let of_keeper =
+            self.keepers_relays.get(parcel as usize).filter(|_| matches!(cutter, Some((Tier::Keeper, _))));
+        let relays = relays.or(of_keeper).or(self.relays.get(parcel as usize));
         // This host asks no twin that comes after itself until all else has failed: it may still reach one that can
         // reach a store.
         let relays = relays.map_or(&[][..], |relays| relays);
@@ -210,7 +271,6 @@ impl Routes {
         let last: Vec<_> = relays[before..].iter().filter_map(as_relay).collect();
         // A twin that has cut the patches is a hop nearer than any relay. Packed bytes are dealt more finely than extents.
         let is_near = |member: usize| member == self.me || self.takes_patches && self.twins.contains(&member);
-        let [cutter, second] = self.hosts_for(extent);
         if let Some(cutter @ (_, host)) = cutter {
             let is_near = place_of(&self.roster, host).is_some_and(is_near);
             first.retain(|(_, relay)| !is_near || *relay != host);

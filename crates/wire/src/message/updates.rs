@@ -49,6 +49,17 @@ impl<T: Revised + Clone> Update<T, T::Changes> {
     }
 }
 
+/// Of two sorted lists, the places of what only the first has, and what only the second has.
+fn difference<T: Ord>(old: impl Iterator<Item = T>, new: impl Iterator<Item = T>) -> (BTreeSet<u32>, Vec<T>) {
+    let (mut new, mut left, mut came) = (new.peekable(), BTreeSet::new(), Vec::new());
+    for (place, item) in (0..).zip(old) {
+        came.extend(std::iter::from_fn(|| new.next_if(|next| *next < item)));
+        left.extend(new.next_if_eq(&item).is_none().then_some(place));
+    }
+    came.extend(new);
+    (left, came)
+}
+
 /// What leads from one roster to another. A member that has changed leaves and comes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RosterChanges {
@@ -66,13 +77,8 @@ impl Revised for Roster {
     }
 
     fn changes_since(&self, old: &Self) -> RosterChanges {
-        let (before, after) = (Vec::from_iter(old.entries()), Vec::from_iter(self.entries()));
-        let left = (0..).zip(&before).filter(|(_, it)| after.binary_search(it).is_err());
-        let came = after.iter().copied().filter(|it| before.binary_search(it).is_err());
-        RosterChanges {
-            left: left.map(|(place, _)| place).collect(),
-            came: Self { epoch: self.epoch, ..self.with_entries(came) },
-        }
+        let (left, came) = difference(old.entries(), self.entries());
+        RosterChanges { left, came: Self { epoch: self.epoch, ..self.with_entries(came.into_iter()) } }
     }
 
     fn with_changes(&self, RosterChanges { left, came }: RosterChanges) -> Option<Self> {
@@ -123,7 +129,7 @@ impl Revised for Keepers {
     }
 
     fn changes_since(&self, old: &Self) -> KeeperChanges {
-        let left = (0..).zip(&old.hosts).filter(|(_, host)| self.hosts.binary_search(host).is_err());
+        let (left, came) = difference(old.hosts.iter(), self.hosts.iter());
         let [firsts, formers] = old.seats_among(&self.hosts);
         let seats = self.firsts.iter().zip(&self.formers).zip(firsts.iter().zip(&formers));
         let moves = (0..).zip(seats).filter(|(_, (new, old))| new != old);
@@ -133,8 +139,8 @@ impl Revised for Keepers {
         let has_same_profiles = self.profiles == old.profiles;
         KeeperChanges {
             epoch: self.epoch,
-            left: left.map(|(place, _)| place).collect(),
-            came: self.hosts.iter().filter(|host| old.hosts.binary_search(host).is_err()).cloned().collect(),
+            left,
+            came: came.into_iter().cloned().collect(),
             moves: moves.flat_map(encode).collect(),
             has_same_profiles,
             profiles: if has_same_profiles { None } else { self.profiles.clone() },
