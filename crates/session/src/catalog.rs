@@ -52,7 +52,7 @@ pub(super) struct Bearings {
     /// Held by the call that asks whether a quiet leader has a successor.
     pub inquiry: tokio::sync::Mutex<()>,
     pub round_trip: Mutex<RoundTrip>,
-    pace: Mutex<Pace>,
+    pace: watch::Sender<Pace>,
     /// The voter that has last brought an answer of the leader's, unless it has failed a call since.
     found: watch::Sender<Option<String>>,
     /// Whether this process has held a version, or been in a writer group.
@@ -73,7 +73,7 @@ impl Bearings {
             search: Arc::new(Mutex::new(LeaderSearch::new(addresses))),
             inquiry: Default::default(),
             round_trip: Mutex::default(),
-            pace: Mutex::default(),
+            pace: watch::Sender::default(),
             found: watch::Sender::default(),
             has_joined: AtomicBool::new(false),
             seen: watch::Sender::default(),
@@ -90,7 +90,7 @@ impl Bearings {
             search: self.search.clone(),
             inquiry: Default::default(),
             round_trip: Mutex::default(),
-            pace: Mutex::default(),
+            pace: watch::Sender::default(),
             found: watch::Sender::default(),
             has_joined: AtomicBool::new(false),
             seen: self.seen.clone(),
@@ -294,7 +294,7 @@ impl Session {
     }
 
     /// [`Self::ask_voter`], but in a large cluster a node's call that awaits news has rare keepalives. The node's heartbeats
-    /// then notice a lost leader first, and the call is made again when they have found one.
+    /// then notice a lost leader first, and the call is made again when they have found one, or the cluster has grown.
     async fn ask_or_await(
         &self,
         mut connection: Connection,
@@ -303,17 +303,21 @@ impl Session {
         request: &CatalogRequest,
     ) -> Result<Result<CatalogResponse>> {
         let (keepalive, mut found) = (self.pace().keepalive(manner), self.bearings.found.subscribe());
-        let are_rare = manner.awaits_news && attempt.around.is_none() && keepalive > KEEPALIVE;
+        let may_be_rare = manner.awaits_news && attempt.around.is_none();
+        let are_rare = may_be_rare && keepalive > KEEPALIVE;
         if are_rare {
             attempt.keepalive_ms = Some(keepalive.as_millis() as u32);
             attempt.patience = attempt.patience.max(RARE_KEEPALIVES_MISSED * keepalive);
             connection.set_patience(attempt.patience);
         }
         let found_anew = async { while found.changed().await.is_ok() && found.borrow().is_none() {} };
+        let mut pace = self.bearings.pace.subscribe();
+        let has_grown = async { _ = pace.wait_for(|pace| pace.keepalive(manner) > keepalive).await };
         tokio::select! {
             biased;
             answer = self.ask_voter(connection, attempt, request) => answer,
             () = found_anew, if are_rare => Ok(Ok(CatalogResponse::Again)),
+            () = has_grown, if may_be_rare => Ok(Ok(CatalogResponse::Again)),
         }
     }
 
@@ -430,13 +434,15 @@ impl Session {
 
     /// How this process paces its calls.
     pub fn pace(&self) -> Pace {
-        *self.bearings.pace.lock()
+        *self.bearings.pace.borrow()
     }
 
     /// Takes the leader's count of nodes. A lower one counts only little by little, since a new leader has yet to hear from most.
     pub fn hear_of_nodes(&self, count: u32) {
-        let Pace(nodes) = &mut *self.bearings.pace.lock();
-        *nodes = count.max(*nodes - nodes.div_ceil(16));
+        self.bearings.pace.send_if_modified(|Pace(nodes)| {
+            let heard = count.max(*nodes - nodes.div_ceil(16));
+            std::mem::replace(nodes, heard) != heard
+        });
     }
 
     /// Follows the newest catalog that has answered this process.

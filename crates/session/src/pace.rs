@@ -6,16 +6,17 @@
 use std::time::Duration;
 
 use reshard_base::{
-    timing::{MAX_FLEET_SPREAD, MAX_HEARTBEAT_GAP},
+    timing::{KEEPALIVE, MAX_FLEET_SPREAD, MAX_HEARTBEAT_GAP},
     wire::decode,
 };
 use reshard_wire::message::CatalogRequest;
 
 const SPREAD_PER_NODE: Duration = Duration::from_millis(2);
-const SPARE_KEEPALIVE: Duration = Duration::from_secs(10);
+/// A node's calls share one connection to the leader, so its heartbeats show that this works, and keepalives can be rare.
+const RARE_KEEPALIVE: Duration = Duration::from_secs(16);
 
 /// The number of nodes that the leader last named. A client knows of none.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pace(pub u32);
 
 impl Pace {
@@ -31,7 +32,7 @@ impl Pace {
 
     /// The least time between two keepalives of a call that [`Manner::awaits_news`].
     pub(crate) fn keepalive(self, manner: Manner) -> Duration {
-        if manner.is_spare { SPARE_KEEPALIVE } else { self.spread() / 2 }
+        if manner.is_spare || self.spread() > 2 * KEEPALIVE { RARE_KEEPALIVE } else { KEEPALIVE }
     }
 
     /// The least pause after a voter has named no leader.

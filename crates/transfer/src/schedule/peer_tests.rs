@@ -50,6 +50,7 @@ fn extents(is_delta: bool) -> Vec<Located> {
 enum Story {
     /// A part wants only half of each extent, so it asks the keepers.
     SparseByKeepers,
+    /// Each host wants nearly all.
     SparseByOwners,
     DenseSync,
     AllJoin,
@@ -59,11 +60,12 @@ enum Story {
 /// an extent from the stores on average.
 fn most_peers_and_copies(hosts: u64, story: Story) -> (usize, f64) {
     let (layout, extents, key) = (layout(), extents(story != Story::DenseSync), RosterKey::default());
-    let (place, demands) = (Place::default(), if story == Story::SparseByOwners { 2 } else { 4 });
+    let (place, demands) = (Place::default(), 4);
     let takes_patches = matches!(story, Story::SparseByKeepers | Story::SparseByOwners);
-    let width = SHAPE[1] / demands;
+    let step = if story == Story::SparseByOwners { 1 } else { SHAPE[1] / demands };
+    let width = SHAPE[1] - (demands - 1) * step;
     let interest = |block| {
-        let shard = Shard::part("w", DType::U8, &SHAPE, &[0, block * width], &[SHAPE[0], width]);
+        let shard = Shard::part("w", DType::U8, &SHAPE, &[0, block * step], &[SHAPE[0], width]);
         let demand = Demand::of(&[shard]).unwrap();
         let profile =
             Some((layout.hash(), Profile::of(&layout, &Plan::new(&layout, &demand)).encode().into()));

@@ -120,18 +120,18 @@ async fn feign_a_large_fleet() {
 }
 
 #[test]
-fn an_idle_host_of_a_large_fleet_gets_three_packets_a_second() {
+fn an_idle_host_of_a_large_fleet_gets_three_packets_in_two_seconds_at_most() {
     const SECONDS: usize = 12;
     run(async |fleet| {
-        feign_a_large_fleet().await;
         let idle = async {
             sleep(Fleet::TRAINING_STEP).await;
-            // A call that was parked before the fleet grew has the usual keepalives until it is answered.
-            fleet.admin.readers(Fleet::MODEL, TIMEOUT).await.unwrap();
-            sleep(Fleet::TRAINING_STEP).await;
+            feign_a_large_fleet().await;
             let frames = record(sleep(Duration::from_secs(SECONDS as u64))).await;
             let packets = frames.iter().filter(|it| !it.is_call && it.caller >= fleet.plan.stores).count();
-            assert!((SECONDS * HOSTS..=3 * SECONDS * HOSTS).contains(&packets), "{packets} packets");
+            assert!(
+                (SECONDS * HOSTS * 3 / 4..=SECONDS * HOSTS * 3 / 2).contains(&packets),
+                "{packets} packets"
+            );
             fleet.publish(0.1).await;
         };
         join(fleet.read(0..HOSTS, Selector::After(1)), idle).await;
@@ -250,14 +250,13 @@ fn an_idle_host_with_32_models_costs_the_leader_under_twice_the_bytes_of_one_wit
 }
 
 #[test]
-fn enlisted_waits_end_with_a_wait_of_its_own_also_under_a_new_leader() {
+fn enlisted_waits_end_in_one_answer_and_need_no_further_call_also_under_a_new_leader() {
     for kills_leader in [false, true] {
         run(async move |fleet| {
             let session = world().node(fleet.machine(0)).unwrap().session.clone();
             let wait = async |_| {
                 let ended = session.wait(Fleet::MODEL, Wait::Version { after: 1, seen: None }).await;
                 assert_eq!(ended, Ok(CatalogResponse::Done));
-                now()
             };
             let story = async {
                 sleep(Fleet::TRAINING_STEP).await;
@@ -268,10 +267,16 @@ fn enlisted_waits_end_with_a_wait_of_its_own_also_under_a_new_leader() {
                     until(10, || world().log.borrow().term > term).await;
                     sleep(Fleet::TRAINING_STEP).await;
                 }
-                fleet.publish(0.1).await;
+                record(join(fleet.publish(0.1), sleep(Duration::from_secs(1)))).await
             };
-            let (ends, ()) = join(join_all((0..8).map(wait)), story).await;
-            assert!(ends.iter().all(|end| end.abs_diff(ends[0]) < Duration::from_millis(5)), "{ends:?}");
+            let (_, mut frames) = join(join_all((0..8).map(wait)), story).await;
+            frames.retain(|it| it.caller == fleet.machine(0) && !it.is_call && !it.message.is_empty());
+            let ends =
+                |frame: &Frame| match decode::<CatalogReply>(&frame.message, "a reply").unwrap().response {
+                    Ok(CatalogResponse::Watched { ended, .. }) => Some(ended.len()),
+                    _ => None,
+                };
+            assert_eq!(Vec::from_iter(frames.iter().filter_map(ends)), [7]);
         });
     }
 }
