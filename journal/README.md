@@ -65,6 +65,8 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [fixed-waits](fixed-waits.md) | A caller asks another voter whether a quiet leader has a successor, and a second courier backs the first. | |
 | [scale](scale.md) | Large rosters are split, and couriers carry the leader's long answers. | Its figures are for the data path of 0.2. |
 | [many-writers](many-writers.md) | A receipt or a log entry makes the leader look only at its own model. | |
+| [only-changes](only-changes.md) | Heartbeats, rosters and tables carry only changes, idle renewals ride on heartbeats, and a node has one watch for all its models. | |
+| [few-peers](few-peers.md) | The twin that relays a parcel asks its keeper or store for the others, and parts are even. | |
 | [many-hosts](many-hosts.md) | No host's event scans the fleet, nodes pace their calls by its size, and an overloaded leader puts polls and joiners off. | |
 | [bulk-threads](bulk-threads.md) | Bulk sockets run on Tokio, not on threads of their own. | |
 | [scarce-places](scarce-places.md) | A paused trainer or a crowd can't take all of a node's places or descriptors. | |

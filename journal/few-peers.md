@@ -34,7 +34,23 @@ Runs are used only with over 48 stores, and the keepers' order only with several
 
 ## Results
 
-RESULTS
+`schedule/peer_tests.rs` follows the product's rosters, placement and routes for 128 stores, 1,024 extents, 256 keepers and four demands. It counts both directions, if each parcel comes from its first source. Before, each keeper got notices from all other hosts.
+
+| The most peers of any host | 128 hosts | 1,024 hosts |
+|---|---|---|
+| A sparse sync through keepers, beside the stores or far from them | 81 | 128 |
+| A dense sync | 39 | 49 |
+| All hosts join | 50 | 94 |
+
+These are single runs of real processes with 16 stores, on three cores of a crowded machine. The first row is release 0.6, on another day.
+
+| Reader hosts | 32 | 64 | 128 | 256 |
+|---|---|---|---|---|
+| Other reader hosts that one has connections with, before | 31 | 63 | 127 | 248 |
+| The same now, on average | 27 | 41 | 38 | 65 |
+| The most peers of any host now, with stores and voters | 49 | 81 | 101 | 209 |
+
+The first two columns have the old routes, so their gain comes from elsewhere. **The last misses the goal.** That fleet was starved, with syncs of 2.5 to 6 s. I take it that hosts left late relays for the keepers, since nothing bounds the peers of such detours.
 
 ## What it doesn't bound
 

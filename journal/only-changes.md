@@ -40,10 +40,29 @@ Enlisting costs one more exchange than a call of its own. So a node's first wait
 
 ## Results
 
-RESULTS
+Since a node's calls share one connection to the leader, its heartbeats show that this works. So a large fleet's waits ask for a keepalive only every 16 s, and a wait that began while the fleet was small is made again.
+
+`crates/node/examples/idle_fleet.rs` loads a leader with real sessions from one process. These are single runs of a release build without LTO. The whole cluster and that process had three cores of a machine with a load of over 100, so the counts are sound and the cores are not. The old figures are from a quiet machine.
+
+| 2,048 idle hosts and 32 stores | Before | After | Goal |
+|---|---|---|---|
+| Packets that a host gets in a second | 2.83, worked out | 1.3 | 1 |
+| The leader's cores | 0.53 to 0.61 | 0.36 to 0.49 | 0.15 |
+
+**The goal for the cores is missed**, or at least not shown. Those runs still had keepalives 8 to 16 s apart. The kernel is now only 17% of the profile, copying and allocating are a fifth, and no function of ours has over 2%. So my guess that only packets count was wrong, at least on crowded cores.
+A heartbeat still has its node's name, usage and condition, and each is a new stream with a task of its own. Those are next.
+
+| Both directions | One model on each host | 128 | Ratio |
+|---|---|---|---|
+| An idle heartbeat and its answer, in bytes | 313 | 317 | 1.01 |
+| One of 64 loading sessions, in bytes a second with all headers | 2,675 | 3,461 | 1.3 |
+| A leader with four real reader hosts and the models' writers, in kB/s, before calls shared a connection | 59 | 101 | 1.7 |
+
+Each change's own gain is known only in counts. Repeats save 0.83 packets a second, and rare keepalives 0.9. Sending a table's changes takes five changes a second among 2,048 hosts from a limit of 4,000 to 37 bytes a second for each host.
 
 ## Wrong guesses, and what was left
 
 - I expected the test of growth to pass as it was. It failed for "half leave", where the larger fleet lost 80% of its keepers and the smaller 50%. Whole tables had hidden that. Its hosts' ids are now shuffled. On the way I found that a dying host could take a dead keeper's place, and mending that saved a fifth of those bytes.
-- The simulated sync behind a sick far keeper went from 4.99 to 5.24 s, against a limit of 5. The old code passed that limit in 4 of 16 seeds too. Hosts still asked the sick keeper as a relay. Without that the median is 4.2 s, where it was 4.6, and 3 of 16 seeds still pass the limit.
-- Small models keep their tables. An idle table now costs no byte, and at a far site it is what makes an adapter cross once.
+- The simulated sync behind a sick far keeper went from 4.99 to 5.24 s, against a limit of 5. The old code went over that limit in 4 of 16 seeds too. Hosts still asked the sick keeper as a relay. Without that the median is 4.2 s, where it was 4.6, and 3 of 16 seeds are still over it.
+- Small models keep their tables. An idle table now costs no byte, and at a far site it is what makes an adapter cross once. But each join still deals each table again, and a launch of 64 hosts with 128 models cost the leader about 20 CPU-s.
+- The first difference of two rosters searched one for each member of the other. With 2,048 hosts in one roster that was over a quarter of a busy leader's time, and it is now one pass.

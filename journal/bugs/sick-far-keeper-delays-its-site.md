@@ -45,6 +45,7 @@ These are virtual seconds of the slowest neighbour, behind a link of 1 MB/s and 
 | 4 | The same | 2.3 | 1.9 | 4.5 |
 | 12 | The same | 1.9 | 1.4 | 3.0 |
 
+A keeper that was sick in the last sync is no relay in the next, which [took 0.4 s off the fourth row's whole version](../only-changes.md).
 Two sick keepers at once still look like a full link. The three faults weren't run again on real processes.
 
 ## Tests
