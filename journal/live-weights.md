@@ -68,6 +68,23 @@ The new code was built without link-time optimisation, and before the reader's s
 - **Experts on CPUs are transposed in blocks of 32 rows, and the reader sums those an element at a time.** A reader alone took 0.22 CPU-s for each GB of plain views. For transposed ones it took 1.1 in the 0.6 wheel, and 7 in the build above,
   which doesn't inline a copy of two bytes. That accounts for the mixture's pause and CPU time. A kernel that joins four columns into a word is the next step.
 
+## In SGLang
+
+Each rank learns by itself, since a pipeline's stages get their calls one after the other. A rank that fails keeps its buffers while the others patch. Blackwell's packed scales needed no code: they are computed, and so replayed.
+
+`bench/scripts/live_weights.py sglang`, in single runs under a load of about 100. "Buffers" is 0.6's way of loading, with the same reader as the new one.
+
+| | A Llama of 981 MB, buffers | Live | 30,306 tensors of 253 MB, live |
+|---|---|---|---|
+| Extra memory, MB | 1,108 | **226** | 259 |
+| Pause, s | 0.30 | 0.17 | 0.10 |
+| CPU-s for an update | 1.34 | 1.00 | 0.34 |
+| First pause, s | 0.70 | 2.7 | 39 |
+
+- **The write takes 4 CPU-µs for each changed tensor,** where the loaders took 400. SGLang's check for derived caches walked all modules twice in each pause, which was 26 ms of the mixture's 99. What it finds is fixed at the start, so it now runs only with a rehearsal.
+- **The memory goal is missed.** In a test without a server, each update left about a tenth of the model in the allocator, most of which a trim gave back. To trim after each update would lower this figure and not the peak, so it isn't done. Small tensors cost about 8 kB each.
+- **Joining with 30,000 tensors takes 89 CPU-s:** 41 in the rehearsal, which 0.6 has too, and 39 in the first pause. Each outlasts the 30 s for which ranks may be silent, so the follower reports a failure before it finds the version loaded.
+
 ## What failed, and wrong guesses
 
 - **Watching `tolist` and `numpy` by patching `torch.Tensor`** would have spared the second mode, which is a seventh of the first pause. A loader that had bound the method earlier passed it by, and kept a number made of noise in Python. A test caught that, and the mode stays.

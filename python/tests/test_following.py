@@ -275,6 +275,7 @@ def test_mistakes_are_named(store, model, replica, command):
         ({"engine": url.removeprefix("http://")}, "plain HTTP address"),
         ({"engine": url, "max_paused": 0}, "at least 1"),
         ({"engine": url, "max_behind": 5000}, "below 4096"),
+        ({"engine": url, "running": "abort"}, '"recompute", "keep" or "finish"'),
         ({"engine": url, "pin": "7"}, "pin"),
     ]:
         with pytest.raises(reshard.InvalidArgument, match=words):

@@ -623,6 +623,20 @@ def test_a_running_request_goes_on_from_the_new_weights_alone(server, trainer, e
     assert are_from(old)[0] and (are_from(old) | are_from(trainer)).all()
 
 
+def test_a_trainer_can_have_running_requests_finish_first(server, model, trainer):
+    engine = trainers.engine(0, server.url, model, ModuleSource(trainer), running="finish")
+    engine.send_weights()
+    engine.stage_weights()
+    asked = {"prompt": PROMPT, "max_tokens": 100, "ignore_eos": True, "return_weight_versions": True}
+    with requests.post(f"{server.url}/v1/completions", json=asked | {"stream": True}, stream=True) as reply:
+        next(events := filter(None, reply.iter_lines()))
+        engine.send_weights()
+        *_, last, _ = events
+    engine.shutdown()
+    (choice,) = json.loads(last.removeprefix(b"data: "))["choices"]
+    assert [it["version"] for it in choice["weight_versions"]] == ["1"] and server.version() == "2"
+
+
 def test_the_recipe_leaves_no_old_weights_in_the_prefix_cache(server, trainer, engine):
     engine.send_weights()
     assert server.answers_as(trainer, LONG_PROMPT)

@@ -79,8 +79,8 @@ class Stages(Whole):
         yield from ((name, self.tensors[name]) for name in self.owned_names(self.rank))
 
 
-def engine(rank: int, url: str, name: str, source, url_of_cluster: str | None = None, timeout=None):
-    init = ReshardTrainerInitInfo(name, url_of_cluster, timeout, rank=rank)
+def engine(rank: int, url: str, name: str, source, url_of_cluster: str | None = None, timeout=None, **more):
+    init = ReshardTrainerInitInfo(name, url_of_cluster, timeout, rank=rank, **more)
     return WeightTransferTrainerFactory.trainer_init(
         init, client=HTTPVLLMWeightSyncClient(url), source=source
     )
