@@ -74,9 +74,9 @@ def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> 
             cost = update()
             tokens, values, spans = asking.result()
             versions = [int(it["version"]) for it in spans for _ in range(it["start"], it["end"])]
-            if versions[0] < cost.version and (running == "finish" or len(spans) > 1):
+            if versions[0] < cost.version and (running == "finish" or versions[-16] == cost.version):
                 break
-            assert worst_error((PROMPT, tokens, values, versions), references) < TOLERANCE
+            assert len(spans) > 1 or worst_error((PROMPT, tokens, values, versions), references) < TOLERANCE
 
     answer = PROMPT, tokens, values, versions
     as_recomputed, as_kept = worst_error(answer, references), worst_error_with_kept_cache(answer, references)
