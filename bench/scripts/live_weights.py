@@ -3,8 +3,8 @@
     scripts/stacks run vllm python bench/scripts/live_weights.py vllm --model 1g
 
 Each step changes 2% of the elements of `--share` of the tensors. The engine starts with no weights, and its
-memory is counted from before it joins. At the end it must have a cold start's checksums. It uses nothing
-that release 0.6 lacks, and prints JSON.
+memory is counted from before it joins. At the end it must have a cold start's checksums and answers. It uses
+nothing that release 0.6 lacks, and prints JSON.
 """
 
 import argparse
@@ -30,7 +30,12 @@ from replicas import Replica, Sglang, Vllm, leave_the_network  # noqa: E402
 from stacks.models import nudge, save_tokenizer  # noqa: E402
 
 SIZES = "hidden_size intermediate_size num_hidden_layers num_attention_heads num_key_value_heads"
-LLAMAS = {"135m": (576, 1536, 30, 9, 3), "1g": (1536, 6144, 12, 12, 4), "4g": (2560, 10240, 20, 20, 4)}
+LLAMAS = {
+    "tiny": (256, 512, 2, 4, 2),
+    "135m": (576, 1536, 30, 9, 3),
+    "1g": (1536, 6144, 12, 12, 4),
+    "4g": (2560, 10240, 20, 20, 4),
+}
 #: The layers of mixtures that have 777 small tensors in each.
 MIXTURES = {"3k-tensors": 4, "30k-tensors": 39}
 LABELS = ("::Worker", "::scheduler")
@@ -57,7 +62,8 @@ def kind_of(options: argparse.Namespace) -> Vllm | Sglang:
     class Kind(Vllm if options.engine == "vllm" else Sglang):
         def command(self, folder: Path, port: int, follows: bool) -> list[str]:
             ranks = "--tensor-parallel-size" if options.engine == "vllm" else "--tp-size"
-            return [*super().command(folder, port, follows), f"{ranks}={options.ranks}"]
+            words = [*super().command(folder, port, follows), f"{ranks}={options.ranks}"]
+            return [it for it in words if not (options.compiled and it == "--enforce-eager")]
 
     return Kind("policy")
 
@@ -89,6 +95,12 @@ def megabytes(ranks: list[psutil.Process], field: str) -> int:
 
 def cpu_s(ranks: list[psutil.Process]) -> float:
     return sum(sum(it.cpu_times()[:2]) for it in ranks)
+
+
+def served_by(replica: Replica) -> tuple[object, object]:
+    checksums = replica.weights()
+    request = {"model": "policy", "prompt": [[5, 17, 400]], "max_tokens": 1, "temperature": 0, "logprobs": 1}
+    return checksums, replica.kind.ask(replica.url, request)[0]["choices"][0]["logprobs"]["token_logprobs"]
 
 
 def measure(options: argparse.Namespace, store: reshard.Store, root: Path) -> dict[str, object]:
@@ -123,14 +135,14 @@ def measure(options: argparse.Namespace, store: reshard.Store, root: Path) -> di
                     found |= {key: statistics.median(each), f"worst_{key}": max(each)}
                 found["extra_mb"] = megabytes(ranks, "RssAnon") - before
                 found["peak_rise_mb"] = megabytes(ranks, "VmHWM") - peak
-                checksums = kind.weights(replica.url)
+                served = served_by(replica)
         finally:
             replica.kill()
             print(*(it for it in replica._log.read_text().splitlines() if "reshard " in it), sep="\n")
     if not options.unchecked:
         cold = Replica("cold", kind, root, version)
         try:
-            assert cold.weights() == checksums, "the engine's weights are not those of a cold start"
+            assert served_by(cold) == served, "the engine's weights or answers are not a cold start's"
         finally:
             cold.kill()
     info = store.info("policy")
@@ -148,6 +160,7 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--share", type=float, default=1.0)
+    parser.add_argument("--compiled", action="store_true", help="let vLLM compile the model")
     parser.add_argument("--unchecked", action="store_true", help="leave out the cold start")
     options = parser.parse_args()
     leave_the_network(None)

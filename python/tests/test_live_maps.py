@@ -131,7 +131,7 @@ def test_a_map_writes_what_the_loader_would(loader, buffered, in_place):
 @both_ways
 def test_a_version_that_is_cast_keeps_its_buffers(in_place):
     made = (engine := Engine(fused, torch.float32, a=(32, 32), b=(32, 32))).learn(in_place)
-    assert made.buffered == ["a", "b"]
+    assert made.buffered == ["a", "b"] and not made._replays
     follows(engine, made)
 
 

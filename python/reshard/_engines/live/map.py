@@ -139,7 +139,10 @@ class Map:
         for chosen in chains_of(part):
             replay = Replay(tape, part, chosen, self._reads_of, self._storages)
             for name in replay.names:
-                self._replays[name].append(replay)
+                if pair := replay.as_cast():
+                    self._copies[name].append(pair)
+                else:
+                    self._replays[name].append(replay)
 
     def _reads_of(self, name: str, copy: Copy) -> Reads:
         return reads_of(copy, self._own[name], self._info.tensors[name].shape)

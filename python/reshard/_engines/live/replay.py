@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, TypeAlias
 import torch
 
 from .flow import Part, Piece, Value, groups_of
-from .strided import Copy
+from .strided import Copy, between, strides_of
 from .tape import Call, Slot, Step, Tape, Unfollowable, leaves, mapped
 from .views import View, ends_of
 
@@ -75,6 +75,24 @@ class Replay:
         by_step = {it.at: it for it in self._computations}
         for value, at in ends.items():
             by_step[at].last.append(value)
+
+    def as_cast(self) -> tuple[torch.Tensor, torch.Tensor] | None:
+        """What it writes and reads, if it only casts a buffer into the engine, which needs no Python."""
+        it, *others = self._computations
+        if others or it.call.function is not torch.ops.aten.copy_.default or len(it.reads.get(1, ())) != 1:
+            return None
+        (to, read), ((storage, copy),), kept = it.step.views, it.reads[1], it.kept[0]
+        is_plain = to.shape == read.shape and all(read.strides)
+        if isinstance(storage, tuple) or not is_plain or not _is_whole(kept, to, is_read=False):
+            return None
+        # A buffer may have the whole tensor, or only the box that is read.
+        size = read.dtype.itemsize
+        for strides in (read.strides, strides_of(read.shape)):
+            if copy == between(size, read.shape, (copy.start // size, strides), (0, read.strides)):
+                return to.on(kept[0][0], kept[0][1].to), read._replace(strides=strides).on(
+                    storage, copy.start
+                )
+        return None
 
     def run(self) -> bool:
         """Return whether each guard has given what it did on the tape."""
