@@ -50,6 +50,8 @@ ranks replay different tensors; vLLM's online FP8 does that under tensor paralle
 
 ## Figures
 
+A compiled server had a cold start's checksums and answers after three updates (`--model tiny --compiled`). The tests' servers are eager.
+
 `bench/scripts/live_weights.py vllm`, with one rank and 2% changed in every tensor. These are single runs on a machine with a load of 70 to 90 on 32 cores, so trust the bytes more than the times.
 The new code was built without link-time optimisation, and before the reader's sum and patch became one loop.
 
@@ -95,5 +97,10 @@ Each rank learns by itself, since a pipeline's stages get their calls one after 
 - **The map deletes none of the old path.** That is still the first load, the reference of the check, and the fallback.
 
 ## Limits
+
+A model whose tensors nearly all keep buffers, such as an f32 version in a bf16 engine, gains no memory on CPUs. Its buffers are then patched in the pause, and no longer while the engine serves.
+Treating such a rank as a GPU's would undo that, and hasn't been tried.
+
+A join that keeps the ranks busy for over 30 s makes the follower call the replica unready, and ask again. The mixture's did so in one run under load, and then went on.
 
 On a GPU the map copies the changed tensors from host buffers. That has run only with CPUs in a GPU's place. No sum covers a GPU's memory or a derived tensor, so a write to those that goes round the engine's own calls stays until the tensor next changes.
