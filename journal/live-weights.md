@@ -50,7 +50,7 @@ ranks replay different tensors; vLLM's online FP8 does that under tensor paralle
 
 ## Figures
 
-A compiled server had a cold start's checksums and answers after three updates (`--model tiny --compiled`). The tests' servers are eager.
+A compiled server had a cold start's checksums and answers after three updates (`--model tiny --compiled`). So had the mixture. The tests' servers are eager.
 
 `bench/scripts/live_weights.py vllm`, with one rank and 2% changed in every tensor. These are single runs on a machine with a load of 70 to 90 on 32 cores, so trust the bytes more than the times.
 The new code was built without link-time optimisation, and before the reader's sum and patch became one loop.
@@ -61,12 +61,12 @@ The new code was built without link-time optimisation, and before the reader's s
 | Rise of the peak, MB | 1,982 | 1,957 | 744 | 734 |
 | Pause, s | 0.13 | 0.17 | 0.49 | 0.74 (see below) |
 | CPU-s for an update | 0.77 | 0.65 | 0.84 | 3.9 (see below) |
-| First pause, s | 0.86 | 2.1 | 0.66 | 17 |
-| CPU-s to join | 3.2 | 4.1 | 25 | 38 |
+| First pause, s | 0.86 | 2.1 | 0.66 | 11 |
+| CPU-s to join | 3.2 | 4.1 | 25 | 34 |
 
 - **The memory goal of 5% and 100 MB is met for the Llama, and missed for the mixture.** There 0.6 already had 247 MB beside its buffers, and the 60,000 shards of the map take another 80.
 - **The peak hasn't moved,** since the first version is staged whole and then put in buffers. A replica with no weights could learn from two kinds of noise, and take its first version straight into place. That isn't built.
-- **The first pause is longer,** by about 0.5 ms for each tensor, nearly all of it Python under the tape. Sharing the analysis between layers wasn't enough: the recording and the binding still see every tensor.
+- **The first pause is longer,** by about 0.35 ms for each tensor, nearly all of it Python under the tape. Sharing the analysis between layers wasn't enough: the recording and the binding still see every tensor.
 - **Experts on CPUs are transposed in blocks of 32 rows, and the reader sums those an element at a time.** A reader alone took 0.22 CPU-s for each GB of plain views. For transposed ones it took 1.1 in the 0.6 wheel, and 7 in the build above,
   which doesn't inline a copy of two bytes. That accounts for the mixture's pause and CPU time. A kernel that joins four columns into a word is the next step.
 
@@ -89,8 +89,9 @@ Each rank learns by itself, since a pipeline's stages get their calls one after 
 
 ## What failed, and wrong guesses
 
-- **Watching `tolist` and `numpy` by patching `torch.Tensor`** would have spared the second mode, which is a seventh of the first pause. A loader that had bound the method earlier passed it by, and kept a number made of noise in Python. A test caught that, and the mode stays.
+- **Watching `tolist` and `numpy` by patching `torch.Tensor`** would have spared the second mode, which was a seventh of the first pause. A loader that had bound the method earlier passed it by, and kept a number made of noise in Python. A test caught that, and the mode stays.
 - **Running the model's loader for tensors that vLLM has planned** took 11 of 18 s with 30,000 tensors. Recording the plan's copies instead, with Python's collector off, cut the first pause from 24 to 17 s.
+  A shorter way to record plain copies, and cached overlaps of boxes, brought it to 11 s.
 - **One block for all small buffers** was meant to let the allocator give them back. It gained 20 MB of 429, so they weren't the cause.
 - **Learning again after each sleep** would give a colocated trainer three loads a step in the place of one. So a voided map is learned only by an update that follows another with no sleep between them.
 - **The buffers' follower couldn't just be told to write later.** It closed what it had staged, and an update's cancelling could close the version that was ready. The one who takes a version now owns it.
