@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from reshard import Commit, InvalidArgument, LastRead, Shard, Staged, Store, _native, _replica
 
-from ._arguments import read_timeout, selector
+from ._arguments import flag, read_timeout, selector
 from ._closing import Closing, ClosingAfterCommits
 from ._jax_votes import Calls
 
@@ -29,7 +29,9 @@ _Box = tuple[tuple[int, int], ...]
 class Publisher(ClosingAfterCommits):
     """Publishes trees that have the names, shapes, dtypes and shardings of `like`.
 
-    `store_as` is the dtype in which f32, bf16 and f16 leaves are stored. The rest is as for `Store.writer`.
+    `store_as` is the dtype in which f32, bf16 and f16 leaves are stored. Unless `allow_nonfinite`, a step
+    fails on every process if it has a NaN, or if a finite weight has become infinite. The rest is as for
+    `Store.writer`.
     """
 
     def __init__(
@@ -40,12 +42,14 @@ class Publisher(ClosingAfterCommits):
         *,
         store_as: object = None,
         run: str | None = None,
+        allow_nonfinite: bool = False,
         timeout: float | None = None,
     ) -> None:
         self._store_as, rank = store_as, jax.process_index()
         shards: list[Shard] = []
 
         def prepare() -> str:
+            flag("allow_nonfinite", allow_nonfinite)
             shards.extend(self._shards(like, has_values=False))
             return store.launch()
 
@@ -53,6 +57,8 @@ class Publisher(ClosingAfterCommits):
             launches = call.agree(prepare, final=True)
         seat = (rank, len(launches), launches[0], run)
         self._writer = store._writer(model, shards, seat, None, timeout, "continues")
+        if not allow_nonfinite:
+            self._writer._native.refuse_divergence()
 
     def publish(self, tree: Any, **options: Any) -> Commit:
         """Copy this process's shards, and return. It takes the options of `Writer.publish`."""

@@ -110,6 +110,8 @@ class Publisher(ClosingAfterCommits):
             names. No publish then reads the base, and the adapter may be merged meanwhile.
         trust_config: Your word that an adapter's config wasn't edited after its layers were made. It is
             needed for kinds whose layers can't be made again without the model, such as FRoD.
+        allow_nonfinite: Publish any bits. By default a step fails on every rank, with the code "diverged", if
+            it has a NaN or if a finite weight has become infinite.
         timeout: Seconds to wait for the other ranks.
     """
 
@@ -129,6 +131,7 @@ class Publisher(ClosingAfterCommits):
         relaunch: bool = False,
         trust_base: bool = False,
         trust_config: bool = False,
+        allow_nonfinite: bool = False,
         timeout: float | None = None,
     ) -> None:
         self._source, self._store_as = source, store_as
@@ -153,6 +156,7 @@ class Publisher(ClosingAfterCommits):
             _check_store_as(store_as)
             trusts_base = flag("trust_base", trust_base)
             self._trusts_config = flag("trust_config", trust_config)
+            self._refuses_divergence = not flag("allow_nonfinite", allow_nonfinite)
             self._scheme = None if quantize is None else scheme_of(quantize)
             declared = declarations(frozen)
             self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
@@ -210,6 +214,8 @@ class Publisher(ClosingAfterCommits):
         self._writer: Writer = store._writer(
             name, binding.shards, seat, self._aliases, timeout, "takes over" if relaunch else "continues"
         )
+        if self._refuses_divergence:
+            self._writer._native.refuse_divergence()
         binding.let_go()
 
     def publish(
@@ -322,7 +328,7 @@ class Publisher(ClosingAfterCommits):
             return scan, entries
         scheme = for_family(self._scheme, totals.family)
         self._files.add_quantisation(totals.config(scheme), totals.for_export(scheme))
-        self._quantiser = Quantiser(scheme, totals)
+        self._quantiser = Quantiser(scheme, totals, screens=self._refuses_divergence)
         return self._quantiser.bound(scan, entries, self._dtypes)
 
     def _bind_first(self, scan: Scan, entries: dict[str, Entry], world_size: int) -> None:

@@ -200,7 +200,7 @@ def test_zeros_stay_zeros_and_a_diverged_weight_does_not_pass_for_a_number(store
     source = {f"{it}.weight": torch.zeros(2, 32) for it in ("0", "1e-44", "nan", "inf")}
     for name, weight in source.items():
         weight[0, 0] = float(name.removesuffix(".weight"))
-    Publisher(store, model, source, quantize=quantize).publish().wait()
+    Publisher(store, model, source, quantize=quantize, allow_nonfinite=True).publish().wait()
     found = {name: it.float() for name, it in stored(store, model).items()}
     assert not found["0.weight"].any() and not found["1e-44.weight"].any()
     assert found["nan.weight"][0, 0].isnan() and found["inf.weight"][0, 0].isnan()

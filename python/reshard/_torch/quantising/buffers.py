@@ -26,6 +26,7 @@ from .cut_words import CutWords
 from .kernels import Span
 from .module_scales import ModuleScales
 from .scheme import E4M3, INT4, NVFP4, Scheme
+from .screen import Screen
 from .weights import Totals
 
 #: About this many elements are quantised at once, which takes up to 16 bytes of the device's memory for each.
@@ -169,13 +170,13 @@ class Buffers:
         return result
 
     @torch.no_grad()
-    def quantise(self, scan: Extended, call: Call) -> None:
+    def quantise(self, scan: Extended, call: Call, screen: Screen | None) -> None:
         """Bring the buffers up to date.
 
         It takes an all-reduce in NVFP4 or if any rank has only part of a block, and another for a cut word.
         """
         waiting: list[tuple[_Batch, list[torch.Tensor]]] = []
-        begin = functools.partial(self._begin, scan, waiting)
+        begin = functools.partial(self._begin, scan, screen, waiting)
         if not (self._exchanged or self._module_scales):
             begin()
             return
@@ -185,13 +186,17 @@ class Buffers:
         else:
             finish()
 
-    def _begin(self, scan: Extended, waiting: list[tuple[_Batch, list[torch.Tensor]]]) -> torch.Tensor:
+    def _begin(
+        self, scan: Extended, screen: Screen | None, waiting: list[tuple[_Batch, list[torch.Tensor]]]
+    ) -> torch.Tensor:
         """Do all that needs no other rank. It gives this rank's maxima for the batches left `waiting`."""
         make_ready(scan.plain.tensors)
         maxima = torch.zeros(self._exchanged, dtype=torch.int32, device=self._exchange_device)
         of_modules = []
         for batch, tiles in self._filled(scan):
             own = kernels.maxima_of(blocks := _blocks(batch, tiles))
+            if screen is not None:
+                screen.add((it.name for it in batch.tiles), own)
             if batch.kind.is_straddled:
                 maxima.scatter_reduce_(0, batch.places.flatten(), own.flatten().to(maxima.device), "amax")
             if self._module_scales:
@@ -200,6 +205,8 @@ class Buffers:
                 waiting.append((batch, tiles))
             else:
                 self._write(batch, blocks, own)
+        if screen is not None:
+            screen.check()
         return (
             torch.cat([maxima.cpu(), self._module_scales.own(of_modules)]) if self._module_scales else maxima
         )

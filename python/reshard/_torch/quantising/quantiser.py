@@ -12,13 +12,15 @@ from reshard._torch.tensors.state import Entry, Scan
 
 from .buffers import Buffers, Extended
 from .scheme import Scheme
+from .screen import Screen
 from .weights import Totals, weights_of
 
 
 class Quantiser:
     """It turns each scan of the source into one of the quantised model."""
 
-    def __init__(self, scheme: Scheme, totals: Totals) -> None:
+    def __init__(self, scheme: Scheme, totals: Totals, *, screens: bool) -> None:
+        self._screens = screens
         self._scheme, self._totals = scheme, totals
         self._buffers: Buffers | None = None
 
@@ -48,4 +50,4 @@ class Quantiser:
     def quantise(self, scan: Scan, call: Call) -> None:
         """Bring an extended scan's quantised tensors up to date."""
         assert self._buffers is not None and isinstance(scan, Extended)
-        self._buffers.quantise(scan, call)
+        self._buffers.quantise(scan, call, Screen() if self._screens else None)

@@ -1,0 +1,114 @@
+"""A step with a NaN, or with a weight that has become infinite, reaches no reader."""
+
+import math
+
+import pytest
+import torch
+import torch.distributed as dist
+
+import reshard
+from reshard._torch.device import workspace
+from reshard.torch import Publisher
+
+from .ranks import WORLD
+
+FLOATS = [torch.float64, torch.float32, torch.bfloat16, torch.float16, torch.float8_e5m2, torch.float8_e4m3fn]
+
+
+@pytest.fixture(params=["host", "device"])
+def place(request, to_device, monkeypatch):
+    monkeypatch.setenv(workspace.SWITCH, "1")
+    return to_device if request.param == "device" else torch.clone
+
+
+def weights(seed: int) -> dict[str, torch.Tensor]:
+    """The mask has had its infinities from the start, and the integers have the bits of NaNs."""
+    generator = torch.Generator().manual_seed(seed)
+    found = {name: torch.randn(300, 257, generator=generator).bfloat16() for name in ("a", "b", "c")}
+    mask = torch.full((40, 40), -math.inf, dtype=torch.bfloat16).triu(1)
+    return found | {"mask": mask, "counts": torch.full((9000,), -1, dtype=torch.int16)}
+
+
+def assert_refused(publisher, name: str, fault: str) -> None:
+    with pytest.raises(reshard.InvalidArgument, match=f"tensor .{name}. has .*{fault}") as raised:
+        publisher.publish()
+    assert raised.value.code == "diverged"
+
+
+@pytest.mark.parametrize("delta", [True, False])
+@pytest.mark.parametrize("seed", [0, 1], ids=["sparse", "dense"])
+@pytest.mark.parametrize(("value", "fault"), [(math.nan, "NaN"), (-math.inf, "infinite")])
+def test_every_try_is_refused_until_the_weights_are_sound(cluster, model, place, delta, seed, value, fault):
+    source = {name: place(it) for name, it in weights(0).items()}
+
+    def step(new: dict[str, torch.Tensor]) -> None:
+        for name, it in new.items():
+            source[name].copy_(place(it))
+
+    with reshard.connect(cluster.url, delta=delta) as store:
+        publisher = Publisher(store, model, source)
+        first = publisher.publish().wait()
+        diverged = weights(seed)
+        diverged["b"][299, 200] = value
+        step(diverged)
+        assert_refused(publisher, "b", fault)
+        assert_refused(Publisher(store, model, source), "b", fault)
+        assert store.versions(model) == [first]
+        step(weights(seed))
+        Publisher(store, model, source).publish().wait()
+        for name, it in weights(seed).items():
+            assert store.get(model, name).tobytes() == it.view(torch.uint8).numpy().tobytes()
+
+
+def test_a_new_infinity_is_found_beyond_the_sample_that_ends_a_fill(store, model):
+    """The model has six extents, and all change wholly."""
+    source = {f"w{at}": torch.zeros(1 << 23) for at in range(6)}
+    Publisher(store, model, source).publish().wait()
+    for it in source.values():
+        it.uniform_(1, 2)
+    source["w5"][-1] = math.inf
+    assert_refused(Publisher(store, model, source), "w5", "infinite")
+    store.remove_model(model)
+
+
+@pytest.mark.parametrize("dtype", FLOATS)
+def test_a_first_version_may_have_each_dtypes_largest_number_and_no_nan(store, model, place, dtype):
+    values = torch.full((5000,), -torch.finfo(dtype).max, dtype=torch.float64)
+    Publisher(store, f"{model}-sound", {"w": place(values.to(dtype))}).publish().wait()
+    values[77] = math.nan
+    assert_refused(Publisher(store, model, {"w": place(values.to(dtype))}), "w", "NaN")
+
+
+def test_a_cast_that_overflows_is_refused_unless_that_is_allowed(store, model):
+    source = {"w": torch.ones(10)}
+    publisher = Publisher(store, model, source, store_as=torch.float16)
+    publisher.publish().wait()
+    source["w"][3] = 1e5
+    assert_refused(publisher, "w", "infinite")
+    Publisher(store, model, source, store_as=torch.float16, allow_nonfinite=True).publish().wait()
+    assert store.get(model, "w")[3] == math.inf
+
+
+@pytest.mark.parametrize("quantize", ["fp8-block", "mxfp4", "nvfp4", "int4"])
+@pytest.mark.parametrize(("value", "fault"), [(math.nan, "NaN"), (math.inf, "infinite")])
+def test_a_weight_is_checked_before_it_is_quantised(store, model, quantize, value, fault):
+    source = {f"{it}.weight": torch.ones(128, 128) for it in "abc"}
+    source["b.weight"][5, 6] = value
+    assert_refused(Publisher(store, model, source, quantize=quantize), "b.weight", f"{fault}.* quantised")
+
+
+def diverge_on_one_rank(store, model):
+    source = {f"rank{dist.get_rank()}": torch.zeros(100)}
+    publisher = Publisher(store, model, source)
+    publisher.publish(step=1).wait()
+    dist.barrier()
+    if dist.get_rank() == WORLD - 1:
+        source[f"rank{WORLD - 1}"][7] = math.nan
+    with pytest.raises(reshard.Error, match=f'"rank{WORLD - 1}" has a NaN') as raised:
+        publisher.publish(step=2).wait()
+    assert raised.value.code == "diverged"
+
+
+def test_every_rank_hears_of_the_tensor(ranks, store, model):
+    ranks.run(diverge_on_one_rank, model)
+    assert len(store.versions(model)) == 1
