@@ -283,6 +283,9 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [the-target](the-target.md) | A trillion parameters for 1,024 hosts: its counts as run, and its bytes on paper | |
 | [near-the-roofline](near-the-roofline.md) | A sync uses the cores that a fast host has, and deltas are announced as they come. | |
 | [timing-the-fleet](timing-the-fleet.md) | vLLM, FP8, adapters and SGLang beside their own reloads, and reshard beside three other systems. | |
-| [work-for-each-change](work-for-each-change.md) | The writer derives old checksums and asks for memory ahead, and a store checks deltas within its cache. | |
+| [work-for-each-change](work-for-each-change.md) | The writer derives old checksums and asks for memory ahead, and a store checks deltas within its cache. | The [fused loop](fused-writer.md) reads the old checksums again. |
+| [fused-writer](fused-writer.md) | One loop copies, compares, checksums and sums a tile, and a sparse section is finished in the first-level cache. | |
+| [diverged-steps](diverged-steps.md) | A `Publisher` refuses a NaN or a new infinity, and asks the newest version where it has no old bytes. | |
+| [walking-wide-runs](walking-wide-runs.md) | The cutter walks through runs that have several changes, with no index. | |
 | [what-the-rules-cost](what-the-rules-cost.md) | What the eight rules, the tagged wire and the moves cost together | |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.4.0 cost together | The referee and the voters' copies of the list of readers are gone. |

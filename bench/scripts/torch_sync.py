@@ -30,7 +30,8 @@ def block(options: argparse.Namespace, version: int, writer: int, column: int) -
     """What one writer holds of one reader's columns, for all tensors."""
     shape = (options.tensors, options.rows // options.writers, options.cols // options.tp)
     bits = np.random.default_rng([version, writer, column]).integers(-(2**15), 2**15, shape, dtype=np.int16)
-    return torch.from_numpy(bits)
+    # Without the exponent's top bit, no number is NaN.
+    return torch.from_numpy(bits & ~0x4000)
 
 
 def join(meeting: str, rank: int, ranks: int) -> None:

@@ -19,6 +19,7 @@ from torch.distributed.tensor import DeviceMesh
 
 import reshard
 from reshard._torch.ranks import team as _team
+from reshard.torch import Publisher
 
 WORLD = 8
 PATIENCE = timedelta(seconds=180)
@@ -123,6 +124,10 @@ def same_bits(left: torch.Tensor, right: torch.Tensor) -> bool:
         return False
     flat = (torch.empty(it.numel(), dtype=it.dtype).copy_(it.detach().flatten()) for it in (left, right))
     return not left.numel() or torch.equal(*(it.view(torch.uint8) for it in flat))
+
+
+#: For tensors of `noise`.
+NoisePublisher = functools.partial(Publisher, allow_nonfinite=True)
 
 
 def noise(shape: tuple[int, ...], dtype: torch.dtype, seed: int) -> torch.Tensor:

@@ -12,10 +12,10 @@ from torch.distributed.fsdp import CPUOffloadPolicy, fully_shard
 
 from reshard import InvalidArgument
 from reshard._torch.device import mirrors as _mirrors
-from reshard.torch import CheckpointReader, CheckpointWriter, Part, Publisher, Subscriber
+from reshard.torch import CheckpointReader, CheckpointWriter, Part, Subscriber
 
 from . import simulated_device
-from .ranks import noise, same_bits
+from .ranks import NoisePublisher, noise, same_bits
 from .test_patching import step
 from .traits import Boxed, publish
 
@@ -40,7 +40,7 @@ def test_every_bit_arrives(store, model, monkeypatch, to_device, with_a_host_ten
             target[f"{dtype}{shape}"] = to_device(noise((*shape, 2), dtype, 2))[..., 0]
     if with_a_host_tensor:
         source["host"], target["host"] = torch.ones(5), torch.zeros(5)
-    with Publisher(store, model, source) as publisher:
+    with NoisePublisher(store, model, source) as publisher:
         publisher.publish()
     with Subscriber(store, model, target) as subscriber, subscriber.stage() as staged:
         assert not (with_a_host_tensor and target["host"].any())
@@ -50,7 +50,7 @@ def test_every_bit_arrives(store, model, monkeypatch, to_device, with_a_host_ten
 
 def test_host_buffers_are_reused_and_device_memory_is_let_go(store, model, to_device):
     source, target = {"w": to_device(torch.zeros(64))}, {"w": to_device(torch.zeros(64).bfloat16())}
-    publisher = Publisher(store, model, source, store_as=torch.bfloat16)
+    publisher = NoisePublisher(store, model, source, store_as=torch.bfloat16)
     subscriber = Subscriber(store, model, target)
 
     def buffers() -> list[torch.Tensor]:
@@ -76,7 +76,7 @@ def follow_changes(store, model: str, target: dict, to_device) -> None:
     """Each version but the first must come as a patch, and give every bit."""
     weights = {name: noise(it.shape, it.dtype, seed) for seed, (name, it) in enumerate(target.items())}
     source = {name: to_device(it) for name, it in weights.items()}
-    with Publisher(store, model, source) as publisher, Subscriber(store, model, target) as subscriber:
+    with NoisePublisher(store, model, source) as publisher, Subscriber(store, model, target) as subscriber:
         for version in range(1, 6):
             step(weights.values(), version)
             source.update({name: to_device(it) for name, it in weights.items()})
@@ -109,7 +109,7 @@ def test_the_callers_own_pinned_tensors_are_patched(store, model):
 
 def test_two_staged_versions_share_the_host_buffers(store, model, to_device):
     source, fused = torch.zeros(4, 4), to_device(torch.zeros(8, 2))
-    with Publisher(store, model, {"w": source}) as publisher:
+    with NoisePublisher(store, model, {"w": source}) as publisher:
         for value in (1, 2):
             source.fill_(value)
             publisher.publish()
@@ -275,7 +275,10 @@ def test_a_lora_is_merged_from_shards_on_the_host_without_a_back_end_for_it(stor
 @pytest.mark.gpu
 def test_copies_are_ordered_after_the_current_stream(store, model):
     source, target = torch.zeros(1 << 20, device="cuda"), torch.zeros(1 << 20, device="cuda")
-    publisher, subscriber = Publisher(store, model, {"w": source}), Subscriber(store, model, {"w": target})
+    publisher, subscriber = (
+        NoisePublisher(store, model, {"w": source}),
+        Subscriber(store, model, {"w": target}),
+    )
     torch.cuda.synchronize()
     for value in (1, 2, 3):
         with torch.cuda.stream(torch.cuda.Stream()):
@@ -295,7 +298,7 @@ def test_fsdp2_over_nccl(store, model, tmp_path):
     dist.init_process_group("nccl", f"file://{tmp_path}/world", rank=0, world_size=1)
     try:
         trainer, worker = (fully_shard(nn.Linear(64, 33).cuda()) for _ in range(2))
-        with Publisher(store, model, trainer) as publisher:
+        with NoisePublisher(store, model, trainer) as publisher:
             Subscriber(store, model, worker, group=dist.group.WORLD).fetch(publisher.publish().wait())
         assert same_bits(worker.weight.full_tensor().cpu(), trainer.weight.full_tensor().cpu())
     finally:
@@ -308,7 +311,10 @@ def test_a_bit_that_flips_in_a_waiting_host_buffer_reaches_no_tensor(store, mode
     target = {name: to_device(it.bfloat16() if way == "cast" else it) for name, it in source.items()}
     if "host" in way:
         target["other"] = source["other"].clone()
-    with Publisher(store, model, source) as publisher, Subscriber(store, model, target, cast=True) as ours:
+    with (
+        NoisePublisher(store, model, source) as publisher,
+        Subscriber(store, model, target, cast=True) as ours,
+    ):
 
         def flip() -> None:
             ours._target._open[1]._mirrors.buffers[0].view(torch.uint8)[1001] ^= 4

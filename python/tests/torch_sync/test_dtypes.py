@@ -10,9 +10,9 @@ import torch.distributed.checkpoint as dcp
 from safetensors.torch import load_file, save, save_file
 
 from reshard._dtypes import FRAMEWORK_NAMES
-from reshard.torch import CheckpointReader, CheckpointWriter, Publisher, Subscriber, iter_weights
+from reshard.torch import CheckpointReader, CheckpointWriter, Subscriber, iter_weights
 
-from .ranks import noise, same_bits
+from .ranks import NoisePublisher, noise, same_bits
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is", "ignore:.*(experimental|deprecated)")
 
@@ -39,7 +39,7 @@ def test_safetensors_stores_no_other_dtype_of_torch():
 
 def test_they_are_published_and_fetched(store, model):
     source, target = one_of_each(1), one_of_each(2)
-    with Publisher(store, model, source) as publisher:
+    with NoisePublisher(store, model, source) as publisher:
         publisher.publish().wait()
     Subscriber(store, model, target).fetch()
     assert_same(target, source)

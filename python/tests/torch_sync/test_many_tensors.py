@@ -8,9 +8,9 @@ import torch
 
 import reshard
 from reshard import InvalidArgument, _native
-from reshard.torch import Part, Publisher, Subscriber
+from reshard.torch import Part, Subscriber
 
-from .ranks import noise, same_bits
+from .ranks import NoisePublisher, noise, same_bits
 
 
 def python_calls(work) -> int:
@@ -28,7 +28,7 @@ def test_python_makes_no_call_for_each_tensor(store, model):
     source, target = (
         {f"w{at}": noise((4, 4), torch.bfloat16, seed + at) for at in range(count)} for seed in (0, 9)
     )
-    with Publisher(store, model, source) as publisher, Subscriber(store, model, target) as subscriber:
+    with NoisePublisher(store, model, source) as publisher, Subscriber(store, model, target) as subscriber:
         subscriber.fetch(publisher.publish().wait())
         source["w7"].zero_()
         assert python_calls(publisher.publish) < count / 2
@@ -67,7 +67,7 @@ def test_a_mark_shows_each_change(change):
 def test_names_and_places_count_although_the_tensors_are_the_same(store, model):
     whole, first, second = torch.arange(8.0), torch.zeros(4), torch.zeros(4)
     target = {"a": Part(first, (0,), (8,)), "b": Part(second, (0,), (8,))}
-    with Publisher(store, model, {"a": whole, "b": -whole}) as publisher:
+    with NoisePublisher(store, model, {"a": whole, "b": -whole}) as publisher:
         publisher.publish()
     with Subscriber(store, model, lambda: target) as subscriber:
         subscriber.fetch()
@@ -82,7 +82,7 @@ def test_names_and_places_count_although_the_tensors_are_the_same(store, model):
 @pytest.mark.parametrize("change", ["memory", "strides", "freed", "moved"])
 def test_a_tensor_that_changes_between_the_look_and_the_write_is_refused(store, model, monkeypatch, change):
     target = {"w": torch.zeros(4, 4)}
-    with Publisher(store, model, {"w": torch.ones(4, 4)}) as publisher:
+    with NoisePublisher(store, model, {"w": torch.ones(4, 4)}) as publisher:
         publisher.publish()
     with Subscriber(store, model, target) as subscriber:
         monkeypatch.setattr(subscriber._target, "preload", lambda *_: CHANGES[change](target["w"]))

@@ -13,10 +13,10 @@ import torch
 import reshard
 from reshard._torch.device import flat as _flat
 from reshard._torch.device import workspace as _workspace
-from reshard.torch import Part, Publisher, Subscriber
+from reshard.torch import Part, Subscriber
 
 from . import simulated_device
-from .ranks import noise, same_bits
+from .ranks import NoisePublisher, noise, same_bits
 
 SEEDS = int(os.environ.get("RESHARD_TEST_DEVICE_SEEDS", "12"))
 DTYPES = [torch.float64, torch.float32, torch.bfloat16, torch.bfloat16, torch.float8_e4m3fn, torch.uint8]
@@ -267,7 +267,10 @@ def test_a_device_that_fails_in_mid_write_leaves_no_version(pair, monkeypatch):
 
 def test_weights_that_were_lost_in_sleep_are_pulled_whole(store, model, engine):
     (weight, asleep), source = engine, {"w": torch.rand(1 << 19)}
-    with Publisher(store, model, source) as publisher, Subscriber(store, model, {"w": weight}) as subscriber:
+    with (
+        NoisePublisher(store, model, source) as publisher,
+        Subscriber(store, model, {"w": weight}) as subscriber,
+    ):
         subscriber.fetch(publisher.publish().wait())
         for seed in range(4):
             change(source.values(), 0.02, seed)
@@ -305,7 +308,10 @@ def test_the_operations_are_as_few_for_many_tensors(store, model, to_device, mon
         weights = {f"w{at}": noise((24, 40), torch.bfloat16, at) for at in range(count)}
         target = {name: to_device(torch.zeros_like(it)) for name, it in weights.items()}
         counts.append(0)
-        with Publisher(store, model, weights) as publisher, Subscriber(store, model, target) as subscriber:
+        with (
+            NoisePublisher(store, model, weights) as publisher,
+            Subscriber(store, model, target) as subscriber,
+        ):
             for seed in range(2):
                 change(weights.values(), 0.02, seed)
                 subscriber.fetch(publisher.publish().wait())

@@ -13,10 +13,10 @@ from reshard._shard import Views
 from reshard._torch.device import comparing as _comparing
 from reshard._torch.device import workspace as _workspace
 from reshard._torch.quantising.buffers import Extended
-from reshard.torch import Publisher, Subscriber
+from reshard.torch import Subscriber
 
 from . import simulated_device
-from .ranks import noise, same_bits
+from .ranks import NoisePublisher, noise, same_bits
 from .test_on_device import SEEDS, bits, change, flip_kept_lists, random_strides, random_weights, simulated
 
 
@@ -51,7 +51,7 @@ def test_a_writer_on_a_device_agrees_with_one_on_the_host(store, model, to_devic
         "files": {"a.txt": "hello"},
     }
     models = [f"{model}-{it}" for it in ("host", "device")]
-    publishers = [Publisher(store, *it, **options) for it in zip(models, sources, strict=True)]
+    publishers = [NoisePublisher(store, *it, **options) for it in zip(models, sources, strict=True)]
     assert publishers[1]._binding.workspace is not None
     for share in [0, 0.02, *draw.choices([0, 0.001, 0.1, 0.3, 1], k=4)]:
         step, is_wild = draw.getrandbits(30), draw.random() < 0.4
@@ -89,7 +89,7 @@ def test_only_the_change_comes_down(store, model, trainer, monkeypatch, has_room
     counts = simulated_device.counts
     if not has_room:
         monkeypatch.setattr(_workspace, "free_bytes", lambda _device: 0)
-    with Publisher(store, model, trainer.weights) as publisher:
+    with NoisePublisher(store, model, trainer.weights) as publisher:
         trainer.step(publisher)
         before = counts.copy()
         assert trainer.step(publisher) < 0.05 and trainer.step(publisher) < 0.05
@@ -105,7 +105,7 @@ def test_lists_whose_bits_flip_on_the_device_pack_no_version(store, model, train
         "extent",
         lambda _, size: _comparing.Extent(torch.empty(size, dtype=torch.uint8, pin_memory=True), True),
     )
-    with Publisher(store, model, trainer.weights) as publisher:
+    with NoisePublisher(store, model, trainer.weights) as publisher:
         trainer.step(publisher)
         flip_kept_lists(publisher._binding.workspace, monkeypatch)
         assert trainer.step(publisher) < 0.05
@@ -118,7 +118,7 @@ def test_a_device_without_room_to_work_goes_through_host_buffers(
     monkeypatch.setattr(simulated_device, "capacity_bytes", 1000)
     target = {name: to_device(torch.zeros(it.shape).bfloat16()) for name, it in trainer.weights.items()}
     with (
-        Publisher(store, model, trainer.weights) as publisher,
+        NoisePublisher(store, model, trainer.weights) as publisher,
         Subscriber(store, model, target) as subscriber,
     ):
         for _ in range(2):
@@ -132,7 +132,7 @@ def test_a_snapshot_that_was_damaged_gives_no_delta(store, model, trainer, monke
     monkeypatch.setattr(
         _comparing.ComparingSpace, "extent", lambda *it: extents.append(make(*it)) or extents[-1]
     )
-    with Publisher(store, model, trainer.weights) as publisher:
+    with NoisePublisher(store, model, trainer.weights) as publisher:
         trainer.step(publisher)
         extents[1].memory[12345] ^= 16
         trainer.step(publisher)
@@ -144,13 +144,13 @@ def test_a_snapshot_that_was_damaged_gives_no_delta(store, model, trainer, monke
 def test_a_relaunched_trainer_brings_down_only_its_change(store, model, trainer):
     for _launch in range(2):
         before = simulated_device.counts["down"]
-        with Publisher(store, model, trainer.weights) as publisher:
+        with NoisePublisher(store, model, trainer.weights) as publisher:
             trainer.step(publisher)
     assert simulated_device.counts["down"] - before < 0.065 * trainer.size
 
 
 def test_tensors_may_move_between_the_device_and_the_host(store, model, trainer, to_device):
-    with Publisher(store, model, trainer.weights) as publisher:
+    with NoisePublisher(store, model, trainer.weights) as publisher:
         trainer.step(publisher)
         for place in (to_device, torch.clone, to_device):
             trainer.weights.update({name: place(it.cpu()) for name, it in trainer.weights.items()})
@@ -190,7 +190,7 @@ def test_replicas_on_a_device_and_on_the_host_are_compared(store, model, to_devi
 def test_stores_that_lost_the_base_get_the_extent_from_the_device(own_cluster, model, to_device, monkeypatch):
     reads, read = [], _comparing.ComparingSpace.read
     weight = to_device(noise((512, 1068), torch.bfloat16, 1))
-    with reshard.connect(own_cluster.url) as store, Publisher(store, model, {"w": weight}) as publisher:
+    with reshard.connect(own_cluster.url) as store, NoisePublisher(store, model, {"w": weight}) as publisher:
         publisher.publish().wait()
         # A live store would write its files anew from its cache.
         for node in range(3):
@@ -219,7 +219,7 @@ def test_quantised_weights_are_compared_on_the_device(store, model, to_device, m
         )
     for switch in "01":
         monkeypatch.setenv(_workspace.SWITCH, switch)
-        publishers[model + switch] = Publisher(store, model + switch, source, quantize=quantize)
+        publishers[model + switch] = NoisePublisher(store, model + switch, source, quantize=quantize)
     assert [it._binding.workspace is None for it in publishers.values()] == [True, False]
     for seed in range(2):
         change(source.values(), 0.1, seed)

@@ -10,9 +10,9 @@ from hypothesis import strategies as st
 from torch.distributed.tensor import DTensor, Replicate, Shard
 from torch.distributed.tensor.placement_types import _StridedShard
 
-from reshard.torch import Publisher, Subscriber, iter_weights
+from reshard.torch import Subscriber, iter_weights
 
-from .ranks import mesh, noise, same_bits
+from .ranks import NoisePublisher, mesh, noise, same_bits
 
 #: (shape, first rank). Some leave ranks out, as pipeline stages do.
 MESHES = [
@@ -82,7 +82,7 @@ def sync(store, model: str, case: list[tuple]) -> None:
         wholes[f"t{index}"] = whole = noise(shape, dtype, index)
         source[f"t{index}"] = distribute(whole, writers)
         target[f"t{index}"] = distribute(noise(shape, dtype, index + 100), readers)
-    with Publisher(store, model, source) as publisher, Subscriber(store, model, target) as subscriber:
+    with NoisePublisher(store, model, source) as publisher, Subscriber(store, model, target) as subscriber:
         subscriber.fetch(publisher.publish(step=0).wait())
 
     stored = dict(iter_weights(store, model))

@@ -11,13 +11,13 @@ from torch import nn
 import reshard
 from reshard.torch import KeyMismatch, Part, Publisher, Subscriber, iter_weights
 
-from .ranks import noise, same_bits
+from .ranks import NoisePublisher, noise, same_bits
 
 FLOATS = [torch.float32, torch.bfloat16, torch.float16]
 
 
 def publish(store, model: str, source, **options) -> int:
-    with Publisher(store, model, source, **options) as publisher:
+    with NoisePublisher(store, model, source, **options) as publisher:
         return publisher.publish().wait()
 
 
@@ -118,7 +118,7 @@ def test_parts_fill_a_fused_buffer(store, model):
 def test_replaced_memory_is_followed_and_let_go(store, model):
     trainer, worker = nn.Linear(4, 4), nn.Linear(4, 4)
     with (
-        Publisher(store, model, trainer.state_dict) as publisher,
+        NoisePublisher(store, model, trainer.state_dict) as publisher,
         Subscriber(store, model, worker) as subscriber,
     ):
         for _ in range(3):
@@ -132,7 +132,7 @@ def test_replaced_memory_is_followed_and_let_go(store, model):
 
 def test_staging_leaves_the_target_alone(store, model):
     target = {"w": torch.zeros(3)}
-    with Publisher(store, model, {"w": torch.ones(3)}) as publisher:
+    with NoisePublisher(store, model, {"w": torch.ones(3)}) as publisher:
         publisher.publish(meta={"step": 7}, pin="best")
     subscriber = Subscriber(store, model, target)
     with subscriber.stage("best") as staged:
@@ -203,7 +203,7 @@ def test_iter_weights_reads_one_version_a_batch_at_a_time(store, model, monkeypa
 
 def test_a_block_that_is_left_by_a_timeout_does_not_wait_for_the_commit(own_cluster, model):
     with reshard.connect(own_cluster.url) as store:
-        publisher = Publisher(store, model, {"w": torch.ones(3)})
+        publisher = NoisePublisher(store, model, {"w": torch.ones(3)})
         with own_cluster.paused(), pytest.raises(reshard.Timeout) as raised, publisher:
             publisher.publish().wait(timeout=0.1)
         # Had leaving the block waited, its own failure would have come on top of that one.
