@@ -18,12 +18,12 @@ A refusal is an error from the comparison. The replicas' checksums come last and
 | `isfinite` in torch before each publish | One more read of the model, 0.1 CPU-s/GB or a third of the block, and a call for each tensor | Not built |
 | Only the listed changes, and all of an extent that has no delta | About two instructions for each change | Not built on the host. It needs to know which extents rest on bytes that were screened, through fills, origins and skipped publishes. Dense sections and whole copies would need a pass anyway. |
 | A pass over each tile while it is in the first-level cache | 0.398 to 0.412 CPU-s/GB at 2%, and 0.264 to 0.283 at 0.02% | 4 to 7%, over the budget of 3%. FP8 still goes this way. |
-| **Two vector instructions in [the writer's loop](fused-writer.md)** | 2 of that loop's 30 instructions for each line, and so about 2% of the whole pass (worked out) | Kept. It has no state: all bytes are looked at in every publish. |
+| **Two vector instructions in [the writer's loop](fused-writer.md)** | 0.250 against 0.249 without them at 2%, and no more at 0.02% or in a whole copy. That is 1% at most. | Kept. It has no state: all bytes are looked at in every publish. |
 
 The times are from a busy machine. The loop keeps the largest upper 16 bits of any lane, without the sign. A tile in which that reaches f16's infinity is looked at again by its real dtypes, which almost never happens to floats.
-Raw writers run the same two instructions, since a second copy of the loop isn't worth 2%. So timing the two against each other shows nothing: 0.293 against 0.288.
+Raw writers run the same two instructions, since a second copy of the loop isn't worth 1%.
 
-One-byte floats can't use that filter, because every block of FP8 has its largest number, 448, just below its NaN.
+One-byte floats can't use that filter, because every block of FP8 has its largest number, 448, just below its NaN. Their own pass costs 3% with nothing changed, 0.204 against 0.198, and less of a real step.
 
 A device sends only its changes to the host, so those are screened, and all of an extent that it sends without having compared it. Every byte of its snapshot has thus been screened or comes from a committed version.
 So a device passes a NaN that a raw writer has committed and that hasn't changed since, where the host refuses it.
