@@ -63,6 +63,18 @@ A cast uses AVX-512, and asks for later memory as it goes.
 A tensor that is redrawn inside a sparse extent takes 1.08 times its bytes. With a quarter of an extent redrawn the pass fell from 0.62 to 0.47, by working out the digits in 32 bits. That is still about 1.2 for each GB of such a tensor, where a copy takes 0.17.
 Only a plain form of section would end that, and it would be a new stored format. An unchanged tensor costs the scan and no bytes.
 
+## In a sync
+
+`real-ranks`, cut to 0.84 GB, ran once each way with TLS on three cores of the same busy machine, in builds without link-time optimisation. No byte was wrong. The newer build has other work too, so only the writers' figure is this loop's.
+
+| CPU-s for each GB | Before | After |
+|---|---|---|
+| Writers | 0.47 | 0.38 |
+| Stores, which also cut here | 0.59 | 0.52 |
+
+**The stores now cost a trainer's host more than its writers do.** In a profile of 0.51 they spent about 0.13 on cutting, 0.09 on checking deltas, 0.11 in the kernel and 0.04 on copying. The rest was flat.
+The check is the next kernel to fuse, since it writes out each list before it sums that. Wall times on that machine told nothing.
+
 ## What failed, or wasn't built
 
 | Tried | Result |
