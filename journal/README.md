@@ -60,6 +60,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [catching-up](catching-up.md) | A store merges deltas for a far site, and subtracts two states that no deltas join. | |
 | [takeover](takeover.md) | A host leaves a source only if that is far behind its peers. | |
 | [one-transfer-layer](one-transfer-layer.md) | One type carries each call, one search asks several sources, and one rule says who is late. The writer's round has no I/O. | |
+| [one-connection-for-each-pair](one-connection-for-each-pair.md) | Calls are streams of one connection, with windows, ranks and a frame that cancels. | |
 | [many-extents](many-extents.md) | A request names what its orders share once, and short patches share a message. The scheduler still works extent by extent. | |
 | [each-change-once](each-change-once.md) | Views that overlap on a host are divided into strands, which their readers put together. | |
 | [fixed-waits](fixed-waits.md) | A caller asks another voter whether a quiet leader has a successor, and a second courier backs the first. | |

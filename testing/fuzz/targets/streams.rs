@@ -1,6 +1,7 @@
 //! What a peer with a credential sends on a shared connection, to a server and to a client.
 
 #![no_main]
+#![allow(clippy::disallowed_methods, reason = "no simulation runs it")]
 
 use std::{
     future::pending,
@@ -53,14 +54,20 @@ impl Link for Script {
         let most = into.len().min(1 + self.bytes.position() as usize);
         match self.has_blocked {
             true => Err(ErrorKind::WouldBlock.into()),
-            false => Some(self.bytes.read(&mut into[..most])?).filter(|count| *count > 0).ok_or(ErrorKind::UnexpectedEof.into()),
+            false => Some(self.bytes.read(&mut into[..most])?)
+                .filter(|count| *count > 0)
+                .ok_or(ErrorKind::UnexpectedEof.into()),
         }
     }
 
     /// It has room for half of a write, and now and then for none.
     fn try_write(&self, slices: &[IoSlice<'_>], _: Option<BorrowedFd<'_>>) -> io::Result<usize> {
         let len = slices.iter().map(|slice| slice.len()).sum::<usize>();
-        if self.has_blocked && self.bytes.position() % 3 == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(len.div_ceil(2)) }
+        if self.has_blocked && self.bytes.position().is_multiple_of(3) {
+            Err(ErrorKind::WouldBlock.into())
+        } else {
+            Ok(len.div_ceil(2))
+        }
     }
 
     fn take_fd(&mut self) -> Option<OwnedFd> {
@@ -81,9 +88,16 @@ impl Transport for Script {
 }
 
 fn frames() -> Vec<u8> {
-    let request = |id, kind: u8| [&Frame::Data { len: 5, is_crowded: false }.encode(id)[..], &[1, 0, 0, 0, kind]].concat();
+    let request = |id, kind: u8| {
+        [&Frame::Data { len: 5, is_crowded: false }.encode(id)[..], &[1, 0, 0, 0, kind]].concat()
+    };
     let open = |id| Frame::Open { rank: id as u8, window_kib: 64 }.encode(id).to_vec();
-    let rest = [Frame::Credit(1 << 20).encode(1), Frame::Ping.encode(0), Frame::Cancel.encode(2), Frame::End.encode(1)];
+    let rest = [
+        Frame::Credit(1 << 20).encode(1),
+        Frame::Ping.encode(0),
+        Frame::Cancel.encode(2),
+        Frame::End.encode(1),
+    ];
     [open(1), open(2), request(1, 0), request(2, 1), request(1, 2), rest.concat()].concat()
 }
 
@@ -94,7 +108,10 @@ async fn obey(mut call: Connection) -> reshard_base::Result<()> {
             0 => call.send_payload(&vec![0; 300_000]).await?,
             1 => call.working(pending::<()>()).await?,
             2 => call.read_payload(&mut vec![0; 300_000]).await?,
-            3 => return Ok(call.recycle()),
+            3 => {
+                call.recycle();
+                return Ok(());
+            }
             _ => return Ok(()),
         }
     }

@@ -178,7 +178,8 @@ impl Wire {
             start += FRAME_HEADER_BYTES;
         }
         let message_bytes = if continues { 0 } else { frame_len(&bytes[start..]) };
-        let count = left.min(message_bytes.saturating_add(room));
+        // The header of a frame that is lent comes without its body.
+        let count = left.min(bytes.len() - start).min(message_bytes.saturating_add(room));
         self.unfinished[side].set((stream, left - count));
         bytes.truncate(start + count);
         bytes.shrink_to_fit();

@@ -7,7 +7,13 @@ use crate::run_fleet;
 fn a_rescue_on_a_stores_host_spreads_its_version_over_all_stores() {
     run_fleet(Plan::default(), 0, async |fleet| {
         fleet.publish(1.0).await;
-        let admin = Process::new(0).connect(true).await;
+        // With deltas, the same bytes may continue their chains, and then nothing is placed.
+        let usual = Process::new(0).session(None);
+        let session =
+            reshard_session::Session::new_in(usual.environment.clone(), usual.endpoint.clone(), false, None);
+        let admin = reshard_client::Store::connect_through(session, Some(crate::network::socket()), TIMEOUT)
+            .await
+            .unwrap();
         let stored =
             || (0..fleet.plan.stores).map(|it| world().node(it).unwrap().product.stats().stored_bytes);
         let before = Vec::from_iter(stored());
