@@ -91,6 +91,7 @@ fn main() {
     apply("llama70b down, 224 B runs", threads, 400, [256, 896], 256, [1, 8]);
     apply("llama70b up, 2 KiB runs", threads, 400, [1024, 256], 256, [8, 1]);
     apply("bulk, 512 B runs", threads, 50, [2048, 2048], 16, [1, 8]);
+    apply("one host, 1068 B runs", threads, 8, [8192, 4272], 8, [1, 8]);
     apply("rows, 512 KiB runs", threads, 50, [2048, 2048], 16, [8, 1]);
     snapshot("snapshot, 512 KiB runs", threads, DType::BF16);
     snapshot("snapshot, f32 to bf16", threads, DType::F32);

@@ -14,6 +14,7 @@ use std::{ops::Range, sync::Arc};
 
 use reshard_base::{Error, Hash, Result};
 
+pub(crate) use self::scratch::with_summer;
 pub use self::{fused::Summing, writer::PieceWriter};
 use self::{
     parts::{Holder, Holders, Part},

@@ -6,7 +6,8 @@ use reshard_base::{Error, Result};
 
 use crate::{
     Layout, Plan, Sum,
-    kernel::{Boxes, Buffer, Summer},
+    kernel::{Boxes, Buffer},
+    patch::with_summer,
     region::{self, Region, Span},
     selection::Take,
 };
@@ -50,7 +51,7 @@ impl Slab<'_> {
     }
 
     /// What a box of each of its tensors adds to the sum of their extent, which starts at `extent_offset` in its snapshot.
-    pub fn sum(&self, inner: &Region, bytes: &[u8], extent_offset: u64, summer: &mut Summer) -> Sum {
+    pub fn sum(&self, inner: &Region, bytes: &[u8], extent_offset: u64) -> Sum {
         let Take { element_bytes, cell_region, block_offset, first_member, .. } = self.take;
         let ((strides, start), box_bytes) = (self.locate(inner), self.box_bytes());
         let axes = (0..inner.dims()).rev().map(|axis| (inner.0[axis].len(), strides[axis]));
@@ -61,7 +62,13 @@ impl Slab<'_> {
         let member_bytes = cell_region.volume() * element_bytes;
         let start =
             |member: &u32| (first + u64::from(member - first_member) * member_bytes - extent_offset) as u32;
-        summer.sum(&boxes, strides.iter().rev().map(|&stride| stride as u32), self.members.iter().map(start))
+        with_summer(|summer| {
+            summer.sum(
+                &boxes,
+                strides.iter().rev().map(|&stride| stride as u32),
+                self.members.iter().map(start),
+            )
+        })
     }
 }
 
@@ -69,12 +76,12 @@ impl Plan {
     /// What a parcel of this staging buffer adds to its extent's sum. It reads `step` bytes at a time, which must be a
     /// multiple of 8, and then shows them to `visit` while they are in the cache.
     pub fn sum_parcel(&self, index: u32, staged: &[u8], step: usize, mut visit: impl FnMut(&[u8])) -> Sum {
-        let (parcel, mut summer, mut sum) = (self.parcel(index), Summer::default(), Sum::default());
+        let (parcel, mut sum) = (self.parcel(index), Sum::default());
         let end = parcel.offset + u64::from(parcel.len);
         for start in (parcel.offset..end).step_by(step) {
             let end = end.min(start + step as u64);
             for slab in self.slabs(start..end) {
-                sum += slab.sum(&slab.region, staged, self.extent_offset(index), &mut summer);
+                sum += slab.sum(&slab.region, staged, self.extent_offset(index));
             }
             visit(&staged[start as usize..end as usize]);
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Demand, Layout, Plan, Sum,
-    kernel::{Buffer, Summer},
+    kernel::Buffer,
     region::{Region, Span},
     selection,
     slab::{Slab, copy_common},
@@ -134,10 +134,9 @@ impl<'a> Sorting<'a> {
 
     /// What the cells with these numbers each add to the extent's sum, as they lie in the unsorted parcel.
     pub fn sums(&self, parcel: &[u8], cells: impl IntoIterator<Item = usize>) -> Vec<Sum> {
-        let mut summer = Summer::default();
         let sum = |cell: usize| {
             let (number, cell) = &self.cells[cell];
-            self.slabs[*number].sum(&cell.region, parcel, self.extent_offset, &mut summer)
+            self.slabs[*number].sum(&cell.region, parcel, self.extent_offset)
         };
         cells.into_iter().map(sum).collect()
     }

@@ -148,6 +148,12 @@ impl Nest {
             unsafe { copy_boxes(run, &self.axes, starts, places) };
             return run.fence();
         }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(rows) = streamed::Joined::choose(&self, starts, places) {
+            // SAFETY: as above, and the rows stand for the innermost axis.
+            unsafe { copy_boxes(rows, &self.axes[1..], starts, places) };
+            return rows.fence();
+        }
         // SAFETY: the caller's promise is the same.
         unsafe { with_run!(self, |run| copy_boxes(run, &self.axes, starts, places)) }
     }

@@ -55,3 +55,8 @@ pub(super) fn with_scratch<T>(work: impl FnOnce(&mut Scratch) -> T) -> T {
         result
     })
 }
+
+/// Lends `work` this thread's summer, which has the keys of the last shape.
+pub(crate) fn with_summer<T>(work: impl FnOnce(&mut Summer) -> T) -> T {
+    with_scratch(|scratch| work(&mut scratch.summer))
+}

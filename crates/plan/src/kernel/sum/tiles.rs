@@ -121,7 +121,12 @@ impl Table {
         let shape = Shape { run: run.min(TILE_BYTES), extent_stride: rows.extent, is_flat };
         self.rows = rows.count.min(TILE_BYTES / shape.run.next_multiple_of(WORD_BYTES as u32));
         self.row_stride = rows.memory;
-        if self.shape == shape && self.rows <= self.keyed_rows {
+        // A box's first and last rows often come by themselves, and the keys of the others' first row serve them too.
+        let is_like_a_row = rows.count == 1
+            && !self.shape.is_flat
+            && (LINE_BYTES as u32..=self.shape.run).contains(&shape.run)
+            && self.shape.run <= 4 * shape.run;
+        if is_like_a_row || self.shape == shape && self.rows <= self.keyed_rows {
             return;
         }
         (self.shape, self.keyed_rows) = (shape, self.rows);
