@@ -85,6 +85,15 @@ const CASES: &[Case] = &[
         changed: 0.002,
         ..REAL
     },
+    Case {
+        name: "transposed blocks",
+        tensors: 2000,
+        shape: &[32, 4096],
+        writers: 1,
+        grids: &[&[1, 1]],
+        is_transposed: true,
+        ..REAL
+    },
     Case { name: "tiny", tensors: 250_000, shape: &[64, 64], writers: 16, grids: &[&[1, 8]], ..REAL },
     Case { name: "4 axes", shape: &[64, 64, 32, 32], writers: 16, grids: &[&[1, 2, 2, 4]], ..REAL },
 ];

@@ -93,6 +93,11 @@ impl Placed {
         self.find_checksum() == self.checksum
     }
 
+    /// The number of its changes.
+    pub(crate) fn len(&self) -> usize {
+        self.narrow.offsets.len().max(self.wide.offsets.len())
+    }
+
     /// Whether it changes any of these packed bytes.
     pub(crate) fn changes(&self, bytes: Range<u32>) -> bool {
         self.narrow.before(bytes.start) < self.narrow.before(bytes.end)

@@ -9,8 +9,8 @@ use super::{
 };
 use crate::{Placed, Sum, changes::passes::with_width, divisor::Divisor, placed::Walk};
 
-/// Shorter runs have too few changes to be worth a loop each.
-const MIN_WALKED_RUN_BYTES: usize = 256;
+/// Shorter runs and smaller boxes have too few changes to be worth a loop each.
+const MIN_WALKED_BYTES: usize = 256;
 
 /// What is added to boxes.
 pub(crate) struct Additions<'a> {
@@ -23,7 +23,8 @@ pub(crate) struct Additions<'a> {
 }
 
 impl Boxes<'_> {
-    /// Whether they fill a range of the packed bytes, have rows with no gaps, and follow the packed order in memory.
+    /// Whether they fill a range of the packed bytes, have rows with no gaps, follow the packed order in memory, and
+    /// aren't tiny.
     pub fn are_in_order(&self, packing: &Packing) -> bool {
         let (mut bytes, mut apart) = (self.element_bytes, 0);
         for (axis, &packed) in self.loops.iter().zip(&packing.strides).filter(|(axis, _)| axis.count > 1) {
@@ -33,7 +34,7 @@ impl Boxes<'_> {
             }
             (bytes, apart) = (bytes * axis.count, axis.stride);
         }
-        self.corners.len() == 1 || packing.stride as usize == bytes
+        bytes >= MIN_WALKED_BYTES && (self.corners.len() == 1 || packing.stride as usize == bytes)
     }
 
     /// Gives what [`Summer::sum`] does, and adds the changes. The boxes must be [in order](Self::are_in_order).
@@ -85,10 +86,10 @@ impl Boxes<'_> {
         {
             (run, outer) = (run * axis.count, rest);
         }
-        if !self.are_in_order(packing) || run < MIN_WALKED_RUN_BYTES {
+        let count: usize = outer.iter().map(|axis| axis.count).product();
+        if !self.are_in_order(packing) || run < MIN_WALKED_BYTES || list.len() < count * self.corners.len() {
             return false;
         }
-        let count: usize = outer.iter().map(|axis| axis.count).product();
         let runs = self.corners.iter().flat_map(|&corner| {
             (0..count).map(move |number| {
                 let along = |(start, rest): (*mut u8, usize), axis: &super::boxes::Loop| {

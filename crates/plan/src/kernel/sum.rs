@@ -1,12 +1,16 @@
 //! Sums boxes of elements where they lie in memory, by cutting them into tiles that share a table of keys.
 
+mod crossed;
 mod tiles;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
 use smallvec::SmallVec;
 
-use self::tiles::{TILE_BYTES, Table, Tile};
+use self::{
+    crossed::{Cross, CrossTable},
+    tiles::{TILE_BYTES, Table, Tile},
+};
 use super::{Boxes, boxes::Loop};
 use crate::Sum;
 
@@ -52,11 +56,12 @@ type Visit<'a, 'b> = Option<&'a mut (dyn FnMut(Rows) + 'b)>;
 #[derive(Default)]
 pub(crate) struct Summer {
     table: Table,
+    crossed: CrossTable,
     tiles: Vec<Tile>,
     sum: Sum,
 }
 
-// SAFETY: its only pointers are in `tiles`, which each call of `sum` empties before it lists its own.
+// SAFETY: its only pointers are in lists of tiles, which each sum empties before it lists its own.
 unsafe impl Send for Summer {}
 
 impl Summer {
@@ -83,7 +88,7 @@ impl Summer {
         boxes: &Boxes<'_>,
         strides: impl Iterator<Item = u32>,
         starts: impl Iterator<Item = u32>,
-        mut visit: Visit<'_, '_>,
+        visit: Visit<'_, '_>,
     ) -> Sum {
         let narrow = |count| u32::try_from(count).expect("a box lies in one extent");
         let stride =
@@ -91,6 +96,50 @@ impl Summer {
         let mut strides: SmallVec<[_; 4]> = boxes.loops.iter().zip(strides).map(stride).collect();
         let (run, strides) = simplify(narrow(boxes.element_bytes), &mut strides);
         let corners = boxes.corners.iter().zip(starts).map(|(&memory, extent)| Corner { memory, extent });
+        // SAFETY: these are the boxes' own corners and loops.
+        unsafe {
+            match Cross::find(run, strides).filter(|_| visit.is_none()) {
+                Some(cross) => self.sum_transposed(run, strides, cross, corners.collect()),
+                None => self.sum_loops(run, strides, corners, visit),
+            }
+        }
+    }
+
+    /// Sums the part of transposed boxes that makes whole lines, and then the rows and the columns that are left.
+    unsafe fn sum_transposed(
+        &mut self,
+        run: u32,
+        strides: &[Stride],
+        (cross, axis): (Cross, usize),
+        mut corners: Vec<Corner>,
+    ) -> Sum {
+        for (_, &stride) in strides.iter().enumerate().filter(|(at, _)| ![0, axis].contains(at)) {
+            let steps = |&corner: &Corner| (0..stride.count).map(move |step| corner.along(stride, step));
+            corners = corners.iter().flat_map(steps).collect();
+        }
+        let (rows, columns) = (strides[0], strides[axis]);
+        let left = |all: Stride, done: Stride| Stride { count: all.count - done.count, ..all };
+        let rests = [
+            (cross.rows, [left(rows, cross.rows), columns]),
+            (cross.columns, [cross.rows, left(columns, cross.columns)]),
+        ];
+        // SAFETY: the cross and the two rests make up the boxes that the caller vouches for.
+        unsafe {
+            let mut sum = self.crossed.sum(self.table.level, cross, &corners);
+            for (done, loops) in rests.into_iter().filter(|(_, loops)| loops.iter().all(|it| it.count > 0)) {
+                sum += self.sum_loops(run, &loops, corners.iter().map(|it| it.along(done, done.count)), None);
+            }
+            sum
+        }
+    }
+
+    unsafe fn sum_loops(
+        &mut self,
+        run: u32,
+        strides: &[Stride],
+        corners: impl Iterator<Item = Corner>,
+        mut visit: Visit<'_, '_>,
+    ) -> Sum {
         let single = Stride { count: 1, memory: 0, extent: 0 };
         let (&rows, outer) = strides.split_first().unwrap_or((&single, &[]));
         self.table.prepare(run, rows);

@@ -37,12 +37,13 @@ impl<'a> Touched<'a> {
         cut::read(codec, cut, stencil, changes).map(|_| Self::Decoded(changes, stencil))
     }
 
-    /// Whether it changes the box with this number.
-    pub fn includes(self, part: &Part, number: usize) -> bool {
+    /// Whether it changes any of the boxes with these numbers.
+    pub fn includes(self, part: &Part, numbers: Range<usize>) -> bool {
+        let bytes = || part.span_of(numbers.start).start..part.span_of(numbers.end - 1).end;
         match self {
             Self::All => true,
-            Self::Listed(list) => list.changes(part.span_of(number)),
-            Self::Decoded(changes, stencil) => has_change(changes, stencil, part.span_of(number)),
+            Self::Listed(list) => list.changes(bytes()),
+            Self::Decoded(changes, stencil) => has_change(changes, stencil, bytes()),
         }
     }
 }
@@ -60,7 +61,7 @@ impl PatchPlan {
             let (touched, mut shards) = (Touched::by(codec, cut, self.stencil(piece), changes)?, Vec::new());
             for part in &self.pieces[piece].parts {
                 let boxes = self.holders[part.holders.clone()].iter().enumerate();
-                let changed = boxes.filter(|(number, _)| touched.includes(part, *number));
+                let changed = boxes.filter(|(number, _)| touched.includes(part, *number..number + 1));
                 shards.extend(changed.map(|(_, holder)| holder.shard));
             }
             Ok(shards)

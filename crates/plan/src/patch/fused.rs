@@ -10,6 +10,9 @@ use super::{
 };
 use crate::{Destinations, Placed, Sum, cut, kernel::Additions};
 
+/// Smaller boxes count as changed together, since summing them takes less than passing over each.
+const MIN_SKIPPED_BYTES: usize = 2048;
+
 /// Which of a piece's boxes are summed as a cut is added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Summing {
@@ -108,12 +111,14 @@ impl PieceWriter<'_> {
     /// Visits stretches whose boxes are all changed, or all unchanged, and tells which.
     fn for_runs(&self, touched: Touched<'_>, mut visit: impl FnMut(&Stretch<'_>, bool)) {
         self.for_stretches(|Stretch { part, holders, first }| {
-            let is_changed = |at: usize| touched.includes(part, first + at);
+            let step = MIN_SKIPPED_BYTES.div_ceil(part.packed_stride as usize);
+            let is_changed =
+                |at: usize| touched.includes(part, first + at..first + holders.len().min(at + step));
             let (mut start, mut state) = (0, is_changed(0));
             while start < holders.len() {
                 let end = match touched {
                     Touched::All => None,
-                    _ => (start + 1..holders.len()).find(|&at| is_changed(at) != state),
+                    _ => (start + step..holders.len()).step_by(step).find(|&at| is_changed(at) != state),
                 };
                 let end = end.unwrap_or(holders.len());
                 visit(&Stretch { part, holders: &holders[start..end], first: first + start }, state);

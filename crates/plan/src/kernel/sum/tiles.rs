@@ -13,9 +13,9 @@ use crate::{
 
 /// The most bytes in a tile. Its table then stays in the first-level cache.
 pub(super) const TILE_BYTES: u32 = 4096;
-const WORD_BYTES: usize = 8;
+pub(super) const WORD_BYTES: usize = 8;
 pub(super) const LINE_BYTES: usize = 64;
-const LINE_WORDS: usize = LINE_BYTES / WORD_BYTES;
+pub(super) const LINE_WORDS: usize = LINE_BYTES / WORD_BYTES;
 /// Vectors multiply half a word by a third of a key. A tile's products then add up within 64 bits.
 pub(super) const LIMB_BITS: u32 = 21;
 const _: () = assert!(32 + LIMB_BITS + (TILE_BYTES / WORD_BYTES as u32).ilog2() <= u64::BITS);
@@ -39,6 +39,18 @@ pub(super) struct Tile {
 #[repr(align(64))]
 #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only vectors multiply by thirds"))]
 pub(super) struct Limbs(pub [[u64; LINE_WORDS]; 3]);
+
+impl Limbs {
+    pub fn of(keys: &[Key; LINE_WORDS]) -> Self {
+        let mut limbs = [[0; LINE_WORDS]; 3];
+        for (limb, number) in limbs.iter_mut().zip(0..) {
+            for word in 0..LINE_WORDS {
+                limb[word] = keys[word].0 >> (number * LIMB_BITS) & ((1 << LIMB_BITS) - 1);
+            }
+        }
+        Self(limbs)
+    }
+}
 
 /// A way to add up whole lines of words times their keys.
 pub(super) trait Multiplier: Vectors {
@@ -153,10 +165,8 @@ impl Table {
     fn add_row(&mut self, len: u32, offset: impl Fn(u32) -> u32) {
         let first = self.keys.len();
         self.keys.extend((0..len).step_by(WORD_BYTES).map(|at| Key::at(offset(at))));
-        let limbs = |keys: &[Key; LINE_WORDS]| {
-            Limbs([0, 1, 2].map(|limb| keys.map(|key| key.0 >> (limb * LIMB_BITS) & ((1 << LIMB_BITS) - 1))))
-        };
-        self.limbs.extend(self.keys[first..].as_chunks().0[..len as usize / LINE_BYTES].iter().map(limbs));
+        self.limbs
+            .extend(self.keys[first..].as_chunks().0[..len as usize / LINE_BYTES].iter().map(Limbs::of));
     }
 
     /// The most rows in a tile.
