@@ -88,6 +88,7 @@ A new decision needs a row here, and a test checks that. Update the last column 
 | [sums-of-cells](sums-of-cells.md) | The node sums each view's part of a staged parcel, and a reader checks only its own. | |
 | [fused-pause](fused-pause.md) | One loop sums and patches, from lists that staging has decoded. | |
 | [live-readers](live-readers.md) | A reader checks live weights while they serve, and its pause reads only the tensors that change. | |
+| [straight-into-the-arrays](straight-into-the-arrays.md) | `load` pulls a first version a few pieces at a time, with no buffer. | |
 | [a-reader-that-one-can-hold](a-reader-that-one-can-hold.md) | One task owns a reader's reads, whose rules have no I/O. A write never uses the network, and tells what it changed. | |
 | [short-calls](short-calls.md) | A call that times out keeps its work for the next call. | Its overruns of the timeout are superseded by [watches](watches.md). |
 | [polls-and-removals](polls-and-removals.md) | A poll asks whether its staged version has been removed, and so does work that waits for one. | |

@@ -30,7 +30,7 @@ A piece is what a view takes of 32 MiB of a writer's tensors, so one changed exp
 | A second pass of the check sums the unchanged boxes | It doubles the check for cold experts. |
 | **The check sums a piece's changed and unchanged boxes apart** | Chosen. The sum is linear, so one more sum for each piece is enough. The pause adds it to what it finds in the changed boxes. |
 
-Both steps work out from the cut which boxes change. If they ever disagreed, the sum would be wrong, and the write refused. Finding them costs a search for each box, which is under a tenth of the pass for boxes of 2 KB.
+Both steps work out from the cut which boxes change. If they ever disagreed, the sum would be wrong, and the write refused. Finding them costs a search for each box, which adds an eighth to the pass for boxes of 2 KB. Smaller boxes count as changed in groups of that size.
 
 A tensor that doesn't change, and is overwritten after the check, stays wrong until the next check finds it. That is what any write after a plain `apply` does too.
 

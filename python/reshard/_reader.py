@@ -105,6 +105,18 @@ class Reader(Closing):
                     raise
             limit = deadline.left()
 
+    def load(self, version: int | str | None = None, *, timeout: float | None = None) -> int:
+        """Take a first version straight into the arrays, with no buffer or spill file. Return its number.
+
+        If it fails, they may have part of the version, and the next call begins anew. It reads from the
+        stores and not through the host's node. A reader that has had a version, has assumed one, or keeps a
+        mirror does what `fetch` does.
+        """
+        if not self._native.is_cold():
+            return self.fetch(version, timeout=timeout)
+        which = selector(version, None, None)
+        return self._native.load(which, self._arrays, read_timeout(timeout, which))
+
     def stage(
         self,
         version: int | str | None = None,

@@ -92,6 +92,26 @@ impl Reader {
         })
     }
 
+    fn is_cold(&self) -> PyResult<bool> {
+        self.handle.get().map(|reader| reader.is_cold())
+    }
+
+    /// Takes a version straight into the reader's `own` arrays.
+    fn load(&self, py: Python<'_>, which: Option<Which>, own: &Arrays, timeout: f64) -> PyResult<u64> {
+        let (locked, owners) = own.lock(py)?;
+        let listed = self.listing()?.map(|listing| listing.begin_write());
+        let loaded = self.handle.call_moving(py, own.bytes, async |reader| {
+            let (mut destinations, left) = locked.destinations(timeout).await?;
+            let number =
+                reader.load(selector(which), &mut *destinations, left, || own.note_filled(None)).await?;
+            own.note_filled(Some(number));
+            Ok(number)
+        });
+        let unmoved = own.check_unmoved(&owners).inspect_err(|_| own.note_filled(None));
+        listed.inspect(|listed| listed.leaves(own.readers_version()));
+        unmoved.and(loaded)
+    }
+
     /// The version that the arrays hold.
     fn version(&self, py: Python<'_>, arrays: &Arrays) -> Option<u64> {
         let is_intact = !self.finds_overwritten(arrays, &PyList::empty(py));

@@ -6,7 +6,6 @@ use reshard_base::{Error, Result};
 use reshard_session::Lease;
 use reshard_stager::pull_fingerprints;
 use reshard_wire::{Selector, message::Fingerprint};
-use tokio::time::Instant;
 
 use super::{
     base::{Base, Standing},
@@ -15,7 +14,7 @@ use super::{
     source::{PIECES_PATIENCE, Source, may_pull_pieces},
     state::{Contents, State},
 };
-use crate::{keeper::Keeper, memory::ViewMemory};
+use crate::memory::ViewMemory;
 
 /// Makes a version the reader's base, if the arrays have nearly all of it. The error says why they are of no use.
 pub(super) async fn assume(
@@ -27,10 +26,8 @@ pub(super) async fn assume(
     let (session, model) = (source.session(), &source.wanted.model);
     let take = Lease::take(session, model, selector.clone());
     let lease = session.within(PIECES_PATIENCE, || "asking the catalog".into(), take).await?;
-    let (id, resolved) = (lease.id(), lease.resolved.clone());
-    let (version, keeper) = (resolved.version.clone(), Keeper::Own(Box::new(lease)));
-    let bound = source.wanted.bind_version(&source.store, &version).await?;
-    let hold = Arc::new(Hold { id, version, bound: bound.clone(), keeper, since: Instant::now() });
+    let (hold, resolved) = Hold::of_lease(source, lease).await?;
+    let (id, bound) = (hold.id, hold.bound.clone());
     let pieces = bound.array_pieces().ok_or_else(|| Error::invalid("its shards cast, or overlap"))?;
     arrays.fits(&bound.view)?;
 

@@ -42,6 +42,17 @@ impl Meter {
         Arc::new(Self(Mutex::new(read)))
     }
 
+    /// For a version that has just gone straight into the arrays. All of that counts as a pause.
+    pub fn of_load(hold: &Hold) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(LastRead {
+            version: hold.version.number,
+            received_bytes: hold.bound.own_plan().bytes(),
+            stage: Duration::ZERO,
+            pause: hold.since.elapsed(),
+            reason: Some("it has no earlier version to patch".into()),
+        })))
+    }
+
     pub fn read(&self) -> LastRead {
         self.0.lock().clone()
     }

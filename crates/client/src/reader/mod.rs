@@ -23,6 +23,7 @@ mod decide;
 mod hold;
 mod jobs;
 mod last_read;
+mod load;
 mod mirror;
 mod patches;
 mod plans;
@@ -250,6 +251,36 @@ impl Reader {
             }
             staged = self.stage_leased(selector.clone(), left()).await?;
         }
+    }
+
+    /// [`Self::fetch`] with no staging buffer or spill file, for a reader that [starts cold](Self::is_cold). Each few pieces
+    /// go from the stores or keepers straight into the destinations, and not through the host's node.
+    ///
+    /// If it fails or is dropped after it has called `on_torn`, they have part of the version. The next call begins anew.
+    /// Any other reader fetches as usual.
+    pub async fn load(
+        &self,
+        selector: Selector,
+        destinations: &mut dyn ViewMemory,
+        timeout: Duration,
+        on_torn: impl FnOnce(),
+    ) -> Result<u64> {
+        if !self.is_cold() {
+            return self.fetch(selector, destinations, timeout).await;
+        }
+        let (Jobs { source, standing, .. }, model) = (&*self.jobs, &self.jobs.source.wanted.model);
+        source.session().environment.check_running()?;
+        *source.wanted.misfit.lock() = None;
+        let load = Box::pin(load::load((source, standing), &selector, destinations, on_torn));
+        let number = source.session().within(timeout, || format!("loading model {model:?}"), load).await?;
+        source.session().marks.lock().note_returned(model, number);
+        Ok(number)
+    }
+
+    /// Whether it has no version, nothing to patch one from, and no wish for a mirror.
+    pub fn is_cold(&self) -> bool {
+        let standing = &self.jobs.standing;
+        self.version().is_none() && standing.base().is_none() && !standing.habits().wants_mirror
     }
 
     fn describe(&self, selector: &Selector) -> String {

@@ -94,7 +94,7 @@ impl Unfinished {
 }
 
 const CHANGED: &str = "bits have flipped in this reader's memory, or something else has written the arrays since they were checked";
-const CONTRADICTORY: &str =
+pub(super) const CONTRADICTORY: &str =
     "some arrays are one memory that is mapped twice, but the version gives them different values";
 const SPILL_FAILED: &str = "the staging buffer or the spill file failed in mid-write";
 
