@@ -49,6 +49,8 @@ AVX2 and the portable code are tested for equal results, and weren't timed.
 | All of the readers' CPU-s/GB at 2%, with staging | 0.38, 0.40, 0.39 | 0.32, 0.31, 0.30 |
 | The same at 10% | 0.56, 0.54 | 0.47, 0.49 |
 
+On a quiet machine of 32 cores, three runs in turn with release 0.6 gave a pause of 27 to 33 ms in place of 58 to 59, and a sync of 199 to 205 ms in place of 217 to 227.
+
 ## Transposed arrays
 
 These were the worst gap. Their sum took each element by itself, in tiles as short as one column of a piece. But elements that are neighbours in the extent can be put together again: four columns of bf16 make one word for each row,

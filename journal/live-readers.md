@@ -37,3 +37,8 @@ A tensor that doesn't change, and is overwritten after the check, stays wrong un
 ## Memory
 
 At 2% of bf16 changed, the cuts take about 1.2% of the view and their decoded lists 3%. Both go when the staged version is closed.
+
+## Measured
+
+A Python reader had 30,000 tensors of 16 KB, in a development build on a busy machine. With 2% of each changed, its write took 0.14 to 0.18 CPU-s, and its process grew by 3.4% of the view, or by 5.7% the first time.
+With one tensor changed, or 300, the write took 14 to 19 ms. That is about 0.5 µs for each tensor, and includes comparing every array's address.

@@ -17,11 +17,15 @@ The roofline is a copy, at 0.18. With a read before it, which leaves the arrays 
 | Check only in `stage`, and inside the copy | A flip in between would tear the arrays, where today it leaves them alone. |
 | **The node sums each cell where it lies** | Chosen. No byte moves, and the plans, relays and copies stay as they are. |
 
-The cells are a spill file's: the boxes into which the views' edges cut a parcel. The node sums them just after it has verified the parcel, and only if the edges cut it at all. A reader checks the cells that it takes anything of, so a late reader needs no code of its own.
+The cells are a spill file's: the boxes into which the views' edges cut a parcel. The node sums them just after it has verified the parcel, and only if views share it. A reader checks the cells that it takes anything of, so a late reader needs no code of its own.
 The parcel's name is added to each sum, so another version's bytes fail too. As with a spill file, the node's memory is trusted between its check and its sums.
 
 **The sum is the [linear one](linear-sums.md), so the check after the copy is free.** A reader sums its arrays after a whole version anyway. If a piece's sum is that of the cells that passed the first check, the copy was right.
 That covers the copy itself, which no check did before. If it differs, as when the view is less than its cells, the buffer is checked again. A parcel that nothing cuts gets its sum during its first checksum, so a lone reader saves that pass too.
+
+Narrow columns are [cut apart by the stores](where-the-cut-happens.md), so no edge cuts their parcels, though each has several views' slabs. We overlooked that at first, and the pause of `columns` stayed at 1.3 to 1.5 s.
+Those slabs are cells too. They are unbroken, and have boxes of 64 bytes, whose linear sum is slow, so they get checksums, which the reader takes before and after its copy.
+With one host of `columns` and 1,000 tensors on the busy machine, that took the readers from 1.1 to 1.25 CPU-s/GB to 0.64 to 0.71, and the node from about 0.7 to 0.9. The first three versions still take 1.8, since their arrays are summed too.
 
 Parts of a view keep the pages, since a cell may have megabytes.
 
@@ -33,6 +37,9 @@ Parts of a view keep the pages, since a cell may have megabytes.
 |---|---|---|---|
 | Before | 2.8 to 2.9 | 0.67 to 0.74 | 0.60 to 0.71 |
 | With sums of cells | 1.0 to 1.2 | 0.90 to 1.08 | 0.23 to 0.31 |
+
+On a quiet machine of 32 cores, `bulk` with TLS ran three times in turn with release 0.6, before the copy below was mended. Its pause fell from 633 to 669 ms to 224 to 253, and its sync from 1.17 to 1.90 s to 0.78 to 0.84.
+Its readers took 6 CPU-s in place of 19, and its stagers 6.2 in place of 5.3.
 
 ## What we had guessed wrongly
 

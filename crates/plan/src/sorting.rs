@@ -132,10 +132,23 @@ impl<'a> Sorting<'a> {
         self.cells.len()
     }
 
-    /// What the cells with these numbers each add to the extent's sum, as they lie in the unsorted parcel.
+    /// Whether several views seem to take different cells: the seams cut it, or its slabs are columns that the stores have
+    /// [cut apart](Demand::of_host).
+    pub fn is_shared(&self) -> bool {
+        let differ = |pair: &[Slab<'_>]| {
+            pair[0].take.group == pair[1].take.group && pair[0].take.wanted_box != pair[1].take.wanted_box
+        };
+        !self.is_in_order || self.slabs.windows(2).any(differ)
+    }
+
+    /// What the cells with these numbers each add to the extent's sum, as they lie in the unsorted parcel. If that is in
+    /// order, each cell is unbroken, and gets its checksum. That is far quicker for the narrow boxes that such parcels have.
     pub fn sums(&self, parcel: &[u8], cells: impl IntoIterator<Item = usize>) -> Vec<Sum> {
         let sum = |cell: usize| {
             let (number, cell) = &self.cells[cell];
+            if self.is_in_order {
+                return checksum(&parcel[cell.staged as usize..][..cell.bytes() as usize]).into();
+            }
             self.slabs[*number].sum(&cell.region, parcel, self.extent_offset)
         };
         cells.into_iter().map(sum).collect()

@@ -20,11 +20,11 @@ const SUMMED_BYTES: usize = 16 * PAGE_BYTES;
 /// It bounds the message that has the sums of a buffer's cells. A parcel with more than its share is checked whole.
 const MAX_CELLS: usize = 1 << 20;
 
-/// The sums of the cells of a parcel that has just been verified, if the seams cut it.
+/// The sums of the cells of a parcel that has just been verified, if views share it.
 pub(crate) fn sum_cells(plan: &Plan, seams: &Seams, name: ParcelName, parcel: &[u8]) -> Option<Vec<Sum>> {
     let sorting = (!seams.is_empty()).then(|| Sorting::new(plan, seams, name.index))?;
     let (count, key) = (sorting.cell_count(), key_of(name, &sorting));
-    let is_of_use = !sorting.is_in_order() && count <= MAX_CELLS / plan.parcel_count() as usize;
+    let is_of_use = sorting.is_shared() && count <= MAX_CELLS / plan.parcel_count() as usize;
     is_of_use.then(|| sorting.sums(parcel, 0..count).into_iter().map(|sum| sum + key).collect())
 }
 
@@ -114,8 +114,7 @@ impl Guard {
         if let (Taken::View(view) | Taken::SummedView(view), Some(cells)) =
             (taken, self.cells.parcels.get(&index))
         {
-            let sum = self.check_cells(name, bytes, view, cells);
-            return sum.inspect(|sum| _ = sums.checked.set(*sum)).is_some();
+            return self.has_sound_cells(name, bytes, view, (cells, &sums.checked));
         }
         let mut is_first = false;
         let pages = sums.pages.get_or_init(|| {
@@ -150,12 +149,21 @@ impl Guard {
         is_first || runs.iter().all(is_right)
     }
 
-    /// The sum of the cells that a view takes of, unless one is damaged.
-    fn check_cells(&self, name: ParcelName, parcel: &[u8], view: &Plan, expected: &[Sum]) -> Option<Sum> {
+    /// Whether the cells that a view takes of have the `expected` sums. If those are linear, `checked` gets their total.
+    fn has_sound_cells(
+        &self,
+        name: ParcelName,
+        parcel: &[u8],
+        view: &Plan,
+        (expected, checked): (&[Sum], &OnceLock<Sum>),
+    ) -> bool {
         let sorting = Sorting::new(&self.plan, &self.cells.seams, name.index);
         let (cells, key) = (sorting.cells_of(view), key_of(name, &sorting));
         let found = sorting.sums(parcel, cells.iter().copied());
         let is_sound = cells.iter().zip(&found).all(|(&cell, &sum)| expected.get(cell) == Some(&(sum + key)));
-        is_sound.then(|| found.into_iter().sum())
+        if is_sound && !sorting.is_in_order() {
+            _ = checked.set(found.into_iter().sum());
+        }
+        is_sound
     }
 }

@@ -157,9 +157,10 @@ def test_a_flip_in_a_nodes_staging_buffer_reaches_no_reader(make_cluster):
                 assert neighbour.fetch(timeout=PATIENCE) == seed and (other == job.weights).all()
 
 
-@pytest.mark.parametrize("has_voted", [False, True])
-def test_a_flip_among_columns_costs_only_the_reader_whose_bytes_they_are(make_cluster, has_voted):
-    job, boxes = Job(make_cluster), [np.s_[0:, 0:1024], np.s_[0:, 1024:]]
+@pytest.mark.parametrize(("has_voted", "width"), [(False, 512), (True, 512), (True, 32)])
+def test_a_flip_among_columns_costs_only_the_reader_whose_bytes_they_are(make_cluster, has_voted, width):
+    # The stores cut narrow columns apart.
+    job, boxes = Job(make_cluster), [np.s_[0:, at : at + width] for at in (128, 128 + width)]
     readers = [job.reader(job.hosts[0], box) for box in boxes]
     # From the fifth dense version on, the readers no longer sum their arrays.
     for seed in range(2, 8):
