@@ -40,3 +40,14 @@ Eight ranks on one host, with 40 tensors whole on each and 40 in columns. 2% cha
 | With strands | 1.02, 1.01 |
 
 The rest is each cut's count and sum, and the messages.
+
+With a fifth of a model of 105 MB replicated on eight ranks, the old and the new code ran twice in turn, on a busy machine. Times are processor milliseconds in a sync.
+
+| Changed | | Received over published | The stager | All readers |
+|---|---|---|---|---|
+| 2% | Before | 1.40 | 16, 18 | 102, 111 |
+| | With strands | 1.00 | 18, 17 | 112, 104 |
+| 20% | Before | 1.40 | 33, 29 | 151, 144 |
+| | With strands | 1.00 | 29, 30 | 160, 151 |
+
+So readers may pay 5% for a dense step, whose masks they copy once more. That is on loopback, where the saved bytes gain nothing.

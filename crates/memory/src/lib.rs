@@ -6,7 +6,6 @@ mod heap;
 mod limit;
 mod mapping;
 mod sharing;
-mod slabs;
 
 pub use aliases::refuse_mapped_twice;
 pub use buffers::{Budget, Buffer, Pool};
@@ -14,4 +13,3 @@ pub use heap::{limit_heap_slack, trim_heap};
 pub use limit::{memory_available, memory_limit};
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, Memory};
 pub use sharing::{Sharing, read_only_addresses};
-pub use slabs::Slabs;

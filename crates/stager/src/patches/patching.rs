@@ -59,13 +59,7 @@ impl Patching {
             reach,
             tally: Some(tally.clone()),
         };
-        let shelf = Arc::new(Shelf {
-            orders,
-            base: goal.base,
-            pool,
-            slabs: Default::default(),
-            contents: Default::default(),
-        });
+        let shelf = Arc::new(Shelf { orders, base: goal.base, pool, contents: Default::default() });
         let pull = Pull::start(transfer, shelf.clone());
         pull.want(true);
         Self { session: session.clone(), goal, shelf, pull, tally }

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
-use reshard_memory::{Pool, Slabs};
+use reshard_memory::Pool;
 use reshard_session::{PeerCall, expect};
 use reshard_transfer::pull::Sink;
 use reshard_wire::{
@@ -64,7 +64,6 @@ pub(super) struct Shelf {
     pub base: Option<PublishId>,
     /// Its budget tells when the patches must give way to a whole transfer, which can go to a spill file.
     pub pool: Option<Arc<Pool>>,
-    pub slabs: Slabs,
     pub contents: watch::Sender<Contents>,
 }
 
@@ -115,9 +114,7 @@ impl Sink for Shelf {
         if bytes > longest_patches(wanted.bytes) {
             return Err(Error::unavailable("the patches are far longer than their pieces"));
         }
-        let mut body = self.slabs.take(bytes as usize);
-        call.visit_payload(bytes as usize, |piece| body.extend_from_slice(piece)).await?;
-        let body = body.freeze();
+        let body = Bytes::from(call.read_new(bytes as usize).await?);
         let patches = head.split(self.orders.name(parcel, extent.digest), self.base, &body)?;
         if patches.len() != wanted.stencils.len() {
             return Err(Error::unavailable("the patches aren't those that were asked for"));
