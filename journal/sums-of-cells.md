@@ -37,6 +37,7 @@ Parts of a view keep the pages, since a cell may have megabytes.
 |---|---|---|---|
 | Before | 2.8 to 2.9 | 0.67 to 0.74 | 0.60 to 0.71 |
 | With sums of cells | 1.0 to 1.2 | 0.90 to 1.08 | 0.23 to 0.31 |
+| With the copy and the keys mended, as below | 0.60 to 0.72 | 0.60 to 0.89 | 0.11 to 0.14 |
 
 On a quiet machine of 32 cores, `bulk` with TLS ran three times in turn with release 0.6, before the copy below was mended. Its pause fell from 633 to 669 ms to 224 to 253, and its sync from 1.17 to 1.90 s to 0.78 to 0.84.
 Its readers took 6 CPU-s in place of 19, and its stagers 6.2 in place of 5.3.
