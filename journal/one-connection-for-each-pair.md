@@ -83,9 +83,9 @@ The stager's extra time is probably the polling for each slice's end.
 |---|---|---|
 | No stalls: median sync in s, and CPU-ms of a host | 0.26, 12 | 0.26, 15 |
 | Stalls of 0.6 s: median sync, and new connections of a host in a sync | 3.3, 2.7 | 3.4, 0.2 |
-| Stalls of 2 s | 19.9, 7.2 | Not finished |
+| Stalls of 2 s | 19.9, 7.2 | 12.4, 0.1 |
 
-With stalls of 0.6 s the handshakes have nearly gone, and **the sync is no shorter**. I had expected half. So the handshakes weren't what lengthened it, at this size.
+The handshakes have nearly gone. But **the sync is no shorter with stalls of 0.6 s**, and 0.6 times as long with those of 2 s, whose six syncs spread from 3 to 16 s. I had expected half for both.
 
 ## Wrong guesses
 
