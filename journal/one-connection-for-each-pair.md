@@ -93,3 +93,9 @@ The handshakes have nearly gone. But **the sync is no shorter with stalls of 0.6
 - Callers first waited for a handshake on a `watch`, which wakes in a random order. The simulation no longer replayed.
 - A test of a rescue's placement failed, since the rescue now continued the version's chains and placed nothing. It now rescues without deltas.
 - A wait for a drain slept for an eighth of its time so far. The simulation's links had never had anything to drain, and at zero that held its clock still.
+
+## Open
+
+- The simulation's `disks_that_cannot_keep_up_slow_every_publish_and_stop_none` fails on streams. One of its paced syncs takes 43.7 s beside others of 14 to 17 s, and the pacing then ends. It isn't traced, so either the streams or the pacing may be at fault.
+- The stories of the thin site and of the sick far keeper each missed a limit on one intermediate commit, by 1.8% and 0.8%, and passed on a later one without a fix. A keepalive now takes 12 bytes and not 4, which may count on a thin link.
+- The scenario of readers that are paused in mid-transfer counts the stores' sockets, to show that a healthy reader didn't wait until they hung up. A store now ends only the stream, so that count shows nothing.
