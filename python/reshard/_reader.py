@@ -110,7 +110,7 @@ class Reader(Closing):
 
         If it fails, they may have part of the version, and the next call begins anew. It reads from the
         stores and not through the host's node. A reader that has had a version, has assumed one, or keeps a
-        mirror does what `fetch` does.
+        mirror does what `fetch` does. So does one that casts or has overlapping boxes in shared memory.
         """
         if not self._native.is_cold():
             return self.fetch(version, timeout=timeout)

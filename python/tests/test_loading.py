@@ -1,5 +1,8 @@
 """A first version that goes straight into the arrays."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -34,3 +37,18 @@ def test_a_load_that_is_refused_writes_nothing(store, model):
     with pytest.raises(reshard.Error, match="absent"):
         reader.load()
     assert reader.version is None and (array == 7).all()
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.float32])
+def test_shared_arrays_that_another_writes_during_a_load_have_no_version(store, model, tmp_path, dtype):
+    weights = np.ones(40 << 20, np.float16)
+    store.writer(model, [Shard("w", weights)]).publish().wait()
+    ours, theirs = (np.memmap(tmp_path / "w", dtype, mode, shape=weights.shape) for mode in ("w+", "r+"))
+    reader = store.reader(model, [Shard("w", ours, cast=True)])
+    with ThreadPoolExecutor(1) as pool:
+        loaded, probes = pool.submit(reader.load), theirs[:: 1 << 20]
+        while not (loaded.done() or probes.any()):
+            time.sleep(0.001)
+        probes[probes.argmax()] = 2
+        assert loaded.result() == 1
+    assert reader.version is None

@@ -73,6 +73,23 @@ def test_only_a_read_by_number_stays_with_a_version_whose_stores_are_gone(make_c
         assert by_number.result() == 1
 
 
+def test_a_load_moves_on_like_a_fetch(make_cluster):
+    cluster, store = start(make_cluster)
+    holders = strand(cluster, store, 1, pin="prod")
+    readers = {version: open_reader(cluster, False) for version in (None, "prod", 1)}
+    for host in holders:
+        host.stop()
+    with ThreadPoolExecutor() as pool:
+        loads = [pool.submit(reader.load, it, timeout=PATIENCE) for it, (reader, _) in readers.items()]
+        await_holds(cluster, 3)
+        publish(store, "m", 2)
+        store.pin("m", 2, "prod", move=True)
+        assert [load.result() for load in loads[:2]] == [2, 2]
+        holders[0].start()
+        assert loads[2].result() == 1
+    assert [set(weights) for _, weights in readers.values()] == [{2}, {2}, {1}]
+
+
 def test_a_read_leaves_an_unreadable_version_that_is_removed(make_cluster):
     cluster, store = start(make_cluster)
     holders = strand(cluster, store, 1)

@@ -9,14 +9,15 @@ use reshard_memory::{Sharing, refuse_mapped_twice};
 use reshard_plan::Sum;
 use reshard_session::Lease;
 use reshard_stager::pull_pieces;
-use reshard_wire::Selector;
+use reshard_wire::{Selector, message::Resolved};
 
 use super::{
-    base::{Left, Standing},
+    base::Left,
     hold::Hold,
+    jobs::Jobs,
     last_read::Meter,
     plans::Bound,
-    source::Source,
+    source::Read,
     state::{Contents, State},
     whole::WINDOW_BYTES,
     write::CONTRADICTORY,
@@ -26,33 +27,58 @@ use crate::memory::{ViewMemory, Window};
 /// So many batches are on their way while one is written.
 const BATCHES_AHEAD: usize = 3;
 
-/// Fills the arrays, and gives the version's number. They are as they were until it calls `on_torn`.
+/// Fills the arrays with the first version that can be read, and gives its number. They are as they were until it calls
+/// `on_torn`. It gives `None` for arrays that need a fetch.
 pub(super) async fn load(
-    (source, standing): (&Source, &Standing),
+    jobs: &Jobs,
     selector: &Selector,
     arrays: &mut dyn ViewMemory,
     on_torn: impl FnOnce(),
-) -> Result<u64> {
-    let lease = Lease::take(source.session(), &source.wanted.model, selector.clone()).await?;
-    let (hold, resolved) = Hold::of_lease(source, lease).await?;
-    let (bound, number, sharing) = (&hold.bound, hold.version.number, standing.sharing_of(arrays));
+) -> Result<Option<u64>> {
+    let (Jobs { source, standing, moving_on, .. }, mut on_torn) = (jobs, Some(on_torn));
+    loop {
+        moving_on.leave_dead_end(&source.store, &source.wanted.model, selector).await;
+        let lease = Lease::take(source.session(), &source.wanted.model, selector.clone()).await?;
+        let (hold, resolved) = Hold::of_lease(source, lease).await?;
+        let (number, sharing) = (hold.version.number, standing.sharing_of(arrays));
+        // Only a whole private copy tells what these should hold. Another process may write them during the load.
+        if sharing != Sharing::Private && hold.bound.array_pieces().is_none() {
+            return Ok(None);
+        }
+        let tell = || on_torn.take().into_iter().for_each(|tell| tell());
+        match fill(jobs, (&hold, selector), &resolved, (arrays, sharing), tell).await {
+            Err(error) if moving_on.resolves_again(selector, number, &error) => {}
+            filled => return filled.map(|()| Some(number)),
+        }
+    }
+}
+
+/// It calls `on_write` before each write.
+async fn fill(
+    Jobs { source, standing, .. }: &Jobs,
+    (hold, selector): Read<'_>,
+    resolved: &Resolved,
+    (arrays, sharing): (&mut dyn ViewMemory, Sharing),
+    mut on_write: impl FnMut(),
+) -> Result<()> {
+    let bound = &hold.bound;
     arrays.fits(&bound.view)?;
     if sharing == Sharing::Aliased {
         refuse_mapped_twice(&arrays.spans())?;
     }
-    let (keepers, plan, same) = (source.keepers().await, bound.pieces(), Selector::Number(number));
+    let (keepers, plan) = (source.keepers().await, bound.pieces());
     let pulls = Vec::from_iter(batches(bound).into_iter().map(async |batch| {
         let stencils = batch.clone().map(|piece| (plan.extents()[piece], plan.stencil(piece).clone()));
         let (sources, model) = ((source.session(), keepers.clone()), &source.wanted.model);
-        pull_pieces(sources, model, (hold.id, &same), &resolved, stencils.collect())
+        pull_pieces(sources, model, (hold.id, selector), resolved, stencils.collect())
             .await
             .map(|it| (batch, it))
     }));
     let mut pulls = stream::iter(pulls).buffer_unordered(BATCHES_AHEAD);
     let (mut sums, mut packed) = (vec![Sum::default(); plan.extents().len()], Vec::new());
-    let (_listed, mut on_torn) = (standing.begin_write(), Some(on_torn));
+    let _listed = standing.begin_write();
     while let Some((batch, pulled)) = pulls.next().await.transpose()? {
-        on_torn.take().into_iter().for_each(|tell| tell());
+        on_write();
         let _turn = standing.turns.to_write(arrays);
         write(bound, (batch.clone(), pulled), &mut packed, arrays, &mut sums[batch])?;
     }
@@ -64,19 +90,15 @@ pub(super) async fn load(
     let contents =
         Contents::new(&hold.version, resolved.manifest.extents.iter().map(|it| it.digest).collect());
     let state = Arc::new(State { contents, sums: sums.into() });
-    let left = match bound.array_pieces() {
-        _ if sharing == Sharing::Private => None,
-        Some(_) => Some(Left::Sums(state.sums.clone())),
-        None => arrays.checksum(&bound.view).map(Left::Checksum),
-    };
-    standing.notes().left_in_shared = left.map(|left| (bound.clone(), left));
+    standing.notes().left_in_shared =
+        (sharing != Sharing::Private).then(|| (bound.clone(), Left::Sums(state.sums.clone())));
     if standing.keeps_base() && bound.array_pieces().is_some() {
         standing.note_written(state, false);
     }
-    standing.notes().last_read = Some(Meter::of_load(&hold));
+    standing.notes().last_read = Some(Meter::of_load(hold));
     standing.note_taken(&hold.version);
-    standing.set_version(Some(number));
-    Ok(number)
+    standing.set_version(Some(hold.version.number));
+    Ok(())
 }
 
 /// Runs of pieces that each have about a window's bytes.

@@ -257,7 +257,7 @@ impl Reader {
     /// go from the stores or keepers straight into the destinations, and not through the host's node.
     ///
     /// If it fails or is dropped after it has called `on_torn`, they have part of the version. The next call begins anew.
-    /// Any other reader fetches as usual.
+    /// Any other reader fetches as usual, and so does one that casts or has overlapping boxes in shared memory.
     pub async fn load(
         &self,
         selector: Selector,
@@ -268,11 +268,14 @@ impl Reader {
         if !self.is_cold() {
             return self.fetch(selector, destinations, timeout).await;
         }
-        let (Jobs { source, standing, .. }, model) = (&*self.jobs, &self.jobs.source.wanted.model);
+        let (source, model, began) = (&self.jobs.source, &self.jobs.source.wanted.model, Instant::now());
         source.session().environment.check_running()?;
         *source.wanted.misfit.lock() = None;
-        let load = Box::pin(load::load((source, standing), &selector, destinations, on_torn));
-        let number = source.session().within(timeout, || format!("loading model {model:?}"), load).await?;
+        let load = Box::pin(load::load(&self.jobs, &selector, destinations, on_torn));
+        let loaded = source.session().within(timeout, || format!("loading model {model:?}"), load).await?;
+        let Some(number) = loaded else {
+            return self.fetch(selector, destinations, timeout.saturating_sub(began.elapsed())).await;
+        };
         source.session().marks.lock().note_returned(model, number);
         Ok(number)
     }
