@@ -6,15 +6,16 @@ An adapter implements `Engine`, and puts a subclass of `Followed` around the eng
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable
+from collections.abc import AsyncIterator, Awaitable
 from http import HTTPStatus
 from typing import Any, NamedTuple, Protocol
 
-from ._engines import access
+from ._engines import access, progress
 from ._engines.asgi import App, Receive, Scope, Send, body_of, fields_of, reply, route_of
-from ._engines.readiness import Loaded, Note, Readiness
+from ._engines.readiness import Loaded, Note, Readiness, is_hung
 from ._engines.shared import SharedQuestion
 from ._errors import Conflict, Timeout
 from ._following import Running
@@ -53,6 +54,7 @@ class Update(NamedTuple):
         assume: A version or pin that the engine's own checkpoint probably equals, or None.
         cluster: The id of the follower's cluster. An engine should connect anew when it changes.
         running: Whether running requests "recompute" their KV cache, "keep" it, or "finish" first.
+        progress: For reshard's own adapters, whose ranks show there that a long load isn't hung.
     """
 
     model: str
@@ -65,6 +67,7 @@ class Update(NamedTuple):
     assume: int | str | None = None
     cluster: str | None = None
     running: Running = "recompute"
+    progress: str | None = None
 
 
 class Engine(Protocol):
@@ -161,9 +164,10 @@ class Followed(ABC):
             judged, is_second = fields.pop("judged", True), fields.pop("is_second", False)
             return self._status(engine, scope, Note(**fields, time=time.monotonic()), judged, is_second)
         start_by_ms = fields.pop("start_by_ms", None)
+        update = _update(**fields, progress=progress.path_for(scope))
         if route == "/reshard/stage":
-            return self._stage(engine, _update(**fields))
-        return self._apply(engine, _update(**fields), start_by_ms)
+            return self._stage(engine, update)
+        return self._apply(engine, update, start_by_ms)
 
     async def _status(
         self, engine: Engine, scope: Scope, note: Note, judged: bool, is_second: bool
@@ -174,18 +178,27 @@ class Followed(ABC):
         await known.take(engine, note, judged, STATUS_WAITS_S)
         self._renaming.ask(lambda: self.rename(scope, note.name))
         loaded = known.loaded(note.model)
+        # Ranks that are busy with an update serve nobody, but their follower should wait for them.
+        silent_s = min(known.silent_s(), progress.idle_s(progress.path_for(scope)))
         return {
             "version": loaded and loaded.version,
             "time_ms": _time_ms(loaded.fingerprint) if loaded and loaded.fingerprint else None,
             "age_ms": None if known.seen_at is None else _ms(note.time - known.seen_at),
-            "silent_ms": _ms(known.silent_s()),
-            "is_hung": known.is_hung(),
+            "silent_ms": _ms(silent_s),
+            "is_hung": is_hung(silent_s),
             "stale": known.note and known.note.stale,
             "clock_ms": _ms(time.monotonic()),
         }
 
-    async def _stage(self, engine: Engine, update: Update) -> dict[str, Any]:
+    @contextlib.asynccontextmanager
+    async def _alone(self, update: Update) -> AsyncIterator[None]:
+        assert update.progress is not None
         async with self._updating:
+            with progress.watching(update.progress):
+                yield
+
+    async def _stage(self, engine: Engine, update: Update) -> dict[str, Any]:
+        async with self._alone(update):
             return {"received_bytes": await self._bring(engine, update)}
 
     async def _bring(self, engine: Engine, update: Update) -> int:
@@ -195,7 +208,7 @@ class Followed(ABC):
         return received_bytes
 
     async def _apply(self, engine: Engine, update: Update, start_by_ms: int | None) -> dict[str, Any]:
-        async with self._updating:
+        async with self._alone(update):
             if start_by_ms is not None and _ms(time.monotonic()) > start_by_ms:
                 raise Timeout("the call to load it came after the replica's turn")
             # The engine may have restarted since the follower staged, or have had another follower's call.

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import itertools
 import json
+import os
 import subprocess
 import time
 
@@ -14,7 +15,7 @@ from conftest import COMMAND, running
 from toy_engine import SIZE, ToyServer
 
 import reshard
-from reshard._engines import readiness
+from reshard._engines import progress, readiness
 
 
 def until(condition):
@@ -87,6 +88,33 @@ def test_a_version_has_its_figures_though_a_poll_overtakes_the_answer_to_its_loa
     for status in [*until(lambda: since_load[1:]), follower.status()]:
         # A follower gives up the load of an engine that has stalled for 10 s, and so gets no figures.
         assert status.version is None or status.last_update or any(errors)
+
+
+def test_silent_ranks_have_failed_only_once_they_show_no_progress(store, model, replica, monkeypatch):
+    monkeypatch.setattr(readiness, "ENGINE_SILENT_S", 3)
+    monkeypatch.setattr(progress, "_path", None)
+    server, shown = replica(), []
+    server.may_apply.clear()
+    publish(store, model, 7)
+    follower = store.follow(model, server.url)
+    until(lambda: server.is_paused)
+    server.may_answer.clear()
+
+    def work() -> bool:
+        progress.note()
+        shown.append(time.monotonic())
+        has_starved = any(b - a > 2 for a, b in itertools.pairwise(shown))
+        assert follower.status().error is None or has_starved
+        return server._readiness.silent_s() > 7
+
+    progress.show_at(path := server._staged.progress)
+    until(work)
+    assert "haven't answered" in server.unready()
+    assert "haven't answered" in until(lambda: follower.status().error)
+    server.may_apply.set()
+    server.may_answer.set()
+    assert follower.wait() == 1
+    until(lambda: not os.path.exists(path))
 
 
 def test_an_engine_that_restarts_gets_its_version_again(store, model, replica):

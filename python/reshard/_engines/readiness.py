@@ -20,6 +20,10 @@ FOLLOWER_SILENT_S = 30.0
 ENGINE_SILENT_S = 30.0
 
 
+def is_hung(silent_s: float) -> bool:
+    return silent_s > ENGINE_SILENT_S
+
+
 class Loaded(NamedTuple):
     """The version that every rank of an engine has, with the `fingerprint` of its `Update`."""
 
@@ -104,11 +108,8 @@ class Readiness:
     def silent_s(self) -> float:
         return 0.0 if self._unanswered_since is None else time.monotonic() - self._unanswered_since
 
-    def is_hung(self) -> bool:
-        return self.silent_s() > ENGINE_SILENT_S
-
     def why_unready(self) -> str | None:
-        if self.is_hung():
+        if is_hung(self.silent_s()):
             return f"its ranks haven't answered for {ENGINE_SILENT_S:.0f} s"
         return self._why_not_followed()
 

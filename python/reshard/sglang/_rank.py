@@ -12,6 +12,7 @@ from sglang.srt.runtime_context import get_memory
 
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard._engines import progress
 from reshard._engines.assuming import start_from
 from reshard._engines.bell import ringing
 from reshard._engines.errand import Steps, aside
@@ -59,6 +60,7 @@ class Rank:
         """Bring a version that is like the last, and return the bytes pulled. Any other needs a `plan`."""
         update, session, load, follower = Update(*fields), self._session, self._load, self._follower
         found: list[reshard.Info] = []
+        progress.show_at(update.progress)
 
         def bring() -> int | None:
             if not (session and load and follower) or session[0] != (update.model, update.cluster):

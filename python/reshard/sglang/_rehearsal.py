@@ -18,6 +18,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 import reshard
+from reshard._engines import progress
 from reshard._torch.streams.slices import Reads, rehearsal, sliced, written_by
 
 from ._packed_scales import unpack
@@ -38,6 +39,7 @@ def load(runner: Any, tensors: Iterable[tuple[str, torch.Tensor]]) -> None:
 
     def marked() -> Iterator[tuple[str, torch.Tensor]]:
         for name, tensor in tensors:
+            progress.note()
             # This says that its memory is only lent, so a loader neither keeps it nor gives it to a pool.
             setattr(tensor, RUNAI_STREAMER_TENSOR_ATTR, True)
             yield name, tensor

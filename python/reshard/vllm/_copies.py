@@ -10,6 +10,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from reshard._engines import progress
+
 #: More threads than this copy no faster, since memory is the limit.
 HOST_THREADS = 8
 
@@ -36,6 +38,7 @@ class Copies:
                 list(pool.map(_copy_all, self._by_storage.values()))
         else:
             for live, host in self.pairs:
+                progress.note()
                 live.copy_(host, non_blocking=True)
 
 
@@ -45,4 +48,5 @@ def _bytes(tensor: torch.Tensor) -> NDArray[Any]:
 
 def _copy_all(copies: list[tuple[NDArray[Any], NDArray[Any]]]) -> None:
     for live, host in copies:
+        progress.note()
         np.copyto(live, host)

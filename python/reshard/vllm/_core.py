@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.engine import EngineCoreRequestType, core_client
 from vllm.v1.engine.core import EngineCore, EngineCoreProc
 
@@ -162,6 +163,8 @@ class Updates:
             return []
         if method == "reshard_pause":
             return self._pause_for_a_load(*given["args"])
+        if method == "reshard_running":
+            return [len(self._core.scheduler.running)]
         if method not in IN_TURN:
             return call()
         arguments = *given["args"], *(given["kwargs"] or {}).values()
@@ -188,13 +191,23 @@ class Updates:
             self._relabel()
         return asleep
 
-    def _pause_for_a_load(self, running: str) -> Any:
+    def _pause_for_a_load(self, running: str, timeout: float) -> Any:
         """Unlike a caller's pause, it turns no request away, and leaves the caches to the load."""
         paused = self._core.pause_scheduler("wait" if running == "finish" else "keep", clear_cache=False)
         self._paused_with_caches = False
         if paused is None:
             return []
         answer: Future[list[Any]] = Future()
+
+        def stop_waiting() -> None:
+            # A second pause could miss the engines' vote on the first, and hang them.
+            if not paused.done():
+                self._core.scheduler.set_pause_state(PauseState.PAUSED_ALL)
+
+        limit = threading.Timer(min(timeout, threading.TIMEOUT_MAX), self._between_steps, [stop_waiting])
+        limit.daemon = True
+        limit.start()
+        paused.add_done_callback(lambda _: limit.cancel())
         paused.add_done_callback(
             lambda it: answer.set_exception(it.exception()) if it.exception() else answer.set_result([])
         )

@@ -17,6 +17,7 @@ from vllm.model_executor.model_loader.reload import check_plannable, start_reloa
 from vllm.utils.cpu_resource_utils import get_cgroup_memory_limit
 
 import reshard
+from reshard._engines import progress
 from reshard._engines.buffers import marks_of, unfamiliar
 from reshard._engines.follower import Follower
 from reshard._engines.forms import Form, ending, forms_of, quantisation_of, tensors_of
@@ -242,6 +243,7 @@ class Load:
 
         def needed() -> Iterator[tuple[str, torch.Tensor]]:
             for name, tensor in tensors:
+                progress.note()
                 if name in self._offered:
                     offered.append((name, tensor))
                 else:

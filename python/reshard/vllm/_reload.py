@@ -23,6 +23,7 @@ from vllm.model_executor.model_loader.reload import (
 )
 
 import reshard
+from reshard._engines import progress
 from reshard._engines.buffers import WEIGHT
 
 
@@ -92,7 +93,7 @@ def keep_biases(model: torch.nn.Module) -> None:
 
 def plan_with_casts(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
     """vLLM's load plan. vLLM 0.34 plans no cast, so it is asked again with the dtypes that it wants."""
-    plan = plan_loads(model, metas)
+    plan = _plan(model, metas)
     wanted = {
         name: getattr(torch, advice[1])
         for name, entry in plan.entries.items()
@@ -100,7 +101,19 @@ def plan_with_casts(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
     }
     if not wanted:
         return plan
-    return plan_loads(model, [replace(it, dtype=wanted.get(it.name, it.dtype)) for it in metas])
+    return _plan(model, [replace(it, dtype=wanted.get(it.name, it.dtype)) for it in metas])
+
+
+def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
+    """vLLM runs the model's loader for that, which takes seconds for many tensors."""
+    load: Any = model.load_weights
+    own = vars(model).get("load_weights")
+    vars(model)["load_weights"] = lambda tensors: load(progress.noting(tensors))
+    try:
+        return plan_loads(model, metas)
+    finally:
+        del vars(model)["load_weights"]
+        vars(model).update({"load_weights": own} if own else {})
 
 
 def mark_loaded(model: torch.nn.Module, names: Iterable[str]) -> None:

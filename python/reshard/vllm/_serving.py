@@ -65,7 +65,12 @@ class Replica:
         pauses = shares_experts and not await client.is_paused()
         try:
             if pauses:
-                await self._ask("reshard_pause", update.running)
+                await self._ask("reshard_pause", update.running, update.timeout)
+            # Each would decide by its own requests, and one might load alone.
+            if shares_experts and update.running == "finish" and any(await self._ask("reshard_running")):
+                if pauses:
+                    raise reshard.Timeout("running requests haven't finished in time; raise the timeout")
+                raise reshard.Conflict("the engine is paused, so its requests can't finish; resume it")
             return sum(await self._ask("reshard_apply", list(update)))
         finally:
             if pauses:

@@ -34,6 +34,7 @@ from reshard._engines.follower import Ahead, Follower
 from reshard._engines.forms import Form, forms_in, quantisation_of
 from reshard._engines.listing import RankListing
 from reshard._engines.live import LiveFollower
+from reshard._engines.progress import show_at
 from reshard._engines.settings import Settings
 from reshard._torch.quantising.served import wanted
 from reshard.serving import Update
@@ -203,6 +204,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     def following(self, update: Update, *, loads: bool, bell: str | None = None) -> Steps[None]:
         """All that a version from `reshard follow` needs before `finish_weight_update`."""
         ahead: Ahead = "pull" if update.pin is None else "nothing"
+        show_at(update.progress)
         yield from self.initialising(
             InitInfo(
                 update.model,

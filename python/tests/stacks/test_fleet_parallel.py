@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+import requests
 
 from reshard.torch import Publisher
 
@@ -51,3 +52,37 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(
         assert (server.checksums(), server.answer(PROMPT)) == (cold_start, answer)
 
         check_assuming(store, f"{model}-next", server, trainer, size / 5)
+        if layout == "experts":
+            check_finishing(server, store, f"{model}-finished", trainer)
+
+
+def check_finishing(server, store, model, trainer) -> None:
+    """One engine has a request that can't finish in time. The other must not load alone."""
+    body = {"prompt": PROMPT, "max_tokens": 200, "ignore_eos": True, "stream": True}
+    with Publisher(store, model, trainer, names="checkpoint") as publisher:
+        with store.follow(model, server.url) as follower:
+            follower.wait(publisher.publish().wait())
+        nudge(trainer)
+        info = store.info(model, publisher.publish().wait())
+    update = {"model": model, "version": 2, "run": info.run, "time_ms": round(info.time * 1000)}
+    update |= {"pin": None, "name": None, "running": "finish"}
+    before = server.checksums()
+
+    def refusal(timeout: float) -> str:
+        with pytest.raises(requests.HTTPError) as raised:
+            server.post("reshard/apply", **update, timeout=timeout)
+        assert server.checksums() == before
+        return raised.value.response.text
+
+    with requests.post(f"{server.url}/v1/completions", json=body, stream=True) as answer:
+        next(lines := answer.iter_lines())
+        server.post("pause?mode=keep")
+        assert "the engine is paused" in refusal(600)
+        server.post("resume")
+        server.post_signed("collective_rpc", method="reshard_pause", args=["finish", 0])
+        assert any(server.post_signed("collective_rpc", method="reshard_running")["results"])
+        server.post("resume")
+        with store.follow(model, server.url, running="finish") as follower:
+            follower.wait(2)
+        assert b"data: [DONE]" in lines
+    assert server.versions_of_an_answer() == ["2"]

@@ -15,6 +15,7 @@ from typing import NamedTuple, TypeAlias, TypeVar
 
 from reshard._torch.tensors.origins import Uneven
 
+from .. import progress
 from .strided import Box, Copy, boxes_of, composed, copy_of, without
 from .tape import Step, Tape
 from .views import View
@@ -151,6 +152,7 @@ def _follow(
         memories[memory].add([Piece(source, copy_of(0, 0, [(math.prod(shape) * size, 1, 1)]))])
     computations = {}
     for at, step in enumerate(steps):
+        progress.note()
         made: dict[int, list[Piece]] = {}
         if step.moves is not None:
             with contextlib.suppress(Uneven):

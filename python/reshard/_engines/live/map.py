@@ -13,6 +13,7 @@ import reshard
 from reshard import Shard
 from reshard._torch.tensors.dtypes import dtype_of
 
+from .. import progress
 from .flow import Part, parts_of
 from .reachable import Addresses, reachable
 from .replay import Reads, Replay, chains_of
@@ -96,6 +97,7 @@ class Map:
             torch._foreach_copy_([to for to, _ in pairs], [read for _, read in pairs], non_blocking=True)
         diverged = {it for it in self._fixed.keys() & names if not self._is_as_recorded(it)}
         for replay in dict.fromkeys(it for name in names for it in self._replays.get(name, ())):
+            progress.note()
             if not replay.run():
                 diverged |= replay.names
         for device in self._devices:
@@ -116,6 +118,7 @@ class Map:
             return tensor_on(self._storages[part.memories[memory]], dtype, 0, [0], [1])
 
         for at, name in enumerate(part.names):
+            progress.note()
             tensor = self._info.tensors[name]
             if self.is_in_place and at in part.flow.homes:
                 (boxes, copies), dtype = part.flow.homes[at], dtype_of(tensor)

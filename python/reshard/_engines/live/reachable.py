@@ -12,6 +12,8 @@ from typing import Any, NamedTuple
 
 import torch
 
+from .. import progress
+
 #: How many attributes, items or closures away from a module a tensor may be.
 DEPTH = 6
 #: These attributes are large, and no load writes them.
@@ -116,6 +118,7 @@ def _sums(it: torch.Tensor) -> Iterator[torch.Tensor]:
         for part in torch.split(it, rows) if rows else it.unbind():
             yield from _sums(part)
         return
+    progress.note()
     words = torch.zeros(-(-it.nbytes // 8), dtype=torch.int64, device=it.device)
     words.view(torch.uint8)[: it.nbytes].view(it.dtype).view(it.shape).copy_(it)
     yield words.mul_(_factors(it.device)[: len(words)]).sum()

@@ -15,6 +15,7 @@ from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_mod
 
 from reshard._torch.streams.slices import written_by
 
+from .. import progress
 from .moves import COPIES, moves_of
 from .strided import Copy, between
 from .views import View
@@ -132,6 +133,7 @@ class Tape(TorchDispatchMode):
 
     def __torch_dispatch__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs, name = kwargs or {}, function.overloadpacket.__name__
+        progress.note()
         if name in SHAPE_ONLY or (function.is_view and name not in COPIES):
             return function(*args, **kwargs)
         with torch._C.DisableTorchFunction():
