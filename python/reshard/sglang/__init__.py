@@ -28,6 +28,7 @@ def register() -> None:
         ("tokenizer_manager.TokenizerManager.init_communicators", _serving.attach, HookType.AFTER),
         ("scheduler_components.pause_state.PauseState.take_inputs", _pauses.add_requests, HookType.BEFORE),
         ("scheduler.Scheduler.pause_generation", _pauses.pause, HookType.AROUND),
+        ("scheduler.Scheduler._pp_microbatches_drained", _pauses.is_drained, HookType.AFTER),
         ("scheduler.Scheduler._retract_batches", _running.count_dropped, HookType.AROUND),
         ("scheduler.Scheduler.continue_generation", _pauses.resume, HookType.AROUND),
         ("scheduler.Scheduler._maybe_namespace_elastic_radix_cache", _running.name_weights, HookType.AFTER),

@@ -66,6 +66,15 @@ def resume(theirs: Callable[..., None], scheduler: Any, request: Any) -> None:
         theirs(scheduler, request)
 
 
+def is_drained(theirs: bool, scheduler: Any) -> bool:
+    """A pause in place may find a request between its prefill and its first step of a pipeline.
+
+    SGLang overlooks such a request, takes its memory for a leak, and exits.
+    """
+    batches = filter(None, getattr(scheduler, "last_mbs", ()))
+    return theirs and not any(it.kv.holds_kv and not it.finished() for own in batches for it in own.reqs)
+
+
 def is_paused_by_user(scheduler: Any) -> bool:
     return bool(_pausers(scheduler) - {LOAD})
 

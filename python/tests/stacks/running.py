@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import torch
@@ -48,6 +49,40 @@ def check_a_load_in_mid_prefill(server, store, model: str, trainer: torch.nn.Mod
     assert [it["version"] for it in spans] == [str(version)]
     answer = prompt, tokens, values, [version] * 8
     assert worst_error(answer, {version: copy.deepcopy(trainer).float()}) < TOLERANCE
+
+
+def check_loads_after_prefills(server, store, model: str, trainer: torch.nn.Module) -> None:
+    """One request runs at a time, and is mostly in its only prefill when a load comes."""
+    is_over, start = threading.Event(), copy.deepcopy(trainer.state_dict())
+    references, answers = {}, []
+
+    def update() -> None:
+        trainer.load_state_dict(start)
+        nudge(trainer, by=0.05)
+        references[version := publisher.publish().wait(saved=False)] = copy.deepcopy(trainer).float()
+        follower.wait(version, timeout=120)
+
+    def ask() -> None:
+        while not is_over.is_set():
+            tokens, values, spans = server.sample([5, 17], 2)
+            versions = [int(it["version"]) for it in spans for _ in range(it["start"], it["end"])]
+            answers.append(([5, 17], tokens, values, versions))
+
+    with (
+        Publisher(store, model, trainer, names="checkpoint") as publisher,
+        store.follow(model, server.url, running="keep") as follower,
+        ThreadPoolExecutor() as pool,
+    ):
+        update()
+        asking = pool.submit(ask)
+        try:
+            while sum(len(set(it[3])) > 1 for it in answers) < 6 and not asking.done():
+                assert len(references) < 300
+                update()
+        finally:
+            is_over.set()
+        asking.result()
+    assert all(worst_error_with_kept_cache(it, references) < TOLERANCE for it in answers[-50:])
 
 
 def check(server, store, model: str, trainer: torch.nn.Module, running: str) -> None:

@@ -53,4 +53,5 @@ def test_each_rank_pulls_its_own_part_and_gets_the_weights_of_a_cold_start(
         check_assuming(store, f"{model}-next", server, trainer, size / 10)
         if layout == "pipeline":
             running.check_a_load_in_mid_prefill(server, store, f"{model}-kept", make(0).bfloat16())
+            running.check_loads_after_prefills(server, store, f"{model}-short", make(0).bfloat16())
     assert not has_fallen_back(capfd)
