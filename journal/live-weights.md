@@ -85,7 +85,7 @@ Each rank learns by itself, since a pipeline's stages get their calls one after 
 
 - **The write takes 4 CPU-µs for each changed tensor,** where the loaders took 400. SGLang's check for derived caches walked all modules twice in each pause, which was 26 ms of the mixture's 99. What it finds is fixed at the start, so it now runs only with a rehearsal.
 - **The memory goal is missed.** In a test without a server, each update left about a tenth of the model in the allocator, most of which a trim gave back. To trim after each update would lower this figure and not the peak, so it isn't done. Small tensors cost about 8 kB each.
-- **Joining with 30,000 tensors takes 89 CPU-s:** 41 in the rehearsal, which 0.6 has too, and 39 in the first pause. Each outlasts the 30 s for which ranks may be silent, so the follower reports a failure before it finds the version loaded.
+- **Joining with 30,000 tensors takes 89 CPU-s:** 41 in the rehearsal, which 0.6 has too, and 39 in the first pause. Each outlasts the 30 s for which ranks may be silent, so [they show their progress](bugs/long-first-load-counts-as-a-failure.md).
 
 ## What failed, and wrong guesses
 
@@ -101,7 +101,5 @@ Each rank learns by itself, since a pipeline's stages get their calls one after 
 
 A model whose tensors nearly all keep buffers, such as an f32 version in a bf16 engine, gains no memory on CPUs. Its buffers are then patched in the pause, and no longer while the engine serves.
 Treating such a rank as a GPU's would undo that, and hasn't been tried.
-
-A join that keeps the ranks busy for over 30 s makes the follower call the replica unready, and ask again. The mixture's did so in one run under load, and then went on.
 
 On a GPU the map copies the changed tensors from host buffers. That has run only with CPUs in a GPU's place. No sum covers a GPU's memory or a derived tensor, so a write to those that goes round the engine's own calls stays until the tensor next changes.

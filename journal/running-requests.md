@@ -62,6 +62,7 @@ With `keep`, the first token comes after the staging, the pause and two steps in
 
 ## Wrong guesses and limits
 
-- **A mixture of experts seemed to break `keep`:** single tokens were off by up to 1.0, in a pipeline. A Llama in the same pipeline was within 0.04 five times, and the mixture was also off by 0.18 with no load at all. Most likely bf16 picks other experts than the reference does, so the tests use a Llama.
+- **A mixture of experts seemed to break `keep`:** single tokens were off by up to 1.0, in a pipeline. A Llama in the same pipeline was within 0.04 five times, and the mixture was also off by 0.18 with no load at all. It is bf16's rounding, so the tests use a Llama.
+  In f32 the same mixture and pipeline were within 0.00001 for all 46 answers, 33 of them across a load, under faults and rollbacks.
 - **SGLang's ranks have no use for the [vote](one-vote-for-replicas.md).** The follower chooses the version, in Rust, and one message gives it to all ranks, each of which refuses any other. They can't wait for each other either, since a pipeline's stages get a call one after the other.
-- Under `finish`, a request that vLLM has preempted for lack of memory waits in the queue, so it can span versions. Its labels say so. vLLM's engines that share experts wait for their requests without a timeout.
+- Under `finish`, a request that vLLM has preempted for lack of memory waits in the queue, so it can span versions. Its labels say so. SGLang's finished on one version in all of 210 answers, with a preemption forced every seven steps.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
 import math
 from collections import defaultdict
@@ -10,6 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import torch
+from sglang.srt.eplb.expert_location import get_global_expert_location_metadata
 from sglang.srt.model_executor.model_runner_components.weight_updater import _discard_pending_weight_halves
 from sglang.srt.model_loader.loader import DefaultModelLoader
 from sglang.srt.model_loader.utils import set_default_torch_dtype
@@ -44,8 +46,29 @@ def load(runner: Any, tensors: Iterable[tuple[str, torch.Tensor]]) -> None:
             setattr(tensor, RUNAI_STREAMER_TENSOR_ATTR, True)
             yield name, tensor
 
-    with runner.weight_updater.weight_scope(), set_default_torch_dtype(runner.model_config.dtype):
+    dtype = runner.model_config.dtype
+    with runner.weight_updater.weight_scope(), set_default_torch_dtype(dtype), _experts_found_once():
         DefaultModelLoader.load_weights_only(runner.model, marked(), torch.device(runner.device))
+
+
+@contextlib.contextmanager
+def _experts_found_once() -> Iterator[None]:
+    """SGLang searches a table for each of an expert's tensors. No mode need see that."""
+    if (table := get_global_expert_location_metadata()) is None:
+        yield
+        return
+    theirs = table.logical_to_all_physical
+
+    @functools.cache
+    def find(*args: Any, **kwargs: Any) -> list[int]:
+        with torch._C.DisableTorchFunction(), torch._C._DisableTorchDispatch():
+            return list(theirs(*args, **kwargs))
+
+    table.logical_to_all_physical = lambda *args, **kwargs: list(find(*args, **kwargs))
+    try:
+        yield
+    finally:
+        del table.logical_to_all_physical
 
 
 @torch.no_grad()

@@ -164,7 +164,7 @@ class Updates:
         if method == "reshard_pause":
             return self._pause_for_a_load(*given["args"])
         if method == "reshard_running":
-            return [len(self._core.scheduler.running)]
+            return [_running.unfinished(self._core.scheduler)]
         if method not in IN_TURN:
             return call()
         arguments = *given["args"], *(given["kwargs"] or {}).values()

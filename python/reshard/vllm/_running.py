@@ -88,6 +88,13 @@ def _unique(hashes: list[bytes]) -> list[bytes]:
     return [noise[at : at + size] for at in range(0, len(noise), size)]
 
 
+def unfinished(scheduler: Any) -> int:
+    """The requests that `finish` must wait for. A caller's pause may have sent them back to the queue."""
+    if scheduler.running or scheduler.pause_state != PauseState.PAUSED_ALL:
+        return len(scheduler.running)
+    return sum(it.num_output_tokens > 0 and not it.is_finished() for it in scheduler.requests.values())
+
+
 class Finishing:
     """Lets the running requests end while the others wait. A caller's own pause may come or go meanwhile."""
 
@@ -98,7 +105,7 @@ class Finishing:
         """Yield the seconds to serve for. Load before the next step, since that admits requests again."""
         scheduler = self._core.scheduler
         try:
-            while scheduler.running:
+            while unfinished(scheduler):
                 if scheduler.pause_state == PauseState.PAUSED_ALL:
                     raise reshard.Conflict("the engine is paused, so its requests can't finish; resume it")
                 if not deadline.left():
