@@ -64,5 +64,6 @@ With `keep`, the first token comes after the staging, the pause and two steps in
 
 - **A mixture of experts seemed to break `keep`:** single tokens were off by up to 1.0, in a pipeline. A Llama in the same pipeline was within 0.04 five times, and the mixture was also off by 0.18 with no load at all. It is bf16's rounding, so the tests use a Llama.
   In f32 the same mixture and pipeline were within 0.00001 for all 46 answers, 33 of them across a load, under faults and rollbacks.
+  With no engine at all, transformers in bf16 picked other experts than in f32 for 61 of 4,800 tokens. Those were off by up to 1.03, and the others by up to 0.12.
 - **SGLang's ranks have no use for the [vote](one-vote-for-replicas.md).** The follower chooses the version, in Rust, and one message gives it to all ranks, each of which refuses any other. They can't wait for each other either, since a pipeline's stages get a call one after the other.
 - Under `finish`, a request that vLLM has preempted for lack of memory waits in the queue, so it can span versions. Its labels say so. SGLang's finished on one version in all of 210 answers, with a preemption forced every seven steps.
