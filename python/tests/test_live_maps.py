@@ -117,7 +117,7 @@ def packed(it, tensor):
 
 
 LOADERS = {fused: [], shuffled: [], picked: [], absorbed: [], requantised: ["a"]}
-LOADERS |= {reversed_in_place: ["a"], packed: ["b"]}
+LOADERS |= {reversed_in_place: ["a", "b"], packed: ["b"]}
 
 
 @both_ways
@@ -262,3 +262,60 @@ def test_memory_that_the_engine_has_replaced_is_noticed(move):
     assert not made.has_moved()
     move(engine)
     assert made.has_moved()
+
+
+def mending_zeros(it, tensor):
+    it.w = tensor("a").clone()
+    it.w.view(-1).index_fill_(0, (it.w.view(-1) == 0).nonzero().view(-1), 1)
+
+
+def counting_zeros(it, tensor):
+    it.w = tensor("a").clone()
+    it.zeros = torch.tensor(len(it.w[it.w == 0]))
+
+
+def counting_kinds(it, tensor):
+    it.w = tensor("a").clone()
+    it.kinds = torch.tensor(torch.unique((it.w == 0).int()).numel())
+
+
+@both_ways
+@pytest.mark.parametrize("loader", [mending_zeros, counting_zeros, counting_kinds])
+def test_a_shape_that_depends_on_values_is_a_guard(loader, in_place):
+    made = (engine := Engine(loader, a=(4, 4))).learn(in_place)
+    follows(engine, made)
+    (version := engine.version(1))["a"][1, 1] = 0
+    with pytest.raises(live.Diverged, match="'a'"):
+        made.write(patch(made, version, ["a"]))
+
+
+@pytest.mark.parametrize("rows", [0, 2])
+def test_what_the_loader_would_read_if_it_decided_otherwise_is_kept(rows):
+    def loader(it, tensor):
+        it.w = tensor("a")[: 4 if tensor("flag").item() > 100 else rows].clone()
+
+    made = (engine := Engine(loader, a=(4, 4), flag=(1,))).learn(True)
+    (version := engine.version(1))["flag"][0] = 200
+    with pytest.raises(live.Diverged, match="'flag'"):
+        made.write(patch(made, version, ["a", "flag"]))
+    made.copy_to(buffers := [Shard(name, torch.zeros_like(it)) for name, it in version.items()])
+    assert all(torch.equal(it.array, version[it.name]) for it in buffers)
+
+
+def test_no_view_of_a_kv_cache_is_read():
+    """An engine may unmap that memory for an update."""
+    engine = Engine(fused, a=(32, 32), b=(32, 32))
+    engine.rows, engine.kv_cache = (cache := torch.ones(8, 2))[4:], (cache[:4],)
+    engine.summary, engine.w = SimpleNamespace(first=cache[:, 0]), torch.ones(2)
+    assert live.paths(engine) == {"w"}
+
+
+def test_a_model_with_a_tensor_that_cannot_be_summed_gets_no_map(caplog):
+    class Packed(torch.Tensor):
+        @classmethod
+        def __torch_dispatch__(cls, function, *_):
+            raise NotImplementedError(f"it has no {function}")
+
+    engine = Engine(fused, a=(32, 32), b=(32, 32))
+    engine.packed = torch.Tensor._make_wrapper_subclass(Packed, [4])
+    assert engine.learn(True, live.paths(engine)) is None and "it has no" in caplog.text

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 from collections.abc import Callable, Collection, Iterable
+from typing import Any
 
 import torch
 from vllm.config import ModelConfig
@@ -33,19 +35,20 @@ class Writing:
         self.torn = self.was_disturbed = False
         #: Whether a version has shown that this model's loader decides by values.
         self._has_diverged = False
+        self._loader: _Loader | None = None
 
     def patch(self, load: Load, follower: Follower | None, version: int, plan: Callable[[], Load]) -> None:
         """Write only what has changed. If the map no longer holds, `plan` gives the buffers for a reload."""
-        assert load.map is not None
+        assert load.map is not None and self._loader is not None
         self.torn = True
         with on_all_ranks():
             if follower and follower.freeze(version) is None:
                 raise reshard.Conflict(f"version {version} is no longer staged")
             changed = follower.write() if follower else ()
             try:
-                if not load.map.has_moved():
+                if not (load.map.has_moved() or self._loader.has_run):
                     return load.map.write(changed)
-                logger.warning("the engine has replaced some of its tensors, so reshard runs vLLM's reload")
+                logger.warning("other code has replaced or loaded weights, so reshard runs vLLM's reload")
             except Diverged as error:
                 logger.warning("reshard runs vLLM's own reload from now on, since %s", error)
                 self._has_diverged = True
@@ -83,4 +86,20 @@ class Writing:
                 _reload.finish(self._model, self._config, self._device)
         _reload.outdate_derived(self._model)
         if all(wishes):
+            self._loader = self._loader or _Loader(self._model)
             load.learn(info, had)
+            self._loader.has_run = False
+
+
+class _Loader:
+    """Notes each call of a model's `load_weights`, since no sum covers a GPU's memory or a derived tensor."""
+
+    def __init__(self, model: Any) -> None:
+        self.has_run, load_weights = False, model.load_weights
+
+        @functools.wraps(load_weights)
+        def noted(*arguments: Any, **keywords: Any) -> Any:
+            self.has_run = True
+            return load_weights(*arguments, **keywords)
+
+        model.load_weights = noted

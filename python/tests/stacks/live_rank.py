@@ -104,6 +104,11 @@ def scribble(rank: int, *ranks: int) -> None:
         now.engine.model.model.embed_tokens.weight.data[3:200] += 1
 
 
+def load_past_reshard(rank: int) -> None:
+    """As the worker extensions of RL frameworks do."""
+    now.engine.model.load_weights([("model.norm.weight", torch.zeros(256))])
+
+
 def sleep_and_wake(rank: int, level: int) -> None:
     """A deep sleep loses the weights."""
 

@@ -128,6 +128,16 @@ def test_a_sleep_voids_the_map_until_two_updates_have_none_between_them(ranks, f
     assert step() == [] and "reload" not in ways(ranks)
 
 
+@pytest.mark.parametrize("on_gpu", [False, True])
+def test_all_weights_are_written_again_after_another_has_called_the_loader(ranks, following, on_gpu):
+    step = following(llama(0), on_gpu=on_gpu)
+    ranks.run(live_rank.load_past_reshard)
+    assert step() == [] and ways(ranks) == ["reload"] * 2
+    for _ in range(2):
+        step(compares=False)
+        assert "reload" not in ways(ranks)
+
+
 def test_a_sleep_within_an_update_ends_it(ranks, following):
     step = following(llama(0))
     ranks.run(rank.receive, step.publish())

@@ -52,10 +52,8 @@ def learn(
         had: The model's `paths` before its own load.
         in_place: Whether a reader can patch the model's own memory.
     """
-    own, fixed = digests(reachable(model)), set[str]()
-    # Only a forward pass would make such a cache again, so no check could see it go stale.
-    dropped = set(had) - own.keys()
-    if reasons := list(filter(None, of_all_ranks(dropped and f"it drops {listed(dropped)}"))):
+    (own, reason), fixed = _reference(model, had), set[str]()
+    if reasons := list(filter(None, of_all_ranks(reason))):
         log.warning(_FALLS_BACK, reasons[0])
         return None
     for _ in range(2):
@@ -85,6 +83,18 @@ def learn(
     log.warning(_FALLS_BACK, reason or reasons[0])
     restore()
     return None
+
+
+def _reference(model: torch.nn.Module, had: Collection[str]) -> tuple[dict[str, int], str | None]:
+    """The digests of the engine's own load, and why no map could be checked against them, if so."""
+    try:
+        own = digests(reachable(model))
+    except Exception as error:
+        # A subclass of tensor may refuse any operation.
+        return {}, f"its tensors can't be summed: {error!r}"
+    # Only a forward pass would make such a cache again, so no check could see it go stale.
+    dropped = set(had) - own.keys()
+    return own, f"it drops {listed(dropped)}" if dropped else None
 
 
 @contextlib.contextmanager

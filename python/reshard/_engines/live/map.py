@@ -17,7 +17,7 @@ from .. import progress
 from .flow import Part, parts_of
 from .reachable import Addresses, reachable
 from .replay import Reads, Replay, chains_of
-from .shards import alone, apart, by_tensor, fill, reads_of
+from .shards import alone, apart, by_tensor, cover, fill, reads_of
 from .strided import Copy
 from .tape import Tape, Unfollowable
 from .views import ends_of, tensor_on
@@ -68,8 +68,13 @@ class Map:
         forms = {
             it: (info.tensors[it].shape, dtype_of(info.tensors[it]).itemsize) for it in tape.sources.values()
         }
+        #: A loader that decides otherwise may read more than it did on the tape, so then no byte is dropped.
+        self._keeps_all = in_place and any(it.is_guard for it in tape.steps)
         for part in parts_of(tape, forms, self._storages):
             self._add(tape, part, given)
+        for name in [it for it in given if it not in self._own] if self._keeps_all else ():
+            self._own[name] = self._buffered(name, given)
+            self.shards += self._own[name]
         self._own = {name: self._own.get(name, []) for name in fixed}
         self._fixed = {name: [_bytes(it) for it in own] for name, own in self._own.items()}
         busy = {*self._copies, *self._replays, *fixed}
@@ -119,7 +124,7 @@ class Map:
 
         for at, name in enumerate(part.names):
             progress.note()
-            tensor = self._info.tensors[name]
+            tensor, own = self._info.tensors[name], None
             if self.is_in_place and at in part.flow.homes:
                 (boxes, copies), dtype = part.flow.homes[at], dtype_of(tensor)
                 arrays = (
@@ -127,11 +132,10 @@ class Map:
                     for memory, it in boxes
                 )
                 own = [Shard(name, array, it.offset, tensor.shape) for it, array in arrays]
-                fill(own, buffers.get(name, ()))
+            if own is None or (self._keeps_all and not cover(own, buffers.get(name, ()))):
+                own, copies = self._buffered(name, buffers), part.flow.kept.get(at, [])
             else:
-                own, copies = apart(buffers.get(name, ())), part.flow.kept.get(at, [])
-                own = list(map(alone, own)) if self.is_in_place else own
-                self.buffered.append(name)
+                fill(own, buffers.get(name, ()))
             self._own[name] = own
             self.shards += own if self.is_in_place else ()
             for memory, copy in copies:
@@ -146,6 +150,11 @@ class Map:
                     self._copies[name].append(pair)
                 else:
                     self._replays[name].append(replay)
+
+    def _buffered(self, name: str, buffers: dict[str, list[Shard]]) -> list[Shard]:
+        self.buffered.append(name)
+        own = apart(buffers.get(name, ()))
+        return list(map(alone, own)) if self.is_in_place else own
 
     def _reads_of(self, name: str, copy: Copy) -> Reads:
         return reads_of(copy, self._own[name], self._info.tensors[name].shape)

@@ -13,10 +13,11 @@ from typing import Any, NamedTuple
 import torch
 
 from .. import progress
+from .tape import leaves
 
 #: How many attributes, items or closures away from a module a tensor may be.
 DEPTH = 6
-#: These attributes are large, and no load writes them.
+#: These attributes are large, no load writes them, and an engine may unmap their memory for an update.
 CACHES = ("kv_cache",)
 #: A digest takes so much of a tensor at a time.
 CHUNK_BYTES = 1 << 21
@@ -35,12 +36,19 @@ class Found(NamedTuple):
 
 def reachable(model: torch.nn.Module) -> list[Found]:
     found: list[Found] = []
+    caches = [vars(module).get(key) for module in model.modules() for key in CACHES]
     # It keeps what it has seen, so that no id is used again.
     seen: dict[int, Any] = {}
     with torch._C.DisableTorchFunction():
         for name, module in model.named_modules():
             _walk(name, vars(module), DEPTH, seen, found)
-    return found
+        # A layer may keep a view of its cache under any name.
+        unread = {it.untyped_storage() for it in leaves(caches, torch.Tensor)}
+        return [
+            it
+            for it in found
+            if it.tensor.layout is not torch.strided or it.tensor.untyped_storage() not in unread
+        ]
 
 
 def paths(model: torch.nn.Module) -> set[str]:

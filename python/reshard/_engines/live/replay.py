@@ -9,7 +9,7 @@ import torch
 
 from .flow import Part, Piece, Value, groups_of
 from .strided import Copy, between, strides_of
-from .tape import Call, Slot, Step, Tape, Unfollowable, leaves, mapped
+from .tape import Call, Shapes, Slot, Step, Tape, Unfollowable, leaves, mapped
 from .views import View, ends_of
 
 #: Copies, each with the storage that it reads, or with the result that a replay will have made by then.
@@ -137,7 +137,8 @@ def _compute(it: _Computation, results: Results) -> bool:
         return tensors[argument.at] if isinstance(argument, Slot) else argument
 
     result = call.function(*mapped(given, call.args), **mapped(given, call.kwargs))
-    if step.is_guard and (not isinstance(result, type(call.value)) or result != call.value):
+    told = Shapes.of(result) if isinstance(call.value, Shapes) else result
+    if step.is_guard and (not isinstance(told, type(call.value)) or told != call.value):
         return False
     made = list(leaves(result, torch.Tensor))
     for at in it.kept.keys() - in_place:

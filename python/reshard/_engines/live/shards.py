@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
@@ -55,6 +56,15 @@ def fill(shards: Iterable[Shard], given: Sequence[Shard]) -> None:
             if read is not to and (both := _overlap(_layout(to), _layout(read))):
                 size, (to_start, read_start) = both
                 _part(to.array, size, to_start).copy_(_part(read.array, size, read_start))
+
+
+def cover(shards: Sequence[Shard], others: Iterable[Shard]) -> bool:
+    """Whether shards of a tensor, which don't overlap, have all that the others have."""
+
+    def shared(other: Shard) -> int:
+        return sum(math.prod(both[0]) for it in shards if (both := _overlap(_layout(it), _layout(other))))
+
+    return all(shared(it) == it.array.numel() for it in others)
 
 
 def reads_of(

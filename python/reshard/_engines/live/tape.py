@@ -59,8 +59,16 @@ class Step(NamedTuple):
     writes: tuple[int, ...]
     #: If it only moves elements, its copies, each with the view that it reads.
     moves: tuple[tuple[int, Copy], ...] | None
-    #: Whether it gives a value to Python.
+    #: Whether it gives Python a value, or a shape that depends on values.
     is_guard: bool
+
+
+class Shapes(tuple[torch.Size, ...]):
+    """What Python learns from an operation such as `nonzero`."""
+
+    @classmethod
+    def of(cls, result: Any) -> Shapes:
+        return cls(it.shape for it in leaves(result, torch.Tensor))
 
 
 class Call(NamedTuple):
@@ -184,7 +192,8 @@ class Tape(TorchDispatchMode):
                 results[len(views)] = place
                 targets.append((len(views), it))
                 views.append(self._view(it))
-        is_guard = any(True for _ in leaves(result, bool | int | float | complex))
+        value = self._told(function, name, args, result)
+        is_guard = value is not None
         if _is_collective(function):
             self.failure = f"it calls {function} on weights, which ranks would have to replay together"
         elif not (targets or is_guard) and function.namespace != "aten":
@@ -192,10 +201,17 @@ class Tape(TorchDispatchMode):
         elif targets or is_guard:
             moves = self._moves(function, name, (args, kwargs), views, targets)
             self.steps.append(Step(tuple(views), reads, tuple(at for at, _ in targets), moves, is_guard))
-            self.calls.append(
-                Call(function, own_args, own_kwargs, results, before, result if is_guard else None)
-            )
+            self.calls.append(Call(function, own_args, own_kwargs, results, before, value))
         return result
+
+    def _told(self, function: Any, name: str, args: Any, result: Any) -> Any:
+        """What an operation tells Python of the version's values, if anything."""
+        if any(True for _ in leaves(result, bool | int | float | complex)):
+            return result
+        if torch.Tag.dynamic_output_shape not in function.tags:
+            return None
+        masks = (it for it in leaves(args[1:], torch.Tensor) if it.dtype in (torch.bool, torch.uint8))
+        return Shapes.of(result) if name != "index" or any(map(self.knows, masks)) else None
 
     def _moves(
         self,
