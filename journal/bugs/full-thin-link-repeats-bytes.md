@@ -1,6 +1,6 @@
 # Some bytes cross a full thin link twice
 
-**Open.** It costs time, and every read is exact.
+It cost time, and every read was exact.
 
 **Found by** running the story of `a_thin_site_holds_up_nobody_and_repeats_nothing` on 35 seeds. Eight hosts are behind a link of 16 kB/s, and a version of 512 KiB should cross once, as 369 kB.
 
@@ -13,6 +13,12 @@
 
 The test allows 393 kB, so three seeds break its limit. The fault is older than the one transfer layer: just before that, 3 of 19 seeds did, with up to 439 kB.
 
-**Cause.** It wasn't traced. The repeats come with more traffic to the catalog, which takes two fifths of this link even in a good run. So the guess is that the link's queue outlasts some patience, and requests that were given up are sent again.
+**A wrong guess.** The repeats came with more traffic to the catalog, so I first took the link's queue to outlast some patience. But that traffic was only an effect of the longer sync.
 
-**Test.** That test holds seed 0 to the limit, as it always has. Any change deals the delays anew, and can give that seed this fault. Once it is fixed, the limit should hold for all the test's seeds.
+**Cause.** This was traced once calls shared connections, when 9 of 24 seeds repeated one or two extents, and another commit repeated three on seed 0. Each repeat was a request that had been left as *quiet* after 26 to 29 s.
+A host leaves a silent far store if another holder answers a later question first. But a request is also silent while its answer waits behind another one from the same store. The rival's question waits too,
+so whichever connection emptied first had the other's request cancelled, just as its bytes began to cross.
+
+**Fix.** A request isn't quiet if bytes that it must wait behind have arrived since its wait began. That is the count by which its patience already went. The repeats from before shared connections weren't traced by themselves.
+
+**Test.** `a_thin_site_holds_up_nobody_and_repeats_nothing` now holds all of its six seeds to the limit, and each to a time as well. On 24 seeds the link carried 361 to 366 kB, where it had carried up to 386.

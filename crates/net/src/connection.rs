@@ -263,6 +263,18 @@ impl Connection {
         self.read_message(length).await.map(Some)
     }
 
+    /// Waits until a message or a keepalive has begun to arrive, and reads nothing. Cancel-safe.
+    pub async fn await_message(&mut self) -> Result<()> {
+        self.check_usable()?;
+        self.enter(State::Expecting);
+        self.stream.readable().await.map_err(|error| self.failure(error))
+    }
+
+    /// A count that changes while bytes arrive that the next message must wait behind.
+    pub fn arrivals(&mut self) -> u64 {
+        self.stream.socket.progress(false).map_or(0, |(come, _)| come)
+    }
+
     /// Sends a request and receives its answer.
     pub async fn call<Q: Serialize + Sync, A: DeserializeOwned>(&mut self, request: &Q) -> Result<A> {
         self.send(request).await?;
@@ -504,9 +516,7 @@ impl Connection {
 
     async fn read_header(&mut self) -> Result<u32> {
         loop {
-            self.check_usable()?;
-            self.enter(State::Expecting);
-            self.stream.readable().await.map_err(|error| self.failure(error))?;
+            self.await_message().await?;
             if let Some(length) = self.read_header_or_keepalive().await? {
                 return Ok(length);
             }

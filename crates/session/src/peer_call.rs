@@ -103,6 +103,16 @@ impl PeerCall {
         self.0.recv_or_keepalive::<Result<T>>().await?.transpose()
     }
 
+    /// Waits until an answer or a keepalive has begun to arrive. Cancel-safe.
+    pub async fn await_answer(&mut self) -> Result<()> {
+        self.0.await_message().await
+    }
+
+    /// A count that changes while the node sends what this call's answer must wait behind.
+    pub fn arrivals(&mut self) -> u64 {
+        self.0.arrivals()
+    }
+
     /// Says that the last answer's payload is coded. Reads then give its plain bytes.
     pub fn expect_coded(&mut self) {
         self.0.expect_coded();

@@ -30,13 +30,16 @@ impl UnlessQuiet<'_> {
         }
     }
 
-    /// Awaits the store's next message. Each keepalive is a sign of life.
+    /// Awaits the store's next message. Each keepalive is a sign of life, and so are bytes that are sent ahead of it.
     pub async fn response(self, call: &mut PeerCall) -> Result<Option<PeerResponse>> {
         loop {
-            match self.sign(call.answer_or_keepalive()).await? {
-                Some(Some(response)) => return Ok(Some(response)),
-                Some(None) => {}
-                None => return Ok(None),
+            let before = self.rival.map(|_| call.arrivals());
+            if self.sign(call.await_answer()).await?.is_none() {
+                if before == Some(call.arrivals()) {
+                    return Ok(None);
+                }
+            } else if let Some(response) = call.answer_or_keepalive().await? {
+                return Ok(Some(response));
             }
         }
     }

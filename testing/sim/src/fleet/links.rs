@@ -50,6 +50,7 @@ fn a_long_link_adds_few_round_trips_also_after_a_training_step() {
 fn a_thin_site_holds_up_nobody_and_repeats_nothing() {
     let (alone, beside): (Vec<_>, Vec<_>) = (0..6).map(alone_and_beside_a_thin_site).unzip();
     println!("{alone:?} alone, then {beside:?}");
+    assert!(alone.iter().zip(&beside).all(|(alone, beside)| *beside < *alone * 5 / 4));
     assert!(beside.iter().sum::<Duration>() < alone.iter().sum::<Duration>() * 11 / 10);
 }
 
@@ -66,8 +67,7 @@ fn alone_and_beside_a_thin_site(seed: u64) -> (Duration, Duration) {
         fleet.take_traffic();
         let (times, traffic) = (fleet.sync(1.0, ALL).await, fleet.take_traffic());
         println!("{:?} for {} published, in {:?}", traffic.site_in, traffic.published, slowest(&times[FAR]));
-        // Some seeds break this limit: see `journal/bugs/full-thin-link-repeats-bytes.md`.
-        assert!(seed > 0 || traffic.site_in[0].data < traffic.published * 3 / 4);
+        assert!(traffic.site_in[0].data < traffic.published * 3 / 4);
         sender.send((alone, slowest(&times[HOME]))).unwrap();
     });
     receiver.recv().unwrap()
