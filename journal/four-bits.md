@@ -56,4 +56,5 @@ The goal was a tenth. On a disk this small model misses it, at 13 to 21%, becaus
 
 ## What is left
 
-The arithmetic is plain torch, with about a dozen passes over each batch. No GPU has run it, and no engine has loaded experts in four bits.
+The arithmetic is plain torch, with about a dozen passes over each batch. No GPU has run it.
+With their choice of kernel stubbed out, vLLM 0.36's loaders read the experts of Qwen2-MoE, Qwen3-MoE, Mixtral, DeepSeek-V3, GLM-4.5, MiniMax-M2 and OLMoE rightly in all three formats. No engine has served or updated such experts.

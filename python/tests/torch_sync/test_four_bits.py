@@ -18,7 +18,7 @@ import reshard
 from reshard._torch.quantising import buffers, module_scales
 from reshard.torch import Part, Publisher
 
-from .families import assert_same, stored
+from .families import assert_same, build, stored
 from .ranks import WORLD, mesh
 
 FORMATS = {
@@ -153,6 +153,22 @@ def test_stacks_and_short_blocks_stay_plain(store, model):
         "b.weight",
         "experts.up",
     ]
+
+
+@pytest.mark.parametrize(
+    ("quantize", "inner"),
+    [
+        ("int4", 96),
+        (config_of("int4"), 192),
+        (config_of("mxfp4") | {"ignore": [r"re:.*experts\.1\.down_proj"]}, 128),
+        ({"quant_method": "mxfp8"}, 48),
+    ],
+)
+def test_a_layers_experts_stay_plain_together(store, model, quantize, inner):
+    trainer = build("qwen3_moe", 1, hidden_size=128, moe_intermediate_size=inner, num_experts=3)
+    Publisher(store, model, trainer, names="checkpoint", quantize=quantize).publish().wait()
+    scales = [it for it in store.info(model).tensors if "_scale" in it]
+    assert scales and not [it for it in scales if ".experts." in it]
 
 
 def test_a_modules_scale_is_shared_and_stays_while_its_weights_fit(store, model):

@@ -129,7 +129,11 @@ def unloadable(scheme: Scheme, scan: Scan, entries: Mapping[str, Entry]) -> list
             and beside.isdisjoint(scan.key(at) for at, _ in entry.locals)
         )
 
-    return sorted({joined(layer_of(name)) for name, entry in entries.items() if not loads(name, entry)})
+    plain = {name for name, entry in entries.items() if not loads(name, entry)}
+    # A config lists a layer's experts as one, so they all stay plain if one of their matrices does.
+    shapes = {name: it.locals[0].cut.shape for name, it in entries.items() if ONE_EXPERT.fullmatch(name)}
+    experts = {name: shape for name, shape in shapes.items() if is_matrix(name, shape)}
+    return sorted({joined(layer_of(name)) for name in plain | (experts.keys() - scheme.chosen(experts))})
 
 
 def misread_in_four_bits(
