@@ -85,6 +85,17 @@ whole = sharded(narrow, dict.fromkeys(narrow, P()))
 for name, leaf in Subscriber(store, f"{model}-cast", whole, cast=True).fetch()[1].items():
     assert np.asarray(leaf).tobytes() == narrow[name].tobytes()
 
+# A NaN in one process fails the step in both, unless it is allowed.
+diverged = weights(1)
+diverged["layers"][0]["w"][-1, 0] = np.nan
+diverged = sharded(diverged, ROWS)
+other = Publisher(store, f"{model}-diverged", diverged)
+with pytest.raises(reshard.Error, match=r'"layers\.0\.w" has a NaN') as raised:
+    other.publish(diverged, step=1).wait()
+assert raised.value.code == "diverged"
+with Publisher(store, f"{model}-diverged", diverged, allow_nonfinite=True) as other:
+    assert other.publish(diverged, step=1).wait() == 1
+
 # `jax.eval_shape` gives shardings like these.
 abstract = jax.tree.map(lambda it: it.update(sharding=it.sharding.update(mesh=mesh.abstract_mesh)), target)
 with pytest.raises(reshard.InvalidArgument, match="has no devices"):
